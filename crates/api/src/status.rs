@@ -130,6 +130,8 @@ pub enum DelayCause {
     SignersRefuse,
     /// This device's Basalt server has no fee estimate, or those of too many other signers have none.
     NoEstimate,
+    /// The signers sign, but this device's Basalt server keeps rejecting the transaction.
+    RejectedByBasalt,
     /// Larkspur's producers have stopped making blocks.
     AwaitingBlocks,
     /// Blocks at depth 12 are waiting for their seal.

@@ -1,4 +1,4 @@
-//! Each signer's last answer to this coordinator, so that people can see who holds a transaction up. No rule reads it.
+//! Each signer's last answer to this coordinator, and Basalt's, so that people can see who holds a transaction up. No rule reads it.
 //!
 //! It only watches the messages go by. A signer has an entry only once it was asked, so strangers cannot fill it.
 
@@ -64,6 +64,15 @@ pub(super) struct Answers {
     /// The newest first, each with the nonces of its session.
     proposals: VecDeque<(Txid, Vec<NoncesId>, Duty)>,
     entries: BTreeMap<(Duty, Key), Entry>,
+    rejections: BTreeMap<Duty, Rejections>,
+}
+
+/// The broadcasts for one duty that have failed in a row.
+struct Rejections {
+    first: Millis,
+    last: Millis,
+    txid: Txid,
+    reason: String,
 }
 
 #[derive(Default)]
@@ -143,11 +152,41 @@ impl Answers {
         (entry.response, entry.at, entry.awaited_since) = (Some(response), now, None);
     }
 
+    /// Takes Basalt's answer to the broadcast of `txid`.
+    pub(super) fn broadcast_done(&mut self, now: Millis, txid: Txid, outcome: Result<(), String>) {
+        let Some(duty) = self.duty_of(txid) else { return };
+        self.rejections.retain(|_, it| it.is_recent(now));
+        // Each seal changes a payout. Two different forwards may each just have lost a race with another device's.
+        let before = self.rejections.remove(&duty).filter(|it| duty == Duty::Payout || it.txid == txid);
+        let Err(reason) = outcome else { return };
+        let rejections =
+            Rejections { first: before.as_ref().map_or(now, |it| it.first), last: now, txid, reason };
+        if rejections.have_lasted() && !before.is_some_and(|it| it.have_lasted()) {
+            tracing::warn!(%txid, ?duty, reason = rejections.reason, "Basalt keeps rejecting what was signed");
+        }
+        self.rejections.insert(duty, rejections);
+    }
+
+    /// Basalt's reason, if it keeps rejecting the transactions for `duty`.
+    pub(super) fn rejection(&self, now: Millis, duty: Duty) -> Option<&str> {
+        Some(&self.rejections.get(&duty).filter(|it| it.is_recent(now) && it.have_lasted())?.reason)
+    }
+
     pub(super) fn last(&self, now: Millis) -> impl Iterator<Item = LastAnswer> {
         self.entries.iter().filter_map(move |(&(duty, key), entry)| {
             let (response, withholds) = (entry.response(now)?, entry.withholds(now));
             Some(LastAnswer { key, duty, response, age: now.since(entry.at), withholds })
         })
+    }
+}
+
+impl Rejections {
+    fn is_recent(&self, now: Millis) -> bool {
+        now.since(self.last) < timeouts::ANSWER_TELLS_FOR
+    }
+
+    fn have_lasted(&self) -> bool {
+        self.last.since(self.first) >= timeouts::WITHHOLDS_AFTER
     }
 }
 

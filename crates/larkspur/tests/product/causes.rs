@@ -76,6 +76,27 @@ async fn the_node_the_wallet_and_the_audit_name_each_state_of_bitcoin_core_and_n
     assert!(!network.read("device-1.log").contains("hunter2"));
 }
 
+/// The commands get a copy of the server, because the nodes must go on answering them.
+#[tokio::test]
+async fn core_29_serves_the_wallet_and_the_audit_but_no_node() {
+    let mut network = Network::running().await;
+    network.basalt().pause().await.unwrap();
+    let url = network.stalled_basalt().await;
+    let config: basalt::server::Config = toml::from_str(&network.read("stalled.toml")).unwrap();
+    let controls = basalt::control::Client::new(config.listen, &config.credential).unwrap();
+    controls.play(Condition::Version(29)).await.unwrap();
+
+    let verdict = network.run(&["audit", "--genesis", "genesis.json", "--basalt", &url]).await.unwrap();
+    assert_eq!(verdict["passed"], true);
+    let (_, said) =
+        network.output(network.command(&["wallet", "reclaim", RECIPIENT, "--scan", "--basalt", &url])).await;
+    assert!(said.contains("no unspent payment"), "{said}");
+
+    network.basalt().play(Condition::Version(29)).await.unwrap();
+    until_it_has(&network, "device-1", "/readyz", &["not_ready", "Core 30 or later"]).await;
+    until_it_warns(&network, "device-1", "Core 30 or later").await;
+}
+
 #[tokio::test]
 async fn a_withdrawal_waits_while_there_is_no_estimate_and_is_then_paid_through_core_30() {
     let network = Network::running().await;
@@ -92,6 +113,29 @@ async fn a_withdrawal_waits_while_there_is_no_estimate_and_is_then_paid_through_
     network.basalt().play(Condition::Version(30)).await.unwrap();
     network
         .until("device-1", "it is paid", |it| it.withdrawals.paid == 1 && it.basalt_problem.is_none())
+        .await;
+}
+
+#[tokio::test]
+async fn signers_are_not_blamed_for_what_basalt_rejects() {
+    let network = Network::running().await;
+    network.basalt().pause().await.unwrap();
+    network.basalt().play(Condition::FullMempool).await.unwrap();
+    let address = deposits::address(&network.client("device-1"), network.key("wallet"), None).await;
+    deposits::pay(&network, &[(&address.script, Sats(150_000_000))]).await;
+    network.basalt().mine(1).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap();
+
+    let both_wait = |it: &Status| {
+        [&it.delay, &it.deposit_delay].iter().all(|it| blames(it, DelayCause::RejectedByBasalt))
+    };
+    let status = network.until("device-1", "that Basalt rejects both", both_wait).await;
+    assert!(status.delay.unwrap().message.contains("mempool full"));
+    until_it_warns(&network, "device-1", "mempool full").await;
+
+    network.basalt().play(Condition::Healthy).await.unwrap();
+    network
+        .until("device-1", "that all is well", |it| it.delay.is_none() && it.deposit_delay.is_none())
         .await;
 }
 

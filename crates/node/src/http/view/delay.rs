@@ -63,9 +63,8 @@ impl View<'_> {
         if !is_unsigned && !self.is_unmined(counts) {
             return None;
         }
-        // Without the signers, no fee is being raised and no pin evicted either.
-        if let Some(delay) =
-            self.custody.home().and_then(|home| self.lacks_signers(home.signers(), Duty::Payout))
+        // While there is an obstacle, no fee is being raised and no pin evicted either.
+        if let Some(delay) = self.custody.home().and_then(|home| self.obstacle(home.signers(), Duty::Payout))
         {
             return Some(delay);
         }
@@ -93,16 +92,25 @@ impl View<'_> {
         Some(Delay { cause, message: delay.to_string() })
     }
 
-    /// The sets that have deposits to forward and too few signers for it.
+    /// The sets whose deposits are waiting for a forward that something holds up.
     pub(super) fn stalled_forwards(&self) -> impl Iterator<Item = (Epoch, Delay)> {
         self.custody.open_duties().filter_map(|duty| {
             let Duty::Forward(epoch) = duty else { return None };
-            Some((epoch, self.lacks_signers(&self.chain.office_of(epoch)?.signers, duty)?))
+            Some((epoch, self.obstacle(&self.chain.office_of(epoch)?.signers, duty)?))
         })
     }
 
-    fn lacks_signers(&self, set: &SignerSet, duty: Duty) -> Option<Delay> {
-        self.too_few_online(set).or_else(|| self.too_many_withhold(set, duty))
+    /// What keeps the transactions of `set` for `duty` out of Basalt's mempool.
+    fn obstacle(&self, set: &SignerSet, duty: Duty) -> Option<Delay> {
+        self.too_few_online(set).or_else(|| self.too_many_withhold(set, duty)).or_else(|| self.rejected(duty))
+    }
+
+    fn rejected(&self, duty: Duty) -> Option<Delay> {
+        let reason = self.custody.rejection(self.now, duty)?;
+        let message = format!(
+            "the signers have signed, but this device's Basalt server rejects the transaction: {reason}"
+        );
+        Some(Delay { cause: DelayCause::RejectedByBasalt, message })
     }
 
     /// Only a device is connected to every signer, so only a device can tell that a quorum is missing.

@@ -67,12 +67,12 @@ impl View<'_> {
             .then(|| Unready { sync_state: SyncState::CatchingUp, reason: Status::BEHIND_BASALT.into() })
     }
 
-    /// A call that failed counts only once the node lacks what it was for.
-    fn basalt_problem(&self, basalt: &basalt::Client) -> Option<String> {
+    /// A call that failed counts only once the node lacks what it was for, or payments are late.
+    fn basalt_problem(&self, basalt: &basalt::Client, is_late: bool) -> Option<String> {
         let lacks_estimate = self.custody.market_rate().is_none();
         let needs = [
             (Need::Blocks, !self.custody.follows_basalt(self.now)),
-            (Need::Mempool, lacks_estimate),
+            (Need::Mempool, lacks_estimate || is_late),
             (Need::Estimate, lacks_estimate),
             (Need::Settings, true),
         ];
@@ -112,7 +112,7 @@ impl View<'_> {
             role: Some(roles.of(self.replica)),
             sync_state,
             reason,
-            basalt_problem: self.basalt_problem(basalt),
+            basalt_problem: self.basalt_problem(basalt, delay.is_some()),
             tip: self.chain.tip().into(),
             sealed: self.chain.sealed().into(),
             seal_number: self.chain.last_seal_number(),
