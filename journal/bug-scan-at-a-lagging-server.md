@@ -42,4 +42,4 @@ A scan now fails whenever the node says that it is behind Basalt, whatever the h
 ## What stays open
 
 If the node is cut off, or there is none, a lagging server still goes unnoticed. A node that is cut off knows only how far Basalt once was, so its sealed chain would narrow this and not close it. To fail in every such case would make each reclaim fail
-[while the devices are down](bug-59-reclaim-without-devices.md), which is when it is needed. The payment stays its owner's, and a later run finds it. `nor_at_a_lagging_server_while_no_node_is_up_to_date` is expected to fail.
+[while the devices are down](bug-59-reclaim-without-devices.md), which is when it is needed. The payment stays its owner's, and a later run finds it. We [closed this later](errors-are-not-absence.md#choices) with `--through`.

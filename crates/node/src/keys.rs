@@ -81,7 +81,7 @@ pub fn read(path: &Path) -> Result<Vec<SecretKey>, KeyFileError> {
 }
 
 /// Reads a file that holds at least one key. A signer whose file was emptied would otherwise run on as a follower.
-pub(crate) fn read_some(path: &Path) -> Result<Vec<SecretKey>, KeyFileError> {
+pub fn read_some(path: &Path) -> Result<Vec<SecretKey>, KeyFileError> {
     let keys = Some(read(path)?).filter(|keys| !keys.is_empty());
     keys.ok_or_else(|| KeyFileError { path: path.into(), problem: KeyFileProblem::Empty })
 }

@@ -29,7 +29,7 @@ pub(crate) fn inspect(Args { file, output }: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn show(file: &Path, output: Output) -> anyhow::Result<ExitCode> {
-    for secret in keys::read(file)? {
+    for secret in keys::read_some(file)? {
         let (key, identity) = (Bech32Key(secret.key()), Identity::of(&secret));
         output.show(
             &json!({"key": key, "hex": key.0, "identity": identity}),
