@@ -14,9 +14,9 @@ use crate::http::{answer, recipient};
 use crate::network::{NODES, Network, Process, RECIPIENT, until};
 
 const COIN: Sats = Sats(100_000_000);
-const MINERS: [&str; 3] = ["producer-1", "producer-2", "producer-3"];
+pub(crate) const MINERS: [&str; 3] = ["producer-1", "producer-2", "producer-3"];
 
-fn id_of(status: &Value) -> &str {
+pub(crate) fn id_of(status: &Value) -> &str {
     status["id"].as_str().unwrap()
 }
 
@@ -25,11 +25,16 @@ async fn request(node: &Client, id: &Value) -> Option<RequestStatus> {
 }
 
 /// Makes `restored.key` from the words of `wallet.key`, with none of its other files.
-async fn restore_elsewhere(network: &Network) {
+pub(crate) async fn restore_elsewhere(network: &Network) {
     let words = network.run(&["wallet", "backup"]).await.unwrap();
     assert!(restore(network, "restored.key", words["words"].as_str().unwrap()).await.0);
 }
 
+pub(crate) async fn withdrawals_made(network: &Network) -> u64 {
+    network.client("device-1").status().await.unwrap().withdrawals.recorded
+}
+
+/// It counts only those with nonces.
 async fn requests_made(network: &Network) -> u64 {
     network.run(&["wallet", "balance"]).await.unwrap()["next_nonce"].as_u64().unwrap()
 }
@@ -311,16 +316,6 @@ async fn a_payment_waits_for_a_node_that_is_not_ready_to_show_the_account() {
 }
 
 #[tokio::test]
-async fn a_reference_does_not_wait_unasked_for_a_request_that_nobody_has_made() {
-    let network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "rent", "--nonce", "1"];
-
-    let refusal = network.run(&withdraw).await.expect_err("it signed behind an open nonce");
-
-    assert!(refusal.message.contains("no request number 0"), "{refusal:?}");
-}
-
-#[tokio::test]
 async fn a_waiting_withdrawal_that_is_run_again_by_a_restored_wallet_is_paid_once() {
     let network = Network::running().await;
     let node = network.client("device-1");
@@ -377,31 +372,16 @@ async fn a_reference_is_paid_once_on_any_machine_and_at_a_node_without_the_index
             assert!(refusal.contains("already names") && refusal.contains(id_of(&first)), "{refusal}");
         }
     }
-    assert_eq!(requests_made(&network).await, 1);
-}
-
-/// Another machine may have signed the same reference under that earlier nonce, and its request may still win.
-#[tokio::test]
-async fn a_reference_is_not_signed_while_an_earlier_nonce_could_still_go_to_it() {
-    let network = Network::running().await;
-    let waiting = network.run(&["wallet", "withdraw", "2btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
-    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "rent"];
-    let refusal = network.run(&withdraw).await.expect_err("it signed behind an open nonce");
-    assert!(refusal.message.contains("not saved yet"), "{refusal:?}");
-
-    restore_elsewhere(&network).await;
-    network.run(&["wallet", "cancel", id_of(&waiting), "--key", "restored.key"]).await.unwrap();
-    let paid = network.run(&[&withdraw[..], &["--wait"]].concat()).await.unwrap();
-    assert_eq!(paid["withdrawal"]["seq"], 0);
+    assert_eq!(withdrawals_made(&network).await, 1);
 }
 
 #[tokio::test]
-async fn a_reference_that_was_cancelled_is_paid_only_if_the_owner_names_a_later_nonce() {
+async fn a_reference_whose_nonce_was_cancelled_is_paid_only_if_the_owner_names_a_later_nonce() {
     let network = Network::running().await;
     let withdraw = async |how: &[&str]| {
         network.run(&[&["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "rent"], how].concat()).await
     };
-    let waiting = withdraw(&["--max-fee", "1sat"]).await.unwrap();
+    let waiting = withdraw(&["--max-fee", "1sat", "--nonce", "0"]).await.unwrap();
     network.run(&["wallet", "cancel", id_of(&waiting)]).await.unwrap();
 
     let refusal = withdraw(&["--wait"]).await.expect_err("it paid what was cancelled");
@@ -531,13 +511,14 @@ async fn a_run_that_is_overtaken_by_another_does_not_pay_again() {
     assert_eq!(requests_made(&network).await, 1, "the slow run made a second withdrawal");
 }
 
-/// No node can tell the slow run of the first request, since a cancellation does not name the reference.
+/// No node can tell the slow run of the first request, since the cancellation of a nonce does not name the reference.
 #[tokio::test]
 async fn nor_does_it_pay_a_reference_that_was_cancelled_meanwhile() {
     let network = Network::running().await;
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1"];
     let cancel_another_run = async {
-        let held_up = network.run(&[&withdraw[..], &["--max-fee", "1sat"]].concat()).await.unwrap();
+        let held_up =
+            network.run(&[&withdraw[..], &["--max-fee", "1sat", "--nonce", "0"]].concat()).await.unwrap();
         network.run(&["wallet", "cancel", id_of(&held_up), "--wait"]).await.unwrap();
     };
 
@@ -553,7 +534,8 @@ async fn a_run_that_waits_does_not_call_a_reference_cancelled_that_was_paid_mean
     let network = Network::running().await;
     restore_elsewhere(&network).await;
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1", "--wait"];
-    let held_up = network.run(&[&withdraw[..6], &["--max-fee", "1sat"]].concat()).await.unwrap();
+    let held_up =
+        network.run(&[&withdraw[..6], &["--max-fee", "1sat", "--nonce", "0"]].concat()).await.unwrap();
     let mut command = network.command(&[&withdraw[..], &["--max-fee", "1sat"]].concat());
     let mut waiting = Process::start(&mut command, &network.path("waiting.log"));
     until("it waits", async || network.read("waiting.log").contains("but waiting").then_some(())).await;
@@ -575,7 +557,8 @@ async fn nor_does_a_run_that_starts_just_before_it_is_paid() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1"];
-    let held_up = network.run(&[&withdraw[..], &["--max-fee", "1sat"]].concat()).await.unwrap();
+    let held_up =
+        network.run(&[&withdraw[..], &["--max-fee", "1sat", "--nonce", "0"]].concat()).await.unwrap();
     network.run(&["wallet", "cancel", id_of(&held_up), "--wait"]).await.unwrap();
     let by_hand = [&withdraw[..], &["--nonce", "1", "--key", "restored.key"]].concat();
     let paid = network.run(&by_hand).await.unwrap();
@@ -600,10 +583,11 @@ async fn a_run_whose_nonce_was_lost_does_not_pay_a_reference_whose_next_request_
     let network = Network::running().await;
     restore_elsewhere(&network).await;
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1", "--max-fee", "1sat"];
+    network.run(&[&withdraw[..], &["--nonce", "0"]].concat()).await.unwrap();
     let (cancellation, when_seen) = std::sync::mpsc::channel::<std::process::Command>();
     let cancel = move |path: &str, _, answer: &mut Value| {
         if path.contains("reference=")
-            && answer["nonce"] == 1
+            && answer["last_height"].is_u64()
             && let Ok(mut command) = when_seen.try_recv()
         {
             command.output().unwrap();
@@ -625,7 +609,8 @@ async fn a_run_whose_nonce_was_lost_does_not_pay_a_reference_whose_next_request_
     waiting.signal("CONT");
 
     assert!(!waiting.succeeds().await);
-    assert_eq!(requests_made(&network).await, 2, "it signed the reference a third time");
+    assert!(network.read("waiting.log").contains("was cancelled"), "{}", network.read("waiting.log"));
+    assert_eq!((requests_made(&network).await, withdrawals_made(&network).await), (1, 1));
 }
 
 /// The other machine's maximum fee is higher, so its amount is lower.
@@ -649,74 +634,4 @@ async fn withdrawing_all_under_a_reference_succeeds_if_another_machine_has_done_
 
     let (has_succeeded, shown) = (waiting.succeeds().await, network.read("waiting.log"));
     assert!(has_succeeded && shown.contains(&other.id().to_string()), "{shown}");
-}
-
-async fn run_python(network: &Network, case: &str) {
-    let mut python = network.program(crate::network::repository(".venv/bin/python"));
-    python.arg("-B").arg(crate::network::repository("crates/larkspur/tests/product/retries.py")).arg(case);
-    let (succeeded, printed) = network.output(python).await;
-    assert!(succeeded, "{printed}");
-}
-
-#[tokio::test]
-async fn the_python_example_yields_a_saved_deposit_once_across_broken_connections() {
-    run_python(&Network::running().await, "events").await;
-}
-
-#[tokio::test]
-async fn the_python_example_pays_a_reference_once_although_its_retry_names_another_recipient() {
-    run_python(&Network::running().await, "reference").await;
-}
-
-#[tokio::test]
-async fn the_python_example_pays_a_reference_once_although_another_machine_has_signed_it() {
-    run_python(&Network::running().await, "two_databases").await;
-}
-
-#[tokio::test]
-async fn the_python_example_does_so_too_if_a_worker_deletes_the_references_row_meanwhile() {
-    run_python(&Network::running().await, "deleted_row").await;
-}
-
-#[tokio::test]
-async fn the_python_example_pays_a_reference_once_although_its_database_is_used_with_a_new_key() {
-    let network = Network::running().await;
-    network.run(&["wallet", "--key", "new.key", "new"]).await.unwrap();
-    network.run(&["wallet", "--key", "new.key", "deposit", "--faucet", "1btc"]).await.unwrap();
-    run_python(&network, "new_key").await;
-}
-
-#[tokio::test]
-async fn the_python_example_does_not_pay_a_reference_whose_request_was_cancelled() {
-    run_python(&Network::running().await, "cancelled").await;
-}
-
-#[tokio::test]
-async fn the_python_example_announces_a_payment_to_an_address_that_is_not_watched() {
-    run_python(&Network::running().await, "unwatched").await;
-}
-
-#[tokio::test]
-async fn the_python_example_does_not_call_a_reference_cancelled_that_was_paid_after_all() {
-    run_python(&Network::running().await, "paid_after_all").await;
-}
-
-#[tokio::test]
-async fn the_python_example_does_not_pay_a_reference_whose_second_request_was_cancelled_too() {
-    run_python(&Network::running().await, "cancelled_twice").await;
-}
-
-#[tokio::test]
-async fn the_python_example_does_not_call_a_reference_cancelled_that_was_paid_during_its_call() {
-    run_python(&Network::running().await, "paid_meanwhile").await;
-}
-
-#[tokio::test]
-async fn the_python_example_does_not_pay_a_cancelled_reference_because_its_own_nonce_was_lost() {
-    run_python(&Network::running().await, "lost_and_cancelled").await;
-}
-
-#[tokio::test]
-async fn the_python_example_does_not_pay_a_cancelled_reference_because_an_answer_was_late() {
-    run_python(&Network::running().await, "stale_answer").await;
 }

@@ -2,6 +2,7 @@
 
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -25,7 +26,7 @@ class Proxy(BaseHTTPRequestHandler):
             answer = exchange.urlopen(exchange.Request(NODE + self.path, body, dict(self.headers)))
         except HTTPError as refusal:
             answer = refusal
-        is_mangled = self.path == "/v1/requests" and mangled
+        is_mangled = self.path == "/v1/requests/batch" and mangled
         status, text = mangled.pop() if is_mangled else (answer.status, answer.read())
         self.send_response(status)
         if not is_mangled:
@@ -44,24 +45,19 @@ threading.Thread(target=proxy.serve_forever, daemon=True).start()
 exchange.NODE = f"http://127.0.0.1:{proxy.server_port}"
 
 _, _, words = bech32.bech32_decode(Path("wallet.key").read_text().split("#")[0].strip())
-secret, genesis = PrivateKey(bytes(bech32.convertbits(words, 5, 8, False))), bytes.fromhex(exchange.call("status")["genesis"])
-
-# Neither worker sends anything until both have chosen a nonce, so they choose the same one.
-both_have_a_nonce, sign = threading.Barrier(2), exchange.sign_withdrawal
+secret = PrivateKey(bytes(bech32.convertbits(words, 5, 8, False)))
 
 
-def sign_together(*arguments):
-    both_have_a_nonce.wait()
-    exchange.sign_withdrawal = sign
-    return sign(*arguments)
+def pay(books):
+    worker = exchange.Exchange(secret, books)
+    for reference in ["order-1", "order-2"]:
+        worker.order(reference, exchange.RECIPIENT, 50_000)
+    while worker.pay():
+        time.sleep(0.1)
+    return {output for (output,) in worker.books.execute("SELECT output FROM orders WHERE state = 'paid'")}
 
 
-def pay(reference):
-    return exchange.withdraw(exchange.open_database("exchange.db"), secret, genesis, reference, exchange.RECIPIENT, 50_000)
-
-
-exchange.sign_withdrawal = sign_together
 with ThreadPoolExecutor() as workers:
-    ids = list(workers.map(pay, ["order-1", "order-2"]))
+    first, second = workers.map(pay, ["first.db", "second.db"])
 assert not mangled
-assert [pay("order-1"), pay("order-2")] == ids, "a retry made another payment"
+assert len(first) == 2 and first == second == pay("third.db"), "a retry made another payment"

@@ -3,18 +3,32 @@
 use std::time::Duration;
 
 use api::{ClientError, ErrorCode, RequestQuery, RequestStatus, State, WaitingCause};
-use chain::{Action, Request, SAVED_DEPTH};
+use chain::{Action, Reference, Request, SAVED_DEPTH};
 use primitives::{Bech32Key, Key};
 
-use super::Wallet;
 use super::names::Name;
 use super::progress::Progress;
+use super::references::{Use, taken_by};
+use super::{Wallet, with_retries};
 use crate::amount::Amount;
 use crate::output::{advise, explain, roughly};
 
 const POLL: Duration = Duration::from_millis(200);
 
 impl Wallet {
+    pub(super) async fn report_reference(&self, reference: &Reference, wait: bool) -> anyhow::Result<()> {
+        let id = match self.use_of(&self.own_account().await?, reference, None).await? {
+            Use::Made(it) if it.action == Action::Cancel => return Err(taken_by(&it).into()),
+            Use::Made(it) | Use::Open(it) => it.id(),
+            Use::Cancelled(error) => return Err(error.into()),
+            Use::Unused => {
+                let what_to_do = "Another node may hold it. Making the payment again with the same reference is always safe.";
+                return Err(api::Error { what_to_do: what_to_do.into(), ..unknown() }.into());
+            }
+        };
+        self.report(Name::Id(id), None, wait).await.map(drop)
+    }
+
     /// Prints where a request is. Given the `signed` request, it sends that again if the node forgets it.
     pub(super) async fn report(
         &self,
@@ -53,7 +67,7 @@ impl Wallet {
             rows.push(("follow it", format!("larkspur wallet status {} --wait", status.id)));
         }
         self.output.show(&status, &rows)?;
-        if status.is_saved() {
+        if status.is_saved() && self.watched.is_none() {
             // If this fails, the worst that follows is that a second payment like it is refused.
             _ = self.outbox().await?.close(status.id);
         }
@@ -69,15 +83,39 @@ impl Wallet {
         if let Some(status) = find().await?.filter(|status| status.waiting.is_none() || signed.is_none()) {
             return Ok(status);
         }
-        // The chain never saw a cancelled request, but the wallet knows its nonce.
+        // The chain never saw a cancelled request, but the wallet knows its nonce or its reference.
         if let Name::Id(id) = name
             && let Some(kept) = self.outbox().await?.find(id)?
             && self.node.request(kept.cancellation_id()).await?.is_some_and(|it| it.is_saved())
         {
-            return Err(api::Error::cancelled().into());
+            return Err(kept
+                .nonce()
+                .map_or_else(api::Error::reference_cancelled, |_| api::Error::cancelled())
+                .into());
         }
         self.node.submit(signed.ok_or_else(unknown)?).await?;
         Ok(find().await?.ok_or_else(unknown)?)
+    }
+
+    /// Money is lost if the wallet signs again what a node has made up, so it must carry the account's signature for this network.
+    pub(super) async fn signed_at_node(
+        &self,
+        account: Key,
+        query: &RequestQuery,
+    ) -> anyhow::Result<Option<Request>> {
+        let find = async || self.node.signed_request(account, query).await;
+        let Some(request) = with_retries(find).await? else { return Ok(None) };
+        let is_genuine = request.account == account
+            && query.id.is_none_or(|id| id == request.id())
+            && query.reference.as_ref().is_none_or(|it| *it == request.reference)
+            && query.like.is_none_or(|terms| request.terms().contains(&terms))
+            && query.last_nonce.is_none_or(|last| request.nonce() <= Some(last))
+            && request.clone().check(self.outbox().await?.network).is_ok();
+        if !is_genuine {
+            let problem = "the node answered with a request that you did not sign, or did not ask for";
+            return Err(advise(problem, "Do not use this node. Name another with --node.").into());
+        }
+        Ok(Some(request))
     }
 }
 
