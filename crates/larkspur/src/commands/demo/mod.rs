@@ -2,6 +2,7 @@
 
 mod narrator;
 
+use std::net::{SocketAddr, TcpListener};
 use std::num::NonZero;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -14,8 +15,9 @@ use lab::scenario::generate::{Preset, Scale, generate};
 use lab::scenario::{Action, BLOCK_SECONDS, FederationSize, Via};
 use tokio::sync::watch;
 
-/// An election closes this often, in real seconds.
+/// An election closes this often, in real seconds, unless that would leave it fewer than [`MIN_EPOCH_BLOCKS`].
 const EPOCH_SECONDS: u64 = 45;
+const MIN_EPOCH_BLOCKS: u64 = 120;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -25,9 +27,37 @@ pub(crate) struct Args {
     /// Seeds the keys and the traffic.
     #[arg(long, value_name = "S", default_value_t = 1)]
     seed: u64,
+    /// The port of the dashboard and the API. Without it, the demo takes 7780, or any other if that is in use.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=65_000))]
+    port: Option<u16>,
+    /// How large the network is. Without it, the demo takes the largest that this machine runs with room to spare.
+    #[arg(long)]
+    size: Option<SizeName>,
+    /// How many times faster than the clock the chains run. Without it, 80, or 100 in a large network.
+    #[arg(long, value_name = "X", value_parser = clap::value_parser!(u32).range(1..=200))]
+    speed: Option<u32>,
 }
 
-/// A network that a machine can run with room to spare.
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum SizeName {
+    /// 7 devices and 4 producers, for two cores.
+    Small,
+    /// 15 devices and 8 producers, for four cores.
+    Medium,
+    /// 15 devices and 24 producers, for twelve cores.
+    Large,
+}
+
+impl SizeName {
+    fn for_this_machine() -> Self {
+        match std::thread::available_parallelism().map_or(1, NonZero::get) {
+            ..4 => Self::Small,
+            4..12 => Self::Medium,
+            12.. => Self::Large,
+        }
+    }
+}
+
 struct Size {
     federation: FederationSize,
     nodes: usize,
@@ -37,25 +67,32 @@ struct Size {
 }
 
 impl Size {
-    fn for_cores(cores: usize) -> Self {
+    fn named(name: SizeName) -> Self {
         let (small, full) = (FederationSize { n: 7, m: 5 }, FederationSize::default());
-        match cores {
-            ..4 => Self { federation: small, nodes: 4, keys: 200, outputs: 500, speed: 80 },
-            4..12 => Self { federation: full, nodes: 8, keys: 2_000, outputs: 1_000, speed: 80 },
-            12.. => Self { federation: full, nodes: 24, keys: 2_000, outputs: 4_000, speed: 100 },
+        match name {
+            SizeName::Small => Self { federation: small, nodes: 4, keys: 200, outputs: 500, speed: 80 },
+            SizeName::Medium => Self { federation: full, nodes: 8, keys: 2_000, outputs: 1_000, speed: 80 },
+            SizeName::Large => Self { federation: full, nodes: 24, keys: 2_000, outputs: 4_000, speed: 100 },
         }
     }
 
+    fn epoch_blocks(&self) -> u64 {
+        (EPOCH_SECONDS * u64::from(self.speed) / BLOCK_SECONDS).max(MIN_EPOCH_BLOCKS)
+    }
+
+    fn epoch_seconds(&self) -> u64 {
+        self.epoch_blocks() * BLOCK_SECONDS / u64::from(self.speed)
+    }
+
     fn scenario(&self, seconds: u64, seed: u64) -> Scenario {
-        let epoch_blocks = (EPOCH_SECONDS * u64::from(self.speed) / BLOCK_SECONDS) as u32;
         let scale = Scale {
             outputs: self.outputs,
             keys: self.keys,
             accounts: 2_000,
-            epoch_blocks,
+            epoch_blocks: self.epoch_blocks() as u32,
             ..Scale::default()
         };
-        let epochs = Preset::Epochs((seconds / EPOCH_SECONDS + 1) as u32);
+        let epochs = Preset::Epochs((seconds / self.epoch_seconds() + 1) as u32);
         let mut scenario = generate(epochs, scale, seed).scenario;
         for event in &mut scenario.events {
             if let Action::Deposit { via, .. } = &mut event.action {
@@ -66,9 +103,22 @@ impl Size {
     }
 }
 
+/// The cluster would quietly take another port, which is wrong if the user has named one. It claims the next port too.
+fn api_address(port: Option<u16>) -> anyhow::Result<SocketAddr> {
+    let usual = node::config::Api::default().listen;
+    let Some(port) = port else { return Ok(usual) };
+    for needed in [port, port + 1] {
+        TcpListener::bind((usual.ip(), needed))
+            .with_context(|| format!("the demo cannot have port {needed}"))?;
+    }
+    Ok((usual.ip(), port).into())
+}
+
 #[tokio::main]
-pub(crate) async fn run(Args { seconds, seed }: Args) -> anyhow::Result<ExitCode> {
-    let size = Size::for_cores(std::thread::available_parallelism().map_or(1, NonZero::get));
+pub(crate) async fn run(Args { seconds, seed, port, size, speed }: Args) -> anyhow::Result<ExitCode> {
+    let size = Size::named(size.unwrap_or_else(SizeName::for_this_machine));
+    let size = Size { speed: speed.unwrap_or(size.speed), ..size };
+    let api_address = api_address(port)?;
     let scenario = Arc::new(size.scenario(seconds, seed));
     let dir = tempfile::Builder::new().prefix("larkspur-demo-").tempdir()?;
     let options = Options {
@@ -78,11 +128,11 @@ pub(crate) async fn run(Args { seconds, seed }: Args) -> anyhow::Result<ExitCode
         nodes: size.nodes,
         speed: size.speed,
         seed,
-        api_address: Some(node::config::Api::default().listen),
+        api_address: Some(api_address),
         derivation: Default::default(),
         measured: None,
     };
-    narrator::introduce(&scenario, &options);
+    narrator::introduce(&scenario, &options, size.epoch_seconds());
 
     let (progress, watched) = watch::channel(Progress::default());
     let narrator = tokio::spawn(narrator::narrate(watched));

@@ -10,12 +10,10 @@ use lab::run::{Options, Phase, Progress};
 use primitives::{Epoch, Sats};
 use tokio::sync::watch;
 
-use super::EPOCH_SECONDS;
-
 const REFRESH: Duration = Duration::from_millis(200);
 const BAR_WIDTH: usize = 24;
 
-pub(super) fn introduce(scenario: &Scenario, options: &Options) {
+pub(super) fn introduce(scenario: &Scenario, options: &Options, epoch_seconds: u64) {
     let (federation, coins) = (scenario.federation, count(scenario.vault_outputs.len()));
     let (keys, vault) = (count(scenario.producers.len()), btc(scenario.vault_outputs.iter().sum()));
     println!("Larkspur's withdrawal network, as real processes on this machine:");
@@ -29,7 +27,7 @@ pub(super) fn introduce(scenario: &Scenario, options: &Options) {
         "Chain time runs {} times faster than yours, and Basalt's blocks come at random.",
         options.speed
     );
-    println!("A new committee is elected about every {EPOCH_SECONDS} s. Ctrl-C stops everything.\n");
+    println!("A new committee is elected about every {epoch_seconds} s. Ctrl-C stops everything.\n");
 }
 
 pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::Result<()> {
