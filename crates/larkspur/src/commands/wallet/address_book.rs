@@ -5,28 +5,44 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use bitcoin::{ScriptBuf, TapNodeHash, XOnlyPublicKey};
-use primitives::{Key, SECP, Sats};
+use api::DepositAddress;
+use bitcoin::hashes::Hash;
+use bitcoin::{ScriptBuf, TapNodeHash};
+use primitives::{Key, Sats};
 use serde::{Deserialize, Serialize};
+use vault::DepositAddresses;
 
 use super::files::text_if_there;
+use super::span::Span;
 
-/// A file beside the key file, with one line of JSON for each address.
+/// A file beside the key file, with one line of JSON for each address or range of customers.
 pub(super) struct AddressBook(PathBuf);
 
-/// What an address is derived from, besides the account.
+/// What an address, or those of some customers, are derived from, besides the account.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub(super) internal_key: Key,
     pub(super) merkle_root: TapNodeHash,
     pub(super) max_fee: Sats,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) customers: Option<Span>,
 }
 
 impl Entry {
+    pub(super) fn of(
+        &DepositAddress { internal_key, merkle_root, max_fee, customer, .. }: &DepositAddress,
+    ) -> Self {
+        Self { internal_key, merkle_root, max_fee, customers: customer.map(Span::one) }
+    }
+
+    /// All the deposit addresses of its signer set.
+    pub(super) fn addresses(&self) -> Option<DepositAddresses> {
+        DepositAddresses::new(self.internal_key, self.merkle_root.to_byte_array())
+    }
+
     /// The address of the vault that this one belongs to.
     pub(super) fn vault(&self) -> Option<ScriptBuf> {
-        let point = XOnlyPublicKey::from_slice(&self.internal_key.0).ok()?;
-        Some(ScriptBuf::new_p2tr(&SECP, point, Some(self.merkle_root)))
+        Some(self.addresses()?.vault_script())
     }
 }
 
@@ -64,8 +80,6 @@ impl AddressBook {
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::hashes::Hash;
-
     use super::*;
 
     #[test]
@@ -76,6 +90,7 @@ mod tests {
             internal_key: Key([1; 32]),
             merkle_root: TapNodeHash::all_zeros(),
             max_fee: Sats(256),
+            customers: Some(Span::one(7)),
         })
         .unwrap();
         let line = fs::read_to_string(&book.0).unwrap();

@@ -3,13 +3,12 @@
 use std::io::IsTerminal;
 
 use api::{DepositAddress, DepositAddressQuery};
-use bitcoin::hashes::Hash;
 use bitcoin::hex::DisplayHex;
-use bitcoin::key::XOnlyPublicKey;
 use bitcoin::{Denomination, ScriptBuf, TxOut, Txid};
-use primitives::{Key, SECP, Sats};
+use primitives::{Epoch, Key, Sats};
 use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
+use vault::{AddressTerms, OWN_NUMBER};
 
 use super::address_book::{AddressBook, Entry};
 use super::{Wallet, with_retries};
@@ -22,9 +21,12 @@ pub(super) struct Args {
     #[arg(group = "how_much")]
     amount: Option<Amount>,
     /// The most that a deposit may be charged. It is rounded down to a power of two, so that the address can be found again from
-    /// the 24 words.
+    /// the 24 words. With --customer, a thousandth of the deposit may be charged if that is more and the market asks for it.
     #[arg(long, value_name = "AMOUNT", conflicts_with = "memo")]
     max_fee: Option<Amount>,
+    /// Show the address of your customer with this number, from 1 up. Each deposit then names its customer.
+    #[arg(long, value_name = "N", conflicts_with_all = ["memo", "wait"])]
+    customer: Option<u32>,
     /// Then wait for a payment, and follow it until it is saved.
     // The comment on `Command` in mod.rs says why every `--wait` is off.
     #[arg(long)]
@@ -61,10 +63,10 @@ struct Instructions {
 
 impl Wallet {
     pub(super) async fn deposit(&self, args: Args) -> anyhow::Result<()> {
-        let (account, amount) = (self.secret()?.key(), args.amount.or(args.faucet));
+        let (account, amount) = (self.owner()?, args.amount.or(args.faucet));
         let Instructions { outputs, json, rows } = match amount.filter(|_| args.memo) {
             Some(amount) => self.with_memo(account, amount).await?,
-            None => self.to_own_address(account, amount, args.max_fee).await?,
+            None => self.to_own_address(account, amount, args.max_fee, args.customer).await?,
         };
         if let Some((_, credential)) = args.faucet.zip(args.credential) {
             let txid = ask_faucet(&args.basalt, credential, outputs).await?;
@@ -79,24 +81,26 @@ impl Wallet {
         account: Key,
         amount: Option<Amount>,
         at_most: Option<Amount>,
+        customer: Option<u32>,
     ) -> anyhow::Result<Instructions> {
         let max_fee = at_most.map(usual_limit).transpose()?;
-        let query = DepositAddressQuery { epoch: None, max_fee, customer: None };
-        let mut to = with_retries(async || self.node.deposit_address(account, query).await).await?;
-        let vault = with_retries(async || self.node.committees().await)
-            .await?
-            .into_iter()
-            .find(|it| it.epoch == to.epoch);
-        if !vault.is_some_and(|vault| is_genuine(&to, account, max_fee, &vault.script)) {
-            let message = "the node's deposit address does not follow from your key and the vault's address";
-            return Err(advise(message, "Do not use this node. Name another with --node.").into());
-        }
+        // Only a plain address keeps to a limit whatever is paid.
+        let customer = customer.or(max_fee.is_none().then_some(OWN_NUMBER));
+        let mut to =
+            self.checked_address(account, DepositAddressQuery { epoch: None, max_fee, customer }).await?;
         if amount.is_some_and(|amount| amount.0 < to.minimum) {
             let message = format!("the least deposit to this address is {}", Amount(to.minimum));
             return Err(advise(message, "Deposit more, or set a lower limit with --max-fee.").into());
         }
-        let DepositAddress { internal_key, merkle_root, max_fee, .. } = to;
-        AddressBook::new(&self.key_file).add(&Entry { internal_key, merkle_root, max_fee })?;
+        let limit = match (amount, customer) {
+            (Some(paid), _) => {
+                Amount(AddressTerms { account, max_fee: to.max_fee, customer }.fee_limit(paid.0)).to_string()
+            }
+            (None, Some(_)) => {
+                format!("{} or a thousandth of the deposit, whichever is more", Amount(to.max_fee))
+            }
+            (None, None) => Amount(to.max_fee).to_string(),
+        };
         let btc = amount.map(|it| format!("?amount={}", it.0.to_amount().display_in(Denomination::Bitcoin)));
         to.uri = format!("bitcoin:{}{}", to.address, btc.unwrap_or_default());
 
@@ -104,13 +108,14 @@ impl Wallet {
             ("", qr_code(&to.uri)?),
             ("address", to.address.clone()),
             ("link", to.uri.clone()),
-            ("fee", format!("about {} now, and never more than {}", Amount(to.fee), Amount(to.max_fee))),
+            ("fee", format!("about {} now, and never more than {limit}", Amount(to.fee))),
             ("least amount", Amount(to.minimum).to_string()),
             (
                 "good for",
                 format!("any number of payments in the next {}", roughly(to.good_for_seconds as f64)),
             ),
         ];
+        rows.extend(customer.filter(|&it| it != OWN_NUMBER).map(|it| ("customer", it.to_string())));
         let waits = "The fee is above your limit, so a payment waits until the market fee rate falls.";
         rows.extend((to.fee > to.max_fee).then(|| ("", waits.into())));
         let unwatched =
@@ -120,6 +125,25 @@ impl Wallet {
         rows.extend((to.watched && !to.copied).then(|| ("", alone.into())));
         let outputs = amount.map(|amount| output(amount.0, &to.script)).into_iter().collect();
         Ok(Instructions { outputs, json: serde_json::to_value(&to)?, rows })
+    }
+
+    /// Has the node watch an address, checks it, and notes it beside the key file.
+    pub(super) async fn checked_address(
+        &self,
+        account: Key,
+        query: DepositAddressQuery,
+    ) -> anyhow::Result<DepositAddress> {
+        let to = with_retries(async || self.node.deposit_address(account, query).await).await?;
+        if !is_genuine(&to, account, query, &self.vault_of(to.epoch).await?) {
+            return Err(not_genuine().into());
+        }
+        AddressBook::new(&self.key_file).add(&Entry::of(&to))?;
+        Ok(to)
+    }
+
+    pub(super) async fn vault_of(&self, epoch: Epoch) -> anyhow::Result<ScriptBuf> {
+        let sets = with_retries(async || self.node.committees().await).await?;
+        Ok(sets.into_iter().find(|it| it.epoch == epoch).ok_or_else(not_genuine)?.script)
     }
 
     async fn with_memo(&self, account: Key, amount: Amount) -> anyhow::Result<Instructions> {
@@ -177,18 +201,24 @@ fn output(value: Sats, script: &ScriptBuf) -> TxOut {
     TxOut { value: value.into(), script_pubkey: script.clone() }
 }
 
-fn usual_limit(at_most: Amount) -> Result<Sats, api::Error> {
+pub(super) fn not_genuine() -> api::Error {
+    let message = "the node's deposit address does not follow from your key and the vault's address";
+    advise(message, "Do not use this node. Name another with --node.")
+}
+
+pub(super) fn usual_limit(at_most: Amount) -> Result<Sats, api::Error> {
     let limit = api::usual_fee_limits().rfind(|&limit| limit <= at_most.0);
     limit.ok_or_else(|| advise(format!("no forward costs as little as {at_most}"), "Raise --max-fee."))
 }
 
 /// Whether only the signers of `vault` and `account` itself can spend from the address, and a restored wallet would find it again.
-fn is_genuine(to: &DepositAddress, account: Key, asked: Option<Sats>, vault: &ScriptBuf) -> bool {
-    let own =
-        vault::DepositAddress::new(to.internal_key, to.merkle_root.to_byte_array(), account, to.max_fee);
-    XOnlyPublicKey::from_slice(&to.internal_key.0)
-        .is_ok_and(|key| ScriptBuf::new_p2tr(&SECP, key, Some(to.merkle_root)) == *vault)
-        && own.is_some_and(|own| *own.script_pubkey() == to.script)
+fn is_genuine(to: &DepositAddress, account: Key, query: DepositAddressQuery, vault: &ScriptBuf) -> bool {
+    let DepositAddressQuery { max_fee: asked, customer, .. } = query;
+    let terms = AddressTerms { account, max_fee: to.max_fee, customer };
+    Entry::of(to)
+        .addresses()
+        .is_some_and(|set| set.vault_script() == *vault && *set.of(terms).script_pubkey() == to.script)
+        && to.customer == customer
         && api::address_of(&to.script).as_ref() == Some(&to.address)
         && api::usual_fee_limits().any(|limit| limit == to.max_fee && asked.is_none_or(|it| it == limit))
 }
@@ -203,7 +233,9 @@ fn qr_code(text: &str) -> anyhow::Result<String> {
 #[cfg(test)]
 mod tests {
     use bitcoin::TapNodeHash;
-    use primitives::{Epoch, SecretKey};
+    use bitcoin::hashes::Hash;
+    use bitcoin::key::XOnlyPublicKey;
+    use primitives::{SECP, SecretKey};
 
     use super::*;
 
@@ -212,7 +244,14 @@ mod tests {
     }
 
     fn answer(internal_key: Key, account: Key, max_fee: Sats) -> DepositAddress {
-        let own = vault::DepositAddress::new(internal_key, [7; 32], account, max_fee).unwrap();
+        answer_with(internal_key, AddressTerms::plain(account, max_fee))
+    }
+
+    fn answer_with(
+        internal_key: Key,
+        terms @ AddressTerms { max_fee, customer, .. }: AddressTerms,
+    ) -> DepositAddress {
+        let own = vault::DepositAddresses::new(internal_key, [7; 32]).unwrap().of(terms);
         DepositAddress {
             account: key("alice"),
             epoch: Epoch(1),
@@ -221,7 +260,7 @@ mod tests {
             uri: String::new(),
             fee: Sats::ZERO,
             max_fee,
-            customer: None,
+            customer,
             minimum: max_fee,
             good_for_seconds: 0,
             watched: true,
@@ -232,7 +271,7 @@ mod tests {
     }
 
     #[test]
-    fn an_address_with_another_account_vault_or_limit_is_refused() {
+    fn an_address_with_another_account_vault_limit_or_customer_is_refused() {
         let (signers, alice, thief, limit) = (key("signers"), key("alice"), key("thief"), Sats(4_096));
         let honest = answer(signers, alice, limit);
         let vault = ScriptBuf::new_p2tr(
@@ -241,15 +280,17 @@ mod tests {
             Some(honest.merkle_root),
         );
 
-        assert!(is_genuine(&honest, alice, Some(limit), &vault));
-        assert!(!is_genuine(&honest, alice, Some(Sats(2_048)), &vault));
+        let asking = |max_fee| DepositAddressQuery { max_fee, ..DepositAddressQuery::default() };
+        assert!(is_genuine(&honest, alice, asking(Some(limit)), &vault));
+        assert!(!is_genuine(&honest, alice, asking(Some(Sats(2_048))), &vault));
         for forged in [
             answer(signers, thief, limit),
             answer(thief, alice, limit),
+            answer_with(signers, AddressTerms::numbered(alice, limit, 0)),
             answer(signers, alice, Sats(4_097)),
             DepositAddress { address: answer(thief, thief, limit).address, ..honest },
         ] {
-            assert!(!is_genuine(&forged, alice, None, &vault), "{forged:?}");
+            assert!(!is_genuine(&forged, alice, asking(None), &vault), "{forged:?}");
         }
     }
 }

@@ -4,29 +4,31 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use api::{Committee, Deposit, DepositState, MAX_PAGE, PageQuery, Status};
-use bitcoin::ScriptBuf;
-use bitcoin::hashes::Hash;
 use chain::Genesis;
-use primitives::{BasaltHeight, Key, Sats};
+use primitives::{BasaltHeight, Epoch, Key};
 use rayon::prelude::*;
-use vault::{DepositAddress, Federation, Member, SignerSet, Vault};
+use vault::{CUSTOMER_FEE_LIMIT, DepositAddresses, Federation, Member, OWN_NUMBER, SignerSet, Vault};
 
-use super::Args;
+use super::Search;
+use super::addresses::{Addresses, Series};
 use super::vaults::Vaults;
 use crate::commands::wallet::address_book::{AddressBook, Entry};
+use crate::commands::wallet::deposit::usual_limit;
 use crate::commands::wallet::progress::Progress;
+use crate::commands::wallet::span::Span;
 use crate::commands::wallet::{RETRY_AFTER, Wallet, with_retries};
 use crate::output::explain;
 
 /// A node is not ready for a moment whenever it reads a Basalt block or derives an address.
 const TRIES_FOR_A_READY_NODE: usize = 5;
 
-pub(super) type Addresses = BTreeMap<ScriptBuf, DepositAddress>;
-
 /// Where to look for payments.
-#[derive(Default)]
 pub(super) struct Leads {
     pub(super) addresses: Addresses,
+    /// The signer sets to which the owner has confined the search.
+    pub(super) epochs: Option<Span>,
+    /// The customers that the owner has named.
+    pub(super) customers: Option<Span>,
     pub(super) vaults: Vaults,
     /// The payments that the node knows.
     pub(super) known: Vec<Deposit>,
@@ -40,8 +42,12 @@ pub(super) struct Leads {
 }
 
 impl Wallet {
-    pub(super) async fn leads(&self, account: Key, args: &Args) -> anyhow::Result<Leads> {
-        if args.without_node { self.noted_leads(account) } else { self.leads_from_node(account, args).await }
+    pub(super) async fn leads(&self, account: Key, args: &Search) -> anyhow::Result<Leads> {
+        if args.without_node {
+            self.noted_leads(account, args)
+        } else {
+            self.leads_from_node(account, args).await
+        }
     }
 
     async fn becomes_ready(&self) -> bool {
@@ -54,17 +60,23 @@ impl Wallet {
         self.node.vault().await.is_ok()
     }
 
-    fn noted_leads(&self, account: Key) -> anyhow::Result<Leads> {
+    fn noted_leads(&self, account: Key, args: &Search) -> anyhow::Result<Leads> {
         let noted = AddressBook::new(&self.key_file).read()?;
         ensure!(!noted.is_empty(), "this wallet has noted no deposit address, so it needs a node");
         Ok(Leads {
-            addresses: derive_noted(&noted, account, &BTreeSet::new()),
+            addresses: Addresses::derive(account, searched(std::iter::empty(), &noted, args))?,
+            epochs: None,
+            customers: args.customers,
             vaults: Vaults::new(noted.iter().filter_map(Entry::vault)),
-            ..Leads::default()
+            known: Vec::new(),
+            is_current: false,
+            status: None,
+            first_block: BasaltHeight::default(),
+            block_seconds: None,
         })
     }
 
-    async fn leads_from_node(&self, account: Key, args: &Args) -> anyhow::Result<Leads> {
+    async fn leads_from_node(&self, account: Key, args: &Search) -> anyhow::Result<Leads> {
         let genesis = self.node.genesis().await?;
         // A scan finds the payments itself, so it must work while the devices are down and no node is ready.
         let is_behind = args.scan.is_some() && !self.becomes_ready().await;
@@ -77,7 +89,8 @@ impl Wallet {
             if is_behind { self.node.known_committees().await } else { self.node.committees().await }
         };
         let mut sets = with_retries(sets).await?;
-        let noted = if args.scan.is_some() { AddressBook::new(&self.key_file).read()? } else { Vec::new() };
+        let mut noted =
+            if args.scan.is_some() { AddressBook::new(&self.key_file).read()? } else { Vec::new() };
         let vaults = Vaults::new(
             sets.iter().map(|set| set.script.clone()).chain(noted.iter().filter_map(Entry::vault)),
         );
@@ -93,12 +106,24 @@ impl Wallet {
         };
         known.retain(|it| matches!(it.state, DepositState::Received | DepositState::NotForwarded));
         sets.retain(|set| args.scan.is_some() || known.iter().any(|it| it.epoch == Some(set.epoch)));
-        let unusual = known.iter().filter_map(|it| it.max_fee).chain(args.max_fee.map(|it| it.0));
-        let limits = api::usual_fee_limits().chain(unusual).collect();
-        let mut addresses = derive(&genesis, &sets, account, &limits)?;
-        addresses.extend(derive_noted(&noted, account, &limits));
+        if let Some(epochs) = args.epochs {
+            sets.retain(|set| epochs.numbers().contains(&set.epoch.0));
+            ensure!(!sets.is_empty(), "the node knows no signer set of the epochs {epochs}");
+            noted.retain(|it| it.vault().is_some_and(|vault| sets.iter().any(|set| set.script == vault)));
+        }
+        let sets = derive(&genesis, &sets)?;
+        let mut series = searched(sets.values().copied(), &noted, args);
+        series.extend(known.iter().filter_map(|it| {
+            Some(Series {
+                set: *sets.get(&it.epoch?)?,
+                max_fee: it.max_fee?,
+                customers: it.customer.map(Span::one),
+            })
+        }));
         Ok(Leads {
-            addresses,
+            addresses: Addresses::derive(account, series)?,
+            epochs: args.epochs,
+            customers: args.customers,
             vaults,
             known,
             is_current: !is_behind,
@@ -120,13 +145,8 @@ impl Wallet {
     }
 }
 
-/// The account's addresses under each of `sets`, with each of `limits`.
-fn derive(
-    genesis: &Genesis,
-    sets: &[Committee],
-    account: Key,
-    limits: &BTreeSet<Sats>,
-) -> anyhow::Result<Addresses> {
+/// What the deposit addresses of each of `sets` are derived from.
+fn derive(genesis: &Genesis, sets: &[Committee]) -> anyhow::Result<BTreeMap<Epoch, DepositAddresses>> {
     let mut progress = Progress::new();
     if !sets.is_empty() {
         progress.show((), "deriving old addresses, which takes up to a second for each epoch".into());
@@ -137,19 +157,35 @@ fn derive(
         let federation = Federation::new(set.devices.clone(), normal, emergency)?;
         let vault = Vault::new(SignerSet::new(set.epoch, federation, members, set.deadline)?);
         ensure!(*vault.script_pubkey() == set.script, "the signers of {} do not give its address", set.epoch);
-        Ok(Vec::from_iter(limits.iter().map(|&limit| vault.deposit_address(account, limit))))
+        Ok((set.epoch, vault.deposit_addresses()))
     };
-    let addresses = sets.par_iter().map(derive).collect::<anyhow::Result<Vec<_>>>()?;
-    Ok(addresses.into_iter().flatten().map(|it| (it.script_pubkey().into(), it)).collect())
+    sets.par_iter().map(derive).collect()
 }
 
-/// The `noted` addresses, and those of the same sets with each of `limits`.
-fn derive_noted(noted: &[Entry], account: Key, limits: &BTreeSet<Sats>) -> Addresses {
-    let mut parts = BTreeSet::new();
-    for it in noted {
-        let root = it.merkle_root.to_byte_array();
-        parts.extend(limits.iter().chain([&it.max_fee]).map(|&limit| (it.internal_key, root, limit)));
+/// The `noted` addresses, and those that a scan tries at their sets and at `sets`.
+fn searched(
+    sets: impl Iterator<Item = DepositAddresses>,
+    noted: &[Entry],
+    args: &Search,
+) -> BTreeSet<Series> {
+    let as_noted = |it: &Entry| {
+        let instead = args.customers.filter(|_| it.customers.is_some_and(|noted| noted.last != OWN_NUMBER));
+        Some(Series { set: it.addresses()?, max_fee: it.max_fee, customers: instead.or(it.customers) })
+    };
+    let mut series = BTreeSet::from_iter(noted.iter().filter_map(as_noted));
+    let chosen = args.max_fee.map(|it| it.0);
+    for set in sets.chain(noted.iter().filter_map(Entry::addresses)) {
+        for max_fee in api::usual_fee_limits().chain(chosen) {
+            series.extend([None, Some(Span::one(OWN_NUMBER))].map(|customers| Series {
+                set,
+                max_fee,
+                customers,
+            }));
+        }
+        // `wallet addresses` rounds a limit down, and the API does not.
+        let rounded = args.max_fee.and_then(|it| usual_limit(it).ok());
+        let limits = [CUSTOMER_FEE_LIMIT].into_iter().chain(chosen).chain(rounded);
+        series.extend(limits.map(|max_fee| Series { set, max_fee, customers: args.customers }));
     }
-    let derive = |(key, root, limit)| DepositAddress::new(key, root, account, limit);
-    parts.into_iter().filter_map(derive).map(|it| (it.script_pubkey().into(), it)).collect()
+    series
 }

@@ -1,6 +1,8 @@
 //! Taking back payments that were not forwarded. It needs nothing but the account's key.
 
+mod addresses;
 mod leads;
+mod redeposit;
 mod report;
 mod scan;
 mod vaults;
@@ -19,6 +21,7 @@ use self::leads::Leads;
 use self::report::{Attempt, Outcome};
 use self::scan::Scan;
 use super::Wallet;
+use super::span::Span;
 use super::spend::{Consent, Payee, Spend, check_link, pays_the_vault};
 use crate::amount::Amount;
 use crate::output::advise;
@@ -30,6 +33,13 @@ const DUST_RATE: FeeRate = FeeRate::from_sat_per_kvb(1_000);
 pub(super) struct Args {
     /// The Basalt address that gets the money.
     address: String,
+    #[command(flatten)]
+    search: Search,
+}
+
+/// Which payments to look for, and what to pay for moving them.
+#[derive(clap::Args)]
+pub(super) struct Search {
     /// Read Basalt's blocks, from genesis or from this height, to find payments that the node does not know.
     #[arg(long, value_name = "HEIGHT", num_args = 0..=1, require_equals = true, default_missing_value = "0")]
     scan: Option<u32>,
@@ -37,7 +47,13 @@ pub(super) struct Args {
     /// is up to date, since nothing else shows whether your Basalt server lags.
     #[arg(long, value_name = "HEIGHT", requires = "scan")]
     through: Option<u32>,
-    /// Also look for addresses with this fee limit, if you chose one that is not a power of two.
+    /// Look for the addresses of these customers, such as 1-5000. The default is those that this wallet has shown.
+    #[arg(long, value_name = "FIRST-LAST", requires = "scan")]
+    customers: Option<Span>,
+    /// Look only at the signer sets of these epochs, such as 30-45.
+    #[arg(long, value_name = "FIRST-LAST", requires = "scan", conflicts_with = "without_node")]
+    epochs: Option<Span>,
+    /// Also look for addresses with this fee limit: one that is not a power of two, or for --customers any but 32768sat.
     #[arg(long, value_name = "AMOUNT", requires = "scan")]
     max_fee: Option<Amount>,
     /// The fee rate in sat/vB, from 0.1 up. The default is the Basalt server's estimate. To raise it, run the command again with a higher one.
@@ -49,7 +65,7 @@ pub(super) struct Args {
     /// --scan and --fee-rate.
     // It reclaims while every node is down; there is no gain to measure. It is off because it misses any address that this
     // machine did not note. Use it only when no node answers. See journal/bug-59-reclaim-without-devices.md.
-    #[arg(long, requires_all = ["scan", "fee_rate"], conflicts_with = "max_fee")]
+    #[arg(long, requires_all = ["scan", "fee_rate"])]
     without_node: bool,
     /// The Basalt server that checks the payments and broadcasts the reclaims.
     #[arg(
@@ -75,59 +91,27 @@ fn parse_rate(typed: &str) -> Result<FeeRate, &'static str> {
 }
 
 impl Wallet {
-    pub(super) async fn reclaim(&self, args: Args) -> anyhow::Result<()> {
-        let (secret, to) = (self.secret()?, args.address.parse::<api::Recipient>()?);
+    pub(super) async fn reclaim(&self, Args { address, search: args }: Args) -> anyhow::Result<()> {
+        let (secret, to) = (self.secret()?, address.parse::<api::Recipient>()?);
         check_link(&to, None)?;
         Payee::Address(&to.script).check()?;
         let sender = Sender::new(secret, &args).await?;
         let mut leads = self.leads(sender.secret.key(), &args).await?;
         self.rule_out_the_vault(&to.script, &leads, &args).await?;
 
-        let tip = sender.basalt.height().await.context("asking Basalt for its height")?;
-        let mut payments = BTreeSet::from_iter(leads.known.iter().map(|it| OutPoint::new(it.txid, it.vout)));
-        let scan = match args.scan {
-            Some(from) if from > tip.0 => {
-                let problem = format!(
-                    "no block was read: the scan starts at height {from}, and your Basalt server ends at {}",
-                    tip.0
-                );
-                return Err(advise(problem, "Give a lower height, or --scan without one.").into());
-            }
-            Some(from) => Some(
-                Scan::run(&sender.basalt, BasaltHeight(from), args.through.map(BasaltHeight), &mut leads)
-                    .await?,
-            ),
-            None => None,
-        };
-        payments.extend(scan.iter().flat_map(|it| &it.payments));
+        let Found { unspent, mut outcomes, scan } = sender.find(&args, &mut leads).await?;
         if leads.vaults.contains(&to.script) {
             return Err(pays_the_vault().into());
         }
-
-        let (mut unspent, mut outcomes) = (Vec::new(), Vec::new());
-        for outpoints in Vec::from_iter(payments).chunks(MAX_PAGE) {
-            unspent.extend(sender.basalt.unspent(outpoints).await?);
-        }
-        // Any other payment that Basalt does not show is spent.
-        for payment in leads.known.iter().filter(|it| it.basalt_height > Some(tip)) {
-            let deposit = OutPoint::new(payment.txid, payment.vout);
-            if unspent.iter().all(|(utxo, _)| utxo.outpoint != deposit) {
-                let result =
-                    Attempt::Refused { reason: "your Basalt server has not reached its block".into() };
-                outcomes.push(Outcome { deposit, paid: payment.paid.unwrap_or_default(), result });
-            }
-        }
         // Nothing may fail once a reclaim is sent, or the user would not be told of it.
-        for (utxo, _) in unspent {
-            let Some(address) = leads.addresses.get(&utxo.output.script_pubkey) else { continue };
-            let result = sender.send(address, &utxo, &to.script).await;
-            outcomes.push(Outcome { deposit: utxo.outpoint, paid: utxo.output.value.into(), result });
+        for (address, utxo) in &unspent {
+            outcomes.push(Outcome::of(address, utxo, sender.send(address, utxo, &to.script, None).await));
         }
         report::report(self.output, &outcomes, leads.block_seconds, scan.as_ref())
     }
 
     /// Only a node that is up to date, or a scan from genesis, knows all the vault's addresses. Each of them is Taproot.
-    async fn rule_out_the_vault(&self, to: &ScriptBuf, leads: &Leads, args: &Args) -> anyhow::Result<()> {
+    async fn rule_out_the_vault(&self, to: &ScriptBuf, leads: &Leads, args: &Search) -> anyhow::Result<()> {
         if leads.vaults.contains(to) {
             return Err(pays_the_vault().into());
         }
@@ -152,6 +136,14 @@ impl Wallet {
     }
 }
 
+/// What a search has turned up.
+struct Found {
+    unspent: Vec<(DepositAddress, Utxo)>,
+    /// The payments that the node knows and Basalt does not show yet.
+    outcomes: Vec<Outcome>,
+    scan: Option<Scan>,
+}
+
 /// Signs and broadcasts reclaims at one fee rate.
 struct Sender {
     basalt: node::basalt::Client,
@@ -162,7 +154,7 @@ struct Sender {
 }
 
 impl Sender {
-    async fn new(secret: SecretKey, args: &Args) -> anyhow::Result<Self> {
+    async fn new(secret: SecretKey, args: &Search) -> anyhow::Result<Self> {
         let basalt = node::basalt::Client::connect(&args.basalt).await?;
         // A Larkspur node could name a rate that burns the payment.
         let (rate, market_rate) = match (args.fee_rate, basalt.market_rate().await) {
@@ -176,7 +168,54 @@ impl Sender {
         Ok(Self { basalt, secret, rate, market_rate, consent: args.consent })
     }
 
-    async fn send(&self, address: &DepositAddress, utxo: &Utxo, to: &ScriptBuf) -> Attempt {
+    async fn find(&self, args: &Search, leads: &mut Leads) -> anyhow::Result<Found> {
+        let tip = self.basalt.height().await.context("asking Basalt for its height")?;
+        let mut payments = BTreeSet::from_iter(leads.known.iter().map(|it| OutPoint::new(it.txid, it.vout)));
+        let scan = match args.scan {
+            Some(from) if from > tip.0 => {
+                let problem = format!(
+                    "no block was read: the scan starts at height {from}, and your Basalt server ends at {}",
+                    tip.0
+                );
+                return Err(advise(problem, "Give a lower height, or --scan without one.").into());
+            }
+            Some(from) => Some(
+                Scan::run(&self.basalt, BasaltHeight(from), args.through.map(BasaltHeight), leads).await?,
+            ),
+            None => None,
+        };
+        payments.extend(scan.iter().flat_map(|it| &it.payments));
+
+        let (mut unspent, mut outcomes) = (Vec::new(), Vec::new());
+        for outpoints in Vec::from_iter(payments).chunks(MAX_PAGE) {
+            unspent.extend(self.basalt.unspent(outpoints).await?);
+        }
+        // Any other payment that Basalt does not show is spent.
+        for payment in leads.known.iter().filter(|it| it.basalt_height > Some(tip)) {
+            let deposit = OutPoint::new(payment.txid, payment.vout);
+            if unspent.iter().all(|(utxo, _)| utxo.outpoint != deposit) {
+                let result =
+                    Attempt::Refused { reason: "your Basalt server has not reached its block".into() };
+                outcomes.push(Outcome {
+                    deposit,
+                    paid: payment.paid.unwrap_or_default(),
+                    customer: payment.customer,
+                    result,
+                });
+            }
+        }
+        let own = |(utxo, _): (Utxo, _)| Some((leads.addresses.get(&utxo.output.script_pubkey)?, utxo));
+        Ok(Found { unspent: unspent.into_iter().filter_map(own).collect(), outcomes, scan })
+    }
+
+    /// `charge` is what will be taken from the money at `to`, if that is a deposit address.
+    async fn send(
+        &self,
+        address: &DepositAddress,
+        utxo: &Utxo,
+        to: &ScriptBuf,
+        charge: Option<Sats>,
+    ) -> Attempt {
         let (basalt, paid) = (&self.basalt, Sats::from(utxo.output.value));
         let reclaim = |to: &ScriptBuf, fee| {
             let output = TxOut { value: paid.saturating_sub(fee).into(), script_pubkey: to.clone() };
@@ -197,6 +236,9 @@ impl Sender {
             };
         }
         let (amount, market_fee) = (paid.saturating_sub(fee), self.market_rate.map(|rate| fee_for(to, rate)));
+        if charge.is_some_and(|charge| amount <= charge) {
+            return Attempt::TooSmall;
+        }
         let spend =
             Spend { to: Payee::Address(to), amount, fee, max_fee: None, market_fee, funds: Some(paid) };
         if let Err(refusal) = spend.approve(self.consent) {

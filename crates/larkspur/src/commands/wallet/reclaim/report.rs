@@ -1,9 +1,10 @@
 //! Telling the owner what became of each payment, and how far the search went.
 
 use bitcoin::{OutPoint, Txid};
+use cosign::basalt::Utxo;
 use primitives::Sats;
 use serde::Serialize;
-use vault::RECLAIM_AFTER_BLOCKS;
+use vault::{DepositAddress, OWN_NUMBER, RECLAIM_AFTER_BLOCKS};
 
 use super::scan::{Heights, Scan};
 use crate::amount::Amount;
@@ -17,8 +18,20 @@ const TRY_LATER: &str = "Run the command again later, unless `larkspur wallet de
 pub(super) struct Outcome {
     pub(super) deposit: OutPoint,
     pub(super) paid: Sats,
+    pub(super) customer: Option<u32>,
     #[serde(flatten)]
     pub(super) result: Attempt,
+}
+
+impl Outcome {
+    pub(super) fn of(address: &DepositAddress, utxo: &Utxo, result: Attempt) -> Self {
+        Self {
+            deposit: utxo.outpoint,
+            paid: utxo.output.value.into(),
+            customer: address.terms().customer,
+            result,
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -45,6 +58,8 @@ pub(super) enum Attempt {
     },
     /// It cannot be reclaimed now, and could be only at a very low fee rate. Any stranger can send such dust, so it does not count as money left behind.
     Dust,
+    /// It could be reclaimed, but deposited again it could not pay for its forward. That too does not count as money left behind.
+    TooSmall,
 }
 
 /// An outcome as programs get it.
@@ -108,7 +123,7 @@ fn show(
     output.show(&entries, &Vec::from_iter(lines.into_iter().map(|line| ("", line))))
 }
 
-fn line(Outcome { deposit, paid, result }: &Outcome, block_seconds: Option<f64>) -> String {
+fn line(Outcome { deposit, paid, customer, result }: &Outcome, block_seconds: Option<f64>) -> String {
     let result = match result {
         Attempt::Sent { txid, fee } => format!("is sent back by {txid}, for a fee of {fee}"),
         Attempt::MaybeSent { txid, reason } => format!("may have been sent back by {txid}: {reason}"),
@@ -124,9 +139,14 @@ fn line(Outcome { deposit, paid, result }: &Outcome, block_seconds: Option<f64>)
             )
         }
         Attempt::Refused { reason } => format!("cannot be reclaimed now: {reason}"),
+        Attempt::TooSmall => {
+            "could not pay for its forward, and is left for `larkspur wallet reclaim`".into()
+        }
         Attempt::Dust => format!(
             "is dust, and is left. After {RECLAIM_AFTER_BLOCKS} blocks, --fee-rate 0.1 can send it to a P2WPKH address"
         ),
     };
-    format!("{} at {deposit} {result}", Amount(*paid))
+    let whose =
+        customer.filter(|&it| it != OWN_NUMBER).map(|it| format!(" of customer {it}")).unwrap_or_default();
+    format!("{}{whose} at {deposit} {result}", Amount(*paid))
 }

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::leads::Leads;
 use crate::commands::wallet::progress::Progress;
+use crate::commands::wallet::span::Span;
 use crate::output::advise;
 
 const ASK_ANOTHER: &str = "Run the command again with a node that is up to date.";
@@ -30,6 +31,9 @@ pub(super) struct Scan {
     is_partial: bool,
     /// Whether it looked only for the addresses that this wallet has noted.
     is_of_noted: bool,
+    /// The signer sets to which its owner has confined it.
+    epochs: Option<Span>,
+    customers: Option<Span>,
     /// Why it may have missed a payment that it was asked to find, and what to do.
     pub(super) blind_spot: Option<(&'static str, &'static str)>,
 }
@@ -52,7 +56,7 @@ impl Scan {
             for tx in &block.transactions {
                 leads.vaults.follow(tx);
                 let own =
-                    (0..).zip(&tx.outputs).filter(|(_, it)| leads.addresses.contains_key(&it.script_pubkey));
+                    (0..).zip(&tx.outputs).filter(|(_, it)| leads.addresses.get(&it.script_pubkey).is_some());
                 payments.extend(own.map(|(vout, _)| OutPoint::new(tx.txid, vout)));
             }
             through = Some(height);
@@ -71,6 +75,8 @@ impl Scan {
             heights: Heights { from, through },
             is_partial,
             is_of_noted: leads.status.is_none(),
+            epochs: leads.epochs,
+            customers: leads.customers,
             blind_spot,
         })
     }
@@ -85,7 +91,15 @@ impl Scan {
         } else {
             ""
         };
-        format!("The scan read Basalt's blocks {} to {}{addresses}{rest}", from.0, through.0)
+        let epochs = self.epochs.map(|it| format!(", only for epochs {it}")).unwrap_or_default();
+        let customers = self.customers.map_or(
+            "Without --customers, it finds only those customers' addresses that this wallet has shown".into(),
+            |it| format!("It looked for the customers {it}"),
+        );
+        format!(
+            "The scan read Basalt's blocks {} to {}{addresses}{epochs}{rest}. {customers}",
+            from.0, through.0
+        )
     }
 }
 

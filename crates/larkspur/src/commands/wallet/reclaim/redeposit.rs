@@ -1,0 +1,58 @@
+//! Bringing a late payment back in: a reclaim that pays the same customer's present deposit address.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use api::{AnnounceDeposit, DepositAddressQuery, DepositState};
+use bitcoin::OutPoint;
+use primitives::Bech32Key;
+use vault::RECLAIM_AFTER_BLOCKS;
+
+use super::report::{self, Attempt, Outcome};
+use super::{Search, Sender};
+use crate::commands::wallet::{Wallet, with_retries};
+use crate::output::advise;
+
+impl Wallet {
+    pub(in crate::commands::wallet) async fn redeposit(&self, args: Search) -> anyhow::Result<()> {
+        if args.without_node {
+            let problem = "a redeposit needs a node, which names the present deposit addresses";
+            return Err(advise(problem, "Leave out --without-node, or use `larkspur wallet reclaim`.").into());
+        }
+        let sender = Sender::new(self.secret()?, &args).await?;
+        let account = sender.secret.key();
+        let mut leads = self.leads(account, &args).await?;
+        let mut found = sender.find(&args, &mut leads).await?;
+        // An exchange always has some payments that are on their way in. They are not left behind.
+        let on_time = leads.known.iter().filter(|it| it.state == DepositState::Received);
+        let on_time = BTreeSet::from_iter(on_time.map(|it| OutPoint::new(it.txid, it.vout)));
+        found.unspent.retain(|(_, it)| !on_time.contains(&it.outpoint));
+        found.outcomes.retain(|it| !on_time.contains(&it.deposit));
+
+        let ripe = found.unspent.iter().filter(|(_, it)| it.confirmations >= RECLAIM_AFTER_BLOCKS.into());
+        let mut fresh = BTreeMap::new();
+        for customer in BTreeSet::from_iter(ripe.map(|(address, _)| address.terms().customer)) {
+            let query = DepositAddressQuery { customer, ..DepositAddressQuery::default() };
+            fresh.insert(customer, self.checked_address(account, query).await?);
+        }
+        // Nothing may fail once a reclaim is sent, or the user would not be told of it.
+        for (address, utxo) in &found.unspent {
+            let customer = address.terms().customer;
+            let to = fresh.get(&customer);
+            // A payment for which there is no fresh address is too young, and nothing is sent.
+            let (script, charge) =
+                to.map_or((&utxo.output.script_pubkey, None), |to| (&to.script, Some(to.fee)));
+            let result = sender.send(address, utxo, script, charge).await;
+            if let (&Attempt::Sent { txid, .. }, Some(to)) = (&result, to.filter(|to| !to.watched)) {
+                let (account, epoch, max_fee) = (Bech32Key(account), Some(to.epoch), Some(to.max_fee));
+                let payment = AnnounceDeposit { txid, account, vout: Some(0), epoch, max_fee, customer };
+                if let Err(error) = with_retries(async || self.node.announce_deposit(payment).await).await {
+                    eprintln!(
+                        "warning: the node does not watch for {txid}, so announce it once it is mined: {error}"
+                    );
+                }
+            }
+            found.outcomes.push(Outcome::of(address, utxo, result));
+        }
+        report::report(self.output, &found.outcomes, leads.block_seconds, found.scan.as_ref())
+    }
+}

@@ -1,0 +1,84 @@
+//! One account that takes deposits for many customers.
+
+use api::{DepositAddress, DepositCause, DepositState};
+use primitives::Sats;
+use serde_json::from_value;
+
+use crate::deposits::{address, pay, reaches, with_basalt_paused};
+use crate::network::{Network, RECIPIENT, until};
+
+const COIN: Sats = Sats(1_000_000);
+
+async fn wallets_address(network: &Network, options: &[&str]) -> DepositAddress {
+    from_value(network.run(&[&["wallet", "deposit"], options].concat()).await.unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn a_large_payment_to_a_default_address_is_credited_after_a_rise_in_fees() {
+    let network = Network::running().await;
+    let (node, basalt, large) = (network.client("device-1"), network.basalt(), Sats(500_000_000));
+    let of_api = address(&node, network.key("wallet"), None).await;
+    let of_wallet = wallets_address(&network, &[]).await;
+    assert_eq!((of_api.customer, of_wallet.customer), (None, Some(0)));
+
+    for (to, sat_per_vb, fees) in [(of_api, 20, 4_097..=32_768), (of_wallet, 200, 32_769..=500_000)] {
+        basalt.set_market_rate(f64::from(sat_per_vb).try_into().unwrap()).await.unwrap();
+        let saved = reaches(&node, pay(&network, &[(&to.script, large)]).await, DepositState::Saved).await;
+        assert!(fees.contains(&(large.0 - saved.amount.unwrap().0)), "{saved:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_late_payment_is_deposited_again_for_the_same_customer() {
+    let network = with_basalt_paused().await;
+    let (node, basalt) = (network.client("device-1"), network.basalt());
+    let old = wallets_address(&network, &["--customer", "7"]).await;
+    basalt.resume().await.unwrap();
+    let has_expired = |it: &api::VaultSummary| it.forwarding.iter().all(|&epoch| epoch > old.epoch);
+    until("the address has expired", async || node.vault().await.ok().filter(has_expired)).await;
+    let late = pay(&network, &[(&old.script, COIN)]).await;
+    let stuck = reaches(&node, late, DepositState::NotForwarded).await;
+    assert_eq!((stuck.customer, stuck.problem.unwrap().cause), (Some(7), DepositCause::SetRetired));
+
+    let early = network.run(&["wallet", "redeposit"]).await.unwrap_err();
+    assert!(early.message.contains("of customer 7") && early.message.contains("only after"), "{early:?}");
+
+    basalt.mine(1_008).await.unwrap();
+    until("it is ripe", async || node.deposits(late).await.ok().filter(|it| it[0].confirmations >= 1_008))
+        .await;
+    let sent = network.run(&["wallet", "redeposit"]).await.unwrap()[0].take();
+
+    let saved = reaches(&node, from_value(sent["txid"].clone()).unwrap(), DepositState::Saved).await;
+    let rest = COIN.saturating_sub(from_value(sent["fee"].clone()).unwrap());
+    assert_eq!((saved.customer, saved.paid), (Some(7), Some(rest)));
+    assert_eq!(reaches(&node, late, DepositState::Reclaimed).await.spent_by, Some(saved.txid));
+}
+
+#[tokio::test]
+async fn a_customers_address_that_was_derived_offline_is_found_by_its_number() {
+    let network = with_basalt_paused().await;
+    let (node, basalt) = (network.client("device-1"), network.basalt());
+    let own = address(&node, network.key("wallet"), None).await;
+    let set = vault::DepositAddresses::new(own.internal_key, *own.merkle_root.as_ref()).unwrap();
+    let script_of = |customer| {
+        let terms = vault::AddressTerms::numbered(own.account, vault::CUSTOMER_FEE_LIMIT, customer);
+        set.of(terms).script_pubkey().to_owned()
+    };
+    let announced = pay(&network, &[(&script_of(41), COIN)]).await.to_string();
+    let forgotten = pay(&network, &[(&script_of(42), COIN)]).await;
+    basalt.mine(1).await.unwrap();
+
+    assert_eq!(
+        network.run(&["wallet", "announce", &announced]).await.unwrap_err().code,
+        api::ErrorCode::NotFound
+    );
+    let known = network.run(&["wallet", "announce", &announced, "--customer", "41"]).await.unwrap();
+    assert_eq!(known[0]["customer"], 41);
+
+    basalt.mine(1_008).await.unwrap();
+    let scan = async |customers| {
+        let command = network.command(&["wallet", "reclaim", RECIPIENT, "--scan", "--customers", customers]);
+        network.output(command).await.1.contains(&format!("of customer 42 at {forgotten}:0 is sent back"))
+    };
+    assert_eq!([scan("43-50").await, scan("42-50").await], [false, true]);
+}
