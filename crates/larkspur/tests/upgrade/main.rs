@@ -4,6 +4,7 @@
 mod references;
 mod released;
 mod stores;
+mod wallets;
 
 use std::fs;
 

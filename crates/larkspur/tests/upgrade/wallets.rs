@@ -1,0 +1,54 @@
+//! Wallets whose files the release wrote, with payments that are open, cancelled and recorded.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::released::Released;
+use crate::{RECIPIENT, is_paid, payments, text};
+
+async fn wallet(network: &Released, name: &str, command: &[&str]) -> Result<Value, Value> {
+    let key = format!("{name}.key");
+    let (succeeded, said) = network.run(&[&["wallet", "--key", &key], command, &["--wait"]].concat()).await;
+    if succeeded { Ok(said) } else { Err(said) }
+}
+
+#[tokio::test]
+async fn no_command_from_before_the_upgrade_pays_twice_or_pays_what_was_cancelled() {
+    let mut network = Released::unpack().await;
+    network.upgrade().await;
+    let id = |name| network.told(name)["id"].clone();
+    let rent = async |name, amount| {
+        wallet(&network, name, &["withdraw", amount, RECIPIENT, "--reference", "rent"]).await
+    };
+
+    network.until("follower", &format!("requests/{}", text(&id("unsaved"))), is_paid).await;
+    let refusal = wallet(&network, "wallet", &["withdraw", "1000003sat", RECIPIENT]).await.unwrap_err();
+    assert!(text(&refusal["message"]).contains(text(&id("unsaved"))), "{refusal}");
+
+    // Every node lost the open requests when it stopped.
+    let held = async { assert_eq!(rent("held", "2000001sat").await.unwrap()["id"], id("held")) };
+    let plain = async {
+        let again = wallet(&network, "plain", &["withdraw", "2000004sat", RECIPIENT]).await;
+        assert_eq!(again.unwrap()["id"], id("plain"));
+    };
+    let cancelled =
+        async { assert_eq!(rent("cancelled", "2000003sat").await.unwrap_err()["cancelled"], true) };
+    // Another machine pays the reference by name, and only then does the release's request arrive with a fee that suffices.
+    let straggler = async {
+        fs::copy(network.path("straggler.key"), network.path("restored.key")).unwrap();
+        let named = rent("restored", "2000002sat").await.unwrap();
+        wallet(&network, "straggler", &["reprice", text(&id("straggler"))]).await.unwrap_err();
+        let account = format!("accounts/{}", text(&named["withdrawal"]["account"]));
+        network.until("follower", &account, |it| it["saved"]["nonce"] == 1).await;
+        assert_eq!(rent("straggler", "2000002sat").await.unwrap()["id"], named["id"]);
+    };
+    tokio::join!(held, plain, cancelled, straggler);
+
+    network
+        .until("follower", "status", |it| it["withdrawals"]["paid"] == it["withdrawals"]["recorded"])
+        .await;
+    let mut paid = payments(&network).await;
+    paid.sort_unstable();
+    assert_eq!(paid, [1_000_001, 1_000_002, 1_000_003, 2_000_001, 2_000_002, 2_000_004]);
+}
