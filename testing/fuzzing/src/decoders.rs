@@ -51,11 +51,17 @@ fn decodes<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> bool {
 }
 
 fn holds_frames(bytes: &[u8]) -> bool {
-    let mut unread = bytes;
-    let frames = std::iter::from_fn(|| block_on(Frame::read(&mut unread)).ok());
-    let again: Vec<u8> = frames.flat_map(|frame| written(&frame)).collect();
-    assert!(bytes.starts_with(&again));
-    !again.is_empty()
+    let (mut unread, mut start) = (bytes, 0);
+    while let Ok(frame) = block_on(Frame::read(&mut unread)) {
+        let read = &bytes[start..bytes.len() - unread.len()];
+        let [keep_alive, message] =
+            [Frame::Control(Control::KeepAlive), Frame::Message([].into())].map(|it| written(&it));
+        // A frame of an unknown kind stands for a keep-alive.
+        let is_known = [keep_alive[0], message[0]].contains(&read[0]);
+        assert_eq!(written(&frame), if is_known { read } else { &keep_alive });
+        start += read.len();
+    }
+    start > 0
 }
 
 fn written(frame: &Frame) -> Vec<u8> {

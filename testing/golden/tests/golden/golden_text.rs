@@ -4,8 +4,9 @@ use std::fs;
 
 use bitcoin::hex::DisplayHex;
 use chain::testing::{Network, account};
-use chain::{Genesis, Params, Request};
+use chain::{Genesis, Once, Params, Request};
 use golden::Samples;
+use primitives::Height;
 
 use crate::{requests, setup};
 
@@ -28,6 +29,17 @@ fn files_and_text() {
         let json = serde_json::to_string(&request).unwrap();
         assert_eq!(serde_json::from_str::<Request>(&json).unwrap(), request);
         samples.text(&format!("request {}", request.id()), json);
+    }
+    let [Request { action, reference, .. }, ..] = requests(net.id());
+    let sign = |once| Request::sign_as(net.id(), &account(0), once, action.clone(), reference.clone());
+    let (named, duplicate) =
+        (sign(Once::Named { last_height: Height(77) }), sign(Once::Nonce(5)).into_duplicate());
+    samples.text("named request", serde_json::to_string(&named).unwrap());
+    for request in [named, duplicate] {
+        samples.text(
+            &format!("the bytes of request {}", request.id()),
+            borsh::to_vec(&request).unwrap().as_hex(),
+        );
     }
     let proposal = borsh::to_vec(&net.proposal(&net.chain(), 1, 3)).unwrap();
     samples.text("device proposal", proposal.as_hex());
