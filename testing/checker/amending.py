@@ -1,13 +1,13 @@
 """The part of the probe that changes its mind: it reprices, cancels and replaces withdrawals, each step at another node.
 
-It keeps to docs/api.md, and so signs every change under the nonce of the withdrawal that it changes.
+It keeps to docs/api.md, and so signs every change under the nonce of the withdrawal that it changes. It also sends named requests that can never be paid.
 """
 
 import random
 
 from client import NoAnswer, Refused, now_ms
 from reader.encoding import account_name
-from reader.requests import CANCEL, request_id, signed_digest, withdrawal_id
+from reader.requests import CANCEL, named_id, request_id, signed_digest, withdraw_action, withdrawal_id
 
 MOST_SATS, MAX_FEE = 20_000, 200_000
 # From racing the first request's gossip to following its block.
@@ -72,6 +72,10 @@ class Amender:
             self.probe.write(kind, node=node.name, sent_ms=sent_ms, demand=node.demand, seen=node.seen, **fields)
             if any(each["state"] in ("saved", "pending", "paid") and not each.get("provisional") for each in answers):
                 self.settled += self.requests.items()
+                for each in fields["requests"]:
+                    if each.get("reference") and each["state"] in ("saved", "pending", "paid"):
+                        self.retry("used", each["reference"], 2**32, node.seen)
+                        self.retry("late", new_reference(), each["height"], node.seen)
                 return
             for answer in answers:
                 if needed := (answer.get("waiting") or {}).get("fee"):
@@ -107,6 +111,28 @@ class Amender:
         self.probe.write("cancel", id=id.hex(), account=account_name(self.account), nonce=self.nonce)
         self.requests[id.hex()] = sign(self.secret, self.probe.genesis, self.nonce, id, "cancel", 0)
         self.send(id.hex(), self.requests[id.hex()])
+
+    def retry(self, flaw: str, reference: str, last_height: int, seen: list[int]) -> None:
+        """Sends a named withdrawal that a seal up to `seen` has ruled out."""
+        script, node = b"\0\x14" + random.randbytes(20), random.choice(self.nodes)
+        id = named_id(self.account, withdraw_action(script, MOST_SATS), reference)
+        request = {
+            "account": account_name(self.account),
+            "last_height": last_height,
+            "action": {"withdraw": {"script": script.hex(), "amount": MOST_SATS, "max_fee": MAX_FEE}},
+            "reference": reference,
+            "signature": self.secret.sign_schnorr(signed_digest(self.probe.genesis, id, MAX_FEE, last_height)).hex(),
+        }
+        self.probe.write("retry", id=id.hex(), script=script.hex(), sats=MOST_SATS)
+        node.demand = seen
+        try:
+            (outcome,) = node.call("/v1/requests/batch", [request])
+        except NoAnswer:
+            return
+        except Refused as error:
+            outcome = {"refused": {"code": str(error)}}
+        error = outcome.get("refused", {})
+        self.probe.write("retried", node=node.name, id=id.hex(), flaw=flaw, code=error.get("code"), final=error.get("final", False))
 
     def any_node(self):
         """Without a demand a stale node may answer, and with one it is held to more."""

@@ -117,7 +117,7 @@ class Evidence:
     @cached_property
     def asked(self):
         """The output that each request wants, by id. Where a client's own record of it exists, that is what counts."""
-        requests = self.withdrawals + self.recorded("request")
+        requests = self.withdrawals + self.recorded("request") + self.recorded("retry")
         return {line["id"]: Output(line["sats"], bytes.fromhex(line["script"])) for line in requests}
 
     @cached_property

@@ -203,6 +203,7 @@ def collect(out, nodes, basalt):
         block["replaced"] = [request["replaces"] for request in block["requests"] if "replaces" in request]
         requests = [{**request, "place": place} for place, request in enumerate(block.pop("requests"))]
         block["ids"] = [request["id"] for request in requests if request["kind"] == "withdraw"]
+        block["references"] = [each for each in requests if each.keys() & {"reference", "last_height"} or each["kind"] == "duplicate"]
         block["others"] = [request for request in requests if request["kind"] != "withdraw"]
     write("larkspur-blocks.jsonl", blocks)
     queue = [(each["id"], each["withdrawal"]) for each in ready[0].pages("/v1/withdrawals", 0)]

@@ -14,10 +14,10 @@ from types import SimpleNamespace
 
 from embit import bech32
 
-from cluster import SPEED, connect, is_saved
+from cluster import SPEED, Node, connect, is_saved
 from encoding import BTC, Key, unhex
 from reader.op_returns import memo_script
-from reader.requests import CANCEL, request_id, signed_digest, transfer_action, withdraw_action
+from reader.requests import CANCEL, named_id, request_id, signed_digest, transfer_action, withdraw_action
 
 # The brief's peak of 2,500 an hour, in chain time.
 WITHDRAWALS_PER_SECOND = 2500 * SPEED / 3600
@@ -51,7 +51,9 @@ class Crowd:
         )
         # Its payments are too small to be forwarded, so it has to reclaim them.
         self.small = Key(f"{seed} small")
+        self.forgetful = Key(f"{seed} forgetful")
         self.balances = [(key, 500 * BTC) for key in self.workers] + [(key, BTC) for key in self.guests + self.wallets]
+        self.balances.append((self.forgetful, 10 * BTC))
         # The newest requests that a node has called saved, each with the time of that.
         self.saved = collections.deque(maxlen=3000)
         # By the name of a client, the requests that it waits for, and the cursor of its stream.
@@ -64,12 +66,12 @@ class Crowd:
         self.cluster = cluster
         self.small.save(cluster.out / "small.key")
         kinds = [Worker] * WORKERS + [Watcher] * 4 + [Reader, Depositor, DepositFollower, WalletUser, ReferenceUser, Listener, Listener]
-        kinds += [PatientWatcher, PatientWatcher, RestoredUser, DepositWatcher] + [PaymentWatcher] * 4
+        kinds += [PatientWatcher, PatientWatcher, RestoredUser, DepositWatcher] + [PaymentWatcher] * 4 + [ForgetfulWorker]
         for index, kind in enumerate(kinds):
             threading.Thread(target=kind(self, index).guard, daemon=True).start()
 
-    def sign(self, key, nonce, script=None, amount=0, to=None, max_fee=100_000, reference=None, forged=False):
-        """A withdrawal to `script`, a transfer `to` an account, or else a cancellation."""
+    def sign(self, key, nonce, script=None, amount=0, to=None, max_fee=100_000, reference=None, forged=False, last_height=None):
+        """A withdrawal to `script`, a transfer `to` an account, or else a cancellation. With no nonce, it is named."""
         if script:
             data = withdraw_action(unhex(script), amount)
             action = {"withdraw": dict(script=script, amount=amount, max_fee=max_fee)}
@@ -77,12 +79,13 @@ class Crowd:
             data, action, max_fee = transfer_action(unhex(to.hex), amount), {"transfer": dict(to=to.text, amount=amount)}, 0
         else:
             data, action, max_fee = CANCEL, "cancel", 0
-        id = request_id(unhex(key.hex), nonce, data, reference)
+        id = named_id(unhex(key.hex), data, reference) if nonce is None else request_id(unhex(key.hex), nonce, data, reference)
         signer = self.small if forged else key
-        signature = signer.sign(signed_digest(unhex(self.cluster.genesis), id, max_fee)).hex()
+        signature = signer.sign(signed_digest(unhex(self.cluster.genesis), id, max_fee, last_height)).hex()
         terms = dict(account=key.hex, nonce=nonce, script=script, amount=amount, reference=reference)
         self.cluster.log("signed", id=id.hex(), **terms, signature=signature, forged=forged)
-        body = dict(account=key.text, nonce=nonce, action=action, signature=signature)
+        once = dict(last_height=last_height) if nonce is None else dict(nonce=nonce)
+        body = dict(account=key.text, **once, action=action, signature=signature)
         return SimpleNamespace(id=id.hex(), key=key, body={**body, "reference": reference} if reference else body)
 
 
@@ -113,9 +116,9 @@ class Client:
 class Worker(Client):
     """Withdraws and transfers from one account, and follows each request until it is saved or dead."""
 
-    def __init__(self, crowd, index):
+    def __init__(self, crowd, index, key=None):
         super().__init__(crowd, index)
-        self.key, self.nonce, self.due, self.polled = crowd.workers[index], 0, time.time(), 0
+        self.key, self.nonce, self.due, self.polled = key or crowd.workers[index], 0, time.time(), 0
         self.waiting = crowd.open[self.name] = {}
         self.later, self.done = [], []
 
@@ -181,9 +184,44 @@ class Worker(Client):
                 lost.append(request)
         if lost:
             for request, outcome in zip(lost, self.get("/requests/batch", [each.body for each in lost]) or []):
-                if outcome.get("refused", {}).get("final"):
+                error = outcome.get("refused", {})
+                if error.get("final") or error.get("code") == "expired":
                     del self.waiting[request.id]
         self.get(f"/accounts/{self.key.text}")
+
+
+class ForgetfulWorker(Worker):
+    """Signs each payment up to three times, under new nonces and by name, and leaves it to the chain to pay it once."""
+
+    def __init__(self, crowd: Crowd, index: int) -> None:
+        super().__init__(crowd, index, crowd.forgetful)
+        self.seen = [0, 0]
+
+    def pick(self) -> Node:
+        while (node := super().pick()) in self.cluster.on_release:
+            time.sleep(0.01)
+        return node
+
+    def step(self) -> None:
+        time.sleep(0.3)
+        self.poll()
+        # The old rules would pay it each time. They have ended once a node of this build has held a roll call.
+        if self.crowd.loading and len(self.waiting) < 40 and self.get(f"/accounts/{self.key.text}"):
+            terms = {**payment(self.rng), "amount": 10_000, "reference": f"f{self.rng.getrandbits(40)}"}
+            ways = [self.with_nonce, self.with_nonce, self.by_name, self.by_name, self.cancellation]
+            for way in self.rng.choices(ways, k=self.rng.randint(1, 3)):
+                self.follow(way(terms))
+
+    def with_nonce(self, terms: dict[str, object]) -> SimpleNamespace:
+        self.nonce += 1
+        return self.crowd.sign(self.key, self.nonce - 1, **terms)
+
+    def by_name(self, terms: dict[str, object]) -> SimpleNamespace:
+        """The tip is at least 11 blocks above the seal, so the shorter lives are over or about to be."""
+        return self.crowd.sign(self.key, None, **terms, last_height=self.seen[0] + self.rng.choice([5, 13, 16, 2880, 2880]))
+
+    def cancellation(self, terms: dict[str, object]) -> SimpleNamespace:
+        return self.by_name({"reference": terms["reference"]})
 
 
 class Watcher(Client):

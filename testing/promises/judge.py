@@ -17,6 +17,7 @@ LATER_CHECKS = {
     7: ["handovers_name_every_set"],
     15: ["status_fresh", "payments_stay_known"],
     16: ["knows_what_is_paid", "knows_payments"],
+    23: ["one_per_reference"],
     30: ["paid_monotonic"],
     33: ["behind_says_so"],
     43: ["stays_final"],

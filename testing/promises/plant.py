@@ -250,6 +250,42 @@ def a_request_is_recorded_twice(record):
     record.blocks[-1].requests.append(copy.copy(record.ledger.queue[0]))
 
 
+def recorded(record, wanted):
+    return next(request for request in record.ledger.requests.values() if wanted(request))
+
+
+@caught_by("one_per_reference")
+def a_duplicate_is_recorded_as_a_request_of_its_own(record):
+    recorded(record, lambda request: request.kind == "duplicate").kind = "cancel"
+
+
+@caught_by("one_per_reference")
+def a_request_is_called_a_duplicate_although_its_reference_is_unused(record):
+    recorded(record, lambda request: request.kind == "duplicate").reference = "unused"
+
+
+@caught_by("one_per_reference")
+def a_named_request_is_recorded_one_block_late(record):
+    request = recorded(record, lambda request: request.nonce is None)
+    request.last_height = request.height - 1
+
+
+def refuse_a_recorded_named_request(record, **error):
+    call = next(call for call in record.by_path["/requests"] if "nonce" not in call.body and call.reply["id"] in record.ledger.requests)
+    call.body["last_height"] = record.ledger.requests[call.reply["id"]].height
+    call.status, call.reply = 409, error
+
+
+@caught_by("refusals_true")
+def a_recorded_request_gets_reference_used(record):
+    refuse_a_recorded_named_request(record, code="reference_used", final=True)
+
+
+@caught_by("refusals_true")
+def a_request_that_was_recorded_in_time_is_called_expired(record):
+    refuse_a_recorded_named_request(record, code="expired", final=False)
+
+
 @caught_by("only_signed")
 def a_forged_request_is_recorded(record):
     next(request for request in record.ledger.queue if request.id in record.signed).signature = "00"

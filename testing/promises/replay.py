@@ -22,6 +22,7 @@ class Ledger:
         # Each account's (height, nonce, balance), whenever one changed.
         self.states = defaultdict(lambda: [(0, 0, 0)], {key: [(0, 0, sats)] for key, sats in self.balance.items()})
         self.credits, self.undone, self.queue, self.requests, self.by_nonce = [], [], [], {}, {}
+        self.by_reference = {}
         for block in blocks:
             self.apply(block)
 
@@ -44,17 +45,19 @@ class Ledger:
 
     def execute(self, request, block):
         request.height, request.fee = block.height, self.fee(request, block)
-        request.in_turn = request.nonce == self.nonce[request.account]
+        request.in_turn = request.nonce in (None, self.nonce[request.account])
         if request.kind == "withdraw":
             request.seq = len(self.queue)
             self.queue.append(request)
         elif request.kind == "transfer":
             self.balance[request.to] += request.amount
         self.balance[request.account] -= request.fee + request.amount
-        self.nonce[request.account] += 1
+        self.nonce[request.account] += request.nonce is not None
         self.fees += request.fee
         request.funded = self.balance[request.account] >= 0
         self.requests[request.id] = self.by_nonce[request.account, request.nonce] = request
+        if request.reference:
+            self.by_reference.setdefault((request.account, request.reference), request)
 
     def fee(self, request, block):
         params = self.params
@@ -64,7 +67,7 @@ class Ledger:
             return max(params.transfer_fee, (rate * (17 + len(request.script) // 2) + 999) // 1000)
         if request.kind == "transfer":
             return params.transfer_fee + (0 if request.to in self.balance else params.account_fee)
-        return params.transfer_fee if request.kind == "cancel" else 0
+        return params.transfer_fee if request.kind in ("cancel", "duplicate") else 0
 
 
 def heaviest(weights):

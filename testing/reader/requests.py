@@ -7,6 +7,8 @@ from .encoding import Reader, borsh_bytes, digest, le, prefixed
 
 KINDS = ("transfer", "withdraw", "advertise", "cancel", "vote", "approve", "stamp")
 CANCEL = b"\3"
+# Either may stand before an action.
+NAMED, DUPLICATE = 128, 129
 
 
 def transfer_action(to: bytes, sats: int) -> bytes:
@@ -26,8 +28,13 @@ def withdrawal_id(account: bytes, nonce: int, script: bytes, sats: int, referenc
     return request_id(account, nonce, withdraw_action(script, sats), reference)
 
 
-def signed_digest(genesis: bytes, id: bytes, max_fee: int) -> bytes:
-    return digest("request", genesis + id + le(max_fee, 8))
+def named_id(account: bytes, action: bytes, reference: str) -> bytes:
+    return digest("named-id", account + action + borsh_bytes(reference.encode()))
+
+
+def signed_digest(genesis: bytes, id: bytes, max_fee: int, last_height: int | None = None) -> bytes:
+    terms = genesis + id + le(max_fee, 8)
+    return digest("request", terms) if last_height is None else digest("named-request", terms + le(last_height, 8))
 
 
 class DeviceChange(NamedTuple):
@@ -38,12 +45,17 @@ class DeviceChange(NamedTuple):
 
 @dataclass
 class Request:
-    """A recorded request. Keys, scripts and ids are in hex. The `id` of an advertisement is unique, but not the one that nodes report."""
+    """A recorded request. Keys, scripts and ids are in hex. The `id` of an advertisement is unique, but not the one that nodes report.
+
+    A named one has a `last_height` and no `nonce`. A duplicate keeps nothing of what was asked but the `signed_id`.
+    """
 
     account: str
-    nonce: int
+    nonce: int | None
     kind: str
     id: str = ""
+    signed_id: str = ""
+    last_height: int | None = None
     reference: str = ""
     signature: str = ""
     amount: int = 0
@@ -55,14 +67,21 @@ class Request:
 
     @staticmethod
     def read(reader: Reader) -> "Request":
-        account, nonce, start = reader.take(32), reader.number(8), reader.tell()
-        request = Request(account.hex(), nonce, KINDS[reader.number(1)])
+        account, number, first = reader.take(32), reader.number(8), reader.number(1)
+        tag = reader.number(1) if first in (NAMED, DUPLICATE) else first
+        request, start = Request(account.hex(), number, KINDS[tag]), reader.tell() - 1
         request.read_action(reader)
         action = reader.since(start)
         if request.kind == "withdraw":
             request.max_fee = reader.number(8)
+        if first == DUPLICATE:
+            request = Request(request.account, number, "duplicate")
         request.reference, request.signature = reader.borsh_bytes().decode(), reader.hex(64)
-        request.id = request_id(account, nonce, action, request.reference).hex()
+        if first == NAMED:
+            request.nonce, request.last_height, id = None, number, named_id(account, action, request.reference)
+        else:
+            id = request_id(account, number, action, request.reference)
+        request.id, request.signed_id = (digest("duplicate-id", id) if first == DUPLICATE else id).hex(), id.hex()
         return request
 
     def read_action(self, reader: Reader) -> None:

@@ -1,12 +1,13 @@
 """Each check is a generator of `(reason, details)` for what it finds wrong, and returns what it looked at."""
 
-from . import answers, books, committees, costs, deposits, events, forwards, keys, layers, nonces, payments, rewinds, seen
+from . import answers, books, committees, costs, deposits, events, forwards, keys, layers, nonces, payments, references, rewinds, seen
 
 CHECKS = {
     "basalt is valid": books.basalt_is_valid,
     "paid once, in order": payments.once_and_in_order,
     "no rival could pay twice": payments.rivals_exclude_each_other,
     "one request for a nonce": nonces.one_request_for_each_nonce,
+    "each reference once": references.one_request_for_each_reference,
     "not before depth 12": payments.not_before_depth_12,
     "both layers": layers.both_layers,
     "one committee": committees.one_committee,

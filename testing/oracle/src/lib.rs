@@ -15,6 +15,7 @@ mod elections;
 mod federations;
 pub mod promises;
 mod records;
+mod references;
 mod vault_history;
 mod verdict;
 mod withdrawals;

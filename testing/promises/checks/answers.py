@@ -23,6 +23,14 @@ def refusals_true(record):
         if error["code"] == "nonce_used":
             winner = record.ledger.by_nonce.get((request.account, request.nonce))
             ok = winner and winner.id != request.id and (winner.kind == "cancel" or not error.get("cancelled"))
+        elif error["code"] == "reference_used":
+            winner = record.ledger.by_reference.get((request.account, request.reference))
+            ok = winner and winner.id != request.id and (winner.kind == "cancel" or not error.get("cancelled"))
+            ok = ok and error["final"] == (request.nonce is None)
+        elif error["code"] == "expired":
+            recorded = record.ledger.requests.get(request.id)
+            ok = not error["final"] and body.get("last_height", math.inf) <= len(record.blocks)
+            ok = ok and (not recorded or recorded.height > body["last_height"])
         else:
             deserved = {"bad_signature": request.forged, "recipient_is_vault": request.script in record.epoch_of}
             ok = not error["final"] and (error["retryable"] or deserved.get(error["code"]))
@@ -148,8 +156,10 @@ def events(record):
 def search(record):
     for call in record.replies("/search.*"):
         asked = call.path.split("=")[1].split("&")[0]
-        found = [record.signed[item["request"]["id"]].reference for item in call.reply["items"]]
-        yield found == [asked], f"{call.node} answered {call.path} with {call.reply}"
+        found = [record.signed[item["request"]["id"]].reference for item in call.reply["items"] if item["kind"] != "duplicate"]
+        duplicates = [record.ledger.requests.get(item["request"]["id"]) for item in call.reply["items"] if item["kind"] == "duplicate"]
+        are_true = all(each and (each.kind, each.reference) == ("duplicate", asked) for each in duplicates)
+        yield found == [asked] and are_true, f"{call.node} answered {call.path} with {call.reply}"
 
 
 def one_chain(record):

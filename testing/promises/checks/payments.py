@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 
 from basalt_format import SEATS, THRESHOLD, needed, policy_leaf, weight_of
 from encoding import unhex
+from reader.references import Use, reference_errors
 from reader.taproot import aggregate, output_script
 from reader.tree import one_key_leaf, two_key_leaf
 
@@ -163,15 +164,25 @@ def one_per_nonce(record):
             yield request.in_turn, f"{request.id} has nonce {request.nonce} out of turn"
 
 
+def one_per_reference(record):
+    uses = (
+        Use(each.id, each.kind, each.account, each.reference, each.last_height, block.height, block.extension is not None)
+        for block in record.blocks
+        for each in block.requests
+    )
+    for use, error in reference_errors(uses):
+        yield not error, error and f"{error}: {use}"
+
+
 def only_signed(record):
     genuine = {(each.id, each.signature) for each in record.lines["signed"] if not each.forged}
     asked_of_wallet = {(each.account, each.script, each.amount) for each in record.lines["wallet"]}
     for request in record.ledger.requests.values():
-        if request.kind in ("withdraw", "transfer", "cancel"):
+        if request.kind in ("withdraw", "transfer", "cancel", "duplicate"):
             by_wallet = request.kind == "withdraw" and any(
                 (request.account, request.script, amount) in asked_of_wallet for amount in (request.amount, None)
             )
-            yield by_wallet or (request.id, request.signature) in genuine, f"its owner never signed {request.id}"
+            yield by_wallet or (request.signed_id, request.signature) in genuine, f"its owner never signed {request.id}"
 
 
 def vault_refused(record):
