@@ -8,6 +8,7 @@
 //! | [`Topology`] | founds a network |
 //! | [`Cluster`] | runs real replicas and Basalt's real ledger, and can break them, or keep back and replay what they sign |
 //! | [`Users`] | withdraw, deposit and ask |
+//! | `withdrawals.rs` | holds the requests that they have signed for each payment |
 //! | [`Depositors`] | pay their own deposit addresses, announce and reclaim |
 //! | [`Operators`] | top the vault up and lift the alarm after a deep reorg |
 //! | `faults.rs` | draws what goes wrong for a while |
@@ -31,6 +32,7 @@ mod rigging;
 mod run;
 mod topology;
 mod users;
+mod withdrawals;
 
 pub use check::{Checker, Violation};
 pub use cluster::{Cluster, HostId, LinkConditions};

@@ -7,19 +7,19 @@ use bitcoin::opcodes::all::OP_DROP;
 use bitcoin::script::{Builder, PushBytesBuf};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
 use chain::testing::account;
-use chain::{Action, Request, RequestStatus, SAVED_DEPTH};
-use primitives::{GenesisHash, Key, Sats};
+use chain::{Reference, Request};
+use primitives::{Height, Key, Sats};
+use rand::Rng;
+use rand::seq::IteratorRandom;
 use vault::Vault;
 
-use crate::topology::{ACCOUNTS, OPENING_BALANCE};
-use crate::{Checker, Cluster, Depositors, HostId};
+use crate::topology::ACCOUNTS;
+use crate::withdrawals::{Payer, Signing, Withdrawal};
+use crate::{Checker, Cluster, Depositors, HostId, SeededRng};
 
 /// A pin or a filler is this many tenths of the largest transaction, and so fills most of its cluster.
 const LARGE_TENTHS: u64 = 8;
 const PIN_CHANGE: Amount = Amount::from_sat(330);
-
-/// More than a withdrawal pays at the fee cap, with the reserve empty.
-const HIGHEST_FEE: Sats = Sats(200_000);
 
 /// Enough to be worth sweeping.
 const FORGED_BATON: Amount = Amount::from_sat(5_000_000);
@@ -30,22 +30,14 @@ pub struct Users {
     pub first_offer: Sats,
     /// Those who pay their own deposit addresses.
     pub depositors: Depositors,
-    network: GenesisHash,
-    /// Each opening account's next nonce, and what it has left once all that it asked for is recorded, but for the fees.
-    accounts: Vec<(u64, Sats)>,
+    /// With it, half of the withdrawals have a reference, and are signed in any way and any number of times.
+    pub(crate) references: Option<SeededRng>,
+    accounts: Vec<Payer>,
     pub(crate) withdrawals: Vec<Withdrawal>,
     deposits: Vec<Deposit>,
     /// Deposits and forged batons, mined or not.
     pub(crate) paid_to_the_vault: Vec<Transaction>,
     faucet: Faucet,
-}
-
-/// Each goes to a recipient of its own, so a payment shows which withdrawal it is for.
-pub(crate) struct Withdrawal {
-    pub(crate) request: Request,
-    pub(crate) payment: TxOut,
-    /// The host at which its user saw it 12 deep, and the number of that host's disk.
-    seen_deep: Option<(HostId, u32)>,
 }
 
 /// Each is for an account of its own.
@@ -61,8 +53,8 @@ impl Users {
         Self {
             first_offer: Sats::MAX,
             depositors: Depositors::new(rand::SeedableRng::from_seed(cluster.genesis().hash().0)),
-            network: cluster.genesis().hash(),
-            accounts: vec![(0, OPENING_BALANCE); ACCOUNTS],
+            references: None,
+            accounts: (0..ACCOUNTS).map(|number| Payer::new(cluster.genesis().hash(), number)).collect(),
             withdrawals: Vec::new(),
             deposits: Vec::new(),
             paid_to_the_vault: Vec::new(),
@@ -78,41 +70,53 @@ impl Users {
         from: usize,
         amount: Sats,
     ) -> Option<Request> {
-        let (nonce, balance) = self.accounts.get_mut(from)?;
-        let fees = HIGHEST_FEE.saturating_mul(*nonce + 1);
-        *balance = balance.checked_sub(amount).filter(|&left| left >= fees)?;
-        let script = recipient(self.withdrawals.len()).to_p2wsh();
-        let request = Request::withdraw(self.network, &account(from), *nonce, script.clone(), amount);
-        let action = Action::Withdraw { script: script.clone(), amount, max_fee: self.first_offer };
-        let first = Request::sign(self.network, &account(from), *nonce, action);
-        *nonce += 1;
-        let payment = TxOut { value: Amount::from_sat(amount.0), script_pubkey: script };
-        self.withdrawals.push(Withdrawal { request: request.clone(), payment, seen_deep: None });
+        self.accounts.get_mut(from)?.reserve(amount)?;
+        let number = self.withdrawals.len();
+        let has_reference = self.references.as_mut().is_some_and(Rng::random);
+        let reference = number.to_string().parse::<Reference>().ok().filter(|_| has_reference);
+        let script = recipient(number).to_p2wsh();
+        self.withdrawals.push(Withdrawal::new(from, script, amount, reference.unwrap_or_default()));
+        Some(self.sign_and_send(cluster, at, number))
+    }
+
+    /// Now and then a user has lost track of a withdrawal that has a reference, and signs it again. Most are still on their way.
+    pub(crate) fn sign_again(&mut self, cluster: &mut Cluster, at: HostId) {
+        let Some(rng) = &mut self.references else { return };
+        let recent = if rng.random_ratio(3, 4) { 1 } else { usize::MAX };
+        let candidates = self.withdrawals.iter().enumerate().rev().filter(|(_, it)| !it.reference.is_empty());
+        if rng.random_ratio(1, 15)
+            && let Some((number, withdrawal)) = candidates.take(recent).choose(rng)
+            && self.accounts[withdrawal.payer].reserve(Sats::ZERO).is_some()
+        {
+            self.sign_and_send(cluster, at, number);
+        }
+    }
+
+    fn sign_and_send(&mut self, cluster: &mut Cluster, at: HostId, number: usize) -> Request {
+        let withdrawal = &mut self.withdrawals[number];
+        let tip = cluster.replica(at).map_or(Height::ZERO, |replica| replica.chain().tip().height);
+        let draw = |rng: &mut SeededRng| match rng.random_range(0..4) {
+            0 => Signing::Named(tip.plus(rng.random_range(0..5))),
+            1 => Signing::Named(Height::MAX),
+            _ => Signing::Nonce,
+        };
+        let rng = self.references.as_mut().filter(|_| !withdrawal.reference.is_empty());
+        let signing = rng.map_or(Signing::Nonce, draw);
+        let [first, again] = self.accounts[withdrawal.payer].sign(withdrawal, signing, self.first_offer);
         cluster.call(at, |replica, _| replica.submit(first));
-        Some(request)
+        again
     }
 
     /// Users look for their unsaved withdrawals on the chain of a host that has just answered, and so has synced its disk.
     pub(crate) fn look_at(&mut self, cluster: &Cluster, checker: &Checker, host: HostId) {
-        let answers = cluster.is_ready(host) && !cluster.is_hostile(host);
-        let Some(replica) = cluster.replica(host).filter(|_| answers) else { return };
-        for it in self.withdrawals.iter_mut().filter(|it| it.seen_deep.is_none()) {
-            let id = it.request.id();
-            let status = (!checker.is_saved(id)).then(|| replica.chain().request_status(id)).flatten();
-            if matches!(status, Some(RequestStatus::Recorded { depth: SAVED_DEPTH.., .. })) {
-                it.seen_deep = Some((host, cluster.disk_number(host)));
-            }
+        if cluster.is_ready(host) && !cluster.is_hostile(host) {
+            self.withdrawals.iter_mut().for_each(|it| it.look_at(cluster, checker, host));
         }
     }
 
-    /// Sends `host` the unsaved withdrawals again. A user who has seen one 12 deep leaves it to the network, unless the disk on
-    /// which it was seen is gone: that may have held the only copy.
+    /// Sends `host` the unsaved withdrawals again.
     pub(crate) fn resend(&self, cluster: &mut Cluster, checker: &Checker, host: HostId) {
-        for it in self.withdrawals.iter().filter(|it| !checker.is_saved(it.request.id())) {
-            if it.seen_deep.is_none_or(|(witness, disk)| cluster.disk_number(witness) != disk) {
-                cluster.call(host, |replica, _| _ = replica.submit(it.request.clone()));
-            }
-        }
+        self.withdrawals.iter().for_each(|it| it.resend(cluster, checker, host));
     }
 
     /// Pays `vault` on Basalt, for a new account.

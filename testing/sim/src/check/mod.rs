@@ -138,7 +138,12 @@ impl Checker {
         self.blocks.iter().map(|block| block.undone.len()).sum()
     }
 
-    /// Whether a client was told that this withdrawal is saved.
+    /// The requests of the final blocks.
+    pub(crate) fn requests(&self) -> impl Iterator<Item = &api::Recorded> {
+        self.blocks.iter().flat_map(|block| &block.requests)
+    }
+
+    /// Whether a client was told that this withdrawal or duplicate is saved.
     pub fn is_saved(&self, request: RequestId) -> bool {
         self.saved.contains(&request)
     }
@@ -171,6 +176,8 @@ impl Checker {
                 }
                 self.queue.push(id);
             }
+            self.saved
+                .extend(block.requests.iter().filter(|it| it.kind == RequestKind::Duplicate).map(|it| it.id));
             self.blocks.push(block);
         }
         Ok(())
@@ -227,7 +234,7 @@ impl Checker {
         epoch: Epoch,
         not_due: &BTreeMap<Txid, usize>,
     ) -> Option<String> {
-        let unsaved = users.withdrawals.iter().filter(|it| !self.is_saved(it.request.id())).count();
+        let unsaved = users.withdrawals.iter().filter(|it| !it.is_settled(self)).count();
         let unpaid = users.withdrawals.len().saturating_sub(payments::count_mined(cluster, users));
         let credits: usize = self.blocks.iter().map(|block| block.credited.len()).sum();
         let credits = credits.saturating_sub(self.undone_credits());

@@ -17,8 +17,8 @@ impl Checker {
         let ledger = cluster.ledger();
         let basalt = (0..=ledger.height()).filter_map(|height| ledger.block_at(height));
         let submitted = users.withdrawals.iter().map(|it| Submitted {
-            id: it.request.id(),
-            account: it.request.account,
+            id: it.id(self),
+            account: chain::testing::account(it.payer).key(),
             submitted_at: None,
             refused: None,
             told_saved: Vec::new(),

@@ -7,6 +7,7 @@ fn the_first_seeds_keep_every_promise() {
     let runs: Vec<_> = (0..24).into_par_iter().map(|seed| sim::run(seed).unwrap()).collect();
 
     assert!(runs.iter().all(|run| run.withdrawals > 0 && run.faults > 0));
+    assert!(runs.iter().all(|run| run.named > 0 && run.duplicates > 0));
     assert!(runs.iter().any(|run| run.forwarded > 0));
     assert!(runs.iter().any(|run| run.recycles > 0));
     assert!(runs.iter().any(|run| run.emergency_payouts > 0));
