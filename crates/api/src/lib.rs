@@ -3,6 +3,7 @@
 //! Amounts are whole satoshis. Keys, hashes and scripts are hex. A field that ends in `_ms` is Unix time in
 //! milliseconds, and one that ends in `_seconds` is a wall-clock duration. `docs/api.md` is the guide.
 
+mod account_requests;
 mod address;
 mod blocks;
 mod client;
@@ -30,6 +31,7 @@ mod status;
 #[cfg(feature = "tls")]
 mod tls;
 
+pub use account_requests::{AccountRequest, References, RequestsQuery};
 pub use address::{NETWORK, Recipient, address_of, script_of};
 pub use blocks::{
     BehindQuery, BlockRef, BlockSummary, Credited, Recorded, Replacement, RequestKind, Transfer,
@@ -58,7 +60,7 @@ pub use requests::{
     WithdrawalStatus,
 };
 pub use role::{HeldSeat, Role, RoleKind, Version};
-pub use search::{Entry, EntryKind, SearchQuery};
+pub use search::{EntriesQuery, Entry, EntryKind, SearchQuery};
 pub use seen::{SEEN_HEADER, Seen};
 pub use signers::{Candidate, Committee, CommitteesQuery, Election, LastAnswer, Layer, Signer, Signers};
 pub use status::{

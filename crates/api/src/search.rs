@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Txid};
 use chain::Reference;
-use primitives::{Bech32Key, Height, Sats};
+use primitives::{Bech32Key, Height, Millis, Sats};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -25,6 +25,15 @@ pub struct SearchQuery {
     pub txid: Option<Txid>,
 }
 
+/// Where an account's history is to begin.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EntriesQuery {
+    /// Leaves out the entries of higher blocks.
+    #[param(value_type = Option<u64>)]
+    pub last_height: Option<Height>,
+}
+
 /// A deposit or a request, in an account's history or in the results of a search.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Entry {
@@ -32,6 +41,8 @@ pub struct Entry {
     pub kind: EntryKind,
     /// The Larkspur block that records it.
     pub height: Height,
+    /// That block's time.
+    pub time_ms: Millis,
     /// The account that was credited with the deposit, or that signed the request.
     #[schema(value_type = String)]
     pub account: Bech32Key,
@@ -44,6 +55,8 @@ pub struct Entry {
     pub fee: Sats,
     /// The part of a deposit's `amount` that repaid an advance, and so did not add to the balance.
     pub repaid: Sats,
+    /// In an account's history, what that account held after this entry.
+    pub balance: Option<Sats>,
     /// The reference that the request was signed with, if any.
     pub reference: Option<String>,
     /// The output that paid the vault, if it is a deposit. For a payment to a deposit address, that is its forward's.

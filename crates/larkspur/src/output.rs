@@ -41,6 +41,28 @@ impl Output {
     }
 }
 
+/// Writes rows in columns, under their headings.
+pub(crate) fn table<const N: usize>(
+    out: impl Write,
+    headings: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> io::Result<()> {
+    let rows = Vec::from_iter([headings.map(String::from)].into_iter().chain(rows));
+    let widths: [usize; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let mut out = io::BufWriter::new(out);
+    for row in rows {
+        let line = String::from_iter(row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")));
+        writeln!(out, "{}", line.trim_end())?;
+    }
+    out.flush()
+}
+
+/// The API's word for a kind or a state.
+pub(crate) fn name_of(kind: impl Serialize) -> String {
+    serde_json::to_value(kind).ok().and_then(|it| it.as_str().map(String::from)).unwrap_or_default()
+}
+
 /// An error that arose here rather than at the node, with advice of its own.
 pub(crate) fn advise(message: impl ToString, what_to_do: impl ToString) -> api::Error {
     api::Error { what_to_do: what_to_do.to_string(), ..api::Error::new(ErrorCode::Other, message) }

@@ -1,12 +1,12 @@
 //! The calls that submit requests, and that look up requests and accounts.
 
-use primitives::{Bech32Key, Key, RequestId, Seq};
+use primitives::{Bech32Key, Height, Key, RequestId, Seq};
 
 use super::connection::Client;
 use super::error::Result;
 use crate::{
-    Account, Entry, ErrorCode, Lookup, Outcome, Page, PageQuery, Quote, QuoteQuery, RequestQuery,
-    RequestStatus, SearchQuery, Submitted,
+    Account, AccountRequest, EntriesQuery, Entry, ErrorCode, Lookup, Outcome, Page, PageQuery, Quote,
+    QuoteQuery, References, RequestQuery, RequestStatus, RequestsQuery, SearchQuery, Submitted,
 };
 
 impl Client {
@@ -54,6 +54,35 @@ impl Client {
     /// An account's saved deposits and requests, and the transfers to it, newest first. The node must keep the index.
     pub async fn account_history(&self, key: Key, page: PageQuery) -> Result<Page<Entry>> {
         self.json(self.get(&format!("accounts/{}/history", Bech32Key(key))).query(&page)).await
+    }
+
+    /// The same, without the blocks above `last_height`.
+    pub async fn account_history_to(
+        &self,
+        key: Key,
+        last_height: Height,
+        page: PageQuery,
+    ) -> Result<Page<Entry>> {
+        let call = self.get(&format!("accounts/{}/history", Bech32Key(key)));
+        self.json(call.query(&EntriesQuery { last_height: Some(last_height) }).query(&page)).await
+    }
+
+    /// An account's own requests, newest first, beginning with those that wait in the node's mempool.
+    pub async fn account_requests(
+        &self,
+        key: Key,
+        query: RequestsQuery,
+        page: PageQuery,
+    ) -> Result<Page<AccountRequest>> {
+        self.json(self.get(&format!("accounts/{}/requests", Bech32Key(key))).query(&query).query(&page)).await
+    }
+
+    /// Whether a recorded or waiting request of the account has each of up to [`MAX_PAGE`](crate::MAX_PAGE) references.
+    pub async fn used_references(&self, key: Key, references: Vec<chain::Reference>) -> Result<Vec<bool>> {
+        self.json(
+            self.post(&format!("accounts/{}/references", Bech32Key(key))).json(&References { references }),
+        )
+        .await
     }
 
     /// What matches a reference, a recipient or a Basalt transaction, newest first. The node must keep the index.

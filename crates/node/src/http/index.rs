@@ -9,10 +9,10 @@ use bitcoin::{Script, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Action, Block, Chain, Credit, MAX_BLOCK_CREDITS, MAX_BLOCK_REQUESTS, Reference, Request};
 use cosign::{Custody, PayoutRecord};
-use primitives::{Digest, Height, Key, Sats, Seq};
+use primitives::{Digest, Height, Key, Seq};
 use store::{SharedStore, Table};
 
-use super::charges;
+use super::charges::{self, Charge};
 use crate::{Handle, timeouts};
 
 /// An item's position is its block's height times this, plus its place in the block.
@@ -26,8 +26,8 @@ const STEP: usize = 500;
 const HEIGHT: Table<u64, Height> = Table::new("index/height");
 /// An index from before there were charges has its height under another key, so its blocks are all read again.
 const LAYOUT: u64 = 2;
-/// What a request paid as its fee, or a credit repaid of an advance, by position. Zeros are left out.
-const CHARGES: Table<u64, Sats> = Table::new("index/charges");
+/// By position.
+const CHARGES: Table<u64, Charge> = Table::new("index/charges");
 /// By position.
 const ITEMS: Table<u64, (Height, Item)> = Table::new("index/items");
 /// The positions that each term finds. A read returns only the value, so it repeats the key.
@@ -36,6 +36,14 @@ const MATCHES: Table<(Term, u64), (Term, u64)> = Table::new("index/matches");
 const PAYOUTS: Table<[u8; 32], Seq> = Table::new("index/payouts");
 /// The end of the last payout that was indexed.
 const PAID: Table<(), Seq> = Table::new("index/paid");
+
+pub(super) fn first_position(height: Height) -> u64 {
+    height.0.saturating_mul(POSITIONS_PER_BLOCK)
+}
+
+pub(super) fn last_position(height: Height) -> u64 {
+    first_position(height).saturating_add(POSITIONS_PER_BLOCK - 1)
+}
 
 /// The hash of something that can be searched for.
 pub(super) type Term = [u8; 32];
@@ -134,13 +142,11 @@ impl Index {
         height >= chain.sealed().height
     }
 
-    fn add_block(&self, Block { header, body, .. }: Block, charges: Vec<Sats>) {
+    fn add_block(&self, Block { header, body, .. }: Block, charges: Vec<Charge>) {
         let items =
             body.credits.into_iter().map(Item::Credit).chain(body.requests.into_iter().map(Item::Request));
-        for ((position, item), charge) in (header.height.0 * POSITIONS_PER_BLOCK..).zip(items).zip(charges) {
-            if charge > Sats::ZERO {
-                CHARGES.put(&*self.store, &position, &charge);
-            }
+        for ((position, item), charge) in (first_position(header.height)..).zip(items).zip(charges) {
+            CHARGES.put(&*self.store, &position, &charge);
             for term in item.terms() {
                 MATCHES.put(&*self.store, &(term, position), &(term, position));
             }
@@ -183,8 +189,8 @@ impl Index {
     }
 
     /// The item at a position, with its block's height and its charge.
-    pub(super) fn item(&self, position: u64) -> Option<(Height, Item, Sats)> {
+    pub(super) fn item(&self, position: u64) -> Option<(Height, Item, Charge)> {
         let (height, item) = ITEMS.get(&*self.store, &position)?;
-        Some((height, item, CHARGES.get(&*self.store, &position).unwrap_or_default()))
+        Some((height, item, CHARGES.get(&*self.store, &position)?))
     }
 }

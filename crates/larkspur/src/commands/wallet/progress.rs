@@ -12,6 +12,13 @@ pub(super) struct Progress<Stage> {
     announced: Option<Stage>,
 }
 
+impl Progress<()> {
+    /// Shows a line only on a terminal.
+    pub(super) fn live(&mut self, line: String) {
+        self.live.set_message(line);
+    }
+}
+
 impl<Stage: Copy + PartialEq> Progress<Stage> {
     pub(super) fn new() -> Self {
         let style = ProgressStyle::with_template("{spinner} {elapsed_precise} {wide_msg}");

@@ -1,28 +1,30 @@
-//! The routes that need the optional index.
+//! An account's requests and history, and searches. For what is saved, the lists need the optional index.
 
-use api::{Entry, ErrorCode, Page, PageQuery, SearchQuery};
+use api::{EntriesQuery, Entry, ErrorCode, Page, PageQuery, SearchQuery};
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use primitives::Bech32Key;
 
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
-use crate::http::index::{Index, recipient_term, reference_term};
+use crate::http::index::{Index, last_position, recipient_term, reference_term};
 use crate::http::limits::ClientQuota;
 use crate::http::view::View;
 
 /// Everything that has changed an account's saved balance, newest first.
 ///
 /// It needs `api.index`. To page, pass an answer's `next` as `from`.
-#[utoipa::path(get, path = "/accounts/{key}/history", tag = "accounts", params(("key" = String, Path), PageQuery), responses((status = OK, body = Page<Entry>)))]
+#[utoipa::path(get, path = "/accounts/{key}/history", tag = "accounts", params(("key" = String, Path), EntriesQuery, PageQuery), responses((status = OK, body = Page<Entry>)))]
 pub(super) async fn account_history(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
     Path(Bech32Key(key)): Path<Bech32Key>,
+    Query(EntriesQuery { last_height }): Query<EntriesQuery>,
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Entry>>> {
     quota.spend_on(page.length())?;
-    read(&app, move |view, index| view.history(index, key, page)).await
+    let from = page.from.into_iter().chain(last_height.map(last_position)).min();
+    read(&app, move |view, index| view.history(index, key, PageQuery { from, ..page })).await
 }
 
 /// Find saved requests and deposits by reference, recipient or Basalt transaction, newest first.
@@ -48,7 +50,7 @@ pub(super) async fn search(
             return Err(HttpError::new(ErrorCode::Malformed, message));
         }
     };
-    read(&app, move |view, index| view.matches(index, term, page)).await
+    read(&app, move |view, index| view.matches(index, term, page, None)).await
 }
 
 /// Completes the index in the same step as the read, so that an answer never lacks what the node has called saved.
@@ -57,10 +59,13 @@ async fn read(
     read: impl FnOnce(&View, &Index) -> Page<Entry> + Send + 'static,
 ) -> Result<Json<Page<Entry>>> {
     let index = app.index.clone();
-    let answer = app.read(move |view| match index {
-        Some(index) if view.complete(&index) => Ok(Json(read(view, &index))),
+    app.read(move |view| Ok(Json(read(view, complete(view, index.as_ref())?)))).await?
+}
+
+fn complete<'a>(view: &View, index: Option<&'a Index>) -> Result<&'a Index> {
+    match index {
+        Some(index) if view.complete(index) => Ok(index),
         Some(_) => Err(HttpError::new(ErrorCode::NotReady, "this node is still building its index")),
         None => Err(HttpError::new(ErrorCode::NoIndex, "this node keeps no index")),
-    });
-    answer.await?
+    }
 }

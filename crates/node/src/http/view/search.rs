@@ -3,10 +3,11 @@
 use api::{Entry, EntryKind, ErrorCode, Page, PageQuery, RequestQuery, RequestStatus};
 use bitcoin::Txid;
 use chain::{Action, Request};
-use primitives::{Bech32Key, Height, Key, Sats, Seq};
+use primitives::{Bech32Key, Height, Key, Millis, Sats, Seq};
 
 use super::View;
 use super::queue::Queue;
+use crate::http::charges::Charge;
 use crate::http::error::{HttpError, Result};
 use crate::http::index::{self, Index, Item, Term};
 
@@ -31,22 +32,47 @@ impl View<'_> {
         index.step(self.chain, self.custody)
     }
 
-    pub(in crate::http) fn matches(&self, index: &Index, term: Term, page: PageQuery) -> Page<Entry> {
+    /// With an `owner`, each entry also has that account's balance.
+    pub(in crate::http) fn matches(
+        &self,
+        index: &Index,
+        term: Term,
+        page: PageQuery,
+        owner: Option<Key>,
+    ) -> Page<Entry> {
         let (queue, mut positions) = (self.queue(), index.positions(term, page.from.unwrap_or(u64::MAX)));
         let items = positions.by_ref().take(page.length()).filter_map(|position| index.item(position));
-        let items = items.map(|(height, item, charge)| entry(&queue, height, item, charge)).collect();
-        Page { items, next: positions.next() }
+        let describe = |(height, item, charge): (_, _, Charge)| {
+            let entry = entry(&queue, height, item, charge.amount);
+            let as_recipient = charge.recipients_balance.filter(|_| entry.to.map(|to| to.0) == owner);
+            Entry { balance: owner.map(|_| as_recipient.unwrap_or(charge.balance)), ..entry }
+        };
+        Page { items: self.with_times(items.map(describe).collect()), next: positions.next() }
+    }
+
+    fn with_times(&self, mut entries: Vec<Entry>) -> Vec<Entry> {
+        for of_one_block in entries.chunk_by_mut(|a, b| a.height == b.height) {
+            let header = of_one_block.first().and_then(|it| self.chain.header_at(it.height));
+            let time_ms = self.genesis.start_of(header.map(|it| it.slot).unwrap_or_default());
+            of_one_block.iter_mut().for_each(|it| it.time_ms = time_ms);
+        }
+        entries
     }
 
     /// An account's entries. An opening balance comes last, at position 0, which no block uses.
     pub(in crate::http) fn history(&self, index: &Index, key: Key, query: PageQuery) -> Page<Entry> {
-        let mut page = self.matches(index, index::account_term(key), query);
+        let mut page = self.matches(index, index::account_term(key), query, Some(key));
         if page.next.is_none()
             && let Some(&(_, amount)) = self.genesis.accounts.iter().find(|(account, _)| *account == key)
         {
             if page.items.len() < query.length() {
                 let opening = plain(EntryKind::Opening, Height::ZERO, key, amount);
-                page.items.push(Entry { to: Some(Bech32Key(key)), ..opening });
+                page.items.push(Entry {
+                    to: Some(Bech32Key(key)),
+                    time_ms: self.genesis.start_ms,
+                    balance: Some(amount),
+                    ..opening
+                });
             } else {
                 page.next = Some(0);
             }
@@ -57,7 +83,7 @@ impl View<'_> {
     /// The withdrawals that a payout pays, or else the deposits that the transaction made.
     pub(in crate::http) fn transaction(&self, index: &Index, txid: Txid, page: PageQuery) -> Page<Entry> {
         let Some(payout) = index.payout(self.custody, txid) else {
-            return self.matches(index, index::deposit_term(txid), page);
+            return self.matches(index, index::deposit_term(txid), page, None);
         };
         let queue = self.queue();
         let end =
@@ -65,7 +91,7 @@ impl View<'_> {
         let start = end.saturating_sub(page.length() as u64).max(payout.first.0);
         let paid = queue.withdrawals(Seq(start), end.saturating_sub(start) as usize);
         Page {
-            items: paid.into_iter().rev().filter_map(withdrawal_entry).collect(),
+            items: self.with_times(paid.into_iter().rev().filter_map(withdrawal_entry).collect()),
             next: (start > payout.first.0).then(|| start - 1),
         }
     }
@@ -75,6 +101,8 @@ fn plain(kind: EntryKind, height: Height, account: Key, amount: Sats) -> Entry {
     Entry {
         kind,
         height,
+        time_ms: Millis::default(),
+        balance: None,
         account: Bech32Key(account),
         to: None,
         amount,
@@ -97,37 +125,36 @@ fn entry(queue: &Queue, height: Height, item: Item, charge: Sats) -> Entry {
         }
         Item::Request(request) => request,
     };
-    let (kind, to) = match request.action {
-        Action::Transfer { to, .. } => (EntryKind::Transfer, Some(Bech32Key(to))),
-        Action::Withdraw { .. } => (EntryKind::Withdraw, None),
-        Action::Advertise { .. } => (EntryKind::Advertise, None),
-        Action::Cancel => (EntryKind::Cancel, None),
-        Action::Duplicate(_) => (EntryKind::Duplicate, None),
-        Action::Vote { .. } => (EntryKind::Vote, None),
-        Action::Approve { .. } => (EntryKind::Approve, None),
-        Action::Stamp { .. } => (EntryKind::Stamp, None),
-    };
+    let to = if let Action::Transfer { to, .. } = request.action { Some(Bech32Key(to)) } else { None };
     Entry {
         to,
         reference: (!request.reference.is_empty()).then(|| request.reference.to_string()),
         request: queue.request(request.id()),
         fee: charge,
-        ..plain(kind, height, request.account, request.action.amount())
+        ..plain(kind_of(&request.action), height, request.account, request.action.amount())
+    }
+}
+
+pub(super) fn kind_of(action: &Action) -> EntryKind {
+    match action {
+        Action::Transfer { .. } => EntryKind::Transfer,
+        Action::Withdraw { .. } => EntryKind::Withdraw,
+        Action::Advertise { .. } => EntryKind::Advertise,
+        Action::Cancel => EntryKind::Cancel,
+        Action::Duplicate(_) => EntryKind::Duplicate,
+        Action::Vote { .. } => EntryKind::Vote,
+        Action::Approve { .. } => EntryKind::Approve,
+        Action::Stamp { .. } => EntryKind::Stamp,
     }
 }
 
 fn withdrawal_entry(request: RequestStatus) -> Option<Entry> {
     let withdrawal = request.withdrawal.as_ref()?;
+    let entry = plain(EntryKind::Withdraw, request.height?, withdrawal.account, withdrawal.amount);
     Some(Entry {
-        kind: EntryKind::Withdraw,
-        height: request.height?,
-        account: Bech32Key(withdrawal.account),
-        to: None,
-        amount: withdrawal.amount,
         fee: withdrawal.fee,
-        repaid: Sats::ZERO,
         reference: withdrawal.reference.clone(),
-        deposit: None,
         request: Some(request),
+        ..entry
     })
 }

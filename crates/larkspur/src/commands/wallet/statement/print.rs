@@ -1,0 +1,142 @@
+//! A statement for people, and for their spreadsheets.
+
+use std::io::{self, Write};
+
+use primitives::{Bech32Key, Height, Sats};
+use serde::Serialize;
+
+use super::line::Line;
+use crate::amount::Amount;
+use crate::output::{name_of, table};
+
+const COLUMNS: [&str; 12] = [
+    "time",
+    "height",
+    "kind",
+    "reference",
+    "customer",
+    "amount_sat",
+    "fee_sat",
+    "repaid_sat",
+    "balance_sat",
+    "party",
+    "output",
+    "id",
+];
+
+#[derive(Serialize)]
+pub(super) struct Statement {
+    pub(super) account: Bech32Key,
+    pub(super) first_height: Height,
+    pub(super) last_height: Height,
+    /// False if the range reaches beyond the newest saved block, so that a later statement for it may have more entries.
+    pub(super) complete: bool,
+    pub(super) opening_balance: Sats,
+    pub(super) entries: Vec<Line>,
+    pub(super) closing_balance: Sats,
+}
+
+impl Statement {
+    pub(super) fn write_text(&self, mut out: impl Write) -> io::Result<()> {
+        let so_far = if self.complete { "" } else { ", which is the newest that is saved" };
+        writeln!(out, "account          {}", self.account)?;
+        writeln!(out, "blocks           {} to {}{so_far}", self.first_height.0, self.last_height.0)?;
+        writeln!(out, "opening balance  {}\n", Amount(self.opening_balance))?;
+        let row = |line: &Line| {
+            let [time, height, kind, reference, customer, amount, fee, repaid, balance, party, output, _] =
+                cells(line);
+            let party = if party.is_empty() { output } else { party };
+            [time, height, kind, reference, customer, amount, fee, repaid, balance, party]
+        };
+        let columns = [
+            "time",
+            "height",
+            "kind",
+            "reference",
+            "customer",
+            "amount",
+            "fee",
+            "repaid",
+            "balance",
+            "to or from",
+        ];
+        table(&mut out, columns, self.entries.iter().map(row))?;
+        let sum = |part: fn(&Line) -> i128| self.entries.iter().map(part).sum::<i128>();
+        writeln!(out, "\npaid in          {} sat", sum(|it| it.amount.max(0)))?;
+        writeln!(out, "paid out         {} sat", -sum(|it| it.amount.min(0)))?;
+        writeln!(out, "fees             {} sat", sum(|it| it.fee.0.into()))?;
+        writeln!(out, "advances repaid  {} sat", sum(|it| it.repaid.0.into()))?;
+        writeln!(out, "closing balance  {}", Amount(self.closing_balance))
+    }
+
+    pub(super) fn write_csv(&self, out: impl Write) -> csv::Result<()> {
+        let balance = |kind: &str, height: Height, balance: Sats| {
+            COLUMNS.map(|column| match column {
+                "height" => height.0.to_string(),
+                "kind" => kind.into(),
+                "balance_sat" => balance.0.to_string(),
+                _ => String::new(),
+            })
+        };
+        let mut out = csv::Writer::from_writer(out);
+        out.write_record(COLUMNS)?;
+        out.write_record(balance("opening_balance", self.first_height, self.opening_balance))?;
+        for line in &self.entries {
+            out.write_record(cells(&Line {
+                reference: line.reference.as_deref().map(as_text),
+                ..line.clone()
+            }))?;
+        }
+        out.write_record(balance("closing_balance", self.last_height, self.closing_balance))?;
+        Ok(out.flush()?)
+    }
+}
+
+fn cells(line: &Line) -> [String; COLUMNS.len()] {
+    fn or_empty(value: Option<impl ToString>) -> String {
+        value.map(|it| it.to_string()).unwrap_or_default()
+    }
+    [
+        line.time.clone(),
+        line.height.0.to_string(),
+        name_of(line.kind),
+        or_empty(line.reference.as_ref()),
+        or_empty(line.customer),
+        line.amount.to_string(),
+        line.fee.0.to_string(),
+        line.repaid.0.to_string(),
+        line.balance.to_string(),
+        or_empty(line.party.as_ref()),
+        or_empty(line.output),
+        or_empty(line.id),
+    ]
+}
+
+/// Any stranger can put a reference into a statement, by a transfer. An apostrophe keeps a spreadsheet from running it as a formula, or
+/// from rewriting it as a number or a date. One also follows each semicolon, at which some spreadsheets begin a new cell.
+fn as_text(reference: &str) -> String {
+    let is_plain_number =
+        reference.len() < 12 && reference.parse::<u64>().is_ok_and(|it| it.to_string() == reference);
+    let is_like_a_number = reference.chars().all(|it| !it.is_ascii_alphabetic() || "eE".contains(it));
+    let is_safe = match reference.chars().next() {
+        Some('0'..='9') => is_plain_number || !is_like_a_number,
+        first => first.is_some_and(|it| it.is_ascii_alphabetic()),
+    };
+    format!("{}{}", if is_safe { "" } else { "'" }, reference.replace(';', ";'"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reference_stays_text_in_a_spreadsheet() {
+        for kept in ["order-17", "1001", "3f2a-77c1"] {
+            assert_eq!(as_text(kept), kept);
+        }
+        for marked in ["=1+1", "+A1", "-2", "@SUM(A1)", "\"=1\"", "007", "1e5", "1-2", "123456789012345678"] {
+            assert_eq!(as_text(marked), format!("'{marked}"));
+        }
+        assert_eq!(as_text("a;=1+1"), "a;'=1+1");
+    }
+}
