@@ -20,8 +20,8 @@ The common cause was that one failed field failed a whole poll, and that a faile
 | Use the fee rates of the last block. | A miner can pay any fee to itself. |
 | Accept the coordinator's rate, or the posted price. | The posted price is the stale 306 again. A signer that accepts any rate takes its layer out of the rule against waste. |
 
-We weighed these by reading, and built none of them. A signer without an estimate refuses payouts as `NoEstimate`, and a device without one proposes nothing. Both still sign sweeps and forwards,
-whose fees the two chains bound. The others pay around them while they are a quorum. If they are not, payments wait and every node that lacks an estimate says so.
+We weighed these by reading, and built none of them. A signer without an estimate refuses payouts as `NoEstimate`, and a device without one proposes nothing. Both still sign sweeps, and forwards
+within the limits that their addresses state, since the two chains bound those fees. The others pay around them while they are a quorum. If they are not, payments wait and every node that lacks an estimate says so.
 The posted price cannot change meanwhile, since only a payout posts one, so a user who withdraws then pays the old price.
 
 An estimate that no poll renews expires after two Basalt blocks. We first meant to use a timer. Counting blocks needs no clock, so the check sits in the one function that hands out a view of the mempool, and no caller can forget it.
@@ -37,6 +37,13 @@ The check runs before the first block, after each failure and every ten seconds.
 We cope with Core 30, since a chunk's rate can be worked out well enough from ancestors and descendants. We refuse Core 29, whose default limit of 83 bytes on `OP_RETURN` would stop forwards even if we polled it another way.
 
 The cause is a new field of the status, `basalt_problem`. We first meant to put it in `reason`, but the released wallet compares that text to tell that a node is behind Basalt.
+
+Our first check compared the server's relay limits with the defaults. A scenario that raises Basalt's limits would then have failed `/readyz` everywhere, so it now compares them with the network's genesis.
+
+## Errors that looked like absence
+
+We read every place in the node and the audit that discards an error. A failed lookup of announced deposits was taken as "none exists", which put their forward off until the announcement came again with the next block.
+A node now repeats a call twice if a full queue turns it away. After any longer failure it still waits for that announcement, and tells no client that the deposit is missing. The other places try again, or fail the client's call.
 
 ## What is not tested
 

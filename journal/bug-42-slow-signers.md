@@ -76,10 +76,17 @@ or never got the proposal. So an honest quorum always ends the wait. A waiting s
 
 **Very slow members beside one that hangs are still flooded.** On the bench, with one member hung and another quick, members that took 10, 30 and 60 s for each job signed a payout after 201, 781 and 61 s. At 330 s it took over three hours and
 22,000 proposals. No new seal changed the transaction meanwhile, so old answers still fitted, and a busy network could do worse. A member that refuses counts in the same way, which we did not run.
-`they_do_so_beside_a_member_that_hangs` shows the flood, and is marked as expected to fail.
+`they_do_so_beside_a_member_that_hangs` showed the flood.
 
 We built the plain cure, by which only signers that have signed count towards the other quorum. The marked test then passed, but `signers_that_pretend_to_be_signing_hold_up_only_what_they_could_refuse` failed: one honest device that had missed
-the proposal let liars hold up an honest quorum. That is worse than the bug, so we took it out. A cure must keep the slow round open and ask the other signers again beside it, without leaving the slow ones at work on different proposals. We did not build that.
+the proposal let liars hold up an honest quorum. That is worse than the bug, so we took it out. A cure must keep the slow round open and ask the other signers again beside it, without leaving the slow ones at work on different proposals. We built that later.
+
+## Asking beside the slow round
+
+A round now stays open while those who have signed or say `Working` are a quorum. If the other signers could make one too, the coordinator proposes again to them alone, so a liar still holds up no honest quorum, and the slow ones get no second job.
+The pause between those proposals grows fourfold from 2 s to ten minutes, and starts again when a signer comes or goes, or the deadline opens a leaf.
+
+`they_do_so_beside_a_member_that_hangs` and `signers_that_pretend_to_be_signing_hold_up_only_what_they_could_refuse` now both pass. The cost is that a hung member which recovers without reconnecting may wait ten minutes to be asked.
 
 ## The first case, run again
 

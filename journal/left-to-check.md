@@ -6,14 +6,16 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 A wiped device passes `/readyz` while it still votes nil for its blank pledge, which it can have until the handover that ends an emergency is buried. In one run, wiping four devices at a time then stopped the seals until a later payout was buried. Nothing was lost or answered wrongly.
 
-Testers saw these once each, and we have not followed them up:
+These leads are settled:
 
-- With thresholds of 3 and 2 of 4, an emergency and a cut, nodes said `ready` at the old office for over 2 s after one device had shown the new one. That fits [a known issue](bug-roll-call-misses-a-seating.md#what-remains), but nobody proved that it was that case. Four more runs did not repeat it.
-- The dashboard showed a reclaimed payment of unknown size as 0.00 BTC, and a search for a payout that paid a deposit address showed only the deposit.
-- `larkspur audit` cannot reach a node over HTTPS, and its error advises `--ca-cert`, which only the wallet has.
-- A truncated store makes its library log a panic, although the node catches that and recovers.
-
-By reading, `wallet deposits --wait` misses a payment that is saved before its first look succeeds. Genesis also accepts an `emergency_delay_blocks` so large that later deadlines would not be valid heights.
+| Lead | Outcome |
+|---|---|
+| With thresholds of 3 and 2 of 4, an emergency and a cut, nodes said `ready` at the old office after one device had shown the new one. | It stays [a known issue](bug-roll-call-misses-a-seating.md#what-remains), whose test gives the same symptom with the same thresholds. Any two of four devices include one that precommitted the seating, and by reading it backs the old office only after such a settlement. Four more runs on real processes did not repeat it. |
+| The dashboard showed a reclaimed payment of unknown size as 0.00 BTC, and a search for a payout that paid a deposit address showed only the deposit. | Both were real, and are fixed and tested. |
+| `larkspur audit` could not reach a node over HTTPS. | It was real. The audit now has the wallet's TLS and `--ca-cert`. |
+| A truncated store made its library log a panic. | It was real. The log now has a warning about a damaged file. |
+| `wallet deposits --wait` missed a payment that was saved before its first look succeeded. | It was real, and is fixed and tested. |
+| Genesis accepted an `emergency_delay_blocks` beyond any valid height. | It was real, and is [refused](genesis-units.md). |
 
 ## Repairs that have had no attack of their own
 

@@ -26,6 +26,13 @@ was asked within the last 90, and the transaction is still waiting. Without the 
 A layer is blamed only if it lacks a quorum without those signers. Only devices ask for signatures, so other nodes say that the signers are online, and no longer show a green quorum beside a late payment.
 Any node can see that two blocks have come without a deposit's forward, and says that much.
 
+Invalid signatures count at once, since no race explains them. Our first version asked for two seconds of them too, and never blamed such a signer: most signatures are never checked, so its next answer always cleared it.
+
+## What Basalt rejects
+
+When a device's server refused a signed payout, the status said that signatures were missing. The coordinator now keeps the server's reason once broadcasts have failed for two seconds.
+For a forward it must be the same transaction each time, because devices often lose a race with one another's forwards.
+
 ## Who is missing
 
 After a power cut no device is ready, and `live` meant ready, so simply keeping the metrics would have reported all 15 as missing. While the ready devices are below quorum, a signer that is connected now counts as live and `waiting`.
@@ -35,5 +42,6 @@ A device's `/v1/signers` answers when the node is not ready, and says so in `may
 
 ## What remains
 
+Each device knows only the answers to its own proposals, so one that is late in line can take a minute to name the cause.
 A node that is no device has no `deposit_delay`, so its front page does not show that forwards have stalled, although each deposit's own page does.
 A signer that spoils only MuSig2 sessions with bad partial signatures shows as `signed`. It delays a payout by one round and not by a block.
