@@ -113,3 +113,15 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warn }
             exp_annotations: { summary: The fee reserve is down to 25000000 sat }
+
+  - name: a cold device that hears too few warm ones names the command
+    interval: 1m
+    input_series:
+      - { series: 'larkspur_device_needs_confirmation{instance="a"}', values: 1x5 }
+      - { series: 'larkspur_device_needs_confirmation{instance="b"}', values: 0x5 }
+    alert_rule_test:
+      - alertname: LarkspurDeviceNeedsConfirmation
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: a }
+            exp_annotations: { summary: "a is cold; if its disk has not been restored or replaced since it was last warm, run `larkspur device confirm-disk`" }

@@ -16,6 +16,13 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is down, behind, cut off, without its seat, failed by its Basalt server or not yet back from a start; /readyz says which" }
 
+      # After a power cut at many machines, nothing is paid until enough operators have acted.
+      - alert: LarkspurDeviceNeedsConfirmation
+        expr: larkspur_device_needs_confirmation == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} is cold; if its disk has not been restored or replaced since it was last warm, run `larkspur device confirm-disk`" }
+
       # The best-connected host's view, so that one host's bad link pages nobody.
       - alert: LarkspurQuorumLost
         expr: max by (layer) (larkspur_weight_live - larkspur_weight_needed) < 0

@@ -126,7 +126,6 @@ class Node(Process):
         self.url, self.operator_url = f"http://127.0.0.1:{self.api}", f"http://127.0.0.1:{self.operator}"
         self.key, self.rig = Key(f"{seed} {name}"), Key(f"{seed} {name} rig")
         self.key.save(self.dir / "signing.key")
-        (self.dir / "signing.key.founding").touch()  # As `larkspur keygen` does.
         self.rig.save(self.dir / "rig.key")
         Key(f"{seed} {name} identity").save(self.dir / "identity.key")
         # What its settings say at its next start.
@@ -191,6 +190,8 @@ class Cluster:
         self.log("nodes", names={key: node.name for key, node in self.by_key.items()})
         for node in self.nodes:
             node.identity = self.cli("pubkey", node.dir / "identity.key")[1]["identity"]
+        for device in self.devices:
+            self.mark_unused(device)
         self.basalt, self.stalled_basalt = Process("basalt", out, ports), Process("stalled-basalt", out / "stalled-basalt", ports)
         self.keeps_index = True
         self.on_release = {*self.nodes, self.basalt} if released else set()
@@ -199,6 +200,15 @@ class Cluster:
         (out / "addresses").mkdir()
         if wire.can_cut():
             wire.mark_connections(self.nodes)
+
+    def mark_unused(self, device: Node) -> None:
+        """Gives a key that follows from the seed the founding mark that `larkspur keygen` leaves for a new one."""
+        if self.released:
+            (device.dir / "signing.key.founding").touch()
+            return
+        new = self.cli("keygen", device.dir / "unused.key")[1]["hex"]
+        (device.dir / "memory").mkdir()
+        shutil.move(f"/dev/shm/larkspur-{new}.founding", device.dir / "memory" / f"larkspur-{device.key.hex}.founding")
 
     def found(self, balances):
         devices = [node.key.text for node in self.devices[:SEATS]]
@@ -240,6 +250,7 @@ class Cluster:
             links += [self.producers[(rig + step) % len(SHARES)] for step in (-2, -1, 1, 2)]
             rigs = f'{{ index = {rig}, target = "{node.key.text}" }}'
         names = ", ".join(f'{device.key.text} = "{device.name}"' for device in self.devices)
+        memory = "" if node in self.on_release else 'machine_memory = "memory", '
         return f"""genesis = "../genesis.json"
             data_dir = "data"
             testing = true
@@ -251,7 +262,7 @@ class Cluster:
             api = {{ listen = "127.0.0.1:{node.api}", calls_per_second = 1000000, index = {json.dumps(self.keeps_index and node in self.followers)} }}
             operator = {{ listen = "127.0.0.1:{node.operator}" }}
             basalt = {{ url = "http://127.0.0.1:{basalt.api}/?client={place}", p2p = "127.0.0.1:{basalt.p2p}" }}
-            faults = {{ cut_off = {node.blocked}, share_derivations_in = "{self.out / "addresses"}" }}
+            faults = {{ {memory}cut_off = {node.blocked}, share_derivations_in = "{self.out / "addresses"}" }}
         """
 
     # The record

@@ -9,6 +9,15 @@ use utoipa::ToSchema;
 pub struct Rejoining {
     /// Whether this is a device that has caught up with its peers and with Basalt, and still cannot rejoin.
     pub waits: bool,
+    /// What it waits for, and what its operator can do.
+    #[serde(default)]
+    pub reason: Option<String>,
+    /// Whether it has started without its anchor, and has yet to become warm.
+    #[serde(default)]
+    pub cold: bool,
+    /// Whether it hears too few warm devices to become warm by itself, or has waited for over a minute.
+    #[serde(default)]
+    pub needs_operator: bool,
     /// The seats of the devices that have not answered it, or that hold a seal which it lacks.
     #[schema(value_type = Vec<u32>)]
     pub unheard: Vec<u8>,
@@ -24,4 +33,7 @@ pub struct Vouch {
     /// The greatest `seal_number` of any node, running or not.
     #[schema(value_type = u64)]
     pub newest_seal: SealNumber,
+    /// Whether the device first forgets its votes, its pledges and its marks. That is only for a record which names something that no node has.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub discard_record: bool,
 }

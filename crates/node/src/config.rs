@@ -175,6 +175,9 @@ pub struct Faults {
     /// A directory in which the nodes of one machine leave each other the addresses that they have derived.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub share_derivations_in: Option<PathBuf>,
+    /// A directory that stands in for this machine's memory, with its anchors and founding marks. Removing it is a reboot.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub machine_memory: Option<PathBuf>,
 }
 
 /// Why a configuration file cannot be used.
@@ -228,6 +231,8 @@ impl Config {
         for path in fixed.into_iter().chain(signing).chain(rig_owners) {
             *path = directory.join(&*path);
         }
+        #[cfg(feature = "faults")]
+        config.faults.machine_memory.iter_mut().for_each(|path| *path = directory.join(&*path));
         Ok(config)
     }
 }

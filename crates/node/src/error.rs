@@ -26,9 +26,12 @@ pub enum Error {
     /// A key file cannot be used.
     #[error(transparent)]
     Keys(#[from] KeyFileError),
-    /// The device was about to sign for the first time, and its [founding mark](crate::founding) would have stayed.
+    /// The device was about to sign for the first time, and its founding mark would have stayed.
     #[error("cannot delete {path}: {1}; delete it by hand, and start the node again", path = .0.display())]
     FoundingMark(PathBuf, io::Error),
+    /// Two processes with one key could sign anything twice.
+    #[error("another node on this machine runs with one of these signing keys, and holds {}", .0.display())]
+    KeyInUse(PathBuf),
     /// The settings name a rig that this node cannot run.
     #[error("rig {0} is not in the genesis file, or its owner's key is in none of `keys.rig_owners`")]
     Rig(u32),

@@ -32,8 +32,8 @@ pub(crate) struct Handle {
     pub(crate) reports: broadcast::Sender<Report>,
     /// The node's progress on both chains, which is at least as far as any answer that it has given.
     pub(crate) seen: watch::Sender<Seen>,
-    /// The height of the sealed block, while no seal shows that it is final.
-    pub(crate) settled: watch::Sender<Option<Height>>,
+    /// The height of the sealed block, while no seal shows that it is final, and the epoch in office.
+    pub(crate) settled: watch::Sender<(Option<Height>, primitives::Epoch)>,
     /// The newest ticket that a roll call of the devices has confirmed.
     pub(crate) confirmed: watch::Sender<Ticket>,
     /// The newest one for which the node also has the payments that the devices named.

@@ -37,12 +37,13 @@ impl Context {
     pub(crate) fn open(
         genesis: Arc<Genesis>,
         store: &SharedStore,
-        secrets: Vec<primitives::SecretKey>,
+        signer: Signer,
         run: u64,
     ) -> Result<Self, OpenError> {
-        let signer = Signer::open(secrets, store.clone());
+        let chain = Chain::open(genesis.clone(), store.clone())?;
+        signer.take_over_released(&**store, &chain)?;
         let mut cx = Self {
-            chain: Chain::open(genesis.clone(), store.clone())?,
+            chain,
             custody: Custody::open(genesis.clone(), store.clone(), signer.clone()),
             keys: Keys::new(signer),
             peers: Peers::default(),
@@ -74,8 +75,7 @@ impl Context {
 
     /// Whether the deadline of the set in office has passed, and Basalt shows no later set.
     pub(crate) fn is_emergency(&self) -> bool {
-        self.custody.basalt_height() >= Some(self.chain.office().signers.deadline())
-            && !self.custody.has_missed_an_office(&self.chain)
+        self.custody.is_emergency(&self.chain)
     }
 
     /// Whether the block is unknown, and could still join our chain.

@@ -20,6 +20,6 @@ mod timeouts;
 mod world;
 
 pub use attest::Attester;
-pub use bft::{Action, PreferredPolka, Status, Voter, begin_record, has_record};
+pub use bft::{Action, PreferredPolka, Status, Voter};
 pub use message::{Candidate, Forged, Lock, MAX_MESSAGE_BYTES, Message, Phase, Polka, Proposal, Vote};
 pub use world::World;

@@ -15,9 +15,6 @@ pub struct World<'a> {
     pub now: Now,
     /// Whether the node has caught up and has no alarm. Until then the device only listens.
     pub ready: bool,
-    /// Whether the device may vote for a statement in this round of this seal. Otherwise it votes nil, which keeps the rounds
-    /// going and can contradict nothing that it has forgotten.
-    pub may_vote_in: &'a dyn Fn(SealNumber, u32) -> bool,
     /// Blocks on which this device's payouts rely. It proposes and votes only for blocks known to be on one
     /// chain with each of them; otherwise a seal could orphan a withdrawal that Basalt has already paid.
     pub must_agree: &'a [BlockId],

@@ -1,22 +1,57 @@
 //! The one owner of a node's signing keys, its secret nonces, and the record of what they have signed.
 //!
-//! Everything else asks a [`Signer`] with a typed request, and never with a digest. It has no clock, socket or randomness of its own.
+//! Everything else asks a [`Signer`] with a typed request, and never with a digest. [`Signer::permits`] alone says what it will sign, and
+//! why not. It has no clock, socket or randomness of its own. `docs/recovery.md` explains the rules to an operator.
+//!
+//! Each module imports only those above it in this table.
+//!
+//! | Module | What it holds |
+//! |---|---|
+//! | `keys`, `nonces` | The secrets. |
+//! | `votes`, `word` | What devices sign for each other and for roll calls. |
+//! | `sign_state`, `pledges`, `marks`, `frontier`, `record` | What a device must not forget. |
+//! | `storage` | The record's two copies, on the disk and in the anchor, and which of them counts. |
+//! | `testimony`, `rounds`, `recovery` | How a device that has no anchor comes to be trusted again. |
+//! | `permit` | What a device may sign meanwhile. |
+//! | `signer` | The handle. |
+//! | `voting`, `spending`, `requests`, `rejoining`, `released` | The requests that it takes. |
 
+mod frontier;
 mod keys;
+mod marks;
 mod nonces;
+mod permit;
+mod pledges;
+mod record;
+mod recovery;
+mod rejoining;
+mod released;
 mod requests;
+mod rounds;
 mod sign_state;
 mod signer;
 mod spending;
+mod storage;
+mod testimony;
 #[cfg(feature = "testing")]
 mod testing;
 mod votes;
 mod voting;
+mod word;
 
+pub use frontier::Frontier;
+pub use marks::Marks;
 pub use nonces::{MAX_SESSION_INPUTS, Nonces, NoncesId, PartialSignatures, SecretNonces};
+pub use permit::{Act, Wait};
+pub use record::MAX_RECORD_BYTES;
+pub use recovery::{Basalt, LEASE};
+pub use rejoining::{Absence, CONFIRM_COMMAND, Lost, Standing, Unconfirmable};
 pub use requests::presence_digest;
-pub use sign_state::{Decision, SignState, begin_record, has_record};
+pub use sign_state::{Decision, SignState};
 pub use signer::Signer;
-pub use spending::{NonceWork, ScriptWork, SessionWork};
+pub use spending::{NonceWork, Permitted, ScriptWork, SessionWork};
+pub use storage::{Medium, Storage};
+pub use testimony::Testimony;
 pub use votes::{Candidate, Forged, Lock, Phase, Polka, Proposal, Vote};
 pub use voting::Choice;
+pub use word::{Assurance, Word};

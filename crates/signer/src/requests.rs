@@ -1,9 +1,13 @@
-//! The signatures that bind their key to nothing, and so need no record.
+//! The signatures that are neither votes on a seal nor for Basalt: proofs of presence, attestations, requests and words.
 
-use chain::{Action, Attestation, Chain, DeviceProposal, Request};
-use primitives::{BlockId, Digest, Epoch, GenesisHash, Key, Signature};
+use std::collections::BTreeSet;
 
+use chain::{Attestation, Chain, DeviceProposal, Request, Statement};
+use primitives::{BlockId, Digest, Epoch, GenesisHash, Key, SealNumber, Signature};
+
+use crate::permit::Act;
 use crate::signer::Signer;
+use crate::word::{Assurance, Word};
 
 /// What the process with the network identity `peer` signs to prove a key.
 pub fn presence_digest(network: GenesisHash, peer: [u8; 32]) -> Digest {
@@ -41,20 +45,63 @@ impl Signer {
         self.keys.0.iter().filter_map(|secret| chain.sign_approval(secret, proposal).ok()).collect()
     }
 
-    /// A device's stamp with the number `run`.
-    pub fn stamp(&self, chain: &Chain, run: u64) -> Option<Request> {
-        let (_, secret) = self.keys.device(chain.federation())?;
-        Some(Request::sign(chain.network(), secret, chain.account(secret.key()).nonce, Action::Stamp { run }))
-    }
-
-    /// A device's signature on what it states in a roll call.
-    pub fn sign_word(
+    /// A device's word on `challenge`, with as much assurance as it is permitted, up to `most`. An unused key stays unused.
+    ///
+    /// `lock` is the statement that the device has precommitted, or that of a later polka. Others may have seen that seal decided.
+    pub fn word(
         &self,
         chain: &Chain,
         challenge: Digest,
-        word: &impl borsh::BorshSerialize,
-    ) -> Option<Signature> {
-        let (_, secret) = self.keys.device(chain.federation())?;
-        Some(secret.sign(&Digest::of("roll call/word", &(chain.network(), challenge, word))))
+        lock: Option<&Statement>,
+        most: Assurance,
+        inventory: Option<Digest>,
+    ) -> Option<Word> {
+        let (device, secret) = self.keys.device(chain.federation())?;
+        let (assurance, basalt) = self.bind(|state| {
+            let permits = |act| state.permits(chain, secret.key(), act).is_ok();
+            let assurance = if permits(Act::GiveWord) {
+                Assurance::Full
+            } else if permits(Act::TakePart) && state.unreached_marks(chain).is_none() {
+                Assurance::Seals
+            } else {
+                let is_of_use = state.basalt.height >= chain.office().signers.deadline();
+                (is_of_use && !state.was_unused).then_some(Assurance::BasaltHeight)?
+            };
+            state.raise_marks(chain);
+            Some((assurance.min(most), state.basalt.height))
+        })?;
+        let sealed = chain.sealed().height;
+        // In an emergency that seal may never come, so a settlement ends the wait for it, as it does for any other lock.
+        let seating = lock.filter(|it| it.changes_office() && chain.settled_height() < Some(it.block.height));
+        let unsigned = Word {
+            device,
+            assurance,
+            office: chain.office().epoch(),
+            seal: chain.last_seal_number(),
+            sealed,
+            height: lock.map_or(sealed, |it| it.block.height.max(sealed)),
+            seating: seating.map_or(SealNumber::ZERO, |it| it.number),
+            basalt,
+            inventory,
+            signature: Signature([0; 64]),
+        };
+        Some(Word { signature: secret.sign(&unsigned.digest(chain.network(), challenge)), ..unsigned })
+    }
+
+    /// Takes the words of one roll call that is still open. If an emergency quorum of them is past the deadline, the device may [pledge](Act::Pledge).
+    pub fn hear_words(&self, chain: &Chain, challenge: Digest, words: &[Word]) {
+        let (state, deadline) = (&mut self.lock().state, chain.office().signers.deadline());
+        let (late, needed) = (
+            || words.iter().filter(|word| word.basalt >= deadline),
+            chain.federation().emergency_threshold(),
+        );
+        let signers = || {
+            BTreeSet::from_iter(
+                late().filter(|word| word.is_signed(chain, challenge)).map(|word| word.device),
+            )
+        };
+        if state.agreed_height < deadline && late().count() >= needed && signers().len() >= needed {
+            state.agreed_height = deadline;
+        }
     }
 }

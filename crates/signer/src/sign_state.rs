@@ -3,28 +3,20 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Chain;
 use primitives::{Epoch, SealNumber};
-use store::{Store, Table};
 
 use crate::votes::{Lock, Phase, Proposal, Vote};
-
-const SIGN_STATE: Table<(), SignState> = Table::new("seal/record");
-const HAS_RECORD: Table<(), bool> = Table::new("seal/begun");
-
-/// Whether `store` has ever held all that its device had signed. Otherwise it is new, and its silence shows nothing.
-pub fn has_record(store: &dyn Store) -> bool {
-    HAS_RECORD.get(store, &()).unwrap_or(false)
-}
-
-/// Notes that `store` now holds all that binds its device. Seals can be undone if that is not so.
-pub fn begin_record(store: &dyn Store) {
-    HAS_RECORD.put(store, &(), &true);
-}
 
 /// Names one seal: the epoch in office, and the number.
 pub type Decision = (Epoch, SealNumber);
 
-/// One small value, overwritten in place. Earlier votes need no remembering, because a device never goes back to
+/// The seal after the last that `chain` holds.
+pub(crate) fn next_decision(chain: &Chain) -> Decision {
+    (chain.office().epoch(), chain.last_seal_number().next())
+}
+
+/// Earlier votes need no remembering, because a device never goes back to
 /// an earlier round.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct SignState {
@@ -51,14 +43,6 @@ impl SignState {
     /// Which decision this is. A seating that comes late can take the numbers back, and nothing signed before it can be sealed after it.
     pub fn decision(&self) -> Decision {
         (self.sitting, self.number)
-    }
-
-    pub(crate) fn load(store: &dyn Store) -> Option<Self> {
-        SIGN_STATE.get(store, &())
-    }
-
-    pub(crate) fn save(&self, store: &dyn Store) {
-        SIGN_STATE.put(store, &(), self);
     }
 
     /// Its last vote of each phase.

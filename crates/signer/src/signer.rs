@@ -1,22 +1,59 @@
-//! The handle through which a node reaches its keys.
+//! The handle through which a node reaches its keys, and the one commit of its record.
 
-use primitives::{Key, SecretKey};
-use store::SharedStore;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use chain::Chain;
+use primitives::{GenesisHash, Key, Millis, SecretKey};
+use store::StoreError;
 use vault::Federation;
 
 use crate::keys::Keys;
+use crate::permit::{Act, Wait};
+use crate::recovery::State;
+use crate::storage::Storage;
 
 /// A node's signer. Every clone speaks to the same keys and the same record.
 #[derive(Clone)]
 pub struct Signer {
     pub(crate) keys: Keys,
-    pub(crate) store: SharedStore,
+    shared: Arc<Mutex<Shared>>,
+}
+
+pub(crate) struct Shared {
+    pub(crate) state: State,
+    storage: Storage,
+    /// Whether a signature, or a step of the recovery, rests on a change that is not written yet.
+    must_commit: bool,
+    /// Tests of other crates have no driver that would commit.
+    pub(crate) commits_at_once: bool,
 }
 
 impl Signer {
-    /// Takes over `secrets`, bound by whatever `store` says that they have signed.
-    pub fn open(secrets: Vec<SecretKey>, store: SharedStore) -> Self {
-        Self { keys: Keys(secrets.into()), store }
+    /// Takes over `secrets`, bound by whatever `storage` says that they have signed.
+    ///
+    /// `entropy` must be secret, and differ at every start. All times that a signer is told are on one steady clock.
+    pub fn open(
+        network: GenesisHash,
+        secrets: Vec<SecretKey>,
+        mut storage: Storage,
+        entropy: [u8; 32],
+        now: Millis,
+    ) -> Result<Self, StoreError> {
+        let keys = Keys(secrets.into());
+        let (record, is_warm) = storage.load(network, &keys)?;
+        Ok(Self::new(keys, State::new(record, is_warm, entropy, now), storage))
+    }
+
+    pub(crate) fn new(keys: Keys, state: State, storage: Storage) -> Self {
+        Self {
+            keys,
+            shared: Arc::new(Mutex::new(Shared {
+                state,
+                storage,
+                must_commit: false,
+                commits_at_once: false,
+            })),
+        }
     }
 
     /// The public keys.
@@ -27,5 +64,57 @@ impl Signer {
     /// This signer's number in `federation`, if it is one of those devices.
     pub fn seat_in(&self, federation: &Federation) -> Option<u8> {
         self.keys.device(federation).map(|(seat, _)| seat)
+    }
+
+    /// Whether the signer would do this now, and if not, what it waits for.
+    pub fn permits(&self, chain: &Chain, act: Act) -> Result<(), Wait> {
+        self.device_key(chain).map_or(Ok(()), |own| self.lock().state.permits(chain, own, act))
+    }
+
+    /// Whether nothing that the signer has returned may leave the process before a [`commit`](Self::commit).
+    pub fn must_commit(&self) -> bool {
+        self.lock().must_commit
+    }
+
+    /// Writes the record, if it has changed. **Sync the chain's store first**, or a power cut could leave every device with marks and
+    /// locks on blocks that nobody has. After an error the process must stop.
+    pub fn commit(&self, chain: &Chain) -> Result<(), StoreError> {
+        let shared = &mut *self.lock();
+        // A lock or a pledge may have been released for a block that became final in this very step.
+        if self.device_key(chain).is_some() {
+            shared.state.raise_marks(chain);
+        }
+        shared.commit()
+    }
+
+    /// This signer's key among the devices in office.
+    pub(crate) fn device_key(&self, chain: &Chain) -> Option<Key> {
+        self.keys.device(chain.federation()).map(|(_, secret)| secret.key())
+    }
+
+    pub(crate) fn lock(&self) -> MutexGuard<'_, Shared> {
+        self.shared.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Runs `request`, whose result rests on the record as it leaves it.
+    pub(crate) fn bind<T>(&self, request: impl FnOnce(&mut State) -> T) -> T {
+        let shared = &mut *self.lock();
+        let result = request(&mut shared.state);
+        shared.must_commit |= shared.state.is_dirty;
+        if shared.commits_at_once {
+            _ = shared.commit();
+        }
+        result
+    }
+}
+
+impl Shared {
+    fn commit(&mut self) -> Result<(), StoreError> {
+        if self.state.is_dirty {
+            let is_warm = self.state.is_warm();
+            self.storage.save(&mut self.state.record, is_warm)?;
+        }
+        (self.state.is_dirty, self.must_commit) = (false, false);
+        Ok(())
     }
 }

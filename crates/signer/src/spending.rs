@@ -2,14 +2,30 @@
 //!
 //! Each request returns work for another thread, which can do that one thing with the keys and nothing else.
 
+use bitcoin::hashes::Hash;
+use chain::{Chain, Office};
+use ledger::books::baton::Baton;
 use ledger::policy::rules::Approved;
+use ledger::tx::refusal::{Refusal, require};
 use ledger::tx::spend::Spend;
-use primitives::{Key, SecretKey, Signature};
+use primitives::{BlockId, Key, SecretKey, Signature};
 use vault::musig::{AggregateNonce, NonceSource};
 
 use crate::keys::Keys;
 use crate::nonces::{Nonces, NoncesId, PartialSignatures, SecretNonces};
+use crate::permit::Act;
 use crate::signer::Signer;
+use crate::testimony::RECENT_PAYOUTS;
+
+/// A transaction that the record allows too, and whose pledge it holds.
+pub struct Permitted(Approved);
+
+impl Permitted {
+    /// Whether its signatures must wait for the next commit.
+    pub fn is_pledged(&self) -> bool {
+        self.0.pledge().is_some()
+    }
+}
 
 /// Making nonces.
 #[derive(Debug)]
@@ -35,20 +51,57 @@ pub struct SessionWork {
 }
 
 impl Signer {
+    /// Accepts a transaction for signing. If it relies on an unsealed block, that block is pledged first.
+    pub fn accept(&self, chain: &Chain, approved: Approved) -> Result<Permitted, Refusal> {
+        let (txid, pledge) = (approved.spend().txid, approved.pledge());
+        // A forward relies on no block, and a halted vault needs it from devices that cannot rejoin.
+        if !approved.spend().is_forward() {
+            let act = if pledge.is_some() { Act::Pledge(txid) } else { Act::TakePart };
+            self.permits(chain, act).map_err(|_| Refusal::NotReady)?;
+        }
+        if let Some(pledge) = pledge {
+            self.bind(|state| {
+                require(state.record_mut().pledges.add(pledge, chain), Refusal::NotReady)?;
+                state.signed.retain(|earlier| earlier != txid.as_byte_array());
+                state.signed.push_front(txid.to_byte_array());
+                state.signed.truncate(RECENT_PAYOUTS);
+                Ok(())
+            })?;
+        }
+        Ok(Permitted(approved))
+    }
+
+    /// The unsealed blocks that it has pledged. A device votes for no block that conflicts with one of them.
+    pub fn pledged(&self, chain: &Chain) -> Vec<BlockId> {
+        self.lock()
+            .state
+            .record
+            .pledges
+            .blocks()
+            .filter(|block| block.height > chain.sealed().height)
+            .collect()
+    }
+
+    /// Forgets the pledges that a seal or the `buried` baton has decided. `home` is the office that has that baton.
+    pub fn release_pledges(&self, buried: &Baton, home: Option<&Office>, chain: &Chain) {
+        let state = &mut self.lock().state;
+        state.is_dirty |= state.record.pledges.release(buried, home, chain);
+    }
+
     /// `count` nonces for each of `signers` that is ours. They commit to nothing.
     pub fn make_nonces(&self, signers: Vec<Key>, count: usize) -> NonceWork {
         NonceWork { keys: self.keys.clone(), signers, count }
     }
 
     /// Signs by the script.
-    pub fn sign_by_script(&self, approved: Approved) -> ScriptWork {
+    pub fn sign_by_script(&self, Permitted(approved): Permitted) -> ScriptWork {
         ScriptWork { keys: self.keys.clone(), spend: approved.into_spend() }
     }
 
     /// Uses up `nonces`. `sums` are the coordinator's, one for each input.
     pub fn sign_in_session(
         &self,
-        approved: Approved,
+        Permitted(approved): Permitted,
         nonces: Vec<SecretNonces>,
         sums: Vec<AggregateNonce>,
     ) -> SessionWork {

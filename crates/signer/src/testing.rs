@@ -1,16 +1,55 @@
 //! Signers for tests of other crates, and what a compromised node can do with its own.
 
 use ledger::tx::spend::Spend;
-use primitives::SecretKey;
-use store::{MemoryStore, SharedStore};
+use primitives::{BasaltHeight, GenesisHash, Millis, SecretKey};
+use store::{MemoryStore, SharedStore, StoreError};
 use vault::musig::AggregateNonce;
 
-use crate::{PartialSignatures, SecretNonces, Signer};
+use crate::keys::Keys;
+use crate::nonces::{PartialSignatures, SecretNonces};
+use crate::record::Record;
+use crate::recovery::State;
+use crate::signer::Signer;
+use crate::storage::{Medium, Storage, TABLE};
+
+/// A row that is as durable as the test makes its store.
+struct Unsynced(SharedStore);
+
+impl Medium for Unsynced {
+    fn read(&mut self) -> Result<Vec<u8>, StoreError> {
+        self.0.read()
+    }
+
+    fn write(&mut self, value: &[u8]) -> Result<(), StoreError> {
+        self.0.put(TABLE, Vec::new(), Some(value.to_vec()));
+        Ok(())
+    }
+}
 
 impl Signer {
-    /// A signer that believes whatever `store` holds, and writes to it without syncing.
+    /// A signer that never waits. It believes whatever `store` holds, and writes each change there without syncing.
     pub fn trusting(secrets: Vec<SecretKey>, store: SharedStore) -> Self {
-        Self::open(secrets, store)
+        let record = store.get(TABLE, &[]).and_then(|bytes| Record::decode(&bytes).ok());
+        let mut state =
+            State::new(record.unwrap_or(Record::blank(GenesisHash([0; 32]))), true, [0; 32], Millis::ZERO);
+        (state.has_caught_up, state.agreed_height) = (true, BasaltHeight(u32::MAX - 1));
+        let signer = Self::new(
+            Keys(secrets.into()),
+            state,
+            Storage { disk: Box::new(Unsynced(store)), ..Storage::default() },
+        );
+        signer.lock().commits_at_once = true;
+        signer
+    }
+
+    /// Its pledges, as the record holds them.
+    pub fn encoded_pledges(&self) -> Vec<u8> {
+        borsh::to_vec(&self.lock().state.record.pledges).expect("pledges hold no floats")
+    }
+
+    /// Replaces its pledges with some [encoded ones](Self::encoded_pledges).
+    pub fn set_pledges(&self, encoded: &[u8]) {
+        self.bind(|state| state.record_mut().pledges = borsh::from_slice(encoded).expect("they are pledges"));
     }
 
     /// What a thief gets.

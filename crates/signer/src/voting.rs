@@ -5,7 +5,8 @@ use std::sync::Arc;
 use chain::{Chain, Relation};
 use primitives::StatementId;
 
-use crate::sign_state::{Decision, SignState};
+use crate::permit::Act;
+use crate::sign_state::{SignState, next_decision};
 use crate::signer::Signer;
 use crate::votes::{Candidate, Lock, Phase, Polka, Proposal, Vote};
 
@@ -22,7 +23,7 @@ pub enum Choice {
 impl Signer {
     /// What this device has signed for the newest seal that it has voted on.
     pub fn votes(&self) -> Option<SignState> {
-        SignState::load(&*self.store)
+        self.lock().state.record.votes.clone()
     }
 
     /// Signs a proposal for the next seal, unless the device has signed anything at or after that point.
@@ -33,6 +34,7 @@ impl Signer {
         candidate: Candidate,
         polka: Option<Polka>,
     ) -> Option<Arc<Proposal>> {
+        self.permits(chain, Act::TakePart).ok()?;
         let device = self.keys.device(chain.federation())?;
         self.change_votes(chain, |votes| {
             votes.may_propose(round).then_some(())?;
@@ -42,13 +44,18 @@ impl Signer {
     }
 
     /// Signs a vote on the next seal, unless the device has signed anything at or after that point.
+    ///
+    /// The vote is nil if the device is not [permitted](Act::Vote) any other.
     pub fn vote(&self, chain: &Chain, round: u32, choice: Choice) -> Option<Vote> {
+        self.permits(chain, Act::TakePart).ok()?;
         let device = self.keys.device(chain.federation())?;
+        let is_permitted = self.permits(chain, Act::Vote(next_decision(chain).1, round)).is_ok();
         let (phase, statement) = match &choice {
             Choice::Nil(phase) => (*phase, None),
             Choice::Prevote(id) => (Phase::Prevote, Some(*id)),
             Choice::Precommit(lock) => (Phase::Precommit, Some(lock.candidate.statement.id())),
         };
+        let statement = statement.filter(|_| is_permitted);
         self.change_votes(chain, |votes| {
             votes.may_vote(round, phase).then_some(())?;
             let vote = Vote::sign(chain.network(), device, (votes.number, round, phase), statement);
@@ -56,7 +63,7 @@ impl Signer {
                 Phase::Prevote => votes.prevote = Some(vote),
                 Phase::Precommit => votes.precommit = Some(vote),
             }
-            if let Choice::Precommit(lock) = choice {
+            if is_permitted && let Choice::Precommit(lock) = choice {
                 votes.lock = Some(lock);
             }
             Some(vote)
@@ -74,7 +81,7 @@ impl Signer {
     }
 
     /// Takes a verified polka as this device's lock, unless it is for another seal than the next or its own is as new. Says whether it did.
-    pub fn adopt_lock(&self, chain: &Chain, lock: &Arc<Lock>) -> bool {
+    pub(crate) fn adopt_lock(&self, chain: &Chain, lock: &Arc<Lock>) -> bool {
         let (round, statement) = (lock.polka.round, &lock.candidate.statement);
         let adopted = self.change_votes(chain, |votes| {
             let is_newer = votes.lock.as_ref().is_none_or(|own| own.polka.round < round);
@@ -88,13 +95,16 @@ impl Signer {
     /// Records what `change` does to the votes on the next seal, unless it returns `None` or the device has voted on a later seal.
     fn change_votes<T>(&self, chain: &Chain, change: impl FnOnce(&mut SignState) -> Option<T>) -> Option<T> {
         let next = next_decision(chain);
-        let mut votes = self.votes().filter(|it| it.decision() >= next).unwrap_or(SignState::blank(next));
-        let outcome = (votes.decision() == next).then(|| change(&mut votes))??;
-        votes.save(&*self.store);
-        Some(outcome)
+        self.bind(|state| {
+            let mut votes = state
+                .record
+                .votes
+                .clone()
+                .filter(|it| it.decision() >= next)
+                .unwrap_or(SignState::blank(next));
+            let outcome = (votes.decision() == next).then(|| change(&mut votes))??;
+            state.record_mut().votes = Some(votes);
+            Some(outcome)
+        })
     }
-}
-
-fn next_decision(chain: &Chain) -> Decision {
-    (chain.office().epoch(), chain.last_seal_number().next())
 }

@@ -117,7 +117,8 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
     let home = http::scratch();
     let (key, file) = (home.join("key"), home.join("genesis.json"));
     keys::write(&key, std::slice::from_ref(secret)).expect("the key is written");
-    node::founding::mark(&key).expect("the mark is written");
+    let machine_memory = Some(home.join("memory"));
+    node::Memory::simulated(machine_memory.clone()).mark_unused(secret.key()).expect("the mark is written");
     std::fs::write(&file, json!(genesis).to_string()).expect("the genesis file is written");
     let rig = RigConfig { index: 0, target: secret.key(), hashrate: None };
     Config {
@@ -134,7 +135,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         // This port serves every route, and has no rate limit.
         operator: Operator { listen: api, ..Operator::default() },
         basalt: Basalt { url: format!("http://{basalt}"), p2p: None },
-        faults: Default::default(),
+        faults: node::config::Faults { machine_memory, ..Default::default() },
     }
 }
 

@@ -94,7 +94,8 @@ fn starts_a_node(genesis: Genesis) -> bool {
         self_vote_seconds: None,
         entropy: [0; 32],
     };
-    let mut replica = Replica::open(config, MemoryStore::shared(), now).expect("the file passed its check");
+    let mut replica = Replica::open(config, MemoryStore::shared(), Default::default(), now)
+        .expect("the file passed its check");
     for _ in 0..3 {
         now = now + Millis(1_000);
         replica.flush(now).expect("the store is sound");

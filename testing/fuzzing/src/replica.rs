@@ -188,8 +188,8 @@ impl Story {
             self_vote_seconds: None,
             entropy: [1; 32],
         };
-        let mut replica =
-            Replica::open(config, self.disk.after_crash(), self.start).expect("the disk is sound");
+        let mut replica = Replica::open(config, self.disk.after_crash(), Default::default(), self.start)
+            .expect("the disk is sound");
         replica.allow_founding();
         let mut host = Host { replica, basalt: self.basalt.clone(), now: self.start, jobs: 0 };
         host.flush();

@@ -8,16 +8,13 @@ use cosign::testing::{self, MARKET_RATE};
 use cosign::{Custody, Event, PayoutTerms, Refusal, Terms};
 use primitives::{BasaltHeight, Now, Sats};
 use seal::PreferredPolka;
-use store::{MemoryStore, Store};
+use signer::Signer;
 use vault::{SpendPath, Tier};
 
 use crate::fixture::{Fixture, epoch};
 use crate::memo::Memo;
 use crate::state::{Basalt, Block, Clock, Disk, Motion, Payout, Set};
 use crate::{Bounds, Rule};
-
-/// Where custody keeps its pledges.
-const PLEDGES: &str = "pledges";
 
 /// All that a device sees.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -65,7 +62,7 @@ pub(crate) struct Rules {
 }
 
 struct Node {
-    store: Arc<MemoryStore>,
+    signer: Signer,
     chain: Chain,
     custody: Custody,
 }
@@ -148,7 +145,6 @@ impl Rules {
         let (seal, must_agree) = (self.fixture.seal(motion), &custody.must_agree(chain));
         let world = seal::World {
             is_derived: &|_| true,
-            may_vote_in: &|_, _| true,
             chain,
             now: Now::default(),
             ready: true,
@@ -170,8 +166,9 @@ impl Rules {
         if let Some(block) = view.disk.sealed {
             chain.settle(fixture.id(block)).expect("it agrees with the seals");
         }
-        store.put(PLEDGES, Vec::new(), view.disk.pledges.clone());
-        let mut custody = Custody::open(fixture.network.genesis.clone(), store.clone(), vec![device(0)]);
+        let signer = Signer::from(vec![device(0)]);
+        view.disk.pledges.iter().for_each(|pledges| signer.set_pledges(pledges));
+        let mut custody = Custody::open(fixture.network.genesis.clone(), store, signer.clone());
         fixture.basalt(&view.basalt).show(&mut custody, &chain);
 
         let mut preferred = PreferredPolka::default();
@@ -185,12 +182,12 @@ impl Rules {
         ));
         _ = custody.settled().map(|block| chain.settle(block));
         testing::tell(&mut custody, &chain, None, Event::Tick);
-        Node { store, chain, custody }
+        Node { signer, chain, custody }
     }
 
     fn disk_of(&self, node: &Node, view: &View) -> Disk {
         let is_empty_list = |bytes: &Vec<u8>| bytes.iter().all(|&byte| byte == 0);
-        let pledges = node.store.get(PLEDGES, &[]).filter(|bytes| !is_empty_list(bytes));
+        let pledges = Some(node.signer.encoded_pledges()).filter(|bytes| !is_empty_list(bytes));
         Disk {
             seals: view.disk.seals.clone(),
             sealed: self.fixture.newest(&node.chain, node.chain.sealed()),

@@ -14,7 +14,7 @@
 //! - Tendermint is cut down to polkas, locks and commits. All prevotes of one polka are cast at one moment. A device
 //!   may prevote a block that it does not find deep, and drops its lock once a rival block is final.
 //! - Basalt is the chain of mined payouts. It has no scripts, fees, deposits or sweeps, and a buried block stays.
-//! - A liar signs and votes for anything, which covers a lost disk. A device that is away just takes no steps.
+//! - A liar signs and votes for anything. A device that is away just takes no steps.
 //! - A replaced device counts only in the first set's seals and payouts, and its successor only in the others'. The approvals are left out.
 //! - Coordinators are the adversary. They ask anyone for anything, and may hold a signed payout back for any time.
 //!
@@ -24,17 +24,20 @@
 //! | how the real code is asked | `device.rs`, `fixture.rs` |
 //! | what can happen | `steps.rs` |
 //! | what must hold | `properties.rs`, `liveness.rs` |
+//! | a second model, of machines that are restored | `recovery.rs` |
 
 mod device;
 mod fixture;
 mod liveness;
 mod memo;
 mod properties;
+mod recovery;
 mod state;
 mod steps;
 
 pub use device::SignRequest;
 pub use properties::Findings;
+pub use recovery::{Clash, RecoveryRule, Restores};
 pub use state::{Basalt, Block, Clock, Motion, Payout, Set, State};
 pub use steps::{Protocol, Step};
 

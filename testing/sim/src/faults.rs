@@ -4,6 +4,7 @@
 //! its memory (old ones only one at a time if a deadline is in reach), or else one gang of hostile processes with no more devices than a seal can do without, and no Basalt reorg as deep as a buried block
 //! unless the run has no deposits.
 //! Devices that are hostile throughout use up that allowance. Retired devices count in it, since they guard old addresses.
+//! In a run with reboots, any number of disks may be old or empty, and as many machines may be restored whole as leave enough witnesses.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +24,12 @@ enum Kind {
     Crash,
     /// Every host crashes.
     Blackout,
+    /// One device's machine loses its memory.
+    Reboot,
+    /// Some or all machines do.
+    PowerCut,
+    /// Several devices come back with old or empty disks and no anchor, cut off from some or all of those that know better.
+    Restore,
     /// A layer may fall below quorum, and for long.
     Outage,
     Pause,
@@ -127,6 +134,8 @@ pub(crate) struct Faults {
     backups: BTreeMap<HostId, Arc<MemoryStore>>,
     /// The hosts that have lost their memory, or their honesty, and not yet recovered.
     unsound: Vec<HostId>,
+    has_reboots: bool,
+    has_refusers: bool,
     pub(crate) count: usize,
 }
 
@@ -151,6 +160,8 @@ impl Faults {
             repairs,
             backups,
             unsound: Vec::new(),
+            has_reboots: false,
+            has_refusers: false,
             count: 0,
         }
     }
@@ -170,6 +181,14 @@ impl Faults {
         self.kinds.extend([(Kind::Refusal, 8), (Kind::EmptyDisks, 12)]);
     }
 
+    /// Adds the faults that erase anchors, and lets the faults of old disks meet a deadline.
+    pub(crate) fn allow_reboots(&mut self) {
+        self.kinds.extend([(Kind::Reboot, 8), (Kind::PowerCut, 3)]);
+        // A restored machine signs only what its witnesses have, so it counts against the same allowance as a device that refuses.
+        self.kinds.extend((!self.has_refusers).then_some((Kind::Restore, 8)));
+        self.has_reboots = true;
+    }
+
     /// As many devices as the emergency leaf can do without refuse to sign, for good. Those that are hostile throughout are among them.
     pub(crate) fn add_refusers(&mut self, cluster: &mut Cluster) {
         let FederationSize { devices, emergency_threshold, .. } = cluster.topology().federation;
@@ -177,15 +196,15 @@ impl Faults {
         let honest = cluster.devices().filter(|host| !hostile.contains(host));
         let others = honest.choose_multiple(&mut self.rng, devices - emergency_threshold - hostile.len());
         others.iter().chain(hostile).for_each(|&host| cluster.refuse_to_sign(host));
+        self.has_refusers = true;
     }
 
     /// Causes and ends the faults that are due.
     pub(crate) fn act(&mut self, cluster: &mut Cluster, users: &mut Users) {
         let now = cluster.now();
         self.repair(cluster, now);
-        let has_new_disk = |host| cluster.replica(host).is_some_and(|it| it.has_new_disk());
-        self.unsound
-            .retain(|&host| !cluster.is_ready(host) || has_new_disk(host) || cluster.is_hostile(host));
+
+        self.unsound.retain(|&host| !cluster.is_ready(host) || cluster.is_hostile(host));
         if now < self.next_at {
             return;
         }
@@ -232,6 +251,7 @@ impl Faults {
         match kind {
             Kind::Crash => return Some(crash(cluster, vec![host])),
             Kind::Blackout => return Some(crash(cluster, cluster.hosts().collect())),
+            Kind::Reboot | Kind::PowerCut => return self.reboot(kind, some_hosts, cluster),
             // One at a time, or there would never be enough signers left for the emergency leaf.
             Kind::Outage if cluster.hosts().filter(|&host| cluster.replica(host).is_none()).count() > 1 => {}
             Kind::Outage => {
@@ -243,7 +263,9 @@ impl Faults {
                 return Some(Repair::Resume(host));
             }
             Kind::Wipe | Kind::OldDisk | Kind::Compromise => return self.unsettle(kind, host, cluster),
-            Kind::Amnesia | Kind::EmptyDisks => return self.cause_amnesia(kind, host, some_hosts, cluster),
+            Kind::Amnesia | Kind::EmptyDisks | Kind::Restore => {
+                return self.cause_amnesia(kind, host, some_hosts, cluster);
+            }
             Kind::Refusal => return Some(refuse(cluster, rng)),
             Kind::Partition => {
                 cluster.cut_off(&some_hosts, rng.random_ratio(2, 3));
@@ -353,21 +375,38 @@ impl Faults {
         if !self.unsound.is_empty()
             || is_anyone_hostile
             || !self.permanent.adversaries.is_empty()
-            || (kind == Kind::Amnesia && cluster.topology().has_deadline_in_reach())
+            || (kind == Kind::Amnesia && cluster.topology().has_deadline_in_reach() && !self.has_reboots)
         {
             return None;
         }
-        let count = self.rng.random_range(1..cluster.topology().federation.threshold.max(2));
+        let FederationSize { threshold, emergency_threshold, .. } = cluster.topology().federation;
+        let too_many = if kind == Kind::Restore { emergency_threshold } else { threshold };
+        let count = self.rng.random_range(1..too_many.max(2));
         self.unsound = draw_devices(&mut self.rng, cluster, count);
         side.extend(&self.unsound);
         cluster.cut_off(&side, true);
         for &device in &self.unsound {
             let backup =
-                self.backups.get(&device).filter(|_| kind == Kind::Amnesia && self.rng.random()).cloned();
+                self.backups.get(&device).filter(|_| kind != Kind::EmptyDisks && self.rng.random()).cloned();
             cluster.swap_disk(device, &backup.unwrap_or_default());
+            if kind == Kind::Restore {
+                cluster.reboot(device);
+            }
             cluster.start(device);
         }
         Some(Repair::Heal)
+    }
+
+    /// A disk that has been swapped counts as restored if its anchor goes too. The machines that have one are spared, to stay within the limits.
+    fn reboot(&mut self, kind: Kind, some_hosts: Vec<HostId>, cluster: &mut Cluster) -> Option<Repair> {
+        let mut hosts = match kind {
+            Kind::Reboot => draw_devices(&mut self.rng, cluster, 1),
+            _ if self.rng.random() => some_hosts,
+            _ => cluster.hosts().collect(),
+        };
+        hosts.retain(|&host| !cluster.is_restored(host) || self.unsound.len() <= 1);
+        hosts.iter().for_each(|&host| cluster.reboot(host));
+        Some(Repair::Start(hosts))
     }
 
     fn take_backups(&mut self, host: HostId, cluster: &Cluster) {

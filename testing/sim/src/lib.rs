@@ -39,7 +39,10 @@ pub use cluster::{Cluster, HostId, LinkConditions};
 pub use depositors::Depositors;
 pub use operators::Operators;
 pub use rigging::{Rigging, Tactic};
-pub use run::{Failure, Summary, Trial, lose_deposits, refuse_to_sign, reorganize_in_an_emergency, run};
+pub use run::{
+    FIRST_SEED_WITH_REBOOTS, Failure, Summary, Trial, lose_deposits, refuse_to_sign,
+    reorganize_in_an_emergency, run,
+};
 pub use topology::{FederationSize, Topology};
 pub use users::Users;
 

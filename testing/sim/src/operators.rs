@@ -1,13 +1,39 @@
-//! Operators who follow the runbook after a deep reorg of Basalt has undone a credit.
+//! Operators who follow the runbook after a reboot, or after a deep reorg of Basalt has undone a credit.
 
 use chain::BURIED_DEPTH;
 use cosign::Awaits;
-use primitives::Sats;
+use primitives::{Millis, Sats};
+use replica::Wait;
 
 use crate::{Cluster, HostId, Users};
 
 /// What they pay beyond the deficit, to have a reserve again.
 const NEW_RESERVE: Sats = Sats(1_000_000_000);
+
+/// They no longer wait for a device that has been down for this long, which no random fault lasts.
+const GIVEN_UP_AFTER: Millis = Millis(60_000);
+
+/// If `host` is a cold device that asks for it, its operator confirms the disk, but never falsely.
+///
+/// The override is the last resort, for when the disks that can be confirmed are too few to tell the others what they have signed.
+pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId) {
+    let Some(replica) = cluster.replica(host) else { return };
+    let Some(absence) = replica.absence().filter(|it| it.needs_operator) else { return };
+    if absence.has_record && !cluster.is_restored(host) {
+        cluster.call(host, |replica, _| replica.confirm_disk());
+    } else if let Wait::Witnesses { needed, .. } = absence.wait {
+        let seat_of =
+            |host| cluster.keys(host).iter().find_map(|key| replica.chain().federation().index_of(key));
+        let kept = cluster
+            .devices()
+            .filter(|&host| !cluster.is_restored(host) && cluster.time_down(host) < GIVEN_UP_AFTER)
+            .filter_map(seat_of);
+        if kept.filter(|seat| !absence.new_disks.contains(seat)).count() < needed {
+            let newest = cluster.newest_seal;
+            cluster.call(host, |replica, _| replica.vouch_for_seal(newest));
+        }
+    }
+}
 
 /// All the hosts' operators.
 #[derive(Default)]
@@ -19,18 +45,8 @@ pub struct Operators {
 }
 
 impl Operators {
-    /// A device that loses its disk in an emergency may find too few others to rejoin. Its operator then names the newest seal.
-    fn vouch(cluster: &mut Cluster, host: HostId) {
-        let Some(replica) = cluster.replica(host) else { return };
-        if replica.is_emergency() && replica.absence().is_some_and(|it| !it.new_disks.is_empty()) {
-            let newest = cluster.newest_seal;
-            cluster.call(host, |replica, _| replica.vouch_for_seal(newest));
-        }
-    }
-
     /// The operator of `host` does what its node waits for.
     pub fn attend(&mut self, cluster: &mut Cluster, users: &mut Users, host: HostId) {
-        Self::vouch(cluster, host);
         let (undone, height) = (cluster.unburied().len(), cluster.ledger().height());
         if undone != self.undone.0 {
             (self.undone, self.has_topped_up) = ((undone, height), false);

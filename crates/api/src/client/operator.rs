@@ -44,6 +44,11 @@ impl Client {
         self.json(self.get("operator/rejoining")).await
     }
 
+    /// Confirms that a cold device's disk is not old. It must be done [`as_operator`](Self::as_operator).
+    pub async fn confirm_disk(&self) -> Result<crate::Rejoining> {
+        self.json(self.post("operator/confirm-disk")).await
+    }
+
     /// Lets a device rejoin without them. It must be done [`as_operator`](Self::as_operator).
     pub async fn vouch(&self, vouch: crate::Vouch) -> Result<crate::Rejoining> {
         self.json(self.post("operator/rejoining").json(&vouch)).await

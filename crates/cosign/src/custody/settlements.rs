@@ -51,7 +51,7 @@ impl Custody {
 
     /// Whether a block may be final at other nodes that neither chain shows to be.
     pub fn may_have_missed_a_settlement(&self, chain: &Chain) -> bool {
-        self.awaited_settlement > Some(chain.sealed().height) || self.may_have_lost_a_settlement(chain)
+        self.awaited_settlement > Some(chain.sealed().height)
     }
 
     fn spend_of(&self, settlement: &Settlement) -> Option<Spend> {

@@ -41,8 +41,8 @@ pub(crate) struct Context<'a> {
     pub(crate) now: Millis,
     pub(crate) chain: &'a Chain,
     pub(crate) lock: Option<BlockId>,
-    /// This device votes for nothing until a payout that relies on a higher block is buried.
-    pub(crate) blank_up_to: Option<Height>,
+    /// This device is cold until the block at this height is final.
+    pub(crate) stamped: Option<Height>,
     /// This device backs no answer until a block at this height is final.
     pub(crate) awaited_settlement: Option<Height>,
     pub(crate) live: &'a BTreeSet<Key>,

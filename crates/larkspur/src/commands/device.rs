@@ -1,4 +1,4 @@
-//! `larkspur device`: proposing, inspecting and approving the replacement of a device.
+//! `larkspur device`: proposing, inspecting and approving the replacement of a device, and confirming a device's disk.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -55,6 +55,11 @@ enum Command {
         #[command(flatten)]
         cookie: Cookie,
     },
+    /// Tell your cold device that its disk has not been restored or replaced since it was last warm. If that is false, saved withdrawals can be lost.
+    ConfirmDisk {
+        #[command(flatten)]
+        cookie: Cookie,
+    },
 }
 
 #[derive(clap::Args)]
@@ -62,6 +67,13 @@ struct Cookie {
     /// The node's data directory, which holds the operator's cookie.
     #[arg(long, value_name = "DIR", default_value = "/var/lib/larkspur")]
     data_dir: PathBuf,
+}
+
+impl Cookie {
+    fn operator(&self, node: &Client) -> anyhow::Result<Client> {
+        node.as_operator(&self.data_dir)
+            .with_context(|| format!("reading the cookie in {}", self.data_dir.display()))
+    }
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -73,8 +85,16 @@ pub(crate) async fn run(Args { command, node, output }: Args) -> anyhow::Result<
         Command::Inspect { proposal: None } => list(&node, output).await,
         Command::Approve { proposal, cookie } => approve(&node, Some(proposal), &cookie, output).await,
         Command::Retract { cookie } => approve(&node, None, &cookie, output).await,
+        Command::ConfirmDisk { cookie } => confirm_disk(&node, &cookie, output).await,
     };
     output.finish(outcome.map(|()| ExitCode::SUCCESS))
+}
+
+async fn confirm_disk(node: &Client, cookie: &Cookie, output: Output) -> anyhow::Result<()> {
+    let rejoining = cookie.operator(node)?.confirm_disk().await?;
+    let mut rows = vec![("", "The disk is confirmed, and this device is warm.".into())];
+    rows.extend(rejoining.reason.clone().map(|reason| ("still waits", reason)));
+    output.show(&rejoining, &rows)
 }
 
 async fn propose(node: &Client, seat: u8, key: &Path, output: Output) -> anyhow::Result<()> {
@@ -131,12 +151,10 @@ async fn list(node: &Client, output: Output) -> anyhow::Result<()> {
 async fn approve(
     node: &Client,
     proposal: Option<DeviceProposal>,
-    Cookie { data_dir }: &Cookie,
+    cookie: &Cookie,
     output: Output,
 ) -> anyhow::Result<()> {
-    let operator = node
-        .as_operator(data_dir)
-        .with_context(|| format!("reading the cookie in {}", data_dir.display()))?;
+    let operator = cookie.operator(node)?;
     let approving = async {
         let mut rows = match proposal {
             Some(proposal) => describe(proposal.change, &node.federation().await?)?,

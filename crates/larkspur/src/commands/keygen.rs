@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Context;
 use node::{Identity, keys};
 use primitives::Bech32Key;
 use serde_json::json;
@@ -19,9 +18,13 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn generate(Args { file, output }: Args) -> anyhow::Result<ExitCode> {
-    let written = keys::write(&file, &[keys::generate()]).map_err(anyhow::Error::from);
-    let marked = written.and_then(|()| node::founding::mark(&file).context("writing the founding mark"));
-    output.finish(marked.and_then(|()| show(&file, output)))
+    let secret = keys::generate();
+    let written = keys::write(&file, std::slice::from_ref(&secret)).map_err(anyhow::Error::from);
+    if written.is_ok() {
+        // Only a device of a new network needs the mark, and one that lacks it tells its operator what to do.
+        _ = node::Memory::default().mark_unused(secret.key());
+    }
+    output.finish(written.and_then(|()| show(&file, output)))
 }
 
 pub(crate) fn inspect(Args { file, output }: Args) -> anyhow::Result<ExitCode> {

@@ -194,6 +194,21 @@ impl Network {
         self.processes.remove(node).unwrap();
     }
 
+    /// Deletes the anchors and the founding marks of this network's keys, as a reboot does.
+    pub(crate) fn clear_memory(&self) {
+        let files = |directory: &std::path::Path| {
+            fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path())
+        };
+        let key_files = files(self.directory.path())
+            .filter(|it| it.extension().is_some_and(|it| it == "key" || it == "identity"));
+        for secret in key_files.flat_map(|file| node::keys::read(&file)).flatten() {
+            let prefix = format!("/dev/shm/larkspur-{}.", secret.key());
+            files("/dev/shm".as_ref())
+                .filter(|it| it.to_string_lossy().starts_with(&prefix))
+                .for_each(|it| _ = fs::remove_file(it));
+        }
+    }
+
     /// If the quorum went in the middle of a seal, the other devices could not tell whether that seal exists, and would answer nothing.
     pub(crate) async fn kill_between_seals(&mut self, devices: [&str; 2]) {
         let restart_miners = |network: &mut Self, hashrate| {
@@ -321,6 +336,8 @@ impl Network {
 
 impl Drop for Network {
     fn drop(&mut self) {
+        self.processes.clear();
+        self.clear_memory();
         if std::thread::panicking() {
             self.directory.disable_cleanup(true);
             eprintln!("the network's logs are in {}", self.directory.path().display());

@@ -45,7 +45,10 @@ async fn the_block_that_funds_the_vault_gives_it_its_first_connector() {
 #[tokio::test]
 async fn devices_found_a_network_only_once_and_after_that_say_what_their_operators_must_do() {
     let (mut network, devices) = (Network::founded().await, &NODES[..4]);
-    let marks = Vec::from_iter(devices.iter().map(|node| network.path(&format!("{node}.key.founding"))));
+    let marks =
+        Vec::from_iter(devices.iter().map(|node| {
+            std::path::PathBuf::from(format!("/dev/shm/larkspur-{}.founding", network.key(node)))
+        }));
     assert!(marks.iter().all(|mark| mark.try_exists().unwrap()));
     devices.iter().for_each(|node| network.start(node));
     for node in devices {
@@ -54,16 +57,21 @@ async fn devices_found_a_network_only_once_and_after_that_say_what_their_operato
     assert!(marks.iter().all(|mark| !mark.try_exists().unwrap()));
 
     devices.iter().for_each(|node| network.kill(node));
+    network.clear_memory();
     devices.iter().for_each(|node| std::fs::remove_dir_all(network.path(node)).unwrap());
     devices.iter().for_each(|node| network.start(node));
     for node in devices {
-        let says_why = |status: &api::Status| status.reason.iter().any(|it| it.contains("no founding mark"));
+        let says_why =
+            |status: &api::Status| status.reason.iter().any(|it| it.contains(r#"post {"newest_seal": 0}"#));
         network.until(node, "why it waits", says_why).await;
     }
 
-    for node in &devices[..2] {
+    for node in &devices[..3] {
         let operator = api::Client::new(network.operator_url(node)).as_operator(&network.path(node)).unwrap();
-        operator.vouch(api::Vouch { newest_seal: primitives::SealNumber(0) }).await.unwrap();
+        operator
+            .vouch(api::Vouch { discard_record: false, newest_seal: primitives::SealNumber(0) })
+            .await
+            .unwrap();
     }
     for node in devices {
         network.until(node, "it is ready again", |status| status.sync_state == SyncState::Ready).await;

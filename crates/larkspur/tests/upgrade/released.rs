@@ -46,7 +46,8 @@ pub(crate) struct Released {
 }
 
 impl Released {
-    /// Unpacks the files and starts Basalt. The settings are the release's, with ports that are free now.
+    /// Unpacks the files and starts Basalt. The settings are the release's, with ports that are free now. Tests that run side by side
+    /// have the same keys, so each network also gets a machine's memory of its own.
     pub(crate) async fn unpack() -> Self {
         let (directory, mut ports) = (TempDir::new().unwrap(), Ports::default());
         let unpack = Command::new("tar").args(["-xzof", ARCHIVE]).current_dir(&directory).status().await;
@@ -57,6 +58,11 @@ impl Released {
         let mut network = Self { processes: BTreeMap::new(), directory, addresses, _ports: ports };
         for file in NODES.map(|node| format!("{node}/node.toml")).into_iter().chain(["basalt.toml".into()]) {
             fs::write(network.path(&file), network.with_free_ports(&network.read(&file))).unwrap();
+        }
+        for file in NODES.map(|node| format!("{node}/node.toml")) {
+            let settings =
+                format!("testing = true\nfaults.machine_memory = \"memory\"\n{}", network.read(&file));
+            fs::write(network.path(&file), settings).unwrap();
         }
         network.spawn("basalt", &["basalt", "--config", "basalt.toml"]);
         until("Basalt answers", async || network.basalt().rpc::<u32>("getblockcount", json!([])).await.ok())
@@ -106,6 +112,14 @@ impl Released {
     /// Follows the runbook's steps for the upgrade, up to the moment at which every node is ready.
     pub(crate) async fn upgrade(&mut self) {
         NODES.into_iter().for_each(|node| self.start(node));
+        for device in &NODES[..3] {
+            self.until(device, "status", |status| {
+                status["reason"].as_str().is_some_and(|it| it.contains("is cold"))
+            })
+            .await;
+            let (node, data) = (self.url(device, OPERATOR_PORT), format!("{device}/data"));
+            assert!(self.run(&["device", "confirm-disk", "--node", &node, "--data-dir", &data]).await.0);
+        }
         for node in NODES {
             self.until(node, "status", |status| status["sync_state"] == "ready").await;
         }

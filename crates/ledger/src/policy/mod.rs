@@ -1,5 +1,4 @@
 //! Which terms a signer accepts. `docs/signing-policy.md` states each rule.
 
 pub mod fees;
-pub mod pledges;
 pub mod rules;

@@ -6,12 +6,12 @@
 //! The signer builds the transaction itself, so it cannot be made to sign a theft, or a fee that the reserve cannot bear. What is left
 //! to validate are the terms: that they rely on what is final, and do not stall the queue.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Relation;
-use primitives::{BlockId, FeeRate, Millis};
+use primitives::{BlockId, Epoch, FeeRate, Millis};
 use vault::{SpendPath, Tier, Vault};
 
 use super::fees;
-use super::pledges::Pledge;
 use crate::tx::forward::{self, ForwardTerms};
 use crate::tx::joint::{self, JointTerms};
 use crate::tx::payout::{Payout, PayoutTerms};
@@ -25,6 +25,17 @@ use crate::view::chains::View;
 /// A seal is recent if it is one of this many, or of those that an honest round may be overtaken by.
 const RECENT_BLOCKS: u64 = 6;
 const LONGEST_HONEST_ROUND: Millis = Millis(2_000);
+
+/// A signer's promise to vote for no rival of an unsealed block, for as long as its payout from that block could be mined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pledge {
+    /// The block that the payout relies on.
+    pub block: BlockId,
+    /// The number of the baton that the payout makes.
+    pub baton: u64,
+    /// The address that the payout spends from.
+    pub from: Epoch,
+}
 
 /// A transaction that may be signed. Only [`validate`] makes one.
 pub struct Approved {

@@ -6,6 +6,7 @@ use chain::{BURIED_DEPTH, Chain, Genesis};
 use primitives::{Epoch, Key, Sats};
 use vault::{Tier, Vault};
 
+use super::places;
 use super::vaults::Vaults;
 use crate::books::coins::Address;
 use crate::books::ledger::Books;
@@ -107,9 +108,9 @@ impl<'a> View<'a> {
         self.vault_at(address).is_some_and(|vault| vault.epoch() == self.destination())
     }
 
-    /// Whether the deadline of the set in office has passed.
+    /// See [`places::is_emergency`].
     pub fn is_emergency(&self) -> bool {
-        self.books.height() >= self.chain.office().signers.deadline()
+        places::is_emergency(self.chain, self.books)
     }
 
     /// The addresses that the mined baton has left behind and that still hold coins, newest first.

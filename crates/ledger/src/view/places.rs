@@ -32,3 +32,13 @@ pub fn awaits_seating(chain: &Chain, books: &Books) -> bool {
     let newest_elected = chain.genesis().params.epoch_closed_by(baton.relies_on.height);
     chain.office().epoch() < baton.holder && baton.holder <= newest_elected
 }
+
+/// Whether Basalt shows the baton at an office that `chain` has yet to hear of.
+pub fn has_missed_an_office(chain: &Chain, books: &Books) -> bool {
+    awaits_seating(chain, books) || holder(chain, books, books.baton()).is_none()
+}
+
+/// Whether the deadline of the set in office has passed, and Basalt shows no later set.
+pub fn is_emergency(chain: &Chain, books: &Books) -> bool {
+    books.height() >= chain.office().signers.deadline() && !has_missed_an_office(chain, books)
+}

@@ -86,7 +86,7 @@ impl DataDir {
 
     /// Moves a corrupt store out of the way, and says where to. Only the newest one is kept.
     ///
-    /// Nothing is salvaged from it. A device forgets its votes, its lock and its pledges, as if it had lost its disk.
+    /// Nothing is salvaged from it. A signer's record lies beside it, and stays.
     pub fn set_aside(&self) -> io::Result<PathBuf> {
         let aside = self.path.join(SET_ASIDE);
         if aside.try_exists()? {

@@ -26,7 +26,7 @@ async fn reach_basalts_tip(node: &Handle) -> bool {
 /// has said more before, and none will say less afterwards.
 ///
 /// A roll call shows that the devices have read Basalt as far as the node had when it began. An answer from another block, or from a
-/// newer settlement, waits for a second one.
+/// newer settlement or office, waits for a second one.
 pub(super) async fn around<T, F: Future<Output = Result<T>>>(
     node: &Handle,
     read: impl FnOnce(bool) -> F,

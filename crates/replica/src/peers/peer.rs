@@ -8,7 +8,7 @@ use vault::Federation;
 use super::rate_limit::RateLimit;
 use crate::relay::{PeerAddresses, PeerComparisons, PeerPayments, PeerRefill};
 use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE, ROLL_CALL_RETRY, ROLL_CALL_STUCK};
-use crate::wire::{Memory, Status, Timestamp};
+use crate::wire::{Status, Timestamp};
 use crate::{PeerId, SyncState};
 
 /// Silence costs us far more than an empty answer, so a timeout backs off as if this many failures had come before it.
@@ -58,10 +58,6 @@ pub(crate) struct Peer {
     pub(crate) comparisons: PeerComparisons,
     pub(crate) refill: PeerRefill,
     pub(crate) roll_calls: PeerRollCalls,
-    /// What it has told this device since that started, if it is a device too.
-    pub(crate) memory: Option<Memory>,
-    /// Whether that memory has a lock whose attestations were wrong, or could not be checked when it came.
-    pub(crate) has_unproved_lock: bool,
 }
 
 /// How well a peer has served our roll calls.

@@ -17,6 +17,6 @@ pub(crate) use heartbeat::{Heartbeat, LocalStatus, match_claims, record_status};
 pub use roll_call::Ticket;
 #[cfg(test)]
 pub(crate) use roll_call::parent;
-pub(crate) use roll_call::{Heard, Reach, RollCalls, words_needed};
+pub(crate) use roll_call::{Heard, RollCalls, words_needed};
 pub(crate) use serve::serve;
 pub(crate) use tracker::SyncTracker;

@@ -16,5 +16,4 @@ mod voter;
 
 pub use action::Action;
 pub use preferred_polka::PreferredPolka;
-pub use signer::{begin_record, has_record};
 pub use voter::{Status, Voter};

@@ -341,7 +341,6 @@ impl Network {
                         ready: true,
                         must_agree,
                         is_derived: &|_| true,
-                        may_vote_in: &|_, _| true,
                         basalt_height,
                     }),
                     voter.next_wake(),

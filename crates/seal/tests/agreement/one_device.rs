@@ -90,7 +90,6 @@ impl Harness {
             ready: *ready,
             must_agree,
             is_derived: &|_| true,
-            may_vote_in: &|_, _| true,
             basalt_height,
         });
         self.store.sync().unwrap();

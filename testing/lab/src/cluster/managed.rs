@@ -30,6 +30,8 @@ const NEVER: Duration = Duration::from_secs(365 * 24 * 3_600);
 /// All the lab's clients share one address.
 const CALLS_PER_SECOND: NonZeroU32 = NonZeroU32::new(1_000_000).unwrap();
 const SIGNING_FILE: &str = "signing.key";
+/// Stands in for the memory of the node's machine, in its directory.
+const MEMORY_DIR: &str = "memory";
 const RETRY: Duration = Duration::from_millis(50);
 
 /// Where a node is, and whom it knows at the start.
@@ -74,7 +76,7 @@ impl ManagedNode {
                 return Ok(Vec::new());
             }
             if service.is_here() {
-                write_keys(&service.dir.join(name), &keys)?;
+                write_keys(&service.dir.join(name), &keys, wiring.testing)?;
             }
             Ok(vec![name.into()])
         };
@@ -112,7 +114,7 @@ impl ManagedNode {
             },
             operator: Operator { listen: wiring.operator.listen, ..Operator::default() },
             basalt: wiring.basalt,
-            faults: wiring.faults,
+            faults: Faults { machine_memory: wiring.testing.then(|| MEMORY_DIR.into()), ..wiring.faults },
         };
         Self::configured(
             id,
@@ -176,7 +178,7 @@ impl ManagedNode {
         let file = self.service.dir.join(SIGNING_FILE);
         let mut keys = node::keys::read(&file)?;
         keys.iter_mut().filter(|key| key.key() == old).for_each(|key| *key = new.clone());
-        write_keys(&file, &keys)?;
+        write_keys(&file, &keys, self.wanted.borrow().testing)?;
         self.change(|config| {
             config.rigs.iter_mut().filter(|rig| rig.target == old).for_each(|rig| rig.target = new.key())
         })
@@ -200,9 +202,16 @@ impl Drop for ManagedNode {
 }
 
 /// A cluster's keys follow from its seed, so nothing is lost with a file that is replaced.
-fn write_keys(file: &Path, keys: &[SecretKey]) -> anyhow::Result<()> {
+fn write_keys(file: &Path, keys: &[SecretKey], testing: bool) -> anyhow::Result<()> {
     // Keys that were here before may have signed.
-    if file.try_exists()? { fs::remove_file(file) } else { node::founding::mark(file) }?;
+    if file.try_exists()? {
+        fs::remove_file(file)?;
+    } else if file.ends_with(SIGNING_FILE)
+        && let [secret] = keys
+    {
+        node::Memory::simulated(testing.then(|| file.with_file_name(MEMORY_DIR)))
+            .mark_unused(secret.key())?;
+    }
     Ok(node::keys::write(file, keys)?)
 }
 

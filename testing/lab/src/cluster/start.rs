@@ -46,8 +46,14 @@ impl Cluster {
         make_room(&options.dir).with_context(|| format!("preparing {}", options.dir.display()))?;
         let mut cluster = Self::found(scenario, options, None, past).await?;
         let founders = cluster.nodes.iter_mut().take(scenario.federation.n + options.nodes);
-        for ManagedNode { id, client, service, .. } in founders {
+        for ManagedNode { id, client, operator_port, service, .. } in founders {
             wait_until_up(&id.to_string(), service, async || client.status().await.is_ok()).await?;
+            // No device has signed anything beyond the seals of that past, but none can know that.
+            if past.is_some() && matches!(id, NodeId::Device(_)) {
+                let vouch =
+                    api::Vouch { newest_seal: client.status().await?.seal_number, discard_record: false };
+                operator_port.as_operator(&service.dir.join(DATA_DIR))?.vouch(vouch).await?;
+            }
         }
         cluster.begin().await?;
         Ok(cluster)

@@ -49,8 +49,6 @@ pub fn write(dir: &Path, size: Size, mut progress: impl FnMut(Written)) -> anyho
 
     let genesis = Arc::new(genesis);
     let store: SharedStore = Arc::new(DataDir::lock(&past.node_dir())?.open(genesis.hash())?);
-    // Every device is given a copy of this store, and has signed nothing beyond its seals.
-    seal::begin_record(&*store);
     let chain = Chain::open(genesis.clone(), store.clone())?;
     let custody = Custody::open(genesis.clone(), store.clone(), Vec::new());
     let basalt = Basalt::found(&past.basalt_dir(), basalt_outputs, custody, &chain)?;

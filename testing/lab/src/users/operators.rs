@@ -94,7 +94,7 @@ async fn rejoin(network: Arc<Network>, endpoint: Endpoint, data_dir: PathBuf) {
             let statuses =
                 futures::future::join_all(network.endpoints.iter().map(|it| it.api.status())).await;
             if let Some(newest_seal) = statuses.into_iter().flatten().map(|it| it.seal_number).max() {
-                _ = operator.vouch(Vouch { newest_seal }).await;
+                _ = operator.vouch(Vouch { newest_seal, discard_record: false }).await;
             }
         }
         sleep(REPEAT_PER_NODE * network.endpoints.len() as u32).await;

@@ -220,11 +220,11 @@ impl Checker {
         epoch: Epoch,
         height: u32,
     ) -> Option<String> {
-        // The faults wipe no device while one has a new disk, so one that stayed new would silently end them.
+        // The faults wipe no device while one is cold, so one that stayed cold would silently end them.
         let replicas = cluster.honest_hosts().filter_map(|host| cluster.replica(host));
-        let new_disks = replicas.filter(|replica| replica.has_new_disk()).count();
+        let cold = replicas.filter(|replica| replica.is_cold()).count();
         self.work_besides(cluster, users, epoch, &self.unowed_forwards(cluster, users, height))
-            .or_else(|| (new_disks > 0).then(|| format!("{new_disks} disks still count as lost")))
+            .or_else(|| (cold > 0).then(|| format!("{cold} devices are still cold")))
     }
 
     fn work_besides(

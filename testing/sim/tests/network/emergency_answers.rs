@@ -5,6 +5,7 @@ use primitives::{Height, Millis};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use store::MemoryStore;
 
+use crate::loss::{Loss, for_each_loss, let_them_try};
 use crate::{answers, busy_network, chain, run_until, seconds};
 
 const SURVIVORS: usize = 8;
@@ -159,12 +160,11 @@ fn await_an_answer(cluster: &mut Cluster, host: HostId) {
 }
 
 /// To these eight, the seven that hold the settlement could be dead. So they must answer in the end, and by themselves.
-#[test]
-fn nor_when_seven_return_and_reach_one_of_the_eight_that_has_been_wiped() {
+fn nor_when_seven_return_and_reach_one_of_the_eight_that_has_been_wiped(loss: Loss) {
     let mut trial = fifteen_devices();
     let saved = undo_a_settlement(&mut trial, SURVIVORS);
     let cluster = &mut trial.cluster;
-    cluster.swap_disk(SHARED, &MemoryStore::default());
+    loss.strike(cluster, SHARED, &MemoryStore::default());
     expect_no_denial_by_those_that_return(cluster, saved);
 
     cluster.keep_back(0.0);
@@ -172,6 +172,7 @@ fn nor_when_seven_return_and_reach_one_of_the_eight_that_has_been_wiped() {
     await_an_answer(cluster, asked);
     assert!(chain(cluster, asked).sealed().height >= saved);
 }
+for_each_loss!(nor_when_seven_return_and_reach_one_of_the_eight_that_has_been_wiped);
 
 /// The seven were only cut off. Their servers, and that of the wiped device, end just under the deadline until it has rejoined.
 ///
@@ -187,7 +188,7 @@ fn rejoin_under_the_deadline(restarts: bool, clock_is_behind: bool) {
     let saved = undo_the_next_settlement(&mut trial);
 
     let cluster = &mut trial.cluster;
-    cluster.swap_disk(SHARED, &MemoryStore::default());
+    Loss::Machine.strike(cluster, SHARED, &MemoryStore::default());
     cluster.hold_server_at(SHARED, under_the_deadline);
     returning.insert(0, SHARED);
     returning.iter().for_each(|&host| cluster.drop_stale_blocks(host));
@@ -197,7 +198,7 @@ fn rejoin_under_the_deadline(restarts: bool, clock_is_behind: bool) {
         cluster.skew_clock(SHARED, -(cluster.now().0 as i64));
     }
     cluster.start(SHARED);
-    run_until(cluster, |cluster| cluster.is_ready(SHARED));
+    let_them_try(cluster, &[SHARED]);
     if restarts {
         cluster.run_for(seconds(1));
         cluster.crash(SHARED);
@@ -229,10 +230,8 @@ fn nor_when_its_clock_was_behind_until_that_restart() {
     rejoin_under_the_deadline(true, true);
 }
 
-/// Nobody in their reach has the settled block. They see just what they would if the other seven had died before the deadline.
-#[test]
-#[should_panic(expected = "a saved withdrawal is called unsaved")]
-fn nor_when_the_wiped_one_is_shown_only_a_chain_without_that_block() {
+/// Nobody in their reach has the settled block.
+fn show_the_wiped_one_only_a_chain_without_that_block(loss: Loss) {
     let mut trial = fifteen_devices();
     let cluster = &mut trial.cluster;
     let others = Vec::from_iter(cluster.producers().chain(cluster.followers()));
@@ -240,8 +239,8 @@ fn nor_when_the_wiped_one_is_shown_only_a_chain_without_that_block() {
     undo_a_settlement(&mut trial, SURVIVORS);
     let cluster = &mut trial.cluster;
     let saved = chain(cluster, SHARED).sealed();
-    cluster.swap_disk(SHARED, &MemoryStore::default());
-    old.iter().for_each(|(host, disk)| cluster.swap_disk(*host, disk));
+    loss.strike(cluster, SHARED, &MemoryStore::default());
+    old.iter().for_each(|(host, disk)| loss.strike(cluster, *host, disk));
     let (running, returning): (Vec<_>, Vec<_>) =
         cluster.hosts().partition(|&host| cluster.replica(host).is_some());
     cluster.cut_off(&running, true);
@@ -251,20 +250,33 @@ fn nor_when_the_wiped_one_is_shown_only_a_chain_without_that_block() {
     }
     cluster.keep_back(0.0);
 
-    await_an_answer(cluster, SHARED);
-    assert!(chain(cluster, SHARED).on_best_chain(saved), "a saved withdrawal is called unsaved");
+    for _ in 0..90 {
+        cluster.run_for(seconds(1));
+        let denies = answers(cluster, SHARED) && !chain(cluster, SHARED).on_best_chain(saved);
+        assert!(!denies, "a saved withdrawal is called unsaved");
+    }
 }
 
-/// That device cannot tell this from a restart, after which the last eight devices must answer although Basalt mines no payout.
+#[test]
+fn nor_when_the_wiped_one_is_shown_only_a_chain_without_that_block() {
+    show_the_wiped_one_only_a_chain_without_that_block(Loss::Disk);
+}
+
+/// After the deep reorg, they see just what they would if the other seven had died before the deadline.
 #[test]
 #[should_panic(expected = "a saved withdrawal is called unsaved")]
-fn nor_when_that_one_has_an_old_disk() {
+fn nor_if_its_whole_machine_is_replaced() {
+    show_the_wiped_one_only_a_chain_without_that_block(Loss::Machine);
+}
+
+fn nor_when_that_one_has_an_old_disk(loss: Loss) {
     let mut trial = fifteen_devices();
     let old = trial.cluster.backup(SHARED);
     let saved = undo_a_settlement(&mut trial, SURVIVORS);
-    trial.cluster.swap_disk(SHARED, &old);
+    loss.strike(&mut trial.cluster, SHARED, &old);
     expect_no_denial_by_those_that_return(&mut trial.cluster, saved);
 }
+for_each_loss!(nor_when_that_one_has_an_old_disk);
 
 /// The two that return see just what they would if the others had died before the deadline.
 #[test]
@@ -322,7 +334,7 @@ fn nor_do_seven_that_return_and_one_with_an_old_disk_while_the_others_are_in_rea
     let old = trial.cluster.backup(SHARED);
     let saved = undo_a_settlement(&mut trial, SURVIVORS);
     let cluster = &mut trial.cluster;
-    cluster.swap_disk(SHARED, &old);
+    Loss::Machine.strike(cluster, SHARED, &old);
     cluster.devices().skip(SURVIVORS).chain([SHARED]).for_each(|host| cluster.drop_stale_blocks(host));
     expect_no_denial_within_reach(cluster, saved);
 }
@@ -412,7 +424,7 @@ fn nodes_answer_again_after_one_of_the_last_eight_devices_is_wiped_although_nobo
     run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
     cluster.devices().skip(SURVIVORS).for_each(|host| cluster.crash(host));
     run_until(cluster, |cluster| cluster.replica(SHARED).unwrap().is_emergency());
-    cluster.swap_disk(SHARED, &MemoryStore::default());
+    Loss::Machine.strike(cluster, SHARED, &MemoryStore::default());
     cluster.start(SHARED);
 
     await_an_answer(cluster, SHARED);
@@ -427,7 +439,7 @@ fn so_they_do_if_it_is_wiped_before_the_deadline_when_seals_have_stopped() {
     let cluster = &mut trial.cluster;
     run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
     cluster.devices().skip(SURVIVORS).for_each(|host| cluster.crash(host));
-    cluster.swap_disk(SHARED, &MemoryStore::default());
+    Loss::Machine.strike(cluster, SHARED, &MemoryStore::default());
     cluster.start(SHARED);
     run_until(cluster, |cluster| cluster.replica(SHARED).unwrap().has_rejoined());
     assert!(!cluster.replica(SHARED).unwrap().is_emergency());
@@ -443,7 +455,7 @@ fn so_they_do_if_it_is_wiped_before_the_deadline_when_seals_have_stopped() {
 fn a_wipe_that_a_seal_has_followed_costs_no_answers_at_the_deadline() {
     let mut trial = network_with_deadline(FederationSize::FIFTEEN, 40);
     let cluster = &mut trial.cluster;
-    cluster.swap_disk(SHARED, &MemoryStore::default());
+    Loss::Machine.strike(cluster, SHARED, &MemoryStore::default());
     cluster.start(SHARED);
     let later = chain(cluster, HostId(0)).tip().height.plus(5);
     run_until(cluster, |cluster| cluster.is_ready(SHARED) && chain(cluster, SHARED).sealed().height > later);

@@ -6,6 +6,7 @@ use primitives::{BlockId, Millis, Sats, SecretKey, Slot};
 use sim::{Cluster, FederationSize, HostId, LinkConditions, Operators, Topology, Trial};
 use store::MemoryStore;
 
+use crate::loss::{Loss, let_them_try};
 use crate::{busy_network, chain, run_until, seconds};
 
 const LOCKED: HostId = HostId(0);
@@ -232,10 +233,10 @@ fn the_polka_of_a_dead_device_does_not_keep_the_survivors_from_paying() {
 }
 
 /// One device is away, with the only polka for a block. The other two pay from a rival fork, and Basalt settles it. A deep reorg then
-/// undoes those payouts, which are under the market from then on, and one of the two loses its disk.
+/// undoes those payouts, which are under the market from then on, and one of the two machines is replaced.
 fn with_a_settlement_undone_that_rivals_a_polka(epoch_blocks: u64) -> Trial {
     let mut trial = with_a_settlement_that_rivals_a_polka(epoch_blocks, true);
-    trial.cluster.swap_disk(WIPED, &MemoryStore::default());
+    Loss::Machine.strike(&mut trial.cluster, WIPED, &MemoryStore::default());
     trial.cluster.start(WIPED);
     trial
 }
@@ -394,6 +395,15 @@ fn a_settlement_that_was_buried_wins_against_a_higher_one_that_was_only_signed()
     assert_that_payments_resume(trial);
 }
 
+#[test]
+fn a_wiped_device_takes_its_own_mark_as_proof_of_the_settlement() {
+    let mut trial = with_a_settlement_that_rivals_a_polka(10_000, true);
+    drop_stale_blocks(&mut trial.cluster);
+    Loss::Disk.strike(&mut trial.cluster, WIPED, &MemoryStore::default());
+    [WIPED, LOCKED].into_iter().for_each(|host| trial.cluster.start(host));
+    assert_that_payments_resume(trial);
+}
+
 /// The one device that has settled looks the same as a liar with a payout that was never mined.
 #[test]
 #[should_panic(expected = "payments have stopped")]
@@ -423,7 +433,7 @@ fn with_a_polka_that_only_a_liar_has() -> (Trial, BlockId, [HostId; 2]) {
     cluster.run_for(seconds(3));
     let order = chain(cluster, HostId(0)).proposer_order();
     let [leader, other, down, liar] = <[u8; 4]>::try_from(order).unwrap().map(HostId);
-    cluster.crash(down);
+    cluster.reboot(down);
     cluster.spoil_locks(liar);
     cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::from_share(0.25)), None));
     run_until(cluster, |cluster| lock(cluster, liar).is_some());
@@ -432,8 +442,15 @@ fn with_a_polka_that_only_a_liar_has() -> (Trial, BlockId, [HostId; 2]) {
     (trial, block, [liar, down])
 }
 
+/// Of four devices, a cold one needs all the others as witnesses. Its operator stands in for the liar, whose lock it has heard by then.
+fn vouch_for(cluster: &mut Cluster, device: HostId) {
+    let_them_try(cluster, &[device]);
+    cluster.call(device, |it, _| it.vouch_for_seal(primitives::SealNumber::ZERO));
+}
+
 fn expect_a_seal_once_it_starts(cluster: &mut Cluster, device: HostId, above: BlockId) {
     cluster.start(device);
+    vouch_for(cluster, device);
     run_until(cluster, |it| {
         chain(it, device).last_seal().is_some_and(|seal| seal.block().height > above.height)
     });
@@ -487,5 +504,6 @@ fn nor_does_a_lock_whose_block_a_miner_evicts_once_the_device_has_checked_it() {
     }
 
     cluster.heal();
+    vouch_for(cluster, down);
     run_until(cluster, |it| chain(it, down).sealed().height > block.height);
 }

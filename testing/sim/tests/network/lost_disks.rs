@@ -8,6 +8,7 @@ use sim::{Cluster, FederationSize, HostId, Topology, Trial, Users};
 use store::MemoryStore;
 use vault::Tier;
 
+use crate::loss::{Loss, for_each_loss, is_back, let_them_try};
 use crate::{answers, busy_network, chain, may_answer, run_until, seconds};
 
 const AMOUNT: Sats = Sats(50_000);
@@ -30,11 +31,6 @@ fn lock(cluster: &Cluster, host: HostId) -> Option<BlockId> {
 
 fn has_rejoined(cluster: &Cluster, host: HostId) -> bool {
     cluster.replica(host).unwrap().has_rejoined()
-}
-
-/// Whether the device is up to date, and has a say in roll calls.
-fn is_back(cluster: &Cluster, host: HostId) -> bool {
-    cluster.is_ready(host) && cluster.replica(host).unwrap().absence().is_none()
 }
 
 fn expect_another_seal(cluster: &mut Cluster, devices: &[HostId]) {
@@ -112,15 +108,15 @@ fn expect_no_answer_without(id: RequestId, side: &[HostId], cluster: &mut Cluste
     }
 }
 
-#[test]
-fn a_device_that_has_lost_its_disk_does_not_take_back_its_own_saved() {
+fn a_device_that_has_lost_its_disk_does_not_take_back_its_own_saved(loss: Loss) {
     let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
     let absent = hosts(11..15);
     let (unaware, teller, id) = save_without(&mut trial, &absent);
 
-    trial.cluster.swap_disk(teller, &MemoryStore::default());
+    loss.strike(&mut trial.cluster, teller, &MemoryStore::default());
     expect_no_answer_without(id, &[&[teller, unaware], &absent[..]].concat(), &mut trial.cluster);
 }
+for_each_loss!(a_device_that_has_lost_its_disk_does_not_take_back_its_own_saved);
 
 #[test]
 fn two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past() {
@@ -132,22 +128,22 @@ fn two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past() {
     let other = trial.cluster.devices().find(|host| ![teller, unaware].contains(host)).unwrap();
 
     for host in [teller, other] {
-        trial.cluster.swap_disk(host, &MemoryStore::default());
+        Loss::Machine.strike(&mut trial.cluster, host, &MemoryStore::default());
     }
     expect_no_answer_without(id, &[&[teller, other], &absent[..]].concat(), &mut trial.cluster);
 }
 
 /// With the four that missed the seal they are enough for a roll call.
-#[test]
-fn four_devices_that_have_lost_their_disks_do_not_vouch_for_the_past() {
+fn four_devices_that_have_lost_their_disks_do_not_vouch_for_the_past(loss: Loss) {
     let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
     let absent = hosts(11..15);
     trial.cluster.keep_back(1.0);
     let (_, _, id) = save_without(&mut trial, &absent);
 
-    hosts(0..4).into_iter().for_each(|host| trial.cluster.swap_disk(host, &MemoryStore::default()));
+    hosts(0..4).into_iter().for_each(|host| loss.strike(&mut trial.cluster, host, &MemoryStore::default()));
     expect_no_answer_without(id, &[hosts(0..4), absent].concat(), &mut trial.cluster);
 }
+for_each_loss!(four_devices_that_have_lost_their_disks_do_not_vouch_for_the_past);
 
 /// The federation of `deploy/network.toml`. No disk is lost.
 #[test]
@@ -181,7 +177,7 @@ fn nor_does_it_when_a_split_leaves_it_with_the_device_that_missed_the_seal() {
     }
 }
 
-/// Mining stops after an election, so the winners are seated on a block that is sealed already. Device 3 is cut off before that.
+/// Mining stops after an election, so the winners are seated on a block that is sealed already. The last device is cut off before that.
 /// Returns the first device to precommit that seal.
 fn lock_on_a_seating_of_the_sealed_block(cluster: &mut Cluster) -> HostId {
     cluster.hosts().for_each(|host| cluster.connect_to_all(host));
@@ -192,11 +188,13 @@ fn lock_on_a_seating_of_the_sealed_block(cluster: &mut Cluster) -> HostId {
     });
     cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
     cluster.run_for(seconds(3));
-    cluster.cut_off(&[HostId(3)], true);
-    let locked = |cluster: &Cluster| hosts(0..3).into_iter().find(|&host| lock(cluster, host).is_some());
+    let absent = cluster.devices().last().unwrap();
+    cluster.cut_off(&[absent], true);
+    let locked =
+        |cluster: &Cluster| hosts(0..absent.0).into_iter().find(|&host| lock(cluster, host).is_some());
     run_until(cluster, |cluster| locked(cluster).is_some());
     let first = locked(cluster).unwrap();
-    assert_eq!(lock(cluster, first), Some(chain(cluster, HostId(3)).sealed()));
+    assert_eq!(lock(cluster, first), Some(chain(cluster, absent).sealed()));
     first
 }
 
@@ -218,7 +216,7 @@ fn nor_does_it_deny_a_seating_on_a_block_that_was_sealed_already() {
     }
 }
 
-/// To the two that go on, this is an emergency in which that seal was never decided.
+/// Two of four are no majority. To the two that go on, this is an emergency in which that seal was never decided.
 #[test]
 #[should_panic(expected = "it denies a change of office")]
 fn nor_does_it_deny_that_seating_once_an_emergency_payout_has_settled_a_later_block() {
@@ -235,6 +233,64 @@ fn nor_does_it_deny_that_seating_once_an_emergency_payout_has_settled_a_later_bl
     await_a_settlement(cluster, unaware);
     let is_behind = office(cluster, unaware) < office(cluster, tellers[0]);
     assert!(!(is_behind && answers(cluster, unaware)), "it denies a change of office");
+}
+
+/// Of five devices, four decide a seating, and only `holders` of those learn that. Returns these, and one of the others.
+fn seat_behind_the_backs_of_all_but(holders: usize) -> (Trial, Vec<HostId>, HostId) {
+    let mut trial = busy_network(Topology {
+        federation: FederationSize::FIVE,
+        emergency_delay_blocks: 50,
+        ..Topology::default()
+    });
+    let cluster = &mut trial.cluster;
+    let unaware = lock_on_a_seating_of_the_sealed_block(cluster);
+    let unlocked =
+        |it: &Cluster| Vec::from_iter(hosts(0..4).into_iter().filter(|&host| lock(it, host).is_none()));
+    run_until(cluster, |cluster| unlocked(cluster).len() <= holders);
+    let tellers = unlocked(cluster);
+    assert_eq!(tellers.len(), holders);
+    cluster.cut_off(&tellers, false);
+    run_until(cluster, |it| tellers.iter().all(|&host| has_a_later_office(it, host, unaware)));
+    cluster.run_for(Millis(100));
+    tellers.iter().for_each(|&host| cluster.hold_back_seals(host));
+    cluster.heal();
+    cluster.run_for(seconds(2));
+    (trial, tellers, unaware)
+}
+
+fn has_a_later_office(cluster: &Cluster, host: HostId, than: HostId) -> bool {
+    chain(cluster, host).office().epoch() > chain(cluster, than).office().epoch()
+}
+
+#[test]
+fn a_seating_that_a_majority_can_go_round_is_shown_to_nobody() {
+    let (mut trial, tellers, unaware) = seat_behind_the_backs_of_all_but(2);
+    let cluster = &mut trial.cluster;
+    assert!(!answers(cluster, tellers[0]), "it shows a change of office that the others will deny");
+
+    cluster.cut_off(&tellers, true);
+    await_a_settlement(cluster, unaware);
+    assert!(has_a_later_office(cluster, tellers[0], unaware) && answers(cluster, unaware));
+}
+
+/// These three see just what they would if the other two had died before that seal was decided, and must then free the funds.
+#[test]
+#[should_panic(expected = "it denies a change of office")]
+fn nor_is_a_seating_denied_if_the_one_survivor_that_held_it_is_replaced() {
+    let (mut trial, tellers, unaware) = seat_behind_the_backs_of_all_but(3);
+    let cluster = &mut trial.cluster;
+    assert!(answers(cluster, tellers[0]));
+
+    cluster.cut_off(&tellers[..2], true);
+    Loss::Machine.strike(cluster, tellers[2], &MemoryStore::default());
+    cluster.start(tellers[2]);
+    await_a_settlement(cluster, unaware);
+    run_until(cluster, |cluster| cluster.is_ready(tellers[2]));
+    cluster.run_for(seconds(5));
+    assert!(
+        !(has_a_later_office(cluster, tellers[0], unaware) && answers(cluster, unaware)),
+        "it denies a change of office"
+    );
 }
 
 /// Mining resumes, the deadline passes, and nobody withdraws.
@@ -292,10 +348,10 @@ fn with_a_seal_that_only_its_devices_know(emergency_delay_blocks: u32) -> (Trial
 }
 
 /// The last of the voters come back with these `disks`, and the devices that were down start too. The others stay cut off for `span`.
-fn expect_saved_to_survive(mut trial: Trial, disks: &[Arc<MemoryStore>], span: Millis) {
+fn expect_saved_to_survive(loss: Loss, mut trial: Trial, disks: &[Arc<MemoryStore>], span: Millis) {
     let (cluster, mut intact) = (&mut trial.cluster, hosts(0..11));
     let swapped = intact.split_off(intact.len() - disks.len());
-    swapped.into_iter().zip(disks).for_each(|(host, disk)| cluster.swap_disk(host, disk));
+    swapped.into_iter().zip(disks).for_each(|(host, disk)| loss.strike(cluster, host, disk));
     cluster.heal();
     cluster.cut_off(&intact, true);
     cluster.hosts().for_each(|host| cluster.start(host));
@@ -304,7 +360,7 @@ fn expect_saved_to_survive(mut trial: Trial, disks: &[Arc<MemoryStore>], span: M
     expect_one_history(trial);
 }
 
-/// Ends the split.
+/// Ends the split. Only once the histories have been compared do operators see to any device that still needs them.
 fn expect_one_history(mut trial: Trial) {
     let cluster = &mut trial.cluster;
     cluster.heal();
@@ -323,46 +379,47 @@ fn expect_one_history(mut trial: Trial) {
         halted.len(),
         halted.first(),
     );
+    trial.has_reboots = true;
     trial.finish().unwrap();
 }
 
 #[test]
 fn seven_empty_disks_do_not_undo_a_seal() {
     let (trial, _) = with_a_seal_that_only_its_devices_know(4_032);
-    expect_saved_to_survive(trial, &vec![MemoryStore::shared(); 7], seconds(12));
+    expect_saved_to_survive(Loss::Machine, trial, &vec![MemoryStore::shared(); 7], seconds(12));
 }
 
 #[test]
 fn seven_old_disks_do_not_undo_a_seal() {
     let (trial, backups) = with_a_seal_that_only_its_devices_know(4_032);
-    expect_saved_to_survive(trial, &backups[4..], seconds(12));
+    expect_saved_to_survive(Loss::Machine, trial, &backups[4..], seconds(12));
 }
 
-#[test]
-fn ten_old_disks_do_not_undo_a_seal() {
+fn ten_old_disks_do_not_undo_a_seal(loss: Loss) {
     let (trial, backups) = with_a_seal_that_only_its_devices_know(4_032);
-    expect_saved_to_survive(trial, &backups[1..], seconds(12));
+    expect_saved_to_survive(loss, trial, &backups[1..], seconds(12));
 }
+for_each_loss!(ten_old_disks_do_not_undo_a_seal);
 
 #[test]
 fn four_empty_disks_do_not_undo_a_seal_after_the_deadline() {
     let (trial, _) = with_a_seal_that_only_its_devices_know(50);
-    expect_saved_to_survive(trial, &vec![MemoryStore::shared(); 4], seconds(80));
+    expect_saved_to_survive(Loss::Machine, trial, &vec![MemoryStore::shared(); 4], seconds(80));
 }
 
 /// Seven signers of a seal meet the four devices that missed it. `liars` of the seven deny it, and the rest have empty disks.
-fn expect_saved_to_survive_liars(liars: usize) {
+fn expect_saved_to_survive_liars(loss: Loss, liars: usize) {
     let (mut trial, backups) = with_a_seal_that_only_its_devices_know(4_032);
     let cluster = &mut trial.cluster;
     for (place, host) in hosts(4..11).into_iter().enumerate() {
         let disk = if place < liars { backups[4 + place].clone() } else { MemoryStore::shared() };
-        cluster.swap_disk(host, &disk);
+        if place < liars { Loss::Machine } else { loss }.strike(cluster, host, &disk);
     }
     cluster.heal();
     cluster.cut_off(&hosts(0..4), true);
     cluster.hosts().for_each(|host| cluster.start(host));
-    // An old disk that is vouched for says what a liar would. The last four now act as if they had kept running.
-    for host in hosts(4..11).into_iter().take(liars).chain(hosts(11..15)) {
+    // A restored machine that is vouched for says what a liar would.
+    for host in hosts(4..11).into_iter().take(liars) {
         cluster.call(host, |replica, _| replica.vouch_for_seal(SealNumber(0)));
     }
     cluster.run_for(seconds(12));
@@ -372,52 +429,55 @@ fn expect_saved_to_survive_liars(liars: usize) {
 
 #[test]
 fn one_liar_and_six_empty_disks_do_not_undo_a_seal() {
-    expect_saved_to_survive_liars(1);
+    expect_saved_to_survive_liars(Loss::Machine, 1);
 }
 
 #[test]
 fn two_liars_and_five_empty_disks_do_not_undo_a_seal() {
-    expect_saved_to_survive_liars(2);
+    expect_saved_to_survive_liars(Loss::Machine, 2);
 }
 
-/// Bug 2. The empty disks see just what they would if four devices were dead and the other seven honest.
 #[test]
-#[should_panic(expected = "have finalized another history")]
 fn three_liars_and_four_empty_disks_do_not_undo_a_seal() {
-    expect_saved_to_survive_liars(3);
+    expect_saved_to_survive_liars(Loss::Machine, 3);
 }
 
-/// Bug 2. Seven devices with disks are all that a new one waits for.
+#[test]
+fn four_liars_and_three_empty_disks_do_not_undo_a_seal() {
+    expect_saved_to_survive_liars(Loss::Disk, 4);
+}
+
+/// Liars and lost machines together fill the overlap of two seals, which is the threat model's bound.
 #[test]
 #[should_panic(expected = "have finalized another history")]
-fn four_liars_and_three_empty_disks_do_not_undo_a_seal() {
-    expect_saved_to_survive_liars(4);
+fn nor_do_four_liars_and_three_replaced_machines() {
+    expect_saved_to_survive_liars(Loss::Machine, 4);
 }
 
-#[test]
-fn four_empty_disks_rejoin_by_themselves_while_four_other_devices_are_dead() {
+fn all_disks_or_three_machines_rejoin_by_themselves_while_four_other_devices_are_dead(loss: Loss) {
     let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
     let cluster = &mut trial.cluster;
     hosts(11..15).into_iter().for_each(|host| cluster.crash(host));
-    for host in hosts(1..5) {
-        cluster.swap_disk(host, &MemoryStore::default());
+    for host in hosts(if loss == Loss::Disk { 0..11 } else { 1..4 }) {
+        loss.strike(cluster, host, &MemoryStore::default());
         cluster.start(host);
     }
 
     run_until(cluster, |cluster| hosts(0..11).into_iter().all(|host| cluster.is_ready(host)));
 }
+for_each_loss!(all_disks_or_three_machines_rejoin_by_themselves_while_four_other_devices_are_dead);
 
 #[test]
-fn five_empty_disks_wait_for_one_operator_while_four_other_devices_are_dead() {
+fn four_replaced_machines_wait_for_one_operator_while_four_other_devices_are_dead() {
     let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
     let cluster = &mut trial.cluster;
     hosts(11..15).into_iter().for_each(|host| cluster.crash(host));
-    for host in hosts(0..5) {
-        cluster.swap_disk(host, &MemoryStore::default());
+    for host in hosts(0..4) {
+        Loss::Machine.strike(cluster, host, &MemoryStore::default());
         cluster.start(host);
     }
     cluster.run_for(seconds(10));
-    assert_eq!(cluster.replica(HostId(0)).unwrap().absence().unwrap().new_disks, [0, 1, 2, 3, 4]);
+    assert_eq!(cluster.replica(HostId(0)).unwrap().absence().unwrap().new_disks, [0, 1, 2, 3]);
 
     let newest = cluster
         .hosts()
@@ -435,8 +495,11 @@ fn five_empty_disks_wait_for_one_operator_while_four_other_devices_are_dead() {
 fn two_liars_and_five_empty_disks_that_come_back_one_by_one_do_not_undo_a_seal() {
     let (mut trial, backups) = with_a_seal_that_only_its_devices_know(4_032);
     let cluster = &mut trial.cluster;
-    hosts(4..6).into_iter().zip(&backups[4..]).for_each(|(host, disk)| cluster.swap_disk(host, disk));
-    hosts(6..11).into_iter().for_each(|host| cluster.swap_disk(host, &MemoryStore::default()));
+    hosts(4..6)
+        .into_iter()
+        .zip(&backups[4..])
+        .for_each(|(host, disk)| Loss::Machine.strike(cluster, host, disk));
+    hosts(6..11).into_iter().for_each(|host| Loss::Machine.strike(cluster, host, &MemoryStore::default()));
     cluster.heal();
     cluster.cut_off(&hosts(0..4), true);
     for host in hosts((4..6).chain(11..15)) {
@@ -449,14 +512,14 @@ fn two_liars_and_five_empty_disks_that_come_back_one_by_one_do_not_undo_a_seal()
         cluster.start(host);
         cluster.run_for(seconds(2));
     }
+    let_them_try(cluster, &hosts(6..11));
     assert!(hosts(6..11).into_iter().all(|host| !cluster.is_ready(host)));
 
     expect_one_history(trial);
 }
 
 /// Only their founding marks set the network's real first start apart from this.
-#[test]
-fn empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one() {
+fn empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one(loss: Loss) {
     let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
     let Trial { cluster, users, .. } = &mut trial;
     // A payout would give the seal away, even in the mempool.
@@ -465,12 +528,12 @@ fn empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one() 
     let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
     run_until(cluster, |cluster| is_saved_at(cluster, HostId(0), id));
 
-    hosts(1..4).into_iter().for_each(|host| cluster.swap_disk(host, &MemoryStore::default()));
+    hosts(1..4).into_iter().for_each(|host| loss.strike(cluster, host, &MemoryStore::default()));
     expect_no_answer_without(id, &hosts(1..4), cluster);
 }
+for_each_loss!(empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one);
 
-#[test]
-fn old_disks_from_before_the_first_seal_do_not_found_the_network_again() {
+fn old_disks_from_before_the_first_seal_do_not_found_the_network_again(loss: Loss) {
     let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
     let Trial { cluster, users, .. } = &mut trial;
     cluster.keep_back(1.0);
@@ -480,35 +543,36 @@ fn old_disks_from_before_the_first_seal_do_not_found_the_network_again() {
     let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
     run_until(cluster, |cluster| is_saved_at(cluster, HostId(0), id));
 
-    backups.iter().for_each(|(host, disk)| cluster.swap_disk(*host, disk));
+    backups.iter().for_each(|(host, disk)| loss.strike(cluster, *host, disk));
     expect_no_answer_without(id, &hosts(1..4), cluster);
 }
+for_each_loss!(old_disks_from_before_the_first_seal_do_not_found_the_network_again);
 
 /// A network whose devices have met, and lose these disks before they have sealed anything.
-fn wiped_before_the_first_seal(wiped: &[HostId]) -> Trial {
+fn wiped_before_the_first_seal(loss: Loss, wiped: &[HostId]) -> Trial {
     let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
     let cluster = &mut trial.cluster;
     run_until(cluster, |cluster| cluster.devices().all(|host| cluster.is_ready(host)));
     assert!(cluster.devices().all(|host| chain(cluster, host).last_seal().is_none()));
-    wiped.iter().for_each(|&host| cluster.swap_disk(host, &MemoryStore::default()));
+    wiped.iter().for_each(|&host| loss.strike(cluster, host, &MemoryStore::default()));
     wiped.iter().for_each(|&host| cluster.start(host));
     trial
 }
 
 #[test]
 fn two_of_four_devices_that_are_wiped_before_the_first_seal_rejoin_by_themselves() {
-    let cluster = &mut wiped_before_the_first_seal(&hosts(0..2)).cluster;
+    let cluster = &mut wiped_before_the_first_seal(Loss::Disk, &hosts(0..2)).cluster;
     run_until(cluster, |cluster| cluster.hosts().all(|host| chain(cluster, host).last_seal().is_some()));
 }
 
 #[test]
 fn devices_that_are_all_wiped_before_the_first_seal_say_what_their_operators_must_do() {
-    let cluster = &mut wiped_before_the_first_seal(&hosts(0..4)).cluster;
+    let cluster = &mut wiped_before_the_first_seal(Loss::Machine, &hosts(0..4)).cluster;
     cluster.run_for(seconds(10));
     let absence = cluster.replica(HostId(0)).unwrap().absence().unwrap().to_string();
     assert!(absence.contains(r#"post {"newest_seal": 0}"#), "{absence}");
 
-    hosts(0..2).into_iter().for_each(|host| _ = cluster.call(host, |it, _| it.vouch_for_seal(SealNumber(0))));
+    hosts(0..3).into_iter().for_each(|host| _ = cluster.call(host, |it, _| it.vouch_for_seal(SealNumber(0))));
     run_until(cluster, |cluster| cluster.hosts().all(|host| chain(cluster, host).last_seal().is_some()));
 }
 
@@ -569,15 +633,18 @@ fn three_devices_that_first_meet_after_the_deadline_seal_without_the_fourth() {
 }
 
 #[test]
-fn a_wiped_device_is_not_ready_before_its_disk_counts_as_kept() {
-    let (cluster, wiped) = (&mut quiet_network(Topology::default()).cluster, HostId(0));
+fn a_replaced_machine_is_not_ready_before_it_can_vouch_for_the_next() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    let (cluster, wiped) = (&mut trial.cluster, HostId(0));
     cluster.crash(HostId(3));
-    cluster.swap_disk(wiped, &MemoryStore::default());
+    Loss::Machine.strike(cluster, wiped, &MemoryStore::default());
     cluster.run_for(seconds(5));
     cluster.start(wiped);
     run_until(cluster, |cluster| cluster.is_ready(wiped));
     cluster.crash(wiped);
-    expect_all_to_go_on_after_two_are_wiped(cluster);
+    hosts(1..3).into_iter().for_each(|host| Loss::Machine.strike(cluster, host, &MemoryStore::default()));
+    cluster.devices().for_each(|host| cluster.start(host));
+    expect_another_seal(cluster, &hosts(0..5));
 }
 
 /// Every vote is needed, so each restart comes in the middle of a round that cannot end without it.
@@ -592,6 +659,20 @@ fn three_devices_of_four_restart_in_turn_as_soon_as_the_last_is_back() {
         run_until(&mut trial.cluster, |cluster| is_back(cluster, host));
     }
     expect_another_seal(&mut trial.cluster, &hosts(0..3));
+}
+
+/// The same, and each must have the others give up that round.
+#[test]
+fn four_devices_of_five_reboot_in_turn_as_soon_as_the_last_is_back() {
+    let mut trial = busy_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    trial.cluster.crash(HostId(4));
+    for (turn, host) in (0..8).zip(hosts(0..4).into_iter().cycle()) {
+        trial.cluster.reboot(host);
+        trial.work_for(Millis(turn * 150)).unwrap();
+        trial.cluster.start(host);
+        run_until(&mut trial.cluster, |cluster| is_back(cluster, host));
+    }
+    expect_another_seal(&mut trial.cluster, &hosts(0..4));
 }
 
 /// Only four keep running throughout, so the others must be able to vouch for a round that has no quorum.
@@ -612,52 +693,68 @@ fn devices_that_restart_in_turn_while_the_quorum_is_lost_go_on_when_the_eleventh
 
 /// No disk is old, but these eleven devices cannot tell that from seven old disks and four that missed a seal.
 #[test]
-fn after_a_power_cut_eleven_devices_say_whom_they_wait_for_and_go_on_when_five_operators_vouch() {
+fn after_a_power_cut_eleven_devices_say_what_they_wait_for_and_go_on_when_eight_operators_have_spoken() {
     let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
     let cluster = &mut trial.cluster;
     let newest = cluster.hosts().map(|host| chain(cluster, host).last_seal_number()).max().unwrap();
-    cluster.devices().for_each(|host| cluster.crash(host));
+    cluster.devices().for_each(|host| cluster.reboot(host));
     hosts(0..11).into_iter().for_each(|host| cluster.start(host));
     cluster.run_for(seconds(20));
-    let waiting = replica::Absence { unheard: vec![11, 12, 13, 14], new_disks: vec![], ..Default::default() };
-    assert_eq!(cluster.replica(HostId(0)).unwrap().absence(), Some(waiting));
+    let absence = cluster.replica(HostId(0)).unwrap().absence().unwrap();
+    assert!(
+        absence.needs_operator && absence.to_string().contains("larkspur device confirm-disk"),
+        "{absence}"
+    );
+    assert_eq!((absence.unheard, absence.new_disks), (vec![11, 12, 13, 14], vec![]));
 
+    hosts(0..7).into_iter().for_each(|host| cluster.call(host, |it, _| it.confirm_disk().unwrap()).unwrap());
     let vouch = |cluster: &mut Cluster, seal| {
-        hosts(0..5).into_iter().for_each(|host| _ = cluster.call(host, |it, _| it.vouch_for_seal(seal)));
+        cluster.call(HostId(7), |it, _| it.vouch_for_seal(seal));
         cluster.run_for(seconds(5));
     };
     vouch(cluster, newest.plus(2));
-    assert!(hosts(0..11).into_iter().all(|host| !cluster.is_ready(host)));
+    assert!(
+        hosts(0..11)
+            .into_iter()
+            .all(|host| cluster.is_ready(host) == (host.0 < 7) && !answers(cluster, host))
+    );
     vouch(cluster, newest);
+    expect_another_seal(cluster, &hosts(0..11));
+    cluster.run_for(seconds(1));
     assert!(hosts(0..11).into_iter().all(|host| answers(cluster, host)));
     trial.work_for(seconds(3)).unwrap();
     trial.finish().unwrap();
 }
 
 /// Only a follower that is cut off holds the seal.
-fn with_every_signer_of_a_seal_on(disk: impl Fn(&Arc<MemoryStore>) -> Arc<MemoryStore>) -> Trial {
+fn with_every_signer_of_a_seal_on(loss: Loss, disk: impl Fn(&Arc<MemoryStore>) -> Arc<MemoryStore>) -> Trial {
     let (mut trial, backups) = with_a_seal_that_only_its_devices_know(4_032);
     let cluster = &mut trial.cluster;
     let follower = cluster.followers().next().unwrap();
     cluster.call(HostId(0), |replica, _| replica.sync().unwrap());
-    cluster.swap_disk(follower, &cluster.backup(HostId(0)));
-    hosts(0..11).into_iter().zip(&backups).for_each(|(host, backup)| cluster.swap_disk(host, &disk(backup)));
+    loss.strike(cluster, follower, &cluster.backup(HostId(0)));
+    hosts(0..11)
+        .into_iter()
+        .zip(&backups)
+        .for_each(|(host, backup)| loss.strike(cluster, host, &disk(backup)));
     cluster.heal();
     cluster.cut_off(&[follower], true);
     cluster.hosts().for_each(|host| cluster.start(host));
     let told = chain(cluster, follower).sealed();
     cluster.run_for(seconds(20));
 
-    let is_undone = |host| chain(cluster, host).sealed().height >= told.height;
+    let is_undone = |host| {
+        chain(cluster, host).sealed().height >= told.height && !chain(cluster, host).on_best_chain(told)
+    };
     assert!(!cluster.devices().any(is_undone), "the devices have sealed another history");
     trial
 }
 
 #[test]
 fn the_empty_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds() {
-    let mut trial = with_every_signer_of_a_seal_on(|_| MemoryStore::shared());
+    let mut trial = with_every_signer_of_a_seal_on(Loss::Machine, |_| MemoryStore::shared());
     let cluster = &mut trial.cluster;
-    assert_eq!(cluster.replica(HostId(14)).unwrap().absence().unwrap().new_disks, Vec::from_iter(0..11));
+    assert_eq!(cluster.replica(HostId(0)).unwrap().absence().unwrap().new_disks, Vec::from_iter(0..11));
 
     cluster.heal();
     let newest = cluster.hosts().map(|host| chain(cluster, host).last_seal_number()).max().unwrap();
@@ -666,20 +763,16 @@ fn the_empty_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds
     expect_one_history(trial);
 }
 
-/// Bug 3. To the fifteen devices this is an ordinary power cut.
-#[test]
-#[should_panic(expected = "the devices have sealed another history")]
-fn the_old_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds() {
-    with_every_signer_of_a_seal_on(Arc::clone);
+fn the_old_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds(loss: Loss) {
+    with_every_signer_of_a_seal_on(loss, Arc::clone);
 }
+for_each_loss!(the_old_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds);
 
-/// Bug 3. To the eight devices this is a power cut in an emergency.
-#[test]
-#[should_panic(expected = "have finalized another history")]
-fn four_old_disks_do_not_undo_a_seal_after_the_deadline() {
+fn four_old_disks_do_not_undo_a_seal_after_the_deadline(loss: Loss) {
     let (trial, backups) = with_a_seal_that_only_its_devices_know(50);
-    expect_saved_to_survive(trial, &backups[7..], seconds(80));
+    expect_saved_to_survive(loss, trial, &backups[7..], seconds(80));
 }
+for_each_loss!(four_old_disks_do_not_undo_a_seal_after_the_deadline);
 
 #[test]
 fn a_device_with_a_new_disk_takes_on_the_lock_of_the_others() {
@@ -691,7 +784,7 @@ fn a_device_with_a_new_disk_takes_on_the_lock_of_the_others() {
         |it: &Cluster| chain(it, dead).last_seal_number() <= chain(it, intact).last_seal_number();
     run_until(cluster, |it| lock(it, intact).is_some() && lock(it, dead).is_none() && is_undecided(it));
     cluster.crash(dead);
-    cluster.swap_disk(wiped, &MemoryStore::default());
+    Loss::Machine.strike(cluster, wiped, &MemoryStore::default());
     cluster.start(wiped);
 
     run_until(cluster, |cluster| has_rejoined(cluster, wiped));
@@ -703,16 +796,16 @@ fn a_device_with_a_new_disk_takes_on_the_lock_of_the_others() {
 }
 
 #[test]
-fn a_device_with_a_new_disk_takes_on_the_pledges_of_the_others() {
-    expect_pledges_to_be_inherited(false);
+fn a_device_with_a_new_disk_keeps_its_pledges() {
+    expect_pledges_to_be_kept(false);
 }
 
 #[test]
-fn a_device_with_a_new_disk_takes_on_the_pledges_though_its_basalt_server_has_yet_to_reach_the_deadline() {
-    expect_pledges_to_be_inherited(true);
+fn it_keeps_them_though_its_basalt_server_has_yet_to_reach_the_deadline() {
+    expect_pledges_to_be_kept(true);
 }
 
-fn expect_pledges_to_be_inherited(is_server_behind: bool) {
+fn expect_pledges_to_be_kept(is_server_behind: bool) {
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
     let (intact, wiped) = (HostId(0), HostId(1));
@@ -743,10 +836,8 @@ fn expect_pledges_to_be_inherited(is_server_behind: bool) {
     assert!(!pledges(cluster, wiped).is_empty() && pledges(cluster, wiped) == pledges(cluster, intact));
 }
 
-/// The price of the fix of bug 3. A rule that passed this would fail `seven_old_disks_do_not_undo_a_seal`.
 #[test]
-#[should_panic(expected = "they wait for their operators")]
-fn after_a_power_cut_three_of_four_devices_go_on_by_themselves() {
+fn after_all_were_killed_three_of_four_devices_go_on_by_themselves() {
     let cluster = &mut quiet_network(Topology::default()).cluster;
     cluster.devices().for_each(|host| cluster.crash(host));
     hosts(0..3).into_iter().for_each(|host| cluster.start(host));
@@ -754,13 +845,14 @@ fn after_a_power_cut_three_of_four_devices_go_on_by_themselves() {
     assert!(cluster.is_ready(HostId(0)), "they wait for their operators");
 }
 
-/// A power cut leaves the newest seals with device 0 alone.
+/// Old disks leave the newest seals and their blocks with device 0 alone.
 fn expect_to_go_on_from_one_devices_seal(is_hostile: bool) {
     let cluster = &mut quiet_network(Topology::default()).cluster;
     let others = all_but(cluster, &[HostId(0)]);
     let disks = Vec::from_iter(others.iter().map(|&host| cluster.backup(host)));
     expect_another_seal(cluster, &hosts(0..4));
-    cluster.run_for(seconds(2));
+    cluster.run_for(seconds(8));
+    assert!(answers(cluster, HostId(1)));
     cluster.crash(HostId(0));
     others.iter().zip(&disks).for_each(|(&host, disk)| cluster.swap_disk(host, disk));
     cluster.start(HostId(0));
@@ -770,7 +862,21 @@ fn expect_to_go_on_from_one_devices_seal(is_hostile: bool) {
     }
     others.iter().for_each(|&host| cluster.start(host));
     cluster.run_for(seconds(20));
-    assert!(cluster.is_ready(HostId(1)), "they wait for their operators");
+    assert_eq!(cluster.is_ready(HostId(1)), !is_hostile);
+    if is_hostile {
+        assert!(matches!(
+            cluster.replica(HostId(1)).unwrap().absence().unwrap().wait,
+            replica::Wait::BelowMarks(_)
+        ));
+        cluster.crash(HostId(0));
+        for host in hosts(1..4) {
+            cluster.call(host, |it, _| {
+                it.discard_record();
+                it.vouch_for_seal(SealNumber::ZERO);
+            });
+        }
+        expect_another_seal(cluster, &hosts(1..4));
+    }
 }
 
 #[test]
@@ -778,56 +884,64 @@ fn after_a_power_cut_the_devices_go_on_from_a_seal_that_only_one_has_kept() {
     expect_to_go_on_from_one_devices_seal(false);
 }
 
-/// The same price. A device that names a seal and does not hand it over counts as one that is missing.
+/// Going on loses what they have called saved, so only their operators can decide that.
 #[test]
-#[should_panic(expected = "they wait for their operators")]
-fn they_do_so_although_that_one_is_hostile_and_holds_it_back() {
+fn they_wait_until_their_records_are_discarded_if_that_one_holds_it_back() {
     expect_to_go_on_from_one_devices_seal(true);
 }
 
-/// Stalls a device until it is shown Basalt again. It keeps the votes that reach it, and tells others what it has signed so far.
-fn stall(cluster: &mut Cluster, stalled: &[HostId], host: HostId) {
-    cluster.hide_basalt(stalled);
-    cluster.pause(host);
+/// Stalls `devices` until they are shown Basalt again. They keep the votes that reach them, and tell others what they have signed so far.
+fn stall(cluster: &mut Cluster, hidden_from: &[HostId], devices: &[HostId]) {
+    cluster.hide_basalt(hidden_from);
+    devices.iter().for_each(|&host| cluster.pause(host));
     cluster.run_for(seconds(6));
-    cluster.resume(host);
+    devices.iter().for_each(|&host| cluster.resume(host));
     cluster.run_for(seconds(3));
 }
 
-/// A leader and another device vote, and their votes wait at a stalled device. The fourth is down, and the members stop.
-/// Returns the four in that order, and the seal's number.
-fn leave_votes_on_their_way(cluster: &mut Cluster, have_precommitted: bool) -> ([HostId; 4], SealNumber) {
+/// As many devices vote as two seals share, the leader first. Their votes wait at stalled devices, which would make up the quorum. The
+/// rest are down, and the members stop. Returns those three groups, and the seal's number.
+fn leave_votes_on_their_way(
+    cluster: &mut Cluster,
+    have_precommitted: bool,
+) -> ([Vec<HostId>; 3], SealNumber) {
     let is_idle = |cluster: &Cluster, host| chain(cluster, host).sealed() == chain(cluster, host).deep();
     run_until(cluster, |cluster| cluster.hosts().all(|host| is_idle(cluster, host)));
     let status = cluster.replica(HostId(0)).unwrap().bft_status().unwrap();
-    let devices @ [leader, other, stalled, absent] =
-        [0, 1, 2, 3].map(|place| HostId((status.leader + place) % 4));
-    cluster.crash(absent);
+    let FederationSize { devices, threshold, .. } = cluster.topology().federation;
+    let mut voters = Vec::from_iter(cluster.devices());
+    voters.rotate_left(status.leader.into());
+    let (absent, stalled) = (voters.split_off(threshold), voters.split_off(2 * threshold - devices));
+    absent.iter().for_each(|&host| cluster.crash(host));
     if have_precommitted {
-        stall(cluster, &[other], other);
-        stall(cluster, &[other, stalled], stalled);
-        cluster.hide_basalt(&[stalled]);
-        run_until(cluster, |cluster| [leader, other].iter().all(|&host| lock(cluster, host).is_some()));
+        stall(cluster, &voters[1..], &voters[1..]);
+        stall(cluster, &[&voters[1..], &stalled].concat(), &stalled);
+        cluster.hide_basalt(&stalled);
+        run_until(cluster, |cluster| voters.iter().all(|&host| lock(cluster, host).is_some()));
         // After 100 ms they would pass the polka on.
         cluster.run_for(Millis(20));
     } else {
-        stall(cluster, &[stalled], stalled);
+        stall(cluster, &stalled, &stalled);
     }
-    assert!(lock(cluster, stalled).is_none() && chain(cluster, stalled).last_seal_number() < status.number);
+    assert!(
+        stalled
+            .iter()
+            .all(|&it| lock(cluster, it).is_none() && chain(cluster, it).last_seal_number() < status.number)
+    );
     cluster.producers().for_each(|host| cluster.crash(host));
-    (devices, status.number)
+    ([voters, stalled, absent], status.number)
 }
 
-/// The stalled device acts on those votes just as it is cut off.
-fn go_on_unheard(cluster: &mut Cluster, stalled: HostId) {
-    cluster.cut_off(&[stalled], false);
+/// The stalled devices act on those votes just as they are cut off.
+fn go_on_unheard(cluster: &mut Cluster, stalled: &[HostId]) {
+    cluster.cut_off(stalled, false);
     cluster.hide_basalt(&[]);
-    run_until(cluster, |cluster| cluster.is_ready(stalled));
-    cluster.cut_off(&[stalled], true);
+    run_until(cluster, |cluster| stalled.iter().all(|&host| cluster.is_ready(host)));
+    cluster.cut_off(stalled, true);
     cluster.producers().for_each(|host| cluster.start(host));
 }
 
-/// The two voters come back with another `disk` before the stalled device goes on. Returns that one, the leader and the seal's number.
+/// The voters' machines come back with another `disk` before the stalled devices go on. Returns one of those, the leader and the seal's number.
 fn with_votes_on_their_way(
     mut trial: Trial,
     have_precommitted: bool,
@@ -836,16 +950,17 @@ fn with_votes_on_their_way(
 ) -> (Trial, HostId, HostId, SealNumber) {
     let cluster = &mut trial.cluster;
     let disks = Vec::from_iter(cluster.devices().map(|host| disk(&cluster.backup(host))));
-    let ([leader, other, stalled, _], number) = leave_votes_on_their_way(cluster, have_precommitted);
+    let ([voters, stalled, _], number) = leave_votes_on_their_way(cluster, have_precommitted);
 
-    [leader, other].into_iter().for_each(|host| cluster.swap_disk(host, &disks[usize::from(host.0)]));
+    voters.iter().for_each(|&host| Loss::Machine.strike(cluster, host, &disks[usize::from(host.0)]));
     cluster.devices().for_each(|host| cluster.start(host));
-    for host in [leader, other].into_iter().filter(|_| have_marks) {
+    for &host in voters.iter().filter(|_| have_marks) {
         cluster.call(host, |replica, _| replica.allow_founding()).unwrap();
     }
-    run_until(cluster, |cluster| [leader, other].iter().all(|&host| has_rejoined(cluster, host)));
-    go_on_unheard(cluster, stalled);
-    (trial, stalled, leader, number)
+    run_until(cluster, |cluster| voters.iter().all(|&host| has_rejoined(cluster, host)));
+    let_them_try(cluster, &voters);
+    go_on_unheard(cluster, &stalled);
+    (trial, stalled[0], voters[0], number)
 }
 
 /// Returns the wiped device, and the number of the seal that has come of its precommit out of its reach.
@@ -853,13 +968,14 @@ fn wiped_after_the_deadline_with_its_precommit_on_the_way() -> (Trial, HostId, S
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let cluster = &mut trial.cluster;
     run_until(cluster, |cluster| cluster.replica(HostId(0)).unwrap().is_emergency());
-    let ([leader, other, stalled, absent], number) = leave_votes_on_their_way(cluster, true);
+    let (groups, number) = leave_votes_on_their_way(cluster, true);
+    let [leader, other, stalled, absent] = groups.concat().try_into().unwrap();
 
     cluster.crash(other);
-    cluster.swap_disk(leader, &MemoryStore::default());
+    Loss::Machine.strike(cluster, leader, &MemoryStore::default());
     [leader, absent].into_iter().for_each(|host| cluster.start(host));
     run_until(cluster, |cluster| has_rejoined(cluster, leader) && cluster.is_ready(absent));
-    go_on_unheard(cluster, stalled);
+    go_on_unheard(cluster, &[stalled]);
     cluster.run_for(seconds(3));
     assert_eq!(chain(cluster, stalled).last_seal_number(), number);
     (trial, leader, number)
@@ -896,15 +1012,14 @@ fn nor_does_it_sign_an_emergency_payout_that_could_contradict_that_seal() {
 }
 
 /// Eight devices can end no round, so the other seven must give theirs up.
-#[test]
-fn after_the_deadline_one_of_the_last_eight_devices_is_wiped_and_they_pay_with_no_operator() {
+fn after_the_deadline_one_of_the_last_eight_devices_is_wiped_and_they_pay_with_no_operator(loss: Loss) {
     let federation = FederationSize::FIFTEEN;
     let mut trial = quiet_network(Topology { federation, emergency_delay_blocks: 20, ..Topology::default() });
     let (Trial { cluster, users, .. }, wiped) = (&mut trial, HostId(1));
     hosts(8..15).into_iter().for_each(|host| cluster.crash(host));
     cluster.run_for(seconds(5));
     run_until(cluster, |cluster| cluster.replica(wiped).unwrap().is_emergency());
-    cluster.swap_disk(wiped, &MemoryStore::default());
+    loss.strike(cluster, wiped, &MemoryStore::default());
     cluster.start(wiped);
 
     run_until(cluster, |cluster| is_back(cluster, wiped));
@@ -916,22 +1031,25 @@ fn after_the_deadline_one_of_the_last_eight_devices_is_wiped_and_they_pay_with_n
     run_until(cluster, |cluster| is_saved_at(cluster, wiped, id));
     assert_eq!(round(cluster), given_up, "rounds go on without a quorum");
 }
+for_each_loss!(after_the_deadline_one_of_the_last_eight_devices_is_wiped_and_they_pay_with_no_operator);
 
-/// It cannot take on the pledges of eight others. If `/readyz` passed, its operator would wipe the next device, and too few disks would be left.
+/// If `/readyz` passed, its operator would replace the next machine, and too few witnesses would be left.
 #[test]
-fn that_one_answers_but_says_that_its_disk_is_new_until_a_later_payout_is_buried() {
+fn that_one_says_that_it_is_cold_until_a_later_payout_is_buried() {
     let federation = FederationSize::FIFTEEN;
     let mut trial = quiet_network(Topology { federation, emergency_delay_blocks: 20, ..Topology::default() });
     let (Trial { cluster, .. }, wiped) = (&mut trial, HostId(1));
     hosts(8..15).into_iter().for_each(|host| cluster.crash(host));
     cluster.run_for(seconds(5));
     run_until(cluster, |cluster| cluster.replica(wiped).unwrap().is_emergency());
-    cluster.swap_disk(wiped, &MemoryStore::default());
+    Loss::Machine.strike(cluster, wiped, &MemoryStore::default());
     cluster.start(wiped);
+    cluster.keep_back(1.0);
 
-    run_until(cluster, |cluster| is_back(cluster, wiped) && cluster.is_ready(wiped));
-    assert!(cluster.replica(wiped).unwrap().has_new_disk());
-    run_until(cluster, |cluster| !cluster.replica(wiped).unwrap().has_new_disk());
+    let_them_try(cluster, &[wiped]);
+    assert_eq!(cluster.replica(wiped).unwrap().absence().unwrap().wait, replica::Wait::BuriedPayout);
+    cluster.keep_back(0.0);
+    run_until(cluster, |cluster| is_back(cluster, wiped));
 }
 
 /// The seal with this number, if the host comes to hold it within ten seconds.
@@ -944,41 +1062,48 @@ fn await_seal(cluster: &mut Cluster, host: HostId, number: SealNumber) -> Option
 
 #[test]
 fn devices_that_are_wiped_while_their_precommits_are_on_the_way_make_no_second_seal() {
-    expect_no_second_seal(quiet_network(Topology::default()), |_| MemoryStore::shared(), false);
+    expect_no_second_seal(
+        quiet_network(Topology { federation: FederationSize::SEVEN, ..Topology::default() }),
+        |_| MemoryStore::shared(),
+        false,
+    );
 }
 
 #[test]
 fn devices_that_get_old_disks_while_their_precommits_are_on_the_way_make_no_second_seal() {
-    expect_no_second_seal(quiet_network(Topology::default()), Arc::clone, false);
+    expect_no_second_seal(
+        quiet_network(Topology { federation: FederationSize::SEVEN, ..Topology::default() }),
+        Arc::clone,
+        false,
+    );
 }
 
-/// A snapshot of the whole machine brings the founding mark back.
+/// Only a snapshot of the machine's memory brings the founding mark back.
 #[test]
 fn devices_that_go_back_to_before_their_first_start_make_no_second_seal() {
-    expect_no_second_seal(quiet_network(Topology::default()), |_| MemoryStore::shared(), true);
+    expect_no_second_seal(
+        quiet_network(Topology { federation: FederationSize::SEVEN, ..Topology::default() }),
+        |_| MemoryStore::shared(),
+        true,
+    );
 }
 
-/// Bug 3. With their marks and no seal anywhere, they take this for the first start, at which nobody has voted.
+/// No disk holds a founding mark, so they cannot take this for the first start.
 #[test]
-#[should_panic(expected = "two seals have one number")]
 fn nor_do_they_while_the_first_seal_is_being_decided() {
-    let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
+    let mut trial = Trial::new(
+        Topology { federation: FederationSize::SEVEN, epoch_blocks: 10_000, ..Topology::default() },
+        0,
+    );
     let cluster = &mut trial.cluster;
     cluster.hosts().for_each(|host| cluster.connect_to_all(host));
     cluster.producers().for_each(|host| cluster.crash(host));
     run_until(cluster, |cluster| cluster.devices().all(|host| is_back(cluster, host)));
-    // A device asks what the others remember until its next Basalt block, and the leader would then abandon the round.
-    let rejoined_at = cluster.ledger().height();
-    let has_read_on = |it: &Cluster, host| {
-        it.replica(host).unwrap().custody().basalt_height().is_some_and(|height| height.0 > rejoined_at)
-    };
-    run_until(cluster, |cluster| cluster.devices().all(|host| has_read_on(cluster, host)));
     cluster.producers().for_each(|host| cluster.start(host));
     run_until(cluster, |cluster| cluster.producers().all(|host| cluster.is_ready(host)));
     assert!(cluster.devices().all(|host| chain(cluster, host).last_seal().is_none()));
-    // So soon after its start, one that connects anew asks too.
     cluster.wait_for_paused_hosts();
-    expect_no_second_seal(trial, |_| MemoryStore::shared(), true);
+    expect_no_second_seal(trial, |_| MemoryStore::shared(), false);
 }
 
 fn expect_no_second_seal(trial: Trial, disk: fn(&Arc<MemoryStore>) -> Arc<MemoryStore>, have_marks: bool) {
@@ -995,8 +1120,12 @@ fn expect_no_second_seal(trial: Trial, disk: fn(&Arc<MemoryStore>) -> Arc<Memory
 /// Of two polkas in one round, either could later take the place of a lock on the other.
 #[test]
 fn devices_that_are_wiped_after_their_prevotes_make_no_second_polka_in_that_round() {
-    let (mut trial, stalled, leader, number) =
-        with_votes_on_their_way(quiet_network(Topology::default()), false, |_| MemoryStore::shared(), false);
+    let (mut trial, stalled, leader, number) = with_votes_on_their_way(
+        quiet_network(Topology { federation: FederationSize::SEVEN, ..Topology::default() }),
+        false,
+        |_| MemoryStore::shared(),
+        false,
+    );
     let cluster = &mut trial.cluster;
     let seal = await_seal(cluster, leader, number).unwrap();
     assert!(lock(cluster, stalled).is_some_and(|block| block != seal.block()));
@@ -1016,8 +1145,7 @@ fn has_pending_payout(cluster: &Cluster, host: HostId) -> bool {
     cluster.replica(host).unwrap().custody().pending_baton().is_some()
 }
 
-#[test]
-fn the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending() {
+fn the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending(loss: Loss) {
     let mut trial = quiet_network(Topology::default());
     let Trial { cluster, users, .. } = &mut trial;
     cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
@@ -1027,18 +1155,21 @@ fn the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending() {
     let follower = cluster.followers().next().unwrap();
     run_until(cluster, |cluster| is_saved_at(cluster, follower, id));
     let side = all_but(cluster, &[follower]);
-    side.iter().for_each(|&host| cluster.swap_disk(host, &backups[usize::from(host.0)]));
+    side.iter().for_each(|&host| loss.strike(cluster, host, &backups[usize::from(host.0)]));
     expect_no_answer_without(id, &side, cluster);
-    let absence = cluster.replica(HostId(0)).unwrap().absence().unwrap().to_string();
-    assert!(absence.contains("a payout on Basalt relies on"), "{absence}");
+    assert_eq!(
+        cluster.replica(HostId(0)).unwrap().absence().is_some_and(|it| it.needs_operator),
+        loss == Loss::Machine
+    );
 
     cluster.fill_unseen(None);
     expect_one_history(trial);
 }
+for_each_loss!(the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending);
 
 /// After the deadline, two devices seal but sign no payouts. A client is told of a seal whose withdrawal the other two pay, and then every
 /// device gets an old disk, out of the other nodes' reach.
-fn expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(is_mined: bool) {
+fn expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(loss: Loss, is_mined: bool) {
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
     run_until(cluster, |cluster| cluster.replica(HostId(0)).unwrap().is_emergency());
@@ -1060,7 +1191,7 @@ fn expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(is_mined: bo
     }
 
     let side = hosts(0..4);
-    side.iter().for_each(|&host| cluster.swap_disk(host, &backups[usize::from(host.0)]));
+    side.iter().for_each(|&host| loss.strike(cluster, host, &backups[usize::from(host.0)]));
     expect_no_answer_without(id, &side, cluster);
     // Restarts in turn must not make them forget why they wait.
     for &host in &side {
@@ -1068,7 +1199,10 @@ fn expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(is_mined: bo
         cluster.start(host);
         cluster.run_for(seconds(3));
     }
-    assert!(side.iter().all(|&host| !answers(cluster, host)), "they answer after a restart");
+    assert!(
+        side.iter().all(|&host| !answers(cluster, host) || is_saved_at(cluster, host, id)),
+        "they answer after a restart"
+    );
 
     cluster.hosts().for_each(|host| cluster.hold_server_at(host, None));
     hosts(2..4).into_iter().for_each(|host| cluster.agree_to_sign(host));
@@ -1076,15 +1210,15 @@ fn expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(is_mined: bo
     expect_one_history(trial);
 }
 
-#[test]
-fn nor_do_they_deny_a_seal_whose_pending_payout_is_by_the_emergency_leaf() {
-    expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(false);
+fn nor_do_they_deny_a_seal_whose_pending_payout_is_by_the_emergency_leaf(loss: Loss) {
+    expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(loss, false);
 }
+for_each_loss!(nor_do_they_deny_a_seal_whose_pending_payout_is_by_the_emergency_leaf);
 
-#[test]
-fn nor_while_that_payout_waits_to_be_buried() {
-    expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(true);
+fn nor_while_that_payout_waits_to_be_buried(loss: Loss) {
+    expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(loss, true);
 }
+for_each_loss!(nor_while_that_payout_waits_to_be_buried);
 
 /// Every device gets an old disk, out of the other nodes' reach, and rejoins behind a server that does not yet show the seal's payout.
 fn rejoin_before_the_payout_shows(trial: Trial, by_emergency: bool) -> Trial {
@@ -1110,7 +1244,7 @@ fn rejoin_with_clocks_behind(mut trial: Trial, by_emergency: bool, lag: Millis) 
     let before = cluster.ledger().height();
     cluster.mine_mempool();
     cluster.hosts().for_each(|host| cluster.hold_server_at(host, Some(before)));
-    side.iter().for_each(|&host| cluster.swap_disk(host, &backups[usize::from(host.0)]));
+    side.iter().for_each(|&host| Loss::Machine.strike(cluster, host, &backups[usize::from(host.0)]));
     cluster.cut_off(&side, true);
     cluster.run_for(seconds(10));
     for &host in &side {
@@ -1118,7 +1252,7 @@ fn rejoin_with_clocks_behind(mut trial: Trial, by_emergency: bool, lag: Millis) 
         cluster.start(host);
         cluster.run_for(Millis(300));
     }
-    run_until(cluster, |cluster| side.iter().all(|&host| has_rejoined(cluster, host)));
+    let_them_try(cluster, &side);
     side.iter().for_each(|&host| cluster.skew_clock(host, 0));
 
     cluster.hosts().for_each(|host| cluster.hold_server_at(host, Some(before + 1)));
@@ -1149,26 +1283,7 @@ fn nor_if_their_clocks_were_behind_that_seals_block_when_they_rejoined() {
     expect_one_history(rejoin_with_clocks_behind(quiet_network(Topology::default()), false, seconds(20)));
 }
 
-/// It hears of that seal and of its own retirement at once.
-#[test]
-fn a_device_that_has_left_office_stops_suspecting_a_seal() {
-    let mut trial = busy_network(Topology { spare_devices: 1, ..Topology::default() });
-    trial.takes_deposits = false;
-    trial.finish().unwrap();
-    trial.cluster.hosts().for_each(|host| trial.cluster.connect_to_all(host));
-    let (mut trial, retiring) = (rejoin_before_the_payout_shows(trial, false), HostId(2));
-    let suspects = |cluster: &Cluster| cluster.replica(retiring).unwrap().suspected_seal().is_some();
-    trial.cluster.heal();
-    trial.cluster.cut_off(&[retiring], true);
-    crate::replacing::replace(&mut trial, retiring.0);
-    assert!(suspects(&trial.cluster));
-
-    trial.cluster.heal();
-    run_until(&mut trial.cluster, |cluster| !cluster.replica(retiring).unwrap().is_device());
-    run_until(&mut trial.cluster, |cluster| !suspects(cluster));
-}
-
-/// Their pledges show that this payout relies on no seal, so they need not wait for Basalt to bury it.
+/// Their operators confirm their disks, so they need not wait for Basalt to bury that payout.
 #[test]
 fn survivors_go_on_after_a_power_cut_although_their_emergency_payout_is_stuck() {
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
@@ -1179,8 +1294,9 @@ fn survivors_go_on_after_a_power_cut_although_their_emergency_payout_is_stuck() 
     users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap();
     run_until(cluster, |cluster| has_pending_payout(cluster, HostId(0)));
 
-    survivors.iter().for_each(|&host| cluster.crash(host));
+    survivors.iter().for_each(|&host| cluster.reboot(host));
     survivors.iter().for_each(|&host| cluster.start(host));
+    survivors.iter().for_each(|&host| cluster.call(host, |it, _| it.confirm_disk().unwrap()).unwrap());
     run_until(cluster, |cluster| survivors.iter().all(|&host| is_back(cluster, host)));
     cluster.run_for(seconds(3));
     assert!(has_pending_payout(cluster, HostId(0)) && answers(cluster, HostId(0)));
@@ -1197,8 +1313,9 @@ fn devices_go_on_after_a_power_cut_has_taken_the_seal_of_a_pending_payout_from_e
     let disks = Vec::from_iter(cluster.devices().map(|host| (host, cluster.backup(host))));
     run_until(cluster, |cluster| cluster.devices().any(|host| has_pending_payout(cluster, host)));
     cluster.hosts().for_each(|host| cluster.crash(host));
-    disks.iter().for_each(|(host, disk)| cluster.swap_disk(*host, disk));
+    disks.iter().for_each(|(host, disk)| Loss::Machine.strike(cluster, *host, disk));
     cluster.devices().for_each(|host| cluster.start(host));
+    cluster.devices().for_each(|host| cluster.call(host, |it, _| it.confirm_disk().unwrap()).unwrap());
     assert!(!cluster.devices().any(|host| is_saved_at(cluster, host, id)));
 
     run_until(cluster, |cluster| cluster.devices().all(|host| is_saved_at(cluster, host, id)));
@@ -1220,8 +1337,7 @@ fn lock_on_a_change_of_office(
     locked(cluster).unwrap()
 }
 
-#[test]
-fn a_device_with_a_new_disk_takes_on_a_pledge_that_has_outlasted_the_emergency() {
+fn a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk(loss: Loss) {
     let mut trial = busy_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
     let pledges =
@@ -1237,13 +1353,17 @@ fn a_device_with_a_new_disk_takes_on_a_pledge_that_has_outlasted_the_emergency()
     away.into_iter().for_each(|host| cluster.start(host));
     run_until(cluster, |cluster| !cluster.replica(intact).unwrap().is_emergency());
 
-    cluster.swap_disk(wiped, &MemoryStore::default());
+    loss.strike(cluster, wiped, &MemoryStore::default());
     cluster.start(wiped);
-    run_until(cluster, |cluster| cluster.is_ready(wiped));
+    let_them_try(cluster, &[wiped]);
     cluster.run_for(seconds(3));
     assert!(!pledges(cluster, intact).is_empty());
-    assert_eq!(pledges(cluster, wiped), pledges(cluster, intact));
+    match loss {
+        Loss::Disk => assert_eq!(pledges(cluster, wiped), pledges(cluster, intact)),
+        Loss::Machine => assert!(cluster.replica(wiped).unwrap().is_cold()),
+    }
 }
+for_each_loss!(a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk);
 
 /// Bug 14. With 3 and 2 of 4, the retired device and one other can pay from the old address, while the new device and the other two seal.
 #[test]
@@ -1309,35 +1429,6 @@ fn split_at_a_change_of_device(after_the_split: fn(&mut Cluster, &mut Users)) {
     expect_one_history(trial);
 }
 
-/// A new disk cannot check a pledge, so a false one costs its vote. The next payout ends that, and needs no seal.
-#[test]
-fn a_false_pledge_keeps_a_new_disk_from_voting_only_until_a_withdrawal_is_paid() {
-    let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
-    let Trial { cluster, users, .. } = &mut trial;
-    let (liar, wiped, loner) = (HostId(0), HostId(1), cluster.producers().last().unwrap());
-    hosts(1..4).into_iter().for_each(|host| cluster.crash(host));
-    cluster.cut_off(&[liar, loner], true);
-    let height = chain(cluster, liar).tip().height;
-    run_until(cluster, |cluster| chain(cluster, liar).tip().height > height.plus(1));
-    let fork = chain(cluster, liar).tip();
-    cluster.heal();
-    run_until(cluster, |cluster| cluster.replica(liar).unwrap().is_emergency());
-    assert!(!chain(cluster, liar).on_best_chain(fork));
-    cluster.call(liar, |replica, _| replica.make_up_pledge(fork));
-
-    cluster.producers().for_each(|host| cluster.crash(host));
-    cluster.swap_disk(wiped, &MemoryStore::default());
-    cluster.devices().for_each(|host| cluster.start(host));
-    run_until(cluster, |cluster| {
-        cluster.replica(wiped).unwrap().custody().must_agree(chain(cluster, wiped)).contains(&fork)
-    });
-    cluster.crash(liar);
-    cluster.producers().for_each(|host| cluster.start(host));
-    let number = chain(cluster, wiped).last_seal_number();
-    users.withdraw(cluster, wiped, 0, AMOUNT).unwrap();
-    run_until(cluster, |cluster| chain(cluster, wiped).last_seal_number() > number);
-}
-
 /// Two devices sign an emergency payout that is kept back, and the members then go over to another fork. One of the two is wiped.
 ///
 /// A signature does not show when it was made. So the other signer is set back to before it signed while the wiped one asks it,
@@ -1362,8 +1453,8 @@ fn a_wiped_device_seals_nothing_against_a_payout_that_it_signed_before_the_other
     let (block, after_it_signed) = (pledges(cluster, wiped)[0], cluster.backup(late));
     assert!(chain(cluster, wiped).request_status(id).is_some());
 
-    cluster.swap_disk(late, &before_it_signed);
-    cluster.swap_disk(wiped, &MemoryStore::default());
+    Loss::Machine.strike(cluster, late, &before_it_signed);
+    Loss::Machine.strike(cluster, wiped, &MemoryStore::default());
     let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
     members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
     cluster.run_for(seconds(15));
@@ -1371,16 +1462,18 @@ fn a_wiped_device_seals_nothing_against_a_payout_that_it_signed_before_the_other
     run_until(cluster, |cluster| members.iter().all(|&host| !chain(cluster, host).on_best_chain(block)));
     cluster.producers().for_each(|host| cluster.crash(host));
     cluster.devices().for_each(|host| cluster.start(host));
-    run_until(cluster, |cluster| cluster.devices().all(|host| is_back(cluster, host)));
+    cluster.call(late, |it, _| it.confirm_disk().unwrap());
+    let_them_try(cluster, &hosts(0..4));
     cluster.run_for(seconds(3));
     assert_eq!(pledges(cluster, wiped), []);
 
     // What it has yet to wait for must outlast a restart.
     cluster.crash(wiped);
     cluster.start(wiped);
-    run_until(cluster, |cluster| is_back(cluster, wiped));
-    cluster.swap_disk(late, &after_it_signed);
+    let_them_try(cluster, &[wiped]);
+    Loss::Machine.strike(cluster, late, &after_it_signed);
     cluster.hosts().for_each(|host| cluster.start(host));
+    cluster.call(late, |it, _| it.confirm_disk().unwrap());
     cluster.run_for(seconds(10));
     let sealed = chain(cluster, wiped).sealed();
     assert!(sealed.height < block.height, "a rival is sealed while Basalt could still mine the payout");
@@ -1392,12 +1485,11 @@ fn a_wiped_device_seals_nothing_against_a_payout_that_it_signed_before_the_other
 }
 
 /// Nobody withdraws, so it must make the payout that it waits for.
-#[test]
-fn after_the_deadline_seals_go_on_although_they_need_a_wiped_device() {
+fn after_the_deadline_seals_go_on_although_they_need_a_wiped_device(loss: Loss) {
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let (cluster, wiped) = (&mut trial.cluster, HostId(1));
     run_until(cluster, |cluster| cluster.replica(wiped).unwrap().is_emergency());
-    cluster.swap_disk(wiped, &MemoryStore::default());
+    loss.strike(cluster, wiped, &MemoryStore::default());
     cluster.start(wiped);
     run_until(cluster, |cluster| is_back(cluster, wiped));
     cluster.run_for(seconds(3));
@@ -1405,19 +1497,19 @@ fn after_the_deadline_seals_go_on_although_they_need_a_wiped_device() {
     cluster.crash(HostId(3));
     expect_another_seal(cluster, &hosts(0..3));
 }
+for_each_loss!(after_the_deadline_seals_go_on_although_they_need_a_wiped_device);
 
-/// It cannot hear the pledges of three others, but its blank pledge has stood in for them.
-#[test]
-fn even_if_the_fourth_device_was_dead_before_the_wipe() {
+fn even_if_the_fourth_device_was_dead_before_the_wipe(loss: Loss) {
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let (cluster, wiped) = (&mut trial.cluster, HostId(1));
     run_until(cluster, |cluster| cluster.replica(wiped).unwrap().is_emergency());
     cluster.crash(HostId(3));
     cluster.run_for(seconds(3));
-    cluster.swap_disk(wiped, &MemoryStore::default());
+    loss.strike(cluster, wiped, &MemoryStore::default());
     cluster.start(wiped);
     expect_another_seal(cluster, &hosts(0..3));
 }
+for_each_loss!(even_if_the_fourth_device_was_dead_before_the_wipe);
 
 /// What the devices that come back can learn of the payout.
 #[derive(Clone, Copy, PartialEq)]
@@ -1429,7 +1521,7 @@ enum Witness {
 
 /// Two devices sign an emergency payout that is not mined, and the members then go over to another fork. One of the two comes back with
 /// a disk from before that payout, and the dead devices come back too.
-fn restore_a_signer_of_an_emergency_payout(witness: Witness) {
+fn restore_a_signer_of_an_emergency_payout(loss: Loss, witness: Witness) {
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
     let (other, old, loner) = (HostId(0), HostId(1), cluster.producers().last().unwrap());
@@ -1450,16 +1542,16 @@ fn restore_a_signer_of_an_emergency_payout(witness: Witness) {
 
     cluster.crash(other);
     if witness == Witness::Mempool {
-        cluster.swap_disk(other, &before[0]);
+        loss.strike(cluster, other, &before[0]);
     }
-    cluster.swap_disk(old, &before[1]);
+    loss.strike(cluster, old, &before[1]);
     let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
     members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
     cluster.run_for(seconds(15));
     cluster.heal();
     run_until(cluster, |cluster| members.iter().all(|&host| !chain(cluster, host).on_best_chain(block)));
     hosts(u8::from(witness == Witness::Nobody)..4).into_iter().for_each(|host| cluster.start(host));
-    run_until(cluster, |cluster| hosts(1..4).into_iter().all(|host| is_back(cluster, host)));
+    let_them_try(cluster, &hosts(1..4));
     cluster.run_for(seconds(10));
     let sealed = chain(cluster, old).sealed();
     assert!(sealed.height < block.height, "a rival is sealed while Basalt could still mine the payout");
@@ -1474,18 +1566,18 @@ fn restore_a_signer_of_an_emergency_payout(witness: Witness) {
 
 #[test]
 fn an_old_disk_seals_no_rival_of_an_emergency_payout_that_another_signer_remembers() {
-    restore_a_signer_of_an_emergency_payout(Witness::OtherSigner);
+    restore_a_signer_of_an_emergency_payout(Loss::Machine, Witness::OtherSigner);
 }
 
 #[test]
 fn nor_of_one_that_only_the_mempool_remembers() {
-    restore_a_signer_of_an_emergency_payout(Witness::Mempool);
+    restore_a_signer_of_an_emergency_payout(Loss::Machine, Witness::Mempool);
 }
 
-#[test]
-fn nor_of_one_that_is_kept_back_while_its_other_signer_is_down() {
-    restore_a_signer_of_an_emergency_payout(Witness::Nobody);
+fn nor_of_one_that_is_kept_back_while_its_other_signer_is_down(loss: Loss) {
+    restore_a_signer_of_an_emergency_payout(loss, Witness::Nobody);
 }
+for_each_loss!(nor_of_one_that_is_kept_back_while_its_other_signer_is_down);
 
 /// When the devices whose Basalt servers have stalled could first learn of the payout.
 #[derive(Clone, Copy, PartialEq)]
@@ -1499,7 +1591,7 @@ enum Learns {
 
 /// Two devices are cut off, and their Basalt servers stall short of the deadline. The other two sign an emergency payout, and one of those
 /// comes back with an old disk behind such a server. The members have gone over to another fork.
-fn restore_a_signer_behind_a_stalled_server(learns: Learns) {
+fn restore_a_signer_behind_a_stalled_server(loss: Loss, learns: Learns) {
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 40, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
     let (other, old, loner) = (HostId(0), HostId(1), cluster.producers().last().unwrap());
@@ -1517,10 +1609,10 @@ fn restore_a_signer_behind_a_stalled_server(learns: Learns) {
     run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
     let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
 
-    cluster.swap_disk(old, &before);
+    loss.strike(cluster, old, &before);
     let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
     members.iter().chain([&old]).for_each(|&host| cluster.hold_server_at(host, Some(stalled_at)));
-    members.iter().for_each(|&host| cluster.swap_disk(host, &MemoryStore::default()));
+    members.iter().for_each(|&host| loss.strike(cluster, host, &MemoryStore::default()));
     cluster.run_for(seconds(15));
     cluster.followers().for_each(|host| cluster.crash(host));
     cluster.heal();
@@ -1528,7 +1620,7 @@ fn restore_a_signer_behind_a_stalled_server(learns: Learns) {
         cluster.cut_off(&[other], true);
     }
     cluster.start(old);
-    run_until(cluster, |cluster| is_back(cluster, old));
+    let_them_try(cluster, &[old]);
     if matches!(learns, Learns::FromTheOtherSigner | Learns::FromTheOtherSignerAsTheServerCreeps) {
         // A dial can fail many times, and until one succeeds the other signer is out of reach.
         run_until(cluster, |it| it.replica(old).unwrap().peers().any(|peer| peer.id == other.peer()));
@@ -1557,30 +1649,29 @@ fn restore_a_signer_behind_a_stalled_server(learns: Learns) {
 }
 
 #[test]
-fn an_old_disk_that_rejoined_behind_a_stalled_server_doubts_its_pledges_once_it_sees_the_deadline() {
-    restore_a_signer_behind_a_stalled_server(Learns::WhenTheServersGoOn);
+fn an_old_disk_that_started_behind_a_stalled_server_seals_no_rival_once_it_sees_the_deadline() {
+    restore_a_signer_behind_a_stalled_server(Loss::Machine, Learns::WhenTheServersGoOn);
 }
 
 #[test]
 fn it_seals_no_rival_before_that_if_another_device_has_seen_the_deadline() {
-    restore_a_signer_behind_a_stalled_server(Learns::FromTheOtherSigner);
+    restore_a_signer_behind_a_stalled_server(Loss::Machine, Learns::FromTheOtherSigner);
 }
 
 #[test]
 fn nor_if_its_own_server_then_gains_a_block() {
-    restore_a_signer_behind_a_stalled_server(Learns::FromTheOtherSignerAsTheServerCreeps);
+    restore_a_signer_behind_a_stalled_server(Loss::Machine, Learns::FromTheOtherSignerAsTheServerCreeps);
 }
 
 #[test]
 fn nor_if_a_device_sees_the_deadline_only_after_it_has_answered() {
-    restore_a_signer_behind_a_stalled_server(Learns::FromADeviceWhoseServerGoesOn);
+    restore_a_signer_behind_a_stalled_server(Loss::Machine, Learns::FromADeviceWhoseServerGoesOn);
 }
 
-#[test]
-#[should_panic(expected = "a rival is sealed")]
-fn nor_if_every_device_that_has_seen_the_deadline_is_out_of_reach() {
-    restore_a_signer_behind_a_stalled_server(Learns::TooLate);
+fn nor_if_every_device_that_has_seen_the_deadline_is_out_of_reach(loss: Loss) {
+    restore_a_signer_behind_a_stalled_server(loss, Learns::TooLate);
 }
+for_each_loss!(nor_if_every_device_that_has_seen_the_deadline_is_out_of_reach);
 
 /// The old disk rejoins far behind on both chains, and then reads a buried payout that it had signed before the one that is kept back.
 #[test]
@@ -1604,7 +1695,7 @@ fn a_payout_from_before_its_start_ends_no_doubt() {
     let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
 
     cluster.crash(other);
-    cluster.swap_disk(old, &before);
+    Loss::Machine.strike(cluster, old, &before);
     cluster.hold_server_at(old, Some(38));
     let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
     members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
@@ -1612,8 +1703,9 @@ fn a_payout_from_before_its_start_ends_no_doubt() {
     cluster.heal();
     cluster.cut_off(&hosts(1..4), true);
     cluster.start(old);
+    let_them_try(cluster, &[old]);
     run_until(cluster, |it| {
-        is_back(it, old) && members.iter().all(|&host| !chain(it, host).on_best_chain(block))
+        has_rejoined(it, old) && members.iter().all(|&host| !chain(it, host).on_best_chain(block))
     });
     cluster.devices().for_each(|host| cluster.hold_server_at(host, None));
     cluster.run_for(seconds(5));
@@ -1661,7 +1753,7 @@ fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
     let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
 
     cluster.crash(other);
-    cluster.swap_disk(old, &before);
+    Loss::Machine.strike(cluster, old, &before);
     cluster.hold_server_at(old, Some(38));
     let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
     members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
@@ -1672,8 +1764,9 @@ fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
     let behind = if put_right == PutRight::NorAreTheOthers { hosts(1..4) } else { vec![old] };
     behind.into_iter().for_each(|host| cluster.skew_clock(host, -(lag.0 as i64)));
     cluster.start(old);
+    let_them_try(cluster, &[old]);
     run_until(cluster, |it| {
-        is_back(it, old) && members.iter().all(|&host| !chain(it, host).on_best_chain(block))
+        has_rejoined(it, old) && members.iter().all(|&host| !chain(it, host).on_best_chain(block))
     });
     match put_right {
         PutRight::BeforeThePayoutIsRead => cluster.skew_clock(old, 0),
@@ -1702,6 +1795,8 @@ fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
         members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.3)), None));
     }
     cluster.keep_back(0.0);
+    // A node is slow to believe a jump of its clock.
+    cluster.run_for(seconds(30));
     run_until(cluster, |cluster| chain(cluster, old).last_seal_number() > seal);
 }
 
@@ -1749,8 +1844,7 @@ fn accept_the_loss(cluster: &mut Cluster) {
 
 /// A recovery lasts until a block is final. During one, two devices sign an emergency payout that is kept back, and the members then go
 /// over to another fork. One of the two comes back with a disk from before that payout, and the dead devices come back too.
-#[test]
-fn during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotten() {
+fn during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotten(loss: Loss) {
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let fork = seal_a_credit(&mut trial);
     let (other, forgetful, loner) = (HostId(0), HostId(1), trial.cluster.producers().last().unwrap());
@@ -1772,7 +1866,7 @@ fn during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotte
     let block = cluster.replica(other).unwrap().custody().must_agree(chain(cluster, other))[0];
 
     cluster.crash(other);
-    cluster.swap_disk(forgetful, &before);
+    loss.strike(cluster, forgetful, &before);
     let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
     members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
     cluster.run_for(seconds(15));
@@ -1790,22 +1884,24 @@ fn during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotte
     cluster.start(other);
     expect_one_history(trial);
 }
+for_each_loss!(during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotten);
 
-/// Every seal needs a device that doubts its disk, and nobody withdraws.
+/// Every seal needs a device that is cold, and nobody withdraws.
 fn expect_a_recovery_although_a_needed_device_restarts(mut trial: Trial, fork: u32) {
-    trial.cluster.crash(HostId(3));
+    let dead = trial.cluster.devices().last().unwrap();
+    trial.cluster.crash(dead);
     trial.cluster.set_market_rate(5);
     undo_the_credit(&mut trial, fork);
     let (cluster, restarted) = (&mut trial.cluster, HostId(1));
     cluster.run_for(seconds(2));
-    cluster.crash(restarted);
+    cluster.reboot(restarted);
     cluster.start(restarted);
-    run_until(cluster, |cluster| cluster.replica(restarted).unwrap().custody().doubts_pledges());
+    run_until(cluster, |cluster| has_rejoined(cluster, restarted));
     accept_the_loss(cluster);
 
     run_until(cluster, |cluster| cluster.replica(restarted).unwrap().custody().recovery().is_none());
-    expect_another_seal(cluster, &hosts(0..3));
-    cluster.start(HostId(3));
+    expect_another_seal(cluster, &hosts(0..dead.0));
+    cluster.start(dead);
     expect_one_history(trial);
 }
 
@@ -1817,10 +1913,15 @@ fn a_recovery_in_an_emergency_ends_although_seals_need_a_device_that_has_restart
     expect_a_recovery_although_a_needed_device_restarts(trial, fork);
 }
 
-/// The set in office has no emergency, so only a new handover can end the doubt, and that must rely on the seal from before the reorg.
+/// The set in office has no emergency, so only a new handover can make it warm, and that must rely on the seal from before the reorg.
 #[test]
 fn so_does_a_recovery_whose_reorg_has_taken_the_baton_back_to_an_address_past_its_deadline() {
-    let topology = Topology { emergency_delay_blocks: 60, epoch_blocks: 250, ..Topology::default() };
+    let topology = Topology {
+        federation: FederationSize::FIVE,
+        emergency_delay_blocks: 60,
+        epoch_blocks: 250,
+        ..Topology::default()
+    };
     let mut trial = Trial::new(topology, 0);
     trial.takes_deposits = false;
     trial.work_for(seconds(10)).unwrap();
@@ -1836,7 +1937,7 @@ fn so_does_a_recovery_whose_reorg_has_taken_the_baton_back_to_an_address_past_it
 
 /// The old disk rejoins behind a server that stalled after one deadline, and the baton has since reached the next set and its deadline.
 #[test]
-fn a_device_doubts_its_pledges_again_at_the_deadline_of_a_set_that_was_seated_before_its_start() {
+fn a_device_is_still_cold_at_the_deadline_of_a_set_that_was_seated_before_its_start() {
     let mut trial = busy_network(Topology { emergency_delay_blocks: 40, ..Topology::default() });
     let (cluster, old) = (&mut trial.cluster, HostId(1));
     fn custody(cluster: &Cluster) -> &cosign::Custody {
@@ -1850,19 +1951,19 @@ fn a_device_doubts_its_pledges_again_at_the_deadline_of_a_set_that_was_seated_be
     run_until(cluster, |it| chain(it, old).office().epoch() > buried(it).epoch());
     let first = buried(cluster).epoch();
     cluster.crash(HostId(3));
-    cluster.crash(old);
+    cluster.reboot(old);
     cluster.start(old);
-    run_until(cluster, |it| custody(it).doubts_pledges());
+    run_until(cluster, |it| has_rejoined(it, old));
 
     // With no more seals, the set that is seated now stays in office until its own deadline.
     cluster.crash(HostId(2));
     cluster.keep_back(0.0);
     cluster.replay_all();
-    run_until(cluster, |it| buried(it).epoch() > first && !custody(it).doubts_pledges());
+    run_until(cluster, |it| buried(it).epoch() > first);
     run_until(cluster, |it| Some(buried(it).signers.deadline()) <= custody(it).basalt_height());
     cluster.run_for(seconds(1));
 
-    assert!(custody(cluster).doubts_pledges());
+    assert!(cluster.replica(old).unwrap().is_cold());
 }
 
 /// A device and a follower are cut off after the first deadline, and their Basalt servers stall. The others seat the next set, and two of them sign a payout
@@ -1900,7 +2001,7 @@ fn a_handover_from_before_its_start_ends_no_doubt_although_the_device_had_not_se
     let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
 
     cluster.crash(other);
-    cluster.swap_disk(old, &before);
+    Loss::Machine.strike(cluster, old, &before);
     cluster.hold_server_at(old, Some(stalled_at));
     let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
     members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
@@ -1908,7 +2009,7 @@ fn a_handover_from_before_its_start_ends_no_doubt_although_the_device_had_not_se
     cluster.heal();
     cluster.cut_off(&[old, far, follower], true);
     cluster.start(old);
-    run_until(cluster, |it| has_rejoined(it, old));
+    let_them_try(cluster, &[old]);
     run_until(cluster, |it| members.iter().all(|&host| !chain(it, host).on_best_chain(block)));
     assert_eq!(chain(cluster, old).office().epoch(), first);
     cluster.hosts().for_each(|host| cluster.hold_server_at(host, None));
@@ -1925,22 +2026,6 @@ fn a_handover_from_before_its_start_ends_no_doubt_although_the_device_had_not_se
     expect_one_history(trial);
 }
 
-/// A snapshot brings the founding mark back, and the device's Basalt server may have shown it the deadline late.
-#[test]
-fn a_device_that_takes_its_start_for_the_first_doubts_its_pledges_at_a_deadline_before_any_seal() {
-    let topology = Topology { emergency_delay_blocks: 12, epoch_blocks: 10_000, ..Topology::default() };
-    let cluster = &mut Trial::new(topology, 0).cluster;
-    cluster.producers().chain([HostId(3)]).for_each(|host| cluster.crash(host));
-    run_until(cluster, |cluster| hosts(0..3).into_iter().all(|host| has_rejoined(cluster, host)));
-    assert!(!cluster.replica(HostId(0)).unwrap().is_emergency());
-
-    run_until(cluster, |cluster| cluster.replica(HostId(0)).unwrap().custody().doubts_pledges());
-
-    cluster.producers().for_each(|host| cluster.start(host));
-    expect_another_seal(cluster, &hosts(0..3));
-}
-
-/// The stamps are made before any producer can hear of them. One device is then lost, so a doubt could not end by hearing all the others.
 #[test]
 fn the_founders_of_a_network_that_is_really_new_reach_its_first_deadline_without_a_doubt() {
     let topology = Topology { emergency_delay_blocks: 20, epoch_blocks: 10_000, ..Topology::default() };
@@ -1953,7 +2038,7 @@ fn the_founders_of_a_network_that_is_really_new_reach_its_first_deadline_without
 
     run_until(cluster, |cluster| {
         let mut left = hosts(0..3).into_iter().map(|host| cluster.replica(host).unwrap());
-        assert!(!left.clone().any(|it| it.custody().doubts_pledges()), "a founder doubts its pledges");
+        assert!(!left.clone().any(|it| it.is_cold()), "a founder is cold");
         left.all(|it| it.is_emergency())
     });
     expect_another_seal(cluster, &hosts(0..3));
@@ -1961,31 +2046,18 @@ fn the_founders_of_a_network_that_is_really_new_reach_its_first_deadline_without
 
 /// One device is cut off before the first seal. Two others come back beside it from snapshots from before the first start, with the clocks of that
 /// time, and behind Basalt servers that have stalled as early. One of them has signed an emergency payout. They read the old seals before the deadline.
-///
-/// If the first `holds_a_lock` for the first seal, they decide that seal once more beside it.
-fn restore_founders_whose_clocks_stay_behind(holds_a_lock: bool) {
+#[test]
+fn restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one() {
     let topology = Topology { emergency_delay_blocks: 40, epoch_blocks: 10_000, ..Topology::default() };
     let Trial { cluster, users, .. } = &mut Trial::new(topology, 0);
-    let (mut devices, loner) = ([0, 1, 2, 3].map(HostId), cluster.producers().last().unwrap());
+    let (devices, loner) = ([0, 1, 2, 3].map(HostId), cluster.producers().last().unwrap());
     cluster.hosts().for_each(|host| cluster.connect_to_all(host));
-    if holds_a_lock {
-        // The first block must be later than the time that the restored clocks will show when those devices rejoin.
-        cluster.producers().for_each(|host| cluster.crash(host));
-        cluster.run_for(seconds(35));
-        cluster.producers().for_each(|host| cluster.start(host));
-        // Only the first to precommit is sure not to decide the seal in the same step.
-        run_until(cluster, |cluster| devices.iter().any(|&host| lock(cluster, host).is_some()));
-        devices.sort_by_key(|&host| lock(cluster, host).is_some());
-    }
     let [other, old, second, far] = devices;
     let (restored, three) = ([old, second], [old, second, far]);
     run_until(cluster, |cluster| is_back(cluster, far));
     let stalled_at = cluster.ledger().height() + 1;
     cluster.hold_server_at(far, Some(stalled_at));
     cluster.cut_off(&[far], true);
-    if holds_a_lock {
-        cluster.lose_messages_to(far);
-    }
     run_until(cluster, |cluster| chain(cluster, loner).sealed().height.0 >= 30);
     cluster.crash(second);
     cluster.keep_back(1.0);
@@ -1998,7 +2070,7 @@ fn restore_founders_whose_clocks_stay_behind(holds_a_lock: bool) {
     let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
 
     cluster.crash(other);
-    restored.into_iter().for_each(|host| cluster.swap_disk(host, &MemoryStore::default()));
+    restored.into_iter().for_each(|host| Loss::Machine.strike(cluster, host, &MemoryStore::default()));
     let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
     members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
     cluster.run_for(seconds(15));
@@ -2009,17 +2081,11 @@ fn restore_founders_whose_clocks_stay_behind(holds_a_lock: bool) {
         cluster.skew_clock(host, -(lag.0 as i64));
         cluster.hold_server_at(host, Some(stalled_at));
         cluster.start(host);
-        cluster.call(host, |replica, _| replica.allow_founding()).unwrap();
     }
-    run_until(cluster, |it| {
-        restored.into_iter().all(|host| is_back(it, host))
-            && members.iter().all(|&host| !chain(it, host).on_best_chain(block))
-    });
+    let_them_try(cluster, &restored);
+    run_until(cluster, |it| members.iter().all(|&host| !chain(it, host).on_best_chain(block)));
     assert!(chain(cluster, old).last_seal().is_none());
     cluster.run_for(seconds(5));
-    if holds_a_lock {
-        run_until(cluster, |it| three.into_iter().all(|host| chain(it, host).last_seal().is_some()));
-    }
     cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
     cluster.heal();
     run_until(cluster, |it| three.into_iter().all(|host| chain(it, host).last_seal_number() >= old_seal));
@@ -2037,18 +2103,8 @@ fn restore_founders_whose_clocks_stay_behind(holds_a_lock: bool) {
     cluster.keep_back(0.0);
     // A node is slow to believe a jump of its clock.
     cluster.run_for(seconds(30));
+    cluster.start(other);
     expect_another_seal(cluster, &three);
-}
-
-#[test]
-fn restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one() {
-    restore_founders_whose_clocks_stay_behind(false);
-}
-
-/// The block of that seal is old, although their own votes and their clocks make it look young.
-#[test]
-fn nor_one_that_they_have_helped_to_decide_once_more() {
-    restore_founders_whose_clocks_stay_behind(true);
 }
 
 /// Two devices are cut off before the first seal, and their Basalt servers stall. The other two sign an emergency payout, and come back from
@@ -2076,7 +2132,7 @@ fn founders_seal_no_rival_if_a_device_sees_the_deadline_only_after_it_has_answer
     let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
 
     for &host in members.iter().chain(&[other, old]) {
-        cluster.swap_disk(host, &MemoryStore::default());
+        Loss::Machine.strike(cluster, host, &MemoryStore::default());
         cluster.hold_server_at(host, Some(stalled_at));
     }
     cluster.run_for(seconds(15));
@@ -2084,13 +2140,11 @@ fn founders_seal_no_rival_if_a_device_sees_the_deadline_only_after_it_has_answer
     cluster.heal();
     for host in [other, old] {
         cluster.start(host);
-        cluster.call(host, |replica, _| replica.allow_founding()).unwrap();
     }
+    let_them_try(cluster, &[other, old]);
     let reaches_other =
         |it: &Cluster, host| it.replica(host).unwrap().peers().any(|peer| peer.id == other.peer());
-    run_until(cluster, |it| {
-        it.devices().all(|host| is_back(it, host) && (host == other || reaches_other(it, host)))
-    });
+    run_until(cluster, |it| it.devices().all(|host| host == other || reaches_other(it, host)));
     cluster.run_for(seconds(5));
     cluster.hold_server_at(other, None);
     run_until(cluster, |cluster| cluster.replica(other).unwrap().is_emergency());

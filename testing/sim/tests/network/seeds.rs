@@ -14,6 +14,11 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn so_do_the_first_seeds_with_reboots() {
+    (0..8).into_par_iter().for_each(|seed| _ = sim::run(sim::FIRST_SEED_WITH_REBOOTS + seed).unwrap());
+}
+
+#[test]
 fn a_seed_replays_message_for_message() {
     let [first, again, other] = [7, 7, 8].map(|seed| sim::run(seed).unwrap());
 

@@ -4,6 +4,7 @@ use primitives::Millis;
 use sim::{Cluster, HostId, Topology};
 use store::MemoryStore;
 
+use crate::loss::{Loss, for_each_loss, let_them_try};
 use crate::{answers, busy_network, chain, run_until, seconds};
 
 /// Whether the node takes its books to be current, so that it may answer from them and sign on them.
@@ -148,7 +149,11 @@ fn a_minority_of_devices_that_lag_on_basalt_keeps_no_node_from_answering() {
 
 /// After the deadline, the Basalt servers of a follower and of the first `stalled` devices stop, and the last device then answers that more payments are
 /// confirmed. If it `goes_back`, it next states their height to them, here because its machine is restored from a backup.
-fn expect_no_confirmation_to_be_denied(federation: sim::FederationSize, stalled: usize, goes_back: bool) {
+fn expect_no_confirmation_to_be_denied(
+    federation: sim::FederationSize,
+    stalled: usize,
+    goes_back: Option<Loss>,
+) {
     let topology =
         Topology { federation, emergency_delay_blocks: 8, epoch_blocks: 10_000, ..Topology::default() };
     let mut trial = busy_network(topology);
@@ -171,10 +176,11 @@ fn expect_no_confirmation_to_be_denied(federation: sim::FederationSize, stalled:
     run_until(cluster, |cluster| confirmed(cluster, ahead) > confirmed(cluster, behind));
     assert!(answers(cluster, ahead));
 
-    if goes_back {
-        cluster.swap_disk(ahead, &backup);
+    if let Some(loss) = goes_back {
+        loss.strike(cluster, ahead, &backup);
         cluster.hold_server_at(ahead, Some(height));
         cluster.start(ahead);
+        let_them_try(cluster, &[ahead]);
     }
     for _ in 0..10 {
         assert!(!answers(cluster, behind), "a confirmed payment is called unconfirmed");
@@ -184,19 +190,18 @@ fn expect_no_confirmation_to_be_denied(federation: sim::FederationSize, stalled:
 
 #[test]
 fn seven_lagging_devices_do_not_make_a_lagging_node_deny_a_confirmation() {
-    expect_no_confirmation_to_be_denied(sim::FederationSize::FIFTEEN, 7, false);
+    expect_no_confirmation_to_be_denied(sim::FederationSize::FIFTEEN, 7, None);
 }
 
-#[test]
-#[should_panic(expected = "a confirmed payment is called unconfirmed")]
-fn nor_do_seven_lagging_devices_and_one_that_takes_back_its_basalt_height() {
-    expect_no_confirmation_to_be_denied(sim::FederationSize::FIFTEEN, 7, true);
+fn nor_do_seven_lagging_devices_and_one_that_takes_back_its_basalt_height(loss: Loss) {
+    expect_no_confirmation_to_be_denied(sim::FederationSize::FIFTEEN, 7, Some(loss));
 }
+for_each_loss!(nor_do_seven_lagging_devices_and_one_that_takes_back_its_basalt_height);
 
 #[test]
 #[should_panic(expected = "a confirmed payment is called unconfirmed")]
 fn nor_do_two_lagging_devices_of_four() {
-    expect_no_confirmation_to_be_denied(sim::FederationSize::FOUR, 2, false);
+    expect_no_confirmation_to_be_denied(sim::FederationSize::FOUR, 2, None);
 }
 
 /// A server that says it is syncing counts as out of reach, and roll calls then ignore Basalt's height. What is final at the devices still counts.

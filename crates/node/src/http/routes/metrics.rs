@@ -26,6 +26,12 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     let mut metrics = Metrics(Registry::with_prefix("larkspur"));
     let status = app.status().await?;
     metrics.node(&status, why_not_ready(&app, &status).await?.is_none());
+    let absence = app.node.call(|replica, _| replica.absence()).await?;
+    metrics.gauge(
+        "device_needs_confirmation",
+        "1 if this is a cold device that hears too few warm ones to go on without its operator",
+        u8::from(absence.is_some_and(|it| it.needs_operator)),
+    );
     metrics.role(&status);
     metrics.traffic(app.node.traffic());
     Usage::of(std::process::id()).inspect(|&usage| metrics.usage(usage));

@@ -109,6 +109,7 @@ fn operator_routes() -> OpenApiRouter<App> {
         .routes(routes!(operator::approval, operator::approve))
         .routes(routes!(operator::recovery, operator::accept_loss))
         .routes(routes!(operator::rejoining, operator::vouch))
+        .routes(routes!(operator::confirm_disk))
 }
 
 /// Adds the responses that all calls share: a plain description of success, and the one error format.

@@ -71,17 +71,11 @@ pub(super) async fn why_not_ready(app: &App, status: &Status) -> Result<Option<S
         return Ok(Some(reason.into()));
     }
     // An operator who restarts or wipes one node after another must not go on while this one cannot vouch for the next, or lacks its addresses.
-    let (absence, has_new_disk, has_refilled) = app
-        .node
-        .call(|replica, _| (replica.absence(), replica.has_new_disk(), replica.has_refilled()))
-        .await?;
-    let new_disk = has_new_disk.then(|| {
-        "this device's disk counts as lost until it has the others' pledges, or a later payout is buried"
-            .into()
-    });
+    let (absence, has_refilled) =
+        app.node.call(|replica, _| (replica.absence(), replica.has_refilled())).await?;
     let refill = (!has_refilled).then(|| {
         "this node is still getting deposit addresses, their payments or undone deposits from its peers"
             .into()
     });
-    Ok(absence.map(|it| format!("this node {it}")).or(new_disk).or(refill))
+    Ok(absence.map(|it| format!("this node {it}")).or(refill))
 }

@@ -202,7 +202,14 @@ impl View<'_> {
             alarm("withdrawal_overdue", message, false)
         });
         let clock = self.seal_from_the_future().map(|message| alarm("clock_behind", message, false));
-        [conflict, custody, fees, floor, emergency, void, clock, overdue].into_iter().flatten().collect()
+        let copied = Some(self.replica.seats_in_use_twice()).filter(|seats| !seats.is_empty()).map(|seats| {
+let message = format!("two running nodes hold the key of each device in seats {seats:?}; stop the copy, or replace the device");
+alarm("key_in_use_elsewhere", message, false)
+});
+        [conflict, custody, copied, fees, floor, emergency, void, clock, overdue]
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     fn seal_from_the_future(&self) -> Option<String> {

@@ -1,0 +1,181 @@
+//! The anchor's file, which one process holds at a time.
+
+use std::fs::{File, TryLockError};
+use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::{io, thread};
+
+use primitives::{GenesisHash, Key};
+use signer::Medium;
+use store::StoreError;
+
+use super::memory::{Memory, is_fresh, touch};
+use super::slots::Slots;
+use crate::timeouts;
+
+/// A device has one key, or a few while it is being replaced. A node with more than this is a producer's, and needs no anchor.
+const MAX_KEYS: usize = 4;
+
+/// A node cannot tell which of its keys is a device's before it has the chain, so each key gets a file, and all hold the same record.
+pub(crate) struct Anchor {
+    copies: Vec<Slots>,
+    /// The thread that notes that the files are held, and the channel whose closing ends it.
+    keeper: Option<(mpsc::Sender<()>, thread::JoinHandle<()>)>,
+}
+
+/// Why a node has no anchor.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum AnchorError {
+    #[error("another node on this machine holds {}", .0.display())]
+    InUse(PathBuf),
+    #[error("cannot use {path}: {1}", path = .0.display())]
+    Unusable(PathBuf, io::Error),
+    #[error("a device can have at most {MAX_KEYS} signing keys")]
+    TooManyKeys,
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    System(io::Error),
+}
+
+impl Anchor {
+    pub(crate) fn open(memory: &Memory, network: GenesisHash, keys: &[Key]) -> Result<Self, AnchorError> {
+        if keys.len() > MAX_KEYS {
+            return Err(AnchorError::TooManyKeys);
+        }
+        let opened = keys.iter().map(|&key| open_one(memory, path_of(memory, network, key)));
+        let (files, copies): (Vec<_>, _) = opened.collect::<Result<_, _>>()?;
+        let (stop, stopped) = mpsc::channel();
+        let keep = move || {
+            while stopped.recv_timeout(timeouts::ANCHOR_TOUCH_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                // If this fails, the anchor only expires too soon.
+                files.iter().for_each(|file| _ = touch(file));
+            }
+        };
+        let thread = thread::Builder::new().name("anchor".into()).spawn(keep).map_err(AnchorError::System)?;
+        Ok(Self { copies, keeper: Some((stop, thread)) })
+    }
+}
+
+/// Stands in for an anchor that cannot be used, so that every start is cold.
+pub(crate) struct NoAnchor;
+
+impl NoAnchor {
+    /// Deletes the files, which would be out of date by the time that they could be used again. Another user's may stay, and never counts.
+    pub(crate) fn new(memory: &Memory, network: GenesisHash, keys: &[Key]) -> Self {
+        keys.iter().for_each(|&key| _ = std::fs::remove_file(path_of(memory, network, key)));
+        Self
+    }
+}
+
+impl Medium for NoAnchor {
+    fn read(&mut self) -> Result<Vec<u8>, StoreError> {
+        Ok(Vec::new())
+    }
+
+    fn write(&mut self, _: &[u8]) -> Result<(), StoreError> {
+        Ok(())
+    }
+}
+
+fn path_of(memory: &Memory, network: GenesisHash, key: Key) -> PathBuf {
+    memory.path(key, &format!("{network}.anchor"))
+}
+
+fn open_one(memory: &Memory, path: PathBuf) -> Result<(File, Slots), AnchorError> {
+    let unusable = |error| AnchorError::Unusable(path.clone(), error);
+    let file = memory.open(&path, true).map_err(unusable)?;
+    file.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => AnchorError::InUse(path.clone()),
+        TryLockError::Error(error) => unusable(error),
+    })?;
+    let mut slots = file.try_clone().and_then(Slots::open).map_err(unusable)?;
+    if !is_fresh(&file) {
+        slots.write(&[])?;
+    }
+    touch(&file).map_err(unusable)?;
+    Ok((file, slots))
+}
+
+impl Medium for Anchor {
+    fn read(&mut self) -> Result<Vec<u8>, StoreError> {
+        let mut values = self.copies.iter_mut().map(Slots::read).collect::<Result<Vec<_>, _>>()?;
+        values.dedup();
+        Ok(<[_; 1]>::try_from(values).map(|[value]| value).unwrap_or_default())
+    }
+
+    fn write(&mut self, value: &[u8]) -> Result<(), StoreError> {
+        self.copies.iter_mut().try_for_each(|copy| copy.write(value))
+    }
+}
+
+/// The thread shares the locks, which a node that starts over takes again at once.
+impl Drop for Anchor {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.keeper.take() {
+            drop(stop);
+            _ = thread.join();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, Permissions};
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    use super::super::memory::backdate;
+    use super::*;
+
+    const NETWORK: GenesisHash = GenesisHash([9; 32]);
+    const KEY: Key = Key([1; 32]);
+
+    /// A machine on which a process has left an anchor, and the anchor's path.
+    fn machine() -> (tempfile::TempDir, Memory, PathBuf) {
+        let directory = tempfile::tempdir().unwrap();
+        let memory = Memory::simulated(Some(directory.path().into()));
+        Anchor::open(&memory, NETWORK, &[KEY]).unwrap().write(b"record").unwrap();
+        let path = path_of(&memory, NETWORK, KEY);
+        (directory, memory, path)
+    }
+
+    fn read(memory: &Memory, keys: &[Key]) -> Result<Vec<u8>, AnchorError> {
+        Ok(Anchor::open(memory, NETWORK, keys)?.read()?)
+    }
+
+    #[test]
+    fn an_anchor_outlasts_its_process_by_an_hour_and_is_then_gone_for_good() {
+        let (_directory, memory, path) = machine();
+        backdate(&path, 3_500);
+        assert_eq!(read(&memory, &[KEY]).unwrap(), b"record");
+
+        backdate(&path, 3_601);
+        (0..2).for_each(|_| assert_eq!(read(&memory, &[KEY]).unwrap(), b""));
+    }
+
+    #[test]
+    fn one_process_holds_it_at_a_time() {
+        let (_directory, memory, _) = machine();
+        let _first = Anchor::open(&memory, NETWORK, &[KEY]).unwrap();
+        assert!(matches!(read(&memory, &[Key([2; 32]), KEY]), Err(AnchorError::InUse(_))));
+    }
+
+    #[test]
+    fn it_does_not_vouch_for_a_key_that_has_joined_the_node_since() {
+        let (_directory, memory, _) = machine();
+        assert_eq!(read(&memory, &[KEY, Key([2; 32])]).unwrap(), b"");
+    }
+
+    #[test]
+    fn a_file_that_others_could_have_written_is_refused() {
+        let (directory, memory, path) = machine();
+        fs::set_permissions(&path, Permissions::from_mode(0o620)).unwrap();
+        assert!(matches!(read(&memory, &[KEY]), Err(AnchorError::Unusable(..))));
+
+        let elsewhere = directory.path().join("elsewhere");
+        fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+        fs::rename(&path, &elsewhere).unwrap();
+        symlink(&elsewhere, &path).unwrap();
+        assert!(matches!(read(&memory, &[KEY]), Err(AnchorError::Unusable(..))));
+    }
+}

@@ -1,0 +1,202 @@
+//! The part of a machine that outlasts a process and not a boot, and the founding marks in it.
+//!
+//! A *founding mark* shows that a key has never signed as a device. An empty data directory cannot show that, since a lost one looks the
+//! same, and nor can any file that a backup brings back. So `larkspur keygen` leaves the mark here, and a device deletes it before it first signs.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use primitives::Key;
+use rustix::fs::OFlags;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::{Config, Error};
+
+/// It is the same for every user and every way of starting a node. With two places, a key could find an anchor in one that it had
+/// left behind for the other.
+const DIRECTORY: &str = "/dev/shm";
+
+/// A file that no process has held for this long no longer counts, since its key may have been used elsewhere meanwhile.
+const LIFETIME_SECONDS: i64 = 3_600;
+
+/// Where a machine keeps its anchors and its founding marks.
+#[derive(Clone, Debug, Default)]
+pub struct Memory {
+    stand_in: Option<PathBuf>,
+}
+
+impl Memory {
+    /// Any directory in its place, for a test that runs several machines on one. Removing the directory is a reboot.
+    #[cfg(any(test, feature = "faults"))]
+    pub fn simulated(directory: Option<PathBuf>) -> Self {
+        Self { stand_in: directory }
+    }
+
+    /// That of the machine on which a node runs with these settings.
+    pub(crate) fn of(#[cfg_attr(not(feature = "faults"), expect(unused_variables))] config: &Config) -> Self {
+        #[cfg(feature = "faults")]
+        return Self::simulated(config.faults.machine_memory.clone());
+        #[cfg(not(feature = "faults"))]
+        Self::default()
+    }
+
+    /// Marks a key that has just been made. Most keys are no device's, so it also deletes this user's marks and anchors that have expired.
+    pub fn mark_unused(&self, key: Key) -> io::Result<()> {
+        touch(&self.open(&self.mark_of(key), true)?)?;
+        for entry in fs::read_dir(self.directory())?.flatten() {
+            let has_our_name = entry.file_name().to_str().is_some_and(|it| {
+                it.starts_with("larkspur-")
+                    && [".founding", ".anchor"].iter().any(|ending| it.ends_with(ending))
+            });
+            // An empty one is being made.
+            let has_expired = |file: File| file.metadata().is_ok_and(|it| it.len() > 0) && !is_fresh(&file);
+            if has_our_name && self.open(&entry.path(), false).is_ok_and(has_expired) {
+                _ = fs::remove_file(entry.path());
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the key has a mark that this user has made within the last hour.
+    fn is_unused(&self, key: Key) -> bool {
+        self.open(&self.mark_of(key), false).is_ok_and(|file| is_fresh(&file))
+    }
+
+    /// Deletes the key's mark, even if it could not be read. Another user's mark never counts, and is left alone.
+    fn delete_mark(&self, key: Key) -> io::Result<()> {
+        let mark = self.mark_of(key);
+        match fs::symlink_metadata(&mark)
+            .and_then(|it| if is_ours(&it) { fs::remove_file(&mark) } else { Ok(()) })
+        {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn mark_of(&self, key: Key) -> PathBuf {
+        self.path(key, "founding")
+    }
+
+    pub(super) fn path(&self, key: Key, ending: &str) -> PathBuf {
+        self.directory().join(format!("larkspur-{key}.{ending}"))
+    }
+
+    fn directory(&self) -> &Path {
+        self.stand_in.as_deref().unwrap_or(Path::new(DIRECTORY))
+    }
+
+    /// Any user can make a file in that directory, so one counts only if nobody else can have written it.
+    pub(super) fn open(&self, path: &Path, create: bool) -> io::Result<File> {
+        self.stand_in.iter().try_for_each(fs::create_dir_all)?;
+        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(create)
+            .truncate(false)
+            .mode(0o600)
+            .custom_flags(flags)
+            .open(path)?;
+        let found = file.metadata()?;
+        if !found.is_file() || !is_ours(&found) || found.mode() & 0o077 != 0 || found.nlink() != 1 {
+            return Err(io::Error::other("it is not a private file of the user that runs this node"));
+        }
+        if self.stand_in.is_none() && !is_in_memory(&file)? {
+            return Err(io::Error::other("its file system is not tmpfs, so a backup could bring it back"));
+        }
+        Ok(file)
+    }
+}
+
+/// The founding marks that a node has yet to delete.
+pub(crate) struct FoundingMarks {
+    memory: Memory,
+    keys: Vec<Key>,
+}
+
+impl FoundingMarks {
+    pub(crate) fn of(memory: Memory, keys: Vec<Key>) -> Self {
+        Self { memory, keys }
+    }
+
+    /// Whether none of the keys has ever signed as a device.
+    pub(crate) fn are_whole(&self) -> bool {
+        self.keys.iter().all(|&key| self.memory.is_unused(key))
+    }
+
+    pub(crate) fn delete(&mut self) -> Result<(), Error> {
+        self.keys.drain(..).try_for_each(|key| {
+            self.memory.delete_mark(key).map_err(|error| Error::FoundingMark(self.memory.mark_of(key), error))
+        })
+    }
+}
+
+fn is_ours(file: &fs::Metadata) -> bool {
+    file.uid() == rustix::process::geteuid().as_raw()
+}
+
+fn is_in_memory(file: &File) -> io::Result<bool> {
+    const TMPFS_MAGIC: i128 = 0x0102_1994;
+    Ok(cfg!(target_os = "linux") && i128::from(rustix::fs::fstatfs(file)?.f_type) == TMPFS_MAGIC)
+}
+
+/// This boot's name and its age in seconds, which goes on while the machine sleeps. Only Linux has the name.
+fn boot() -> (primitives::Digest, i64) {
+    #[cfg(target_os = "linux")]
+    let clock = ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    let clock = ClockId::Monotonic;
+    let name = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    (primitives::Digest::of("boot", &name), clock_gettime(clock).tv_sec)
+}
+
+/// Notes at the start of the file that it is held now.
+pub(super) fn touch(file: &File) -> io::Result<()> {
+    file.write_all_at(&borsh::to_vec(&boot())?, 0)
+}
+
+/// Whether it was last held in this boot, and not too long ago.
+pub(super) fn is_fresh(file: &File) -> bool {
+    let (mut bytes, (this_boot, now)) = ([0; 40], boot());
+    let held = file
+        .read_exact_at(&mut bytes, 0)
+        .and_then(|()| borsh::from_slice::<(primitives::Digest, i64)>(&bytes));
+    held.is_ok_and(|(boot, at)| boot == this_boot && (now - LIFETIME_SECONDS..=now).contains(&at))
+}
+
+/// Makes the file look as if it had been let go `seconds` ago.
+#[cfg(test)]
+pub(super) fn backdate(path: &Path, seconds: i64) {
+    let (file, (boot, now)) = (File::options().write(true).open(path).unwrap(), boot());
+    file.write_all_at(&borsh::to_vec(&(boot, now - seconds)).unwrap(), 0).unwrap();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_founding_mark_counts_for_its_own_key_until_it_is_deleted_or_an_hour_old() {
+        let directory = tempfile::tempdir().unwrap();
+        let (memory, key) = (Memory::simulated(Some(directory.path().into())), Key([1; 32]));
+        memory.mark_unused(key).unwrap();
+        assert!(memory.is_unused(key) && !memory.is_unused(Key([2; 32])));
+        memory.delete_mark(key).unwrap();
+        assert!(!memory.is_unused(key));
+
+        memory.mark_unused(key).unwrap();
+        backdate(&memory.mark_of(key), 3_601);
+        assert!(!memory.is_unused(key));
+    }
+
+    #[test]
+    fn a_mark_that_comes_back_from_a_backup_of_another_boot_does_not_count() {
+        let directory = tempfile::tempdir().unwrap();
+        let (memory, key) = (Memory::simulated(Some(directory.path().into())), Key([1; 32]));
+        memory.mark_unused(key).unwrap();
+        memory.open(&memory.mark_of(key), false).unwrap().write_all_at(&[7; 32], 0).unwrap();
+        assert!(!memory.is_unused(key));
+    }
+}

@@ -1,0 +1,107 @@
+//! One small value in a file, which no crash can tear and no full file system can keep from being written.
+//!
+//! The file has two halves, which take the writes in turn, so a write that is cut short leaves the value before it. Each half holds
+//! its value twice. One damaged sector would otherwise look like such a write, and quietly bring back an older value.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use borsh::BorshDeserialize;
+use primitives::Digest;
+use signer::{MAX_RECORD_BYTES, Medium};
+use store::StoreError;
+
+/// The first bytes of the file are its owner's to use.
+const HEADER_BYTES: usize = 4_096;
+const SLOT_BYTES: usize = MAX_RECORD_BYTES + 4_096;
+const FILE_BYTES: usize = HEADER_BYTES + 4 * SLOT_BYTES;
+
+pub(super) struct Slots {
+    file: File,
+    /// How many writes there have been.
+    generation: u64,
+    value: Vec<u8>,
+}
+
+impl Slots {
+    /// A file with no whole slot holds the empty value.
+    pub(super) fn open(file: File) -> io::Result<Self> {
+        let length = file.metadata()?.len().min(FILE_BYTES as u64);
+        file.write_all_at(&vec![0; FILE_BYTES - length as usize], length)?;
+        let mut bytes = vec![0; FILE_BYTES - HEADER_BYTES];
+        file.read_exact_at(&mut bytes, HEADER_BYTES as u64)?;
+        // What a killed process wrote may not be on the disk yet, and the next write goes over the value before it.
+        file.sync_all()?;
+        let (generation, value) = bytes.chunks(SLOT_BYTES).filter_map(decode).max().unwrap_or_default();
+        Ok(Self { file, generation, value })
+    }
+
+    fn replace(&mut self, value: &[u8]) -> io::Result<()> {
+        if value.len() > MAX_RECORD_BYTES {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        let generation = self.generation + 1;
+        let slot = borsh::to_vec(&(checksum(generation, value), generation, value))?;
+        for copy in 0..2 {
+            self.file
+                .write_all_at(&slot, HEADER_BYTES as u64 + (generation % 2 * 2 + copy) * SLOT_BYTES as u64)?;
+        }
+        self.file.sync_data()?;
+        (self.generation, self.value) = (generation, value.to_vec());
+        Ok(())
+    }
+}
+
+impl Medium for Slots {
+    fn read(&mut self) -> Result<Vec<u8>, StoreError> {
+        Ok(self.value.clone())
+    }
+
+    fn write(&mut self, value: &[u8]) -> Result<(), StoreError> {
+        if value == self.value {
+            return Ok(());
+        }
+        self.replace(value).map_err(|error| StoreError::Disk(format!("writing the signing record: {error}")))
+    }
+}
+
+fn checksum(generation: u64, value: &[u8]) -> Digest {
+    Digest::of("record/slot", &(generation, value))
+}
+
+fn decode(mut slot: &[u8]) -> Option<(u64, Vec<u8>)> {
+    let (sum, generation, value) = <(Digest, u64, Vec<u8>)>::deserialize(&mut slot).ok()?;
+    (sum == checksum(generation, &value)).then_some((generation, value))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a file holds that was given "old" and then "new", after one byte of each of these slots is damaged.
+    fn value_after_damage_to(slots: &[usize]) -> Vec<u8> {
+        let file = tempfile::tempfile().unwrap();
+        let mut written = Slots::open(file.try_clone().unwrap()).unwrap();
+        [b"old", b"new"].iter().for_each(|value| written.write(*value).unwrap());
+        slots.iter().for_each(|slot| {
+            file.write_all_at(b"?", (HEADER_BYTES + slot * SLOT_BYTES + 45) as u64).unwrap()
+        });
+        Slots::open(file).unwrap().read().unwrap()
+    }
+
+    #[test]
+    fn a_write_that_is_cut_short_leaves_the_value_before_it() {
+        assert_eq!(value_after_damage_to(&[0, 1]), b"old");
+    }
+
+    #[test]
+    fn damage_to_any_one_slot_changes_nothing() {
+        (0..4).for_each(|slot| assert_eq!(value_after_damage_to(&[slot]), b"new"));
+    }
+
+    #[test]
+    fn a_file_that_is_damaged_throughout_holds_no_value() {
+        assert_eq!(value_after_damage_to(&[0, 1, 2, 3]), b"");
+    }
+}

@@ -1,0 +1,131 @@
+//! The one decision on what a device may sign, given how far it can trust its record. A member's keys need no record, and never wait.
+
+use bitcoin::Txid;
+use bitcoin::hashes::Hash;
+use chain::Chain;
+use primitives::{Key, SealNumber};
+
+use crate::marks::Marks;
+use crate::recovery::{Recovery, State, meets_every_seal};
+
+/// What a signer may be asked to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Act {
+    /// Propose, vote nil, or sign a transaction that relies only on sealed blocks. None of those can contradict anything forgotten.
+    TakePart,
+    /// Give a word that answers may rest on.
+    GiveWord,
+    /// Vote for a statement in this round of this seal.
+    Vote(SealNumber, u32),
+    /// Sign this payout, which relies on an unsealed block.
+    Pledge(Txid),
+}
+
+/// Why a device may not, for now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Wait {
+    /// It has not been level with its peers since it started.
+    #[error("is catching up with its peers and with Basalt")]
+    CatchingUp,
+    /// Its store or its Basalt server is older than its record.
+    #[error("has yet to get back to seal {}, final block {} and Basalt block {}, which it had reached before", .0.seal.1.0, .0.sealed.height.0, .0.basalt.0)]
+    BelowMarks(Marks),
+    /// It is cold, and another process answers with its key.
+    #[error("is cold, and another running node holds its key; stop one of the two")]
+    KeyInUse,
+    /// Its key is unused, and it knows of no seal.
+    #[error("waits for a quorum of the devices to found the network")]
+    Founders,
+    /// It is cold.
+    #[error(
+        "is cold, so it cannot tell whether its disk is old; it hears {heard} of the {needed} warm devices that can tell it what it has signed"
+    )]
+    Witnesses {
+        /// How many it has.
+        heard: usize,
+        /// How many it needs.
+        needed: usize,
+    },
+    /// It is cold after a deadline, and may have forgotten a pledge.
+    #[error(
+        "is cold after a deadline, and waits for a seal or a buried payout that is younger than its start"
+    )]
+    BuriedPayout,
+    /// It may have voted in this round, or given a word that still counts, before it lost its record.
+    #[error("votes nil until the rounds and roll calls that it may have taken part in have ended")]
+    Rounds,
+    /// It is new, and its vote could make a seal that no signer of an emergency payout from the old address has voted for.
+    #[error("is new, and votes nil until the handover to its set is buried")]
+    Handover,
+    /// A cold device could hear eight that have not seen the deadline, and forget this pledge.
+    #[error("signs for no unsealed block until enough devices have seen the deadline")]
+    Deadline,
+}
+
+impl State {
+    /// `own` is the key of this device in office.
+    pub(crate) fn permits(&self, chain: &Chain, own: Key, act: Act) -> Result<(), Wait> {
+        // In the middle of a Basalt reorg a device is below a mark, which only its word must not show.
+        if let Some(marks) =
+            self.unreached_marks(chain).filter(|_| !self.has_caught_up || act == Act::GiveWord)
+        {
+            return Err(Wait::BelowMarks(marks));
+        }
+        match (self.recovery, act) {
+            _ if !self.is_warm() && self.is_key_in_use(own) => Err(Wait::KeyInUse),
+            (Recovery::Cold, _) => Err(self.why_cold(chain, own)),
+            _ if !self.has_caught_up => Err(Wait::CatchingUp),
+            (_, Act::TakePart) | (Recovery::Warm, Act::GiveWord) => Ok(()),
+            (Recovery::Informed { .. }, Act::Pledge(txid))
+                if self.is_pledged_by_witnesses(chain, own, txid) =>
+            {
+                Ok(())
+            }
+            (_, Act::Vote(number, round)) if self.is_beyond_its_frontier(number, round) => {
+                require(!self.awaits_its_handover(chain, own), Wait::Handover)
+            }
+            (Recovery::Informed { .. }, _) => Err(self.why_cold(chain, own)),
+            (Recovery::Warm, Act::Pledge(_)) => {
+                require(self.agreed_height >= chain.office().signers.deadline(), Wait::Deadline)
+            }
+            (Recovery::Warm, Act::Vote(..)) => Err(Wait::Rounds),
+        }
+    }
+
+    fn is_beyond_its_frontier(&self, number: SealNumber, round: u32) -> bool {
+        let frontier = self.record.frontier.filter(|_| self.is_warm());
+        let frontier = frontier.or(self.rounds.passed_in_open_seal.filter(|it| it.number == number));
+        frontier.is_some_and(|it| it.last_forgotten_round(number) < Some(round))
+    }
+
+    fn why_cold(&self, chain: &Chain, own: Key) -> Wait {
+        let (heard, needed) = (self.witnesses(chain, own).count(), self.witnesses_needed(chain));
+        if self.is_founding(chain) {
+            Wait::Founders
+        } else if heard < needed {
+            Wait::Witnesses { heard, needed }
+        } else if self.is_past_a_deadline(chain) {
+            Wait::BuriedPayout
+        } else {
+            Wait::Rounds
+        }
+    }
+
+    /// Whether five witnesses have signed this very payout. Their pledges stop every rival seal, whatever this device forgets.
+    fn is_pledged_by_witnesses(&self, chain: &Chain, own: Key, txid: Txid) -> bool {
+        let signers =
+            self.witnesses(chain, own).filter(|it| it.testimony.signed.contains(txid.as_byte_array()));
+        signers.count() >= meets_every_seal(chain.federation())
+    }
+
+    /// That takes thresholds whose quorums may share just one device, such as 3 and 2 of 4.
+    fn awaits_its_handover(&self, chain: &Chain, own: Key) -> bool {
+        let federation = chain.federation();
+        federation.emergency_threshold() <= meets_every_seal(federation)
+            && self.buried_office(chain).is_some_and(|office| !office.signers.devices().contains(&own))
+    }
+}
+
+fn require(holds: bool, otherwise: Wait) -> Result<(), Wait> {
+    holds.then_some(()).ok_or(otherwise)
+}

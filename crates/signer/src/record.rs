@@ -1,0 +1,71 @@
+//! All that a signer must remember, as one value that is written whole.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Seal;
+use primitives::{Digest, GenesisHash, Key};
+use store::StoreError;
+
+use crate::frontier::Frontier;
+use crate::marks::Marks;
+use crate::pledges::Pledges;
+use crate::sign_state::SignState;
+
+/// No record is longer. A proposal, a lock and a seal take up to 16 KiB each, and the pledges 26 KiB.
+pub const MAX_RECORD_BYTES: usize = 76 * 1024;
+
+/// The first byte of an encoded record.
+const VERSION: u8 = 1;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Record {
+    pub(crate) network: GenesisHash,
+    /// `None` unless the record has at some time held all that binds its device. What it holds binds the device either way.
+    pub(crate) identity: Option<Identity>,
+    /// How often it has been written while its device was warm.
+    pub(crate) writes: u64,
+    pub(crate) votes: Option<SignState>,
+    /// The device votes for a statement only beyond it. `None` while the device may still lack a lock that it once had.
+    pub(crate) frontier: Option<Frontier>,
+    pub(crate) pledges: Pledges,
+    /// Only a device has them.
+    pub(crate) marks: Option<Marks>,
+    /// The seal that the marks name. If the few nodes that had it lost their stores, nobody could otherwise reach those marks again.
+    pub(crate) seal: Option<Seal>,
+}
+
+/// Two records with one identity are two moments of one unbroken history.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Identity {
+    pub(crate) device: Key,
+    /// Drawn anew whenever the device becomes warm.
+    pub(crate) random: Digest,
+}
+
+impl Record {
+    pub(crate) fn blank(network: GenesisHash) -> Self {
+        let frontier = Some(Frontier::START);
+        Self {
+            network,
+            identity: None,
+            writes: 0,
+            votes: None,
+            frontier,
+            pledges: Pledges::default(),
+            marks: None,
+            seal: None,
+        }
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(&(VERSION, self)).expect("a record is bounded and holds no floats")
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
+        match borsh::from_slice(bytes) {
+            Ok((VERSION, record)) => Ok(record),
+            _ => Err(StoreError::Unreadable(
+                "the signing record has a format that this build does not know".into(),
+            )),
+        }
+    }
+}

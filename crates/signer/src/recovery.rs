@@ -1,0 +1,291 @@
+//! How a device that starts without an anchor becomes warm.
+//!
+//! The numbers are for 15 devices, 11 for a seal and 8 in an emergency. Any *five* then include a signer of every seal, and any
+//! *eight* include a member of every roll call too. A *witness* is another device that is warm, and whose seal and Basalt height
+//! this one has reached.
+//!
+//! ```text
+//!                           eight witnesses and the end of its rounds, and after a deadline a final stamp;
+//!       five witnesses      or else a buried payout that relies on its stamp
+//! Cold ───────────────▶ Informed ───────────────▶ Warm
+//!   └───────────────────────┴──────────────────────▲
+//!       the founding mark, or its operator's word
+//! ```
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use chain::{Chain, Office, RequestStatus};
+use primitives::{BasaltHeight, BlockId, Digest, Epoch, Key, Millis, RequestId, SealNumber};
+use vault::Federation;
+
+use crate::frontier::Frontier;
+use crate::marks::Marks;
+use crate::record::{Identity, Record};
+use crate::rounds::Rounds;
+use crate::testimony::{Answer, Answers, Testimony};
+use crate::votes::Lock;
+
+/// No roll call stays open for longer. A node whose roll call has succeeded counts as in touch with the federation until then.
+pub const LEASE: Millis = Millis(8_000);
+
+/// By then every roll call that holds a word from before this start has ended, even by a clock that is 1% slow.
+const OLD_WORDS_EXPIRE_AFTER: Millis = Millis(LEASE.0 + LEASE.0 / 100);
+
+/// How far a device can trust its record. Within one process it only moves down this list, unless the operator discards the record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Recovery {
+    /// The record may lack anything, and the anchor is empty. The device has cast no vote and signed no payout since it started.
+    Cold,
+    /// It holds the seals and locks of five witnesses, and so every seal that was decided before it started, or a lock on it. It may
+    /// still lack a pledge, a mark, or the lock of a round that is open. The anchor is empty.
+    Informed {
+        /// The last stamp that it has signed.
+        stamp: Option<RequestId>,
+    },
+    /// The record holds every pledge that could still be called in, and marks as high as any that the device has stated. If it has a
+    /// frontier, it holds the device's lock and its votes beyond that. The anchor gets each change before a signature leaves.
+    Warm,
+}
+
+/// What the node has read on Basalt.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Basalt {
+    /// Its newest block.
+    pub height: BasaltHeight,
+    /// The set at whose address the baton is buried, if the chain has its seating.
+    pub buried_office: Option<Epoch>,
+    /// The block that the buried baton relies on.
+    pub paid_from: Option<BlockId>,
+    /// Whether neither a block nor the mempool holds any payout. It is false until both have been read.
+    pub is_untouched: bool,
+}
+
+/// All that a signer knows besides its keys.
+pub(crate) struct State {
+    pub(crate) record: Record,
+    /// Whether the record has changed since it was written.
+    pub(crate) is_dirty: bool,
+    pub(crate) recovery: Recovery,
+    /// Whether it has been at its marks, and level with its peers, at some time since it started.
+    pub(crate) has_caught_up: bool,
+    pub(crate) basalt: Basalt,
+    /// An emergency quorum has stated this Basalt height, or greater ones, in one roll call.
+    pub(crate) agreed_height: BasaltHeight,
+    /// See [`Testimony::signed`].
+    pub(crate) signed: VecDeque<[u8; 32]>,
+    pub(crate) answers: Answers,
+    /// Whether its key had a founding mark at the start.
+    pub(crate) was_unused: bool,
+    /// The newest seal that any node holds, if the operator has vouched for that.
+    pub(crate) vouched: Option<SealNumber>,
+    /// Secret, and different at every start.
+    pub(crate) entropy: [u8; 32],
+    started_at: Millis,
+    /// It is consulted only once the device is known to lack no pledge.
+    pub(crate) rounds: Rounds,
+}
+
+/// Five of 15.
+pub(crate) fn meets_every_seal(federation: &Federation) -> usize {
+    federation.devices().len() - federation.threshold() + 1
+}
+
+impl State {
+    pub(crate) fn new(record: Record, is_warm: bool, entropy: [u8; 32], now: Millis) -> Self {
+        Self {
+            record,
+            is_dirty: false,
+            recovery: if is_warm { Recovery::Warm } else { Recovery::Cold },
+            has_caught_up: false,
+            basalt: Basalt::default(),
+            agreed_height: BasaltHeight::ZERO,
+            signed: VecDeque::new(),
+            answers: Answers::default(),
+            was_unused: false,
+            vouched: None,
+            entropy,
+            started_at: now,
+            rounds: Rounds::default(),
+        }
+    }
+
+    pub(crate) fn record_mut(&mut self) -> &mut Record {
+        self.is_dirty = true;
+        &mut self.record
+    }
+
+    pub(crate) fn is_warm(&self) -> bool {
+        self.recovery == Recovery::Warm
+    }
+
+    /// Whether it has anything left to learn from the other devices.
+    pub(crate) fn is_asking(&self) -> bool {
+        !self.is_warm() || self.record.frontier.is_none()
+    }
+
+    /// Where the node stands now.
+    pub(crate) fn position(&self, chain: &Chain) -> Marks {
+        Marks::of(chain, self.basalt.height)
+    }
+
+    /// They are written only with the next signature that needs them, so a payout waits for no disk.
+    pub(crate) fn raise_marks(&mut self, chain: &Chain) {
+        let (position, before) = (self.position(chain), self.record.marks);
+        if before.is_none_or(|marks| marks.seal < position.seal) {
+            self.record_mut().seal = chain.last_seal().cloned();
+        }
+        if before.is_none_or(|marks| !marks.reach(position)) {
+            self.record_mut().marks = Some(before.unwrap_or(position).raised_to(position));
+        }
+    }
+
+    /// Its marks, if the node is below any of them.
+    pub(crate) fn unreached_marks(&self, chain: &Chain) -> Option<Marks> {
+        self.record.marks.filter(|&marks| !self.position(chain).reach(marks))
+    }
+
+    /// Takes every transition that is due, and returns the locks that the device must take on with it.
+    pub(crate) fn advance(&mut self, chain: &Chain, own: Key) -> Vec<Arc<Lock>> {
+        let progress = |it: &Self| (it.recovery, it.record.frontier, it.rounds.passed_in_open_seal);
+        let (before, federation) = (progress(self), chain.federation());
+        if self.vouched.take_if(|newest| *newest <= chain.last_seal_number()).is_some() {
+            self.record_mut().frontier.get_or_insert(Frontier::START);
+            self.become_warm(own, "its operator has vouched for the newest seal");
+        } else if self.is_warm() {
+            if self.record.frontier.is_none()
+                && let Some(frontier) = self.passed_frontier(chain, own, meets_every_seal(federation))
+            {
+                self.record_mut().frontier = Some(frontier);
+            }
+        } else if !self.is_key_in_use(own) {
+            self.advance_while_cold(chain, own);
+        }
+        let has_moved = before != progress(self);
+        self.heard(chain, own).filter(|_| has_moved).filter_map(|(_, it)| it.testimony.lock.clone()).collect()
+    }
+
+    fn advance_while_cold(&mut self, chain: &Chain, own: Key) {
+        let federation = chain.federation();
+
+        if self.is_founding(chain) && self.heard(chain, own).count() + 1 >= federation.threshold() {
+            return self.become_warm(own, "this is the network's first start");
+        }
+        if self.recovery == Recovery::Cold
+            && self.witnesses(chain, own).count() >= meets_every_seal(federation)
+        {
+            self.recovery = Recovery::Informed { stamp: None };
+        }
+        // A device pledges only once eight have stated the deadline. One of eight witnesses would then show it, so this one has no pledge.
+        // Nor has it once its stamp is final, since every older block is then final or has lost.
+        let has_no_pledge = !self.is_past_a_deadline(chain)
+            || self.stamped_block(chain).is_some_and(|block| block.height <= chain.sealed().height);
+        let eight = self.witnesses_for_warmth(federation);
+        if has_no_pledge
+            && self.later_witnesses(chain, own).count() >= eight
+            && let Some(frontier) = self.passed_frontier(chain, own, eight)
+        {
+            self.record_mut().frontier = Some(frontier);
+            self.become_warm(own, "enough warm devices have told it what it may have signed");
+        } else if self.is_stamp_paid_from(chain) && self.later_witnesses(chain, own).next().is_some() {
+            self.record_mut().frontier = None;
+            self.become_warm(own, "Basalt has buried a payout that is younger than this process");
+        }
+    }
+
+    /// Whether its key is unused, and neither chain shows that any device has signed.
+    pub(crate) fn is_founding(&self, chain: &Chain) -> bool {
+        self.was_unused && chain.last_seal().is_none() && self.basalt.is_untouched
+    }
+
+    pub(crate) fn become_warm(&mut self, device: Key, because: &str) {
+        if !self.is_warm() {
+            let random = Digest::of("signer/identity", &(self.entropy, self.record.writes));
+            self.record_mut().identity = Some(Identity { device, random });
+            self.recovery = Recovery::Warm;
+            tracing::info!("this device is warm, because {because}");
+        }
+    }
+
+    /// Whether another process with this device's key has answered.
+    pub(crate) fn is_key_in_use(&self, own: Key) -> bool {
+        self.answers.of(&own).is_some()
+    }
+
+    /// A pledge outlasts the emergency in which it was made, until the next set's handover is buried.
+    pub(crate) fn is_past_a_deadline(&self, chain: &Chain) -> bool {
+        self.buried_office(chain).is_some_and(|office| self.basalt.height >= office.signers.deadline())
+    }
+
+    pub(crate) fn buried_office<'a>(&self, chain: &'a Chain) -> Option<&'a Office> {
+        chain.office_of(self.basalt.buried_office?)
+    }
+
+    /// Eight of 15, which meet every roll call. An unused key has no pledge to forget, so it asks for no more devices than a seal does.
+    fn witnesses_for_warmth(&self, federation: &Federation) -> usize {
+        let meets_every_roll_call = federation.devices().len() - federation.emergency_threshold() + 1;
+        let rest_of_a_quorum = meets_every_seal(federation).max(federation.threshold() - 1);
+        if self.was_unused { meets_every_roll_call.min(rest_of_a_quorum) } else { meets_every_roll_call }
+    }
+
+    /// How many witnesses it needs in order to get on without its operator.
+    pub(crate) fn witnesses_needed(&self, chain: &Chain) -> usize {
+        if self.is_past_a_deadline(chain) {
+            meets_every_seal(chain.federation())
+        } else {
+            self.witnesses_for_warmth(chain.federation())
+        }
+    }
+
+    /// The block of the best chain that records this process's stamp. No clock, server or peer can make an older block look like it.
+    pub(crate) fn stamped_block(&self, chain: &Chain) -> Option<BlockId> {
+        let Recovery::Informed { stamp } = self.recovery else { return None };
+        let RequestStatus::Recorded { block, .. } = chain.request_status(stamp?)? else { return None };
+        Some(block)
+    }
+
+    /// Such a payout has spent the baton of every payout that the device signed before it started, and lies above every height that it stated.
+    fn is_stamp_paid_from(&self, chain: &Chain) -> bool {
+        self.stamped_block(chain).zip(self.basalt.paid_from).is_some_and(|(stamped, paid_from)| {
+            chain.ancestor(paid_from, stamped.height) == Some(stamped)
+                && paid_from.height <= chain.sealed().height
+        })
+    }
+
+    /// The answers of the other devices in office that this one has reached, by key.
+    pub(crate) fn heard<'a>(
+        &'a self,
+        chain: &'a Chain,
+        own: Key,
+    ) -> impl Iterator<Item = (&'a Key, &'a Answer)> {
+        let others = chain.federation().devices().iter().filter(move |&&device| device != own);
+        let answers = others.filter_map(|device| Some((device, self.answers.of(device)?)));
+        answers.filter(|(_, answer)| answer.is_reached(chain, self.position(chain)))
+    }
+
+    /// A new device is no witness until its handover is buried, because it knows nothing of the payouts from the address before it.
+    pub(crate) fn witnesses<'a>(&'a self, chain: &'a Chain, own: Key) -> impl Iterator<Item = &'a Answer> {
+        let guards_the_baton =
+            |device| self.buried_office(chain).is_some_and(|it| it.signers.devices().contains(device));
+        self.heard(chain, own)
+            .filter(move |(device, it)| it.testimony.is_warm && guards_the_baton(device))
+            .map(|(_, it)| it)
+    }
+
+    /// When no roll call can count a word that this key gave before the start. An unused key has given none.
+    pub(crate) fn old_words_expire_at(&self) -> Millis {
+        self.started_at + if self.was_unused { Millis::ZERO } else { OLD_WORDS_EXPIRE_AFTER }
+    }
+
+    /// The witnesses that were asked after that.
+    fn later_witnesses<'a>(&'a self, chain: &'a Chain, own: Key) -> impl Iterator<Item = &'a Testimony> {
+        self.witnesses(chain, own)
+            .filter(|it| it.asked_at >= self.old_words_expire_at())
+            .map(|it| &it.testimony)
+    }
+
+    fn passed_frontier(&mut self, chain: &Chain, own: Key, needed: usize) -> Option<Frontier> {
+        let witnesses = Vec::from_iter(self.witnesses(chain, own).map(|it| it.testimony.clone()));
+        self.rounds.passed(&witnesses, needed, chain.last_seal_number())
+    }
+}

@@ -1,0 +1,281 @@
+//! The requests by which a node, its peers and its operator take a device through its [recovery](crate::recovery).
+
+use std::fmt;
+
+use chain::{Action, Chain, Request, Seal};
+use primitives::{BlockId, Digest, Key, Millis, SealNumber};
+
+use crate::frontier::Frontier;
+use crate::marks::Marks;
+use crate::permit::{Act, Wait};
+use crate::record::Record;
+use crate::recovery::{Basalt, LEASE, Recovery};
+use crate::rounds::Rounds;
+use crate::sign_state::next_decision;
+use crate::signer::Signer;
+use crate::testimony::Testimony;
+
+/// What an operator runs to confirm a disk.
+pub const CONFIRM_COMMAND: &str = "larkspur device confirm-disk";
+
+/// A device that is still cold by then may stay so for good: its round may lack a quorum, or its witnesses may lie or refuse to sign.
+const LONGEST_WAIT: Millis = Millis(60_000);
+
+/// What a node must know of its device between two steps. The default is that of a node which is no device.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Standing {
+    /// It may not even [take part](Act::TakePart).
+    pub is_absent: bool,
+    /// It started without an anchor, and has yet to become warm.
+    pub is_cold: bool,
+    /// It has been permitted to take part, so its founding mark must go before anything leaves the process.
+    pub may_have_signed: bool,
+    /// The other devices should be asked for their testimony.
+    pub is_asking: bool,
+    /// It has seen the deadline, and has yet to [hear](Signer::hear_words) that enough others have.
+    pub needs_roll_call: bool,
+    /// The block with its stamp, while it waits for that block to be final.
+    pub stamped: Option<BlockId>,
+    /// This step has changed its [votes](Signer::votes).
+    pub has_new_votes: bool,
+}
+
+/// What a node can get back from its device's record.
+#[derive(Debug, Default)]
+pub struct Lost {
+    /// The newest seal that the device has stated.
+    pub seal: Option<Seal>,
+    /// A block that it has seen settled. After a deep reorg, the record is the only proof of that.
+    pub settled: Option<BlockId>,
+    /// The blocks of its marks, its lock and its pledges that the node must fetch.
+    pub blocks: Vec<BlockId>,
+}
+
+/// Why a device does not yet do all of its work.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Absence {
+    /// What it waits for.
+    pub wait: Wait,
+    /// Whether it started without an anchor, and has yet to become warm.
+    pub is_cold: bool,
+    /// Whether its disk has a record that its operator could confirm.
+    pub has_record: bool,
+    /// Whether it has been cold for a while, and too few devices are left for it to get on by itself.
+    pub needs_operator: bool,
+    /// The seats of the devices that have not answered, that hold a seal or a Basalt block which this one lacks, or whose lock is unproved.
+    pub unheard: Vec<u8>,
+    /// The seats of those that are known to have no record, this one included.
+    pub new_disks: Vec<u8>,
+}
+
+impl fmt::Display for Absence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "is a device that {}; ", self.wait)?;
+        if !self.unheard.is_empty() {
+            write!(f, "seats {:?} have not answered; ", self.unheard)?;
+        }
+        match (self.needs_operator, self.has_record) {
+            (false, _) => {}
+            (true, true) => write!(
+                f,
+                "if its disk has not been restored or replaced since it was last warm, run `{CONFIRM_COMMAND}`; "
+            )?,
+            (true, false) => write!(
+                f,
+                "its disk has no record, so other operators must run `{CONFIRM_COMMAND}`, or if the network really is new, post \
+                 {{\"newest_seal\": 0}} to /v1/operator/rejoining; "
+            )?,
+        }
+        f.write_str("see \"Devices that wait to rejoin\" in the runbook")
+    }
+}
+
+/// Why an operator's confirmation of a disk is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unconfirmable {
+    /// The disk is new, or the node is no device.
+    #[error("this node's disk holds no record of what a device has signed")]
+    NoRecord,
+    /// That process may have signed what this disk lacks.
+    #[error("another running node holds this device's key")]
+    KeyInUse,
+}
+
+/// What the node asks.
+impl Signer {
+    /// Lets this device take part in the network's first start, because its key has never signed.
+    ///
+    /// Saved withdrawals can be lost if a later start is told so too, once the device has been permitted to [take part](Act::TakePart).
+    pub fn allow_founding(&self) {
+        let state = &mut self.lock().state;
+        state.was_unused = state.record.identity.is_none();
+    }
+
+    /// What this device answers when another asks.
+    pub fn testify(&self, chain: &Chain) -> Testimony {
+        let is_warm = self.permits(chain, Act::GiveWord).is_ok();
+        let (state, next @ (_, number)) = (&self.lock().state, next_decision(chain));
+        let votes = state.record.votes.as_ref().filter(|votes| votes.decision() == next);
+        let voted = votes.and_then(|votes| votes.votes().map(|vote| (vote.round, vote.phase)).max());
+        let frontier = |own: Frontier| Frontier {
+            number,
+            round: voted.map(|(round, _)| round).max(own.last_forgotten_round(number)),
+        };
+        Testimony {
+            is_warm,
+            has_record: state.record.identity.is_some(),
+            seal: state.position(chain).seal,
+            basalt: state.basalt.height,
+            voted,
+            frontier: state.record.frontier.map(frontier),
+            may_be_a_seal_ahead: state
+                .record
+                .frontier
+                .is_some_and(|own| own.last_forgotten_round(number.next()).is_some()),
+            lock: votes.and_then(|votes| votes.lock.clone()),
+            signed: state.signed.iter().copied().collect(),
+        }
+    }
+
+    /// Takes what the holder of the key `device` has answered to a question that this process sent at `asked_at`.
+    pub fn hear(&self, chain: &Chain, device: Key, asked_at: Millis, testimony: Testimony) {
+        self.lock().state.answers.add(chain, device, asked_at, testimony);
+    }
+
+    /// Tells a device where both chains stand, and has it take the steps of its recovery that are due. Call it at every step.
+    ///
+    /// `is_caught_up` says that neither its peers nor Basalt show the node to be behind.
+    pub fn follow(&self, chain: &Chain, basalt: Basalt, is_caught_up: bool, now: Millis) -> Standing {
+        let Some(own) = self.device_key(chain) else { return Standing::default() };
+        let is_due = {
+            let state = &mut self.lock().state;
+            state.basalt = basalt;
+            state.answers.forget_before(now.since(LEASE));
+            let is_level = is_caught_up && state.unreached_marks(chain).is_none();
+            state.has_caught_up |= is_level;
+            is_level && state.is_asking()
+        };
+        let locks = if is_due { self.bind(|state| state.advance(chain, own)) } else { Vec::new() };
+        let has_new_votes = locks.iter().filter(|lock| self.adopt_lock(chain, lock)).count() > 0;
+        let state = &self.lock().state;
+        Standing {
+            is_absent: state.permits(chain, own, Act::TakePart).is_err(),
+            is_cold: !state.is_warm(),
+            may_have_signed: state.recovery != Recovery::Cold,
+            is_asking: state.is_asking(),
+            needs_roll_call: (state.agreed_height.plus(1)..=basalt.height)
+                .contains(&chain.office().signers.deadline()),
+            stamped: state.stamped_block(chain),
+            has_new_votes,
+        }
+    }
+
+    /// What the record has and `chain` lacks, because its store is old or new.
+    pub fn lost(&self, chain: &Chain) -> Lost {
+        let state = &self.lock().state;
+        let (record, position) = (&state.record, state.position(chain));
+        let Some(marks) = record.marks else { return Lost::default() };
+        let locked =
+            record.votes.iter().filter_map(|votes| Some(votes.lock.as_ref()?.candidate.statement.block));
+        let named = [marks.sealed].into_iter().chain(locked).chain(record.pledges.blocks());
+        let lacks_only_a_settlement =
+            !position.reach(marks) && position.reach(Marks { sealed: position.sealed, ..marks });
+        Lost {
+            seal: record.seal.as_ref().filter(|_| position.seal < marks.seal).cloned(),
+            settled: lacks_only_a_settlement.then_some(marks.sealed),
+            blocks: named
+                .filter(|block| block.height > position.sealed.height && !chain.knows(*block))
+                .collect(),
+        }
+    }
+
+    /// A stamp to submit, if this device needs one and no block records it.
+    ///
+    /// It is signed anew each time, since the stamp of an earlier start may have taken its nonce.
+    pub fn stamp(&self, chain: &Chain) -> Option<Request> {
+        let ((_, secret), state) = (self.keys.device(chain.federation())?, &mut self.lock().state);
+        let is_informed = matches!(state.recovery, Recovery::Informed { .. });
+        if !is_informed || !state.is_past_a_deadline(chain) || state.stamped_block(chain).is_some() {
+            return None;
+        }
+        let run = u64::from_le_bytes(*Digest::of("signer/stamp", &state.entropy).0.first_chunk()?);
+        let stamp =
+            Request::sign(chain.network(), secret, chain.account(secret.key()).nonce, Action::Stamp { run });
+        state.recovery = Recovery::Informed { stamp: Some(stamp.id()) };
+        Some(stamp)
+    }
+
+    /// Why this device does not give its word, or votes nil in every round.
+    pub fn absence(&self, chain: &Chain, now: Millis) -> Option<Absence> {
+        let (own, state) = (self.device_key(chain)?, &self.lock().state);
+        let some_round = Act::Vote(chain.last_seal_number().next(), u32::MAX);
+        let wait = state
+            .permits(chain, own, Act::GiveWord)
+            .and_then(|()| state.permits(chain, own, some_round))
+            .err()?;
+        let (is_cold, has_record) = (!state.is_warm(), state.record.identity.is_some());
+        let seats_where = |holds: &dyn Fn(&Key) -> bool| {
+            let seats = (0..).zip(chain.federation().devices()).filter(|_| state.is_asking());
+            seats.filter(|(_, device)| holds(device)).map(|(seat, _)| seat).collect()
+        };
+        let warm = seats_where(&|device| {
+            *device != own && state.answers.of(device).is_some_and(|it| it.testimony.is_warm)
+        });
+        let needs_operator_at = match wait {
+            Wait::KeyInUse | Wait::Founders => Millis::MAX,
+            _ if Vec::len(&warm) < state.witnesses_needed(chain) => state.old_words_expire_at(),
+            Wait::BuriedPayout if !has_record => Millis::MAX,
+            _ => state.old_words_expire_at() + LONGEST_WAIT,
+        };
+        Some(Absence {
+            wait,
+            is_cold,
+            has_record,
+            needs_operator: is_cold && now >= needs_operator_at,
+            unheard: seats_where(&|device| {
+                *device != own && state.heard(chain, own).all(|(heard, _)| heard != device)
+            }),
+            new_disks: seats_where(&|device| {
+                if *device == own {
+                    !has_record
+                } else {
+                    state.answers.of(device).is_some_and(|it| !it.testimony.has_record)
+                }
+            }),
+        })
+    }
+}
+
+/// What only the operator may ask.
+impl Signer {
+    /// The operator confirms that the disk has not been restored or replaced since this device was last warm. If that is false, the
+    /// device counts as a liar.
+    pub fn confirm_disk(&self) -> Result<(), Unconfirmable> {
+        self.bind(|state| {
+            let own = state.record.identity.ok_or(Unconfirmable::NoRecord)?.device;
+            if !state.is_warm() && state.is_key_in_use(own) {
+                return Err(Unconfirmable::KeyInUse);
+            }
+            state.become_warm(own, "its operator has confirmed its disk");
+            Ok(())
+        })
+    }
+
+    /// The override. The device becomes warm as soon as it holds the seal `newest`, whatever it may have forgotten. It then counts as a
+    /// liar until a younger block is final.
+    pub fn vouch_for_seal(&self, newest: SealNumber) {
+        let state = &mut self.lock().state;
+        state.vouched = state.is_asking().then_some(newest);
+    }
+
+    /// Forgets the votes, the lock, the pledges and the marks, for when they name something that no node has. The device is then cold.
+    pub fn discard_record(&self) {
+        self.bind(|state| {
+            *state.record_mut() =
+                Record { writes: state.record.writes, ..Record::blank(state.record.network) };
+            state.recovery = Recovery::Cold;
+            state.rounds = Rounds::default();
+            state.signed.clear();
+        });
+    }
+}

@@ -1,0 +1,48 @@
+//! Taking over the record that release 0.1.0 kept in the chain's store.
+
+use chain::Chain;
+use primitives::{Digest, Epoch, Height};
+use store::{Store, StoreError, Table};
+
+use crate::pledges::Pledges;
+use crate::record::{Identity, Record};
+use crate::recovery::Recovery;
+use crate::sign_state::SignState;
+use crate::signer::Signer;
+
+impl Signer {
+    /// Moves any such record out of `store`. Call it before any other request.
+    ///
+    /// That build kept no anchor, so the device is then cold, whatever anchor it had. The rows go only once the record is on its own
+    /// disk, and nothing is signed until they have gone. So after a crash at any point, this does the same again or has nothing to do.
+    pub fn take_over_released(&self, store: &dyn Store, chain: &Chain) -> Result<(), StoreError> {
+        const VOTES: Table<(), SignState> = Table::new("seal/record");
+        /// The store has at some time held all that its device had signed.
+        const HAS_BEGUN: Table<(), bool> = Table::new("seal/begun");
+        const PLEDGES: Table<(), Pledges> = Table::new("pledges");
+        /// This and the next say that the device may still lack a pledge or a settlement of a disk that it lost.
+        const BLANK_PLEDGE: Table<(), Option<(Height, Epoch)>> = Table::new("blank_pledge");
+        const NEW_DISK: Table<(), bool> = Table::new("new_disk");
+
+        let tables = [VOTES.name(), HAS_BEGUN.name(), PLEDGES.name(), BLANK_PLEDGE.name(), NEW_DISK.name()];
+        if tables.iter().all(|table| store.get(table, &[]).is_none()) {
+            return store.health();
+        }
+        let is_whole = HAS_BEGUN.get(store, &()) == Some(true)
+            && BLANK_PLEDGE.get(store, &()).flatten().is_none()
+            && NEW_DISK.get(store, &()) != Some(true);
+        let (votes, pledges) = (VOTES.get(store, &()), PLEDGES.get(store, &()).unwrap_or_default());
+        store.health()?;
+        self.bind(|state| {
+            let random = Digest::of("signer/released", &state.entropy);
+            let identity =
+                self.device_key(chain).filter(|_| is_whole).map(|device| Identity { device, random });
+
+            *state.record_mut() = Record { identity, votes, pledges, ..Record::blank(chain.network()) };
+            state.recovery = Recovery::Cold;
+        });
+        self.commit(chain)?;
+        tables.into_iter().for_each(|table| store.put(table, Vec::new(), None));
+        store.sync()
+    }
+}

@@ -1,0 +1,59 @@
+//! What a device states in a roll call.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Chain;
+use primitives::{BasaltHeight, Digest, Epoch, GenesisHash, Height, SealNumber, Signature};
+
+/// A device's signed word that, when it saw a challenge, it had no later seal and no precommit open above `height`, and had read
+/// Basalt up to `basalt`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Word {
+    /// Its number in the federation.
+    pub device: u8,
+    /// How much of the rest it is sure of.
+    pub assurance: Assurance,
+    /// The epoch in office.
+    pub office: Epoch,
+    /// Its newest seal.
+    pub seal: SealNumber,
+    /// The height of its newest final block. In an emergency it is above the last seal's.
+    pub sealed: Height,
+    /// That, or the height of the block that it has precommitted.
+    pub height: Height,
+    /// The number of the change of office that it has precommitted, or else 0. That seal need not raise the height.
+    pub seating: SealNumber,
+    /// How far it has read Basalt.
+    pub basalt: BasaltHeight,
+    /// The digest of its inventory of payments, unless it may be behind on those.
+    pub inventory: Option<Digest>,
+    /// By the device's key.
+    pub signature: Signature,
+}
+
+/// What a [`Word`] counts for. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Assurance {
+    /// Only towards the devices' agreement that a deadline has passed.
+    BasaltHeight,
+    /// The device holds every seal, but may lack a lock or a settlement. That is enough for the figures of a recovery.
+    Seals,
+    /// Towards any answer.
+    Full,
+}
+
+impl Word {
+    /// What its signature covers.
+    pub fn digest(&self, network: GenesisHash, challenge: Digest) -> Digest {
+        let Self { assurance, office, seal, sealed, height, seating, basalt, inventory, .. } = *self;
+        Digest::of(
+            "roll call/word",
+            &(network, challenge, assurance, office, seal, sealed, height, seating, basalt, inventory),
+        )
+    }
+
+    /// Whether that device in office has signed it for `challenge`.
+    pub fn is_signed(&self, chain: &Chain, challenge: Digest) -> bool {
+        let key = chain.federation().devices().get(usize::from(self.device));
+        key.is_some_and(|key| key.verify(&self.digest(chain.network(), challenge), &self.signature))
+    }
+}

@@ -1,0 +1,7 @@
+//! One signer, with scripted witnesses. Whole networks are tested in the `sim` crate.
+
+#![cfg(test)]
+
+mod bench;
+mod record;
+mod recovery;

@@ -1,0 +1,153 @@
+//! Which copy of the record counts after a start, and what it binds the device to.
+
+use chain::testing::device;
+use primitives::{BasaltHeight, Epoch, GenesisHash, Height, Millis, SealNumber};
+use signer::{Act, Assurance, Choice, Phase, Signer, Storage, Unconfirmable, Wait};
+use store::{MemoryStore, Store};
+
+use crate::bench::Bench;
+
+fn prevotes_nil(bench: &Bench, round: u32) -> bool {
+    let vote = bench.signer.vote(&bench.chain, round, Choice::Nil(Phase::Prevote));
+    bench.step();
+    vote.is_some()
+}
+
+#[test]
+fn the_anchor_overrules_an_old_disk_and_an_empty_one() {
+    let mut bench = Bench::warm();
+    let old = bench.disk.after_crash();
+    assert!(prevotes_nil(&bench, 3));
+    for disk in [old, MemoryStore::shared()] {
+        bench.disk = disk;
+        assert!(!bench.restart().is_cold && !prevotes_nil(&bench, 3));
+    }
+
+    assert!(bench.reboot().is_cold);
+    bench.signer.confirm_disk().unwrap();
+    assert!(!prevotes_nil(&bench, 3) && prevotes_nil(&bench, 4));
+}
+
+#[test]
+fn an_anchor_that_has_missed_writes_does_not_overrule_the_disk() {
+    let mut bench = Bench::warm();
+    let stale = bench.anchor.after_crash();
+    assert!(prevotes_nil(&bench, 3));
+    bench.anchor = stale.after_crash();
+    assert!(!bench.restart().is_cold && !prevotes_nil(&bench, 3));
+
+    // The key and its disk move to another machine, and back.
+    bench.reboot();
+    bench.signer.confirm_disk().unwrap();
+    bench.step();
+    bench.anchor = stale;
+    assert!(bench.restart().is_cold);
+    bench.disk = MemoryStore::shared();
+    assert!(bench.restart().is_cold);
+}
+
+#[test]
+fn the_record_of_another_key_or_network_counts_for_nothing() {
+    let bench = Bench::warm();
+    for (network, seat) in [(bench.network.id(), 1), (GenesisHash([3; 32]), 0)] {
+        let storage = Storage::in_stores(bench.disk.after_crash(), bench.anchor.after_crash());
+        let other = Signer::open(network, vec![device(seat)], storage, [9; 32], Millis::ZERO).unwrap();
+        assert_eq!(other.confirm_disk(), Err(Unconfirmable::NoRecord));
+    }
+}
+
+#[test]
+fn a_device_does_nothing_until_it_is_back_at_what_it_has_stated() {
+    let mut bench = Bench::warm();
+    bench.seal();
+    bench.basalt.height = BasaltHeight(5);
+    assert_eq!(bench.word(), Some(Assurance::Full));
+
+    let newest = std::mem::replace(&mut bench.chain, bench.network.chain());
+    assert!(bench.restart().is_absent && bench.word().is_none());
+    let lost = bench.signer.lost(&bench.chain);
+    assert_eq!(
+        (lost.seal.as_ref(), lost.settled, lost.blocks),
+        (newest.last_seal(), None, vec![newest.sealed()])
+    );
+
+    (bench.chain, bench.basalt.height) = (newest, BasaltHeight(4));
+    assert!(bench.step().is_absent && bench.signer.lost(&bench.chain).seal.is_none());
+    assert!(matches!(bench.permits(Act::TakePart), Err(Wait::BelowMarks(_))));
+    bench.basalt.height = BasaltHeight(5);
+    assert_eq!(bench.word(), Some(Assurance::Full));
+
+    // In the middle of a reorg, only its word waits.
+    bench.basalt.height = BasaltHeight(4);
+    assert!(bench.word().is_none() && !bench.step().is_absent && !bench.signer.testify(&bench.chain).is_warm);
+}
+
+#[test]
+fn its_own_mark_proves_a_settlement() {
+    let mut bench = Bench::warm();
+    let blocks = bench.network.grow(&mut bench.chain, [0; 13]);
+    bench.chain.settle(blocks[1].id()).unwrap();
+    bench.word();
+    assert_eq!(bench.signer.lost(&bench.chain).settled, None);
+
+    bench.chain = bench.network.chain();
+    bench.network.feed(&mut bench.chain, &blocks);
+    bench.restart();
+    let lost = bench.signer.lost(&bench.chain);
+    assert_eq!((lost.settled, lost.blocks), (Some(blocks[1].id()), vec![]));
+}
+
+#[test]
+fn the_override_keeps_the_record_unless_it_is_discarded() {
+    let mut bench = Bench::warm();
+    bench.seal();
+    bench.word();
+    bench.chain = bench.network.chain();
+    bench.reboot();
+    bench.signer.vouch_for_seal(SealNumber::ZERO);
+    assert!(bench.step().is_absent);
+
+    bench.signer.discard_record();
+    bench.signer.vouch_for_seal(SealNumber(1));
+    assert!(bench.step().is_cold);
+    bench.signer.vouch_for_seal(SealNumber::ZERO);
+    assert_eq!(bench.word(), Some(Assurance::Full));
+}
+
+/// A store of release 0.1.0 whose device has prevoted in round 3, with one more row.
+fn released_store(table: &'static str, row: &impl borsh::BorshSerialize) -> MemoryStore {
+    let (store, earlier) = (MemoryStore::default(), Bench::warm());
+    prevotes_nil(&earlier, 3);
+    store.put("seal/record", vec![], borsh::to_vec(&earlier.signer.votes().unwrap()).ok());
+    store.put("seal/begun", vec![], Some(vec![1]));
+    store.put(table, vec![], borsh::to_vec(row).ok());
+    store.sync().unwrap();
+    store
+}
+
+#[test]
+fn a_released_record_is_taken_over_cold_even_if_that_is_cut_short() {
+    let mut bench = Bench::warm();
+    let pledged = bench.network.grow(&mut bench.chain, [0])[0].id();
+    let store = released_store("pledges", &vec![(pledged, 1u64, Epoch::ZERO)]);
+    // The first process is killed once it has written the record, and before the rows are gone.
+    for store in [&*store.after_crash(), &store, &store] {
+        bench.signer.take_over_released(store, &bench.chain).unwrap();
+        assert!(bench.step().is_cold && bench.restart().is_cold);
+    }
+    assert!(store.after_crash().rows().is_empty());
+
+    bench.signer.confirm_disk().unwrap();
+    assert!(!prevotes_nil(&bench, 3) && prevotes_nil(&bench, 4));
+    assert_eq!(bench.signer.pledged(&bench.chain), [pledged]);
+}
+
+#[test]
+fn a_released_disk_that_may_lack_a_pledge_cannot_be_confirmed() {
+    let blank = released_store("blank_pledge", &Some((Height(5), Epoch::ZERO)));
+    for store in [blank, released_store("new_disk", &true), released_store("seal/begun", &false)] {
+        let bench = Bench::cold();
+        bench.signer.take_over_released(&store, &bench.chain).unwrap();
+        assert_eq!(bench.signer.confirm_disk(), Err(Unconfirmable::NoRecord));
+    }
+}

@@ -1,0 +1,42 @@
+//! The threat model's bound on liars and restored machines, and what breaks without each rule of the recovery.
+
+#![cfg(test)]
+
+use model::Clash::{HeightDenied, SealAndPayout, SealDenied, TwoSeals};
+use model::{RecoveryRule, Restores};
+
+const FIVE: Restores = Restores { federation: (5, 4, 3), liars: 0, restores: None, without: None };
+
+#[test]
+fn with_no_liar_any_number_of_restored_machines_does_no_harm() {
+    for clash in [TwoSeals, SealAndPayout, SealDenied, HeightDenied] {
+        assert!(!FIVE.can_cause(clash), "{clash:?}");
+    }
+}
+
+#[test]
+fn liars_and_restored_machines_do_harm_only_if_they_fill_the_overlap_of_two_quorums() {
+    for (clash, overlap) in [(TwoSeals, 3), (SealAndPayout, 2), (SealDenied, 2)] {
+        for liars in 1..overlap {
+            let below = Restores { liars: liars.into(), restores: Some(overlap - liars - 1), ..FIVE };
+            assert!(!below.can_cause(clash), "{clash:?} with {below:?}");
+        }
+    }
+    assert!(Restores { liars: 2, restores: Some(1), ..FIVE }.can_cause(TwoSeals));
+    assert!(Restores { liars: 1, restores: Some(1), ..FIVE }.can_cause(SealAndPayout));
+    assert!(Restores { liars: 2, restores: Some(0), ..FIVE }.can_cause(SealDenied));
+    assert!(Restores { liars: 1, restores: Some(0), ..FIVE }.can_cause(HeightDenied));
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for (rule, clash) in [
+        (RecoveryRule::Anchor, TwoSeals),
+        (RecoveryRule::Anchor, HeightDenied),
+        (RecoveryRule::Frontier, SealDenied),
+        (RecoveryRule::Deadline, SealAndPayout),
+        (RecoveryRule::Agreement, SealAndPayout),
+    ] {
+        assert!(Restores { without: Some(rule), ..FIVE }.can_cause(clash), "{rule:?}");
+    }
+}
