@@ -49,8 +49,8 @@ pub use events::{Cursor, Event};
 pub use faults::Fault;
 pub use federation::{Approval, ApprovedChange, DeviceChange, Federation, ProposedChange};
 pub use money::{
-    Account, AddressRole, AtRisk, Balance, Coin, Hold, HoldCause, Prices, Quote, QuoteQuery, SafeToForget,
-    VaultAddress, VaultSummary,
+    Account, AddressRole, AtRisk, Balance, Coin, Hold, HoldCause, Prices, Quote, QuoteQuery, Recycle,
+    SafeToForget, VaultAddress, VaultSummary,
 };
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use recovery::{AcceptLoss, Advance, Awaits, Recovery};

@@ -159,6 +159,19 @@ pub struct VaultSummary {
     pub pending_payouts: usize,
     /// Every address that holds a UTXO other than its connector, or is in office, oldest first.
     pub addresses: Vec<VaultAddress>,
+    /// The move to the current address. It is null until the first handover.
+    pub recycle: Option<Recycle>,
+}
+
+/// The progress of a recycle, from when this node first saw it. It never goes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Recycle {
+    /// How many UTXOs were worth sweeping at first.
+    pub coins: usize,
+    /// How many have been swept, up to that number.
+    pub swept: usize,
+    /// The first Basalt height at which nothing worth sweeping was left.
+    pub done_at: Option<BasaltHeight>,
 }
 
 /// The signer sets whose keys are no longer needed.

@@ -124,6 +124,10 @@ pub struct Signer {
     pub withholding: bool,
     /// What it did when this device last asked it to sign.
     pub last_answer: Option<LastAnswer>,
+    /// How many of its last 256 transactions this device has asked it to sign.
+    pub asked: usize,
+    /// How many of those it signed.
+    pub signed: usize,
 }
 
 /// What a signer did when it was asked to sign.

@@ -24,6 +24,8 @@ export const day = (speed) => (speed > 1 ? "chain day" : "day");
 /** A wall time, in the reader's time zone. */
 export const moment = (ms) => new Date(ms).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
 
+export const date = (ms) => new Date(ms).toLocaleDateString("en-GB", { dateStyle: "medium" });
+
 export const short = (text, ends = 6) =>
   text.length > 2 * ends + 3 ? `${text.slice(0, ends + 2)}…${text.slice(-ends)}` : text;
 

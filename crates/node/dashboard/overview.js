@@ -2,9 +2,9 @@
 
 import { chart } from "./chart.js";
 import { card, figures, h, meter, pill, table } from "./dom.js";
-import { btc, count, day, duration, percent, plural, sentence, short, stateInBrief } from "./format.js";
+import { btc, count, date, day, duration, moment, percent, plural, sentence, short, stateInBrief } from "./format.js";
 import { deviceChange } from "./federation.js";
-import { whoCanSign } from "./signers.js";
+import { memberList, whoCanSign } from "./signers.js";
 
 const LATEST = 6;
 const LEADERS = 6;
@@ -35,8 +35,9 @@ export async function overview({ get, history, status, genesis }) {
     wait(samples),
     ...whoCanSign(signers, status),
     race(election, signers, genesis),
-    addresses(vault, samples, status, genesis),
+    addresses(vault, status, genesis),
     newest(latest),
+    memberList(signers),
   ];
 }
 
@@ -263,15 +264,20 @@ function voidElection({ election_rates: { closed }, void: { since, voters, voted
 
 const epochs = (all) => (all.length > 1 ? `epochs ${all[0]} to ${all.at(-1)}` : `epoch ${all[0]}`);
 
-function addresses(vault, samples, status, { params, speed }) {
+function addresses(vault, status, { params, speed }) {
   const deadline = (address) => {
     const blocks = address.deadline - status.basalt_height;
     const matters = address.role === "current" || address.coins_worth_sweeping > 0;
-    return h(
-      matters && blocks < NEAR_DEADLINE * params.emergency_delay_blocks ? "span.pill.warn" : "span",
-      { title: `Basalt height ${address.deadline}` },
-      blocks > 0 ? `in ${duration((blocks * params.basalt_block_seconds) / speed)}` : "passed",
-    );
+    const seconds = (blocks * params.basalt_block_seconds) / speed;
+    const at = status.now_ms + 1000 * seconds;
+    return [
+      h(
+        matters && blocks < NEAR_DEADLINE * params.emergency_delay_blocks ? "span.pill.warn" : "span",
+        { title: `Basalt height ${address.deadline}` },
+        blocks > 0 ? `in ${duration(seconds)}` : "passed",
+      ),
+      blocks > 0 && h("div.muted", { title: `At the usual pace of blocks, ${moment(at)}` }, `about ${date(at)}`),
+    ];
   };
   return card(
     "",
@@ -280,7 +286,7 @@ function addresses(vault, samples, status, { params, speed }) {
       vault.addresses.reduce((sum, { coins }) => sum + coins, 0),
       "coin",
     )} in all`,
-    recycle(vault, samples),
+    recycle(vault),
     table(
       [
         ["Epoch", "", ({ epoch, role }) => [h("b.epoch", epoch), pill(...ROLES[role])]],
@@ -300,23 +306,22 @@ function addresses(vault, samples, status, { params, speed }) {
   );
 }
 
-function recycle({ addresses }, samples) {
+function recycle({ addresses, recycle: progress }) {
   const retired = addresses.filter(({ role }) => role === "retired");
   const left = retired.reduce((sum, address) => sum + address.coins_worth_sweeping, 0);
   const incoming = addresses.find(({ role }) => role === "incoming");
   const box = (title, text, fraction) =>
     h("div.recycle", h("div.row", h("h3", title), h("span.muted", text)), fraction !== undefined && meter(fraction));
   if (incoming) return box("Handing over", `the baton is on its way to epoch ${incoming.epoch}`, 0);
-  if (!left)
-    return box(
-      "No recycle under way",
-      retired.length ? "only dust is left at old addresses" : "every coin is at the current address",
-    );
-  // A recycle that began before the last one had ended is still counted from its own start.
-  const home = addresses.find(({ role }) => role === "current")?.epoch;
-  const run = samples.slice(samples.findLastIndex((sample) => !sample.coins_to_sweep || sample.office < home) + 1);
-  const most = Math.max(left, ...run.map((sample) => sample.coins_to_sweep));
-  return box("Recycling", `${count(most - left)} of ${plural(most, "coin")} swept`, 1 - left / most);
+  const rest = left
+    ? `${plural(left, "more coin")} came late or became worth sweeping`
+    : retired.length
+      ? "only dust is left at old addresses"
+      : "every coin is at the current address";
+  if (!progress) return box("No recycle under way", rest);
+  const { coins, swept, done_at } = progress;
+  if (done_at === null) return box("Recycling", `${count(swept)} of ${plural(coins, "coin")} swept`, swept / coins);
+  return box("Recycle done", `${plural(swept, "coin")} swept by Basalt block ${count(done_at)}; ${rest}`, 1);
 }
 
 function newest(requests) {

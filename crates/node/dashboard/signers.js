@@ -1,9 +1,7 @@
 // Each layer's live weight against its threshold, who is missing, and who does not sign.
 
-import { card, figures, h, pill } from "./dom.js";
-import { percent, plural, sentence, short } from "./format.js";
-
-const MOST_NAMED = 6;
+import { card, figures, h, pill, table } from "./dom.js";
+import { count, duration, percent, plural, sentence, short } from "./format.js";
 
 /** A card for the set in office, and one for an earlier set that still holds the baton while payments are late. */
 export function whoCanSign(office, { delay, election_rates }) {
@@ -83,7 +81,31 @@ function bar(name, { signers, total }, needed, [tone, word], hearsAll, text) {
 
 // Members come heaviest first, which is the order in which to call them.
 function names(label, signers, tone) {
-  const named = signers.slice(0, MOST_NAMED).map(({ key, name }) => h("code", { title: key }, name ?? short(key, 4)));
-  const others = signers.length - named.length;
-  return signers.length > 0 && h(`p.absent.${tone}`, label, named, others > 0 && `and ${others} more`);
+  const named = signers.map(({ key, name }) => h("code", { title: key }, name ?? short(key, 4)));
+  return signers.length > 0 && h(`p.absent.${tone}`, label, named);
+}
+
+/** A row for each member in office, the heaviest first. */
+export function memberList({ epoch, hears_all, members }) {
+  const state = ({ live, waiting, withholding }) => {
+    if (withholding) return pill("bad", "Not signing");
+    if (waiting) return pill("warn", "Not ready");
+    return live ? pill("good", "Online") : pill(hears_all ? "warn" : "plain", hears_all ? "Missing" : "Not heard");
+  };
+  const answer = ({ last_answer: last }) =>
+    last
+      ? h("span", { title: sentence(last.message) }, last.answer, last.refusal && ` (${last.refusal})`, `, ${duration(last.seconds_ago)} ago`)
+      : "not asked";
+  const share = ({ asked, signed }) => asked > 0 && `${percent(signed, asked)} of ${count(asked)}`;
+  const columns = [
+    ["Key", "", ({ key }) => h("code", { title: key }, short(key))],
+    ["Weight", "number", ({ weight }) => `${count(weight)} (${percent(weight, members.total)})`],
+    hears_all && ["Last answer", "number.wide", answer],
+    hears_all && ["Requests signed", "number", share],
+    ["State", "number", state],
+  ];
+  const note = hears_all
+    ? "These are the answers to this device's latest proposals. It usually asks only as many members as it needs."
+    : "Only a device asks members to sign, so look at a device's dashboard for their answers.";
+  return card("full", "Members", `epoch ${epoch}`, table(columns.filter(Boolean), members.signers), h("p.caption", note));
 }

@@ -13,7 +13,7 @@ use primitives::{Epoch, Key, Millis};
 use crate::protocol::message::{Message, NoncesId};
 use crate::timeouts;
 
-/// More proposals than are ever open at once.
+/// More transactions than are ever open at once. A signer's share is taken over these.
 const MAX_PROPOSALS: usize = 256;
 /// Beyond this many entries, those that say nothing about the present are dropped.
 const MAX_ENTRIES: usize = 1_024;
@@ -61,10 +61,20 @@ pub struct LastAnswer {
 
 #[derive(Default)]
 pub(super) struct Answers {
-    /// The newest first, each with the nonces of its session.
-    proposals: VecDeque<(Txid, Vec<NoncesId>, Duty)>,
+    /// The newest first.
+    proposals: VecDeque<Proposed>,
     entries: BTreeMap<(Duty, Key), Entry>,
     rejections: BTreeMap<Duty, Rejections>,
+}
+
+/// One transaction, however often it was proposed.
+struct Proposed {
+    txid: Txid,
+    duty: Duty,
+    /// Those of its last session.
+    nonces: Vec<NoncesId>,
+    /// Who was asked, and whether each has signed.
+    signed: BTreeMap<Key, bool>,
 }
 
 /// The broadcasts for one duty that have failed in a row.
@@ -97,7 +107,11 @@ impl Answers {
             _ => return,
         };
         let duty = Duty::of(terms);
-        self.proposals.push_front((*txid, nonces, duty));
+        let earlier =
+            self.proposals.iter().position(|it| it.txid == *txid).and_then(|it| self.proposals.remove(it));
+        let mut signed = BTreeMap::from_iter(to.iter().map(|&key| (key, false)));
+        signed.extend(earlier.into_iter().flat_map(|it| it.signed));
+        self.proposals.push_front(Proposed { txid: *txid, duty, nonces, signed });
         self.proposals.truncate(MAX_PROPOSALS);
         if self.entries.len() > MAX_ENTRIES {
             self.entries.retain(|_, entry| entry.is_recent(now));
@@ -119,37 +133,48 @@ impl Answers {
 
     /// Takes an answer about the transaction `txid`.
     pub(super) fn received(&mut self, now: Millis, from: Key, txid: Txid, response: Response) {
-        self.note(now, self.duty_of(txid), from, response);
-    }
-
-    /// Takes the verdict on the signatures that `from` sent for `txid`.
-    pub(super) fn verified(&mut self, from: Key, txid: Txid, valid: bool) {
-        if let Some(entry) = self.duty_of(txid).and_then(|duty| self.entries.get_mut(&(duty, from))) {
-            (entry.response, entry.distrust) = if valid {
-                (Some(Response::Signed), Timer::default())
-            } else {
-                (Some(Response::Invalid), Timer::started(entry.at, timeouts::ANSWER_TELLS_FOR))
-            };
-        }
-    }
-
-    fn duty_of(&self, txid: Txid) -> Option<Duty> {
-        self.proposals.iter().find(|it| it.0 == txid).map(|it| it.2)
-    }
-
-    /// Takes the second round of a session.
-    pub(super) fn signed_with(&mut self, now: Millis, from: Key, nonces: NoncesId) {
-        let duty = self.proposals.iter().find(|it| it.1.contains(&nonces)).map(|it| it.2);
-        self.note(now, duty, from, Response::Signed);
-    }
-
-    fn note(&mut self, now: Millis, duty: Option<Duty>, from: Key, response: Response) {
-        let Some(entry) = duty.and_then(|duty| self.entries.get_mut(&(duty, from))) else { return };
+        let Some(proposed) = self.proposals.iter_mut().find(|it| it.txid == txid) else { return };
+        let Some(entry) = self.entries.get_mut(&(proposed.duty, from)) else { return };
         let first_refusal = entry.refusals.map_or(now, |(first, _)| first);
         entry.refusals = matches!(response, Response::Refused(_)).then_some((first_refusal, now));
         let is_distrusted = response == Response::Signed && entry.distrust.is_running(now);
         let response = if is_distrusted { Response::Invalid } else { response };
         (entry.response, entry.at, entry.awaited_since) = (Some(response), now, None);
+        match response {
+            Response::Signed => _ = proposed.signed.insert(from, true),
+            // A block has overtaken the proposal, so nobody could sign it.
+            Response::Refused(Refusal::BehindOnBasalt) => _ = proposed.signed.remove(&from),
+            _ => {}
+        }
+    }
+
+    /// Takes the verdict on the signatures that `from` sent for `txid`.
+    pub(super) fn verified(&mut self, from: Key, txid: Txid, valid: bool) {
+        let Some(proposed) = self.proposals.iter_mut().find(|it| it.txid == txid) else { return };
+        let Some(entry) = self.entries.get_mut(&(proposed.duty, from)) else { return };
+        proposed.signed.insert(from, valid);
+        (entry.response, entry.distrust) = if valid {
+            (Some(Response::Signed), Timer::default())
+        } else {
+            (Some(Response::Invalid), Timer::started(entry.at, timeouts::ANSWER_TELLS_FOR))
+        };
+    }
+
+    fn duty_of(&self, txid: Txid) -> Option<Duty> {
+        self.proposals.iter().find(|it| it.txid == txid).map(|it| it.duty)
+    }
+
+    /// Takes the second round of a session.
+    pub(super) fn signed_with(&mut self, now: Millis, from: Key, nonces: NoncesId) {
+        if let Some(proposed) = self.proposals.iter().find(|it| it.nonces.contains(&nonces)) {
+            self.received(now, from, proposed.txid, Response::Signed);
+        }
+    }
+
+    /// How many of the latest transactions `key` was asked to sign, and how many of those it signed.
+    pub(super) fn share(&self, key: &Key) -> (usize, usize) {
+        let answers = self.proposals.iter().filter_map(|it| it.signed.get(key));
+        answers.fold((0, 0), |(asked, signed), &has_signed| (asked + 1, signed + usize::from(has_signed)))
     }
 
     /// Takes Basalt's answer to the broadcast of `txid`.

@@ -18,6 +18,8 @@ pub struct AddressStatus {
     pub connector: Option<OutPoint>,
     /// What they all are worth.
     pub value: Sats,
+    /// How many of them a sweep could take, which leaves out the baton and the fee outputs.
+    pub to_sweep: usize,
     /// How many of them are each worth more than a sweep by the script. Zero unless the address is retired.
     pub worth_sweeping: usize,
 }

@@ -3,3 +3,4 @@
 pub(crate) mod addresses;
 pub(crate) mod deposits;
 pub(crate) mod diagnosis;
+pub(crate) mod recycle;

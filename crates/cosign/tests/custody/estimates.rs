@@ -159,6 +159,8 @@ fn a_device_tells_who_withholds_a_payout_and_why_and_clears_them_once_they_sign(
     let expected =
         [(0, Response::Invalid), (1, Response::Refused(Refusal::NoEstimate)), (3, Response::Silent)];
     assert_eq!(withheld(&bench), expected.map(|(rank, it)| (producer(rank).key(), it)).into());
+    let share = |rank| bench.nodes[&device(0).key()].share_signed(&producer(rank).key());
+    assert!(matches!([0, 1, 2, 3].map(share), [(1.., _), (1.., 0), (1.., 1..), (1.., 0)]));
 
     (bench.without_estimate, bench.hung, bench.garbled) = Default::default();
     bench.mute = devices(1..15);

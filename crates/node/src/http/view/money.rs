@@ -152,6 +152,11 @@ impl View<'_> {
             baton: self.custody.baton()?.outpoint,
             pending_payouts: self.custody.pending().iter().len(),
             addresses: in_use.map(describe).collect(),
+            recycle: self.custody.recycle().map(|it| api::Recycle {
+                coins: it.coins,
+                swept: it.swept,
+                done_at: it.done_at,
+            }),
         })
     }
 
