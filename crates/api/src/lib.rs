@@ -28,8 +28,7 @@ mod seen;
 mod seen_so_far;
 mod signers;
 mod status;
-#[cfg(feature = "tls")]
-mod tls;
+pub mod tls;
 
 pub use account_requests::{AccountRequest, References, RequestsQuery};
 pub use address::{NETWORK, Recipient, address_of, script_of};

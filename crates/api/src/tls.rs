@@ -1,4 +1,4 @@
-//! Which certificates the client trusts, and how it recognizes one that was refused.
+//! Which certificates a client trusts, and how it recognizes one that was refused.
 
 use std::error::Error;
 use std::io;
@@ -8,7 +8,7 @@ use reqwest::Certificate;
 use rustls::RootCertStore;
 
 /// The certificates in the PEM file `authority`, or else the system's.
-pub(crate) fn roots(authority: Option<&Path>) -> io::Result<Vec<Certificate>> {
+pub fn roots(authority: Option<&Path>) -> io::Result<Vec<Certificate>> {
     let Some(file) = authority else {
         // A system's store can hold certificates that are too old to parse, which would fail the whole client.
         let system = rustls_native_certs::load_native_certs().certs.into_iter();
@@ -22,7 +22,7 @@ pub(crate) fn roots(authority: Option<&Path>) -> io::Result<Vec<Certificate>> {
 }
 
 /// What was wrong with the server's certificate, if that is what caused `error`.
-pub(crate) fn certificate_problem(error: &(dyn Error + 'static)) -> Option<String> {
+pub fn certificate_problem(error: &(dyn Error + 'static)) -> Option<String> {
     if let Some(problem @ rustls::Error::InvalidCertificate(_)) = error.downcast_ref() {
         return Some(problem.to_string());
     }

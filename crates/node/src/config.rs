@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 pub use p2p::Config as P2p;
 
+pub use crate::basalt::Settings as Basalt;
+
 /// The default rate limit, which is enough for a dozen dashboards behind one address.
 const CALLS_PER_SECOND: NonZeroU32 = NonZeroU32::new(100).unwrap();
 
@@ -140,19 +142,6 @@ pub struct Operator {
     pub hosts: Vec<String>,
 }
 
-/// A Basalt server that this node's operator trusts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Basalt {
-    /// The RPC URL, such as `http://127.0.0.1:8332`. It may include `user:password@`.
-    pub url: String,
-    /// The same server's port for peers. Blocks are fetched there without their witnesses, which is far quicker.
-    // With sites 80 ms apart, it cut a full block's fetch from 397-584 ms to 82-84 ms, and the p99 signing wait from 943-1,198 ms
-    // to 489-633 ms. The wait in blocks did not improve. It is off because it needs a second port, and has never met a real
-    // Bitcoin Core. Set it, as deploy/node.toml does, above all if the server is far away. See journal/three-sites.md.
-    pub p2p: Option<SocketAddr>,
-}
-
 /// The faults that a test has injected into this node.
 #[cfg(feature = "faults")]
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,6 +215,7 @@ impl Config {
         if !config.testing && !config.faults.is_none() {
             return Err(ConfigProblem::FaultsWithoutTesting);
         }
+        config.basalt.resolve(directory);
         let Keys { identity, signing, rig_owners } = &mut config.keys;
         let fixed = [&mut config.genesis, &mut config.data_dir, identity];
         for path in fixed.into_iter().chain(signing).chain(rig_owners) {

@@ -134,8 +134,8 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         api: Api { listen: free_port(), ..Api::default() },
         // This port serves every route, and has no rate limit.
         operator: Operator { listen: api, ..Operator::default() },
-        basalt: Basalt { url: format!("http://{basalt}"), p2p: None },
         faults: node::config::Faults { machine_memory, ..Default::default() },
+        basalt: Basalt::one(format!("http://{basalt}"), None),
     }
 }
 

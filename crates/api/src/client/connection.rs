@@ -52,7 +52,6 @@ impl Client {
 
     /// The same client, able to reach an `https://` URL. It trusts the certificate authorities in the PEM file
     /// `authority` and no others, or else those of the system.
-    #[cfg(feature = "tls")]
     pub fn with_tls(self, authority: Option<&Path>) -> std::io::Result<Self> {
         let roots = crate::tls::roots(authority)?;
         let builder = roots.into_iter().fold(builder(), reqwest::ClientBuilder::add_root_certificate);

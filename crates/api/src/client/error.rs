@@ -26,7 +26,6 @@ pub(super) type Result<T> = std::result::Result<T, ClientError>;
 
 impl From<reqwest::Error> for ClientError {
     fn from(error: reqwest::Error) -> Self {
-        #[cfg(feature = "tls")]
         if let Some(problem) = crate::tls::certificate_problem(&error) {
             return Self::Untrusted(problem);
         }

@@ -37,7 +37,7 @@ fn blames(delay: &Option<api::Delay>, cause: DelayCause) -> bool {
 async fn the_node_the_wallet_and_the_audit_name_each_state_of_bitcoin_core_and_never_its_password() {
     let mut network = Network::founded().await;
     let url = format!("http://user:hunter2@127.0.0.1:{}", network.basalt_port);
-    network.configure("device-1", |config| config.basalt.url.clone_from(&url));
+    network.configure("device-1", |config| config.basalt.url = url.clone().into());
     NODES.into_iter().for_each(|node| network.start(node));
     let said = async |arguments: &[&str]| {
         let mut command = network.command(arguments);

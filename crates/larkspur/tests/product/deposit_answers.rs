@@ -103,7 +103,7 @@ async fn nor_does_it_leave_out_one_output_of_a_transaction_because_it_knows_anot
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(lose_answers_to("\"gettxout\"", listener, network.basalt_port));
-    network.configure("producer-3", |config| config.basalt.url = url.clone());
+    network.configure("producer-3", |config| config.basalt.url = url.clone().into());
     network.start("producer-3");
 
     let is_verdict = |it: &Result<_, ClientError>| {
@@ -165,7 +165,7 @@ async fn no_route_reports_a_payment_before_the_devices_have_named_it() {
     let move_devices = |network: &mut Network, url: String| {
         for device in &NODES[..4] {
             network.kill(device);
-            network.configure(device, |config| config.basalt.url = url.clone());
+            network.configure(device, |config| config.basalt.url = url.clone().into());
             network.start(device);
         }
     };
@@ -351,7 +351,7 @@ async fn a_node_that_cannot_find_a_saved_deposit_refuses_to_list_those_of_that_a
     let mut network = Network::founded().await;
     let url = no_stale_blocks::start(network.basalt()).await;
     for node in NODES {
-        network.configure(node, |config| config.basalt.url = url.clone());
+        network.configure(node, |config| config.basalt.url = url.clone().into());
         network.start(node);
     }
     for node in NODES {

@@ -163,8 +163,8 @@ impl Network {
             config.p2p.listen.set_port(address.port);
             config.api.listen.set_port(self.api_ports[node]);
             config.operator.listen.set_port(self.operator_ports[node]);
-            config.basalt.url = format!("http://127.0.0.1:{}", self.basalt_port);
-            config.basalt.p2p = Some(self.basalt_p2p);
+            config.basalt.url = format!("http://127.0.0.1:{}", self.basalt_port).into();
+            config.basalt.p2p = self.basalt_p2p.to_string().into();
             self.write(&format!("{node}.toml"), &config.to_toml().unwrap());
         }
     }

@@ -17,12 +17,12 @@ use super::rpc::Rpc;
 use crate::timeouts;
 
 /// The tip, as `waitfornewblock` or `getblockchaininfo` returns it.
-#[derive(Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 pub(super) struct Tip {
     #[serde(alias = "bestblockhash")]
-    hash: BlockHash,
+    pub(super) hash: BlockHash,
     #[serde(alias = "blocks")]
-    height: BasaltHeight,
+    pub(super) height: BasaltHeight,
     /// Only `getblockchaininfo` has this and the next. A node asks that first, and again after any failure.
     #[serde(default)]
     initialblockdownload: bool,
@@ -30,6 +30,11 @@ pub(super) struct Tip {
 }
 
 impl Tip {
+    /// Whether it is `other`, or ends a longer chain.
+    pub(super) fn has_reached(self, other: Self) -> bool {
+        self.hash == other.hash || self.height > other.height
+    }
+
     /// A server that is one block behind its headers is only downloading the newest.
     pub(super) fn check_synced(&self) -> Result<(), Error> {
         let is_syncing = self.initialblockdownload || self.headers > Some(self.height.plus(1));
@@ -37,12 +42,13 @@ impl Tip {
     }
 }
 
+/// The block at `height`, and the server's tip.
 pub(super) async fn fetch(
     rpc: &Rpc,
     peer: Option<&Peer>,
     height: BasaltHeight,
     parent: Option<BlockHash>,
-) -> Result<Fetched, Error> {
+) -> Result<(Fetched, Tip), Error> {
     let tip = match parent {
         Some(parent) => ("waitfornewblock", json!([timeouts::BASALT_LONG_POLL.as_millis(), parent])),
         None => ("getblockchaininfo", json!([])),
@@ -52,14 +58,16 @@ pub(super) async fn fetch(
     let tip: Tip = tip.parse()?;
     tip.check_synced()?;
     let hash = match hash.parse() {
-        Err(Error::Refused { code: OUT_OF_RANGE, .. }) => return Ok(Fetched::NoneYet { tip: tip.hash }),
+        Err(Error::Refused { code: OUT_OF_RANGE, .. }) => {
+            return Ok((Fetched::NoneYet { tip: tip.hash }, tip));
+        }
         hash => hash?,
     };
     let began = Instant::now();
     let block = Arc::new(download(rpc, peer, hash).await?);
     debug!(%height, took_ms = began.elapsed().as_millis(), "fetched a Basalt block");
-    let (tip, tip_hash) = if tip.height > height { (tip.height, tip.hash) } else { (height, hash) };
-    Ok(Fetched::Block { block, tip, tip_hash })
+    let tip = if tip.height > height { tip } else { Tip { height, hash, ..tip } };
+    Ok((Fetched::Block { block, tip: tip.height, tip_hash: tip.hash }, tip))
 }
 
 /// Downloads a block from the peer-to-peer port, or else over REST, or else over the RPC.

@@ -1,5 +1,7 @@
 //! The ways in which a call to Bitcoin Core fails, and how each is recognized.
 
+use std::path::PathBuf;
+
 use primitives::BasaltHeight;
 use reqwest::StatusCode;
 
@@ -24,14 +26,28 @@ const MAX_QUOTED_CHARS: usize = 400;
 pub enum Error {
     /// The URL is invalid.
     #[error(
-        "Basalt's URL must look like http://HOST:PORT or http://USER:PASSWORD@HOST:PORT, with any / ? # or % in the password percent-encoded"
+        "Basalt's URL must look like http://HOST:PORT or https://USER:PASSWORD@HOST:PORT, with any / ? # or % in the password percent-encoded"
     )]
     BadUrl,
+    /// Another setting is invalid.
+    #[error("{0}")]
+    BadSetting(String),
+    /// The cookie file gave no credentials.
+    #[error("cannot use Basalt's cookie file {}: {}; Core writes it when it starts, and `rpccookieperms` lets others read it", .0.display(), .1)]
+    Cookie(PathBuf, String),
+    /// The server's certificate was refused.
+    #[error(
+        "the Basalt server's certificate is not trusted: {0}; a node takes its authority as `basalt.ca_cert`, and a command as SSL_CERT_FILE"
+    )]
+    Untrusted(String),
+    /// The server belongs to another network.
+    #[error("the Basalt server is on a chain that genesis does not name")]
+    OtherChain,
     /// No answer came.
     #[error("no answer from Basalt: {0}")]
     Unreachable(String),
     /// The server wants another user name or password.
-    #[error("the Basalt server refuses the user name or the password in its URL (401)")]
+    #[error("the Basalt server refuses the user name or the password in its URL or cookie file (401)")]
     WrongPassword,
     /// The server does not take this call from this caller.
     #[error("the Basalt server forbids the call (403); check its `rpcallowip` and `rpcwhitelist`")]
@@ -116,6 +132,9 @@ impl From<reqwest::Error> for Error {
     /// The last of its causes says most, such as that the connection was refused.
     fn from(error: reqwest::Error) -> Self {
         let error = error.without_url();
+        if let Some(problem) = api::tls::certificate_problem(&error) {
+            return Self::Untrusted(problem);
+        }
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
         Self::Unreachable(causes.last().map(ToString::to_string).unwrap_or_default())
     }

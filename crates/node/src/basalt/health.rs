@@ -1,4 +1,4 @@
-//! What is wrong with the Basalt server now. Each trouble is logged when it begins and when it ends, and not at every retry.
+//! What is wrong with a Basalt server now. Each trouble is logged when it begins and when it ends, and not at every retry.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -16,12 +16,20 @@ pub enum Need {
     Estimate,
     /// Settings that suit the vault.
     Settings,
+    /// Being fit to be chosen, if it is one of several.
+    Standby,
 }
 
-#[derive(Default)]
-pub(super) struct Health(Mutex<BTreeMap<Need, String>>);
+pub(super) struct Health {
+    server: String,
+    troubles: Mutex<BTreeMap<Need, String>>,
+}
 
 impl Health {
+    pub(super) fn of(server: String) -> Self {
+        Self { server, troubles: Mutex::default() }
+    }
+
     pub(super) fn trouble(&self, need: Need) -> Option<String> {
         self.troubles().get(&need).cloned()
     }
@@ -33,22 +41,25 @@ impl Health {
             Need::Estimate => {
                 ("no payout is signed here without a fee estimate", "Basalt has a fee estimate again")
             }
+            Need::Standby => {
+                ("one of the Basalt servers cannot be used", "that Basalt server can be used again")
+            }
             Need::Settings => {
                 ("the Basalt server's settings must be changed", "the Basalt server's settings are right now")
             }
         };
         let Some(error) = trouble.map(|it| it.to_string()) else {
-            self.troubles().remove(&need).inspect(|_| info!("{ends}"));
+            self.troubles().remove(&need).inspect(|_| info!(server = self.server, "{ends}"));
             return;
         };
         // A server that is syncing gives a new height each time.
         let words = |text: &str| text.replace(char::is_numeric, "");
         if self.troubles().insert(need, error.clone()).is_none_or(|last| words(&last) != words(&error)) {
-            warn!(%error, "{begins}");
+            warn!(server = self.server, %error, "{begins}");
         }
     }
 
     fn troubles(&self) -> MutexGuard<'_, BTreeMap<Need, String>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.troubles.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -47,7 +47,7 @@ impl Client {
         }
         let calls = outpoints.iter().map(|it| ("gettxout", json!([it.txid, it.vout, false]))).collect();
         let mut unspent = Vec::new();
-        for (&outpoint, answer) in outpoints.iter().zip(self.rpc.batch(calls).await?) {
+        for (&outpoint, answer) in outpoints.iter().zip(self.rpc().batch(calls).await?) {
             if let Some(Output { bestblock, confirmations, value, script }) = answer.parse()? {
                 let output = TxOut { value, script_pubkey: script.hex };
                 unspent.push((Utxo { outpoint, output, confirmations }, bestblock));
@@ -58,7 +58,7 @@ impl Client {
 
     /// For each of `outpoints`, the transaction in the mempool that spends it.
     pub async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
-        super::mempool::spenders(&self.rpc, outpoints).await
+        super::mempool::spenders(self.rpc(), outpoints).await
     }
 
     /// The outputs of a transaction, or only number `vout`. Some may be spent.
@@ -67,7 +67,7 @@ impl Client {
         txid: Txid,
         vout: Option<u32>,
     ) -> Result<Vec<(OutPoint, TxOut)>, Error> {
-        let [raw] = self.rpc.calls([("getrawtransaction", json!([txid]))]).await?;
+        let [raw] = self.rpc().calls([("getrawtransaction", json!([txid]))]).await?;
         let tx = match transaction(&raw)? {
             Some(tx) => tx,
             None => {
@@ -99,11 +99,11 @@ impl Client {
 
     /// The transaction that made `utxo`, from the block that its confirmations at `tip` point to.
     async fn transaction_of(&self, utxo: &Utxo, tip: BlockHash) -> Result<Transaction, Error> {
-        let [header] = self.rpc.calls([("getblockheader", json!([tip]))]).await?;
+        let [header] = self.rpc().calls([("getblockheader", json!([tip]))]).await?;
         let height = header.parse::<Header>()?.height.saturating_sub(utxo.confirmations.saturating_sub(1));
-        let [block] = self.rpc.calls([("getblockhash", json!([height]))]).await?;
+        let [block] = self.rpc().calls([("getblockhash", json!([height]))]).await?;
         let call = ("getrawtransaction", json!([utxo.outpoint.txid, 0, block.parse::<BlockHash>()?]));
-        let [raw] = self.rpc.calls([call]).await?;
+        let [raw] = self.rpc().calls([call]).await?;
         transaction(&raw)?.ok_or_else(|| Error::unexpected("a reorg has moved the transaction"))
     }
 
@@ -114,7 +114,7 @@ impl Client {
             ("getmempoolentry", json!([txid])),
             ("getbestblockhash", json!([])),
         ];
-        let [raw, entry, tip] = self.rpc.calls(calls).await?;
+        let [raw, entry, tip] = self.rpc().calls(calls).await?;
         let is_pending = found::<IgnoredAny>(&entry)?.is_some();
         Ok((transaction(&raw)?.filter(|_| is_pending).as_ref().map(BasaltTx::from), tip.parse()?))
     }

@@ -5,7 +5,6 @@
 //! connection, so a port that is closed, filtered or hung never stops the node from following Basalt.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::OnceLock;
 
 use bitcoin::BlockHash;
@@ -15,6 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use super::error::Error;
 use super::peer_connection::PeerConnection;
 use crate::timeouts;
 
@@ -27,13 +27,20 @@ struct BlockRequest {
 type RequestSender = Option<mpsc::Sender<BlockRequest>>;
 
 pub(super) struct Peer {
-    address: SocketAddr,
+    /// A name in it is resolved again for each connection.
+    address: String,
     sender: OnceLock<watch::Receiver<RequestSender>>,
 }
 
 impl Peer {
-    pub(super) fn new(address: SocketAddr) -> Self {
-        Self { address, sender: OnceLock::new() }
+    pub(super) fn new(address: String) -> Result<Self, Error> {
+        let is_sound = |(host, port): (&str, &str)| {
+            !host.is_empty() && !host.contains(['/', '@']) && port.parse::<u16>().is_ok()
+        };
+        if !address.rsplit_once(':').is_some_and(is_sound) {
+            return Err(Error::BadSetting("`basalt.p2p` must look like HOST:PORT".into()));
+        }
+        Ok(Self { address, sender: OnceLock::new() })
     }
 
     /// Fetches a block. Returns `None` if it must be fetched some other way.
@@ -47,10 +54,10 @@ impl Peer {
     /// The first call starts the task that connects. That task ends when `self` is dropped.
     fn sender(&self) -> &watch::Receiver<RequestSender> {
         self.sender.get_or_init(|| {
-            let (address, (publish, sender)) = (self.address, watch::channel(None));
+            let (address, (publish, sender)) = (self.address.clone(), watch::channel(None));
             tokio::spawn(async move {
                 tokio::select! {
-                    () = stay_connected(address, &publish) => {}
+                    () = stay_connected(&address, &publish) => {}
                     () = publish.closed() => {}
                 }
             });
@@ -59,7 +66,7 @@ impl Peer {
     }
 }
 
-async fn stay_connected(address: SocketAddr, publish: &watch::Sender<RequestSender>) {
+async fn stay_connected(address: &str, publish: &watch::Sender<RequestSender>) {
     let mut warned = false;
     loop {
         let outcome = match with_timeout(connect(address)).await {
@@ -80,7 +87,7 @@ async fn stay_connected(address: SocketAddr, publish: &watch::Sender<RequestSend
     }
 }
 
-async fn connect(address: SocketAddr) -> io::Result<PeerConnection<TcpStream>> {
+async fn connect(address: &str) -> io::Result<PeerConnection<TcpStream>> {
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
     PeerConnection::open(socket).await

@@ -1,7 +1,10 @@
 //! Bitcoin Core's JSON-RPC and REST, with a bound on every answer's size and time.
 
+use std::path::{Path, PathBuf};
+
 use bitcoin::BlockHash;
-use reqwest::{RequestBuilder, Url};
+use reqwest::redirect::Policy;
+use reqwest::{ClientBuilder, RequestBuilder, Url};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -13,9 +16,6 @@ use crate::timeouts;
 
 /// The limit on what is kept of a response, which is far above the 4 MB of a full block.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
-
-/// A lookup of deposits that fails is not made again before the next block, so a queue that is full for a moment must not fail it.
-const RETRIES: u32 = 2;
 
 /// A method and its positional parameters.
 pub(super) type Call<P = Value> = (&'static str, P);
@@ -44,20 +44,56 @@ struct RpcError {
 pub(super) struct Rpc {
     http: reqwest::Client,
     url: Url,
+    cookie: Option<PathBuf>,
     /// How often a call is made again when the server's queue is full.
-    pub(super) retries: u32,
+    retries: u32,
 }
 
 impl Rpc {
-    pub(super) fn new(url: &str) -> Result<Self, Error> {
-        let url = Url::parse(url).ok().filter(|url| url.scheme() == "http").ok_or(Error::BadUrl)?;
-        let http = reqwest::Client::builder()
+    pub(super) fn new(
+        url: &str,
+        cookie: Option<PathBuf>,
+        authority: Option<&Path>,
+        retries: u32,
+    ) -> Result<Self, Error> {
+        let url = Url::parse(url)
+            .ok()
+            .filter(|url| matches!(url.scheme(), "http" | "https"))
+            .ok_or(Error::BadUrl)?;
+        if cookie.is_some() && (!url.username().is_empty() || url.password().is_some()) {
+            return Err(Error::BadSetting(
+                "a Basalt server has both a `cookie_file` and a user in its URL; remove one".into(),
+            ));
+        }
+        let roots = if url.scheme() == "https" { api::tls::roots(authority) } else { Ok(Vec::new()) };
+        let roots =
+            roots.map_err(|error| Error::BadSetting(format!("cannot use `basalt.ca_cert`: {error}")))?;
+        let http = roots
+            .into_iter()
+            .fold(reqwest::Client::builder(), ClientBuilder::add_root_certificate)
+            // A redirect could lead from HTTPS to plain HTTP.
+            .redirect(Policy::none())
             .no_proxy()
             .connect_timeout(timeouts::BASALT_RPC_CONNECT)
             .read_timeout(timeouts::BASALT_RPC_READ)
             .timeout(timeouts::BASALT_RPC_TOTAL)
             .pool_max_idle_per_host(4);
-        Ok(Self { http: http.build()?, url, retries: RETRIES })
+        Ok(Self { http: http.build()?, url, cookie, retries })
+    }
+
+    /// The server's URL without its credentials, path or query, any of which may be a secret.
+    pub(super) fn name(&self) -> String {
+        self.url.origin().ascii_serialization()
+    }
+
+    fn with_cookie(&self, request: RequestBuilder) -> Result<RequestBuilder, Error> {
+        let Some(file) = &self.cookie else { return Ok(request) };
+        let unusable = |why: &dyn ToString| Error::Cookie(file.clone(), why.to_string());
+        let bytes = std::fs::read(file).map_err(|error| unusable(&error))?;
+        let text = primitives::text::decode(&bytes).map_err(|error| unusable(&error))?;
+        let (user, password) =
+            text.trim().split_once(':').ok_or_else(|| unusable(&"it does not hold USER:PASSWORD"))?;
+        Ok(request.basic_auth(user, Some(password)))
     }
 
     /// Makes the calls in one round trip. The server runs them in order, and the answers are in that order too.
@@ -86,7 +122,9 @@ impl Rpc {
             check_length(body.len())
         };
         let mut retries = 0..self.retries;
-        while let Err(error) = fetch(self.http.post(self.url.clone()).json(&calls), &mut take).await {
+        while let Err(error) =
+            fetch(self.with_cookie(self.http.post(self.url.clone()))?.json(&calls), &mut take).await
+        {
             if !matches!(error, Error::Busy) || retries.next().is_none() {
                 return Err(error);
             }
@@ -120,7 +158,7 @@ impl Rpc {
             length += bytes.len();
             check_length(length).and_then(|()| take(bytes))
         };
-        fetch(self.http.get(url), take).await
+        fetch(self.with_cookie(self.http.get(url))?, take).await
     }
 }
 

@@ -69,7 +69,7 @@ impl Client {
 
     /// A transaction's outputs, if the server has an index. It reads one block for that.
     async fn made_by(&self, txid: Txid) -> Result<Option<Scripts>, Error> {
-        let [raw] = self.rpc.calls([("getrawtransaction", json!([txid]))]).await?;
+        let [raw] = self.rpc().calls([("getrawtransaction", json!([txid]))]).await?;
         let script = |(vout, output): (_, bitcoin::TxOut)| (OutPoint::new(txid, vout), output.script_pubkey);
         Ok(transaction(&raw)?.map(|tx| (0..).zip(tx.output).map(script).collect()))
     }
@@ -79,7 +79,7 @@ impl Client {
     ///
     /// A miner can make that answer over a gigabyte long, with scripts of 10 kB. Those come back cut short, and none is Taproot.
     async fn spent_by(&self, txid: Txid, block: BlockHash) -> Result<Scripts, Error> {
-        let answer = self.rpc.abridged(("getrawtransaction", json!([txid, 2, block]))).await?;
+        let answer = self.rpc().abridged(("getrawtransaction", json!([txid, 2, block]))).await?;
         let inputs = answer.parse::<Spender>()?.vin.into_iter();
         Ok(inputs.map(|it| (OutPoint::new(it.txid, it.vout), it.prevout.script.hex)).collect())
     }

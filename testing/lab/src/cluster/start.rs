@@ -118,7 +118,7 @@ impl Cluster {
 
         let shares = HashrateScale::of(scenario);
         let (program, testing, p2p) = node_program(options, for_peers.address);
-        let source = Basalt { url: format!("http://{}", site.address), p2p };
+        let source = Basalt::one(format!("http://{}", site.address), p2p);
         let faults = if testing { opening_faults(options)? } else { Faults::default() };
         let mut nodes = Vec::new();
         let sites = sites(scenario, options, layout, &mut ports)?;
@@ -298,7 +298,8 @@ fn wire(
     let wiring = |(place, &(id, [api, p2p, operator])): (usize, &(NodeId, [Site; 3]))| {
         let bootstrap = managed::bootstrap(place, &founders, &producers);
         let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
-        let basalt = Basalt { url: format!("{}/?client={place}", basalt.url), ..basalt.clone() };
+        let basalt =
+            Basalt { url: format!("{}/?client={place}", basalt.url.all()[0]).into(), ..basalt.clone() };
         let elections =
             node::config::Elections { self_vote: true, self_vote_seconds: scenario.self_vote_seconds };
         (

@@ -13,6 +13,7 @@ use primitives::{BasaltHeight, Sats, VBytes};
 use super::*;
 
 mod conditions;
+mod failover;
 mod no_index;
 mod peer_port;
 mod reclaims;

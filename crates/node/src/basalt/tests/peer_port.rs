@@ -78,7 +78,7 @@ async fn blocks_come_by_the_port_for_peers_and_by_rest_while_it_is_mute_hung_or_
     };
     let mend = async || {
         wire.carries.send_replace(true);
-        client.peer.as_ref().unwrap().connected().await;
+        client.servers.in_use().peer.as_ref().unwrap().connected().await;
         assert!(comes_by_the_port().await);
     };
 
@@ -97,7 +97,7 @@ async fn a_block_too_large_for_a_message_comes_by_rest_and_the_connection_stays(
     let directory = tempfile::tempdir().unwrap();
     let (url, port) = start_with(100_000, &directory).await;
     let client = Client::new(&url, Some(port)).unwrap();
-    let peer = client.peer.as_ref().unwrap();
+    let peer = client.servers.in_use().peer.as_ref().unwrap();
     peer.connected().await;
 
     let first = block(&client, 0, None).await;
@@ -113,7 +113,7 @@ async fn a_block_with_an_emergency_payout_comes_with_its_witness_by_rest_and_bes
     let directory = tempfile::tempdir().unwrap();
     let (url, port) = start_with(1, &directory).await;
     let (by_rest, by_port) = (Client::new(&url, None).unwrap(), Client::new(&url, Some(port)).unwrap());
-    by_port.peer.as_ref().unwrap().connected().await;
+    by_port.servers.in_use().peer.as_ref().unwrap().connected().await;
     let controls = control::Client::new(url["http://".len()..].parse().unwrap(), "test").unwrap();
     let funding = controls.faucet(vec![output(COIN); 2], None).await.unwrap();
     controls.mine(1).await.unwrap();

@@ -1,0 +1,86 @@
+//! The `[basalt]` part of a node's settings.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+/// The Basalt servers that this node's operator trusts. A list of cookie files or ports is in the order of the URLs, with `""` for none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// The RPC URLs, the preferred one first, such as `http://127.0.0.1:8332`. Each may include `user:password@`.
+    pub url: PerServer<String>,
+    /// Bitcoin Core's `.cookie`, in place of a password. It is read for each call, since Core replaces it at every start.
+    #[serde(default, skip_serializing_if = "PerServer::is_empty")]
+    pub cookie_file: PerServer<PathBuf>,
+    /// A PEM file with the only certificate authorities to trust for `https://` URLs. The default is the system's.
+    pub ca_cert: Option<PathBuf>,
+    /// The same server's `HOST:PORT` for peers. Blocks are fetched there without their witnesses, which is far quicker.
+    // With sites 80 ms apart, it cut a full block's fetch from 397-584 ms to 82-84 ms, and the p99 signing wait from 943-1,198 ms
+    // to 489-633 ms. The wait in blocks did not improve. It is off because it needs a second port, and has never met a real
+    // Bitcoin Core. Set it, as deploy/node.toml does, above all if the server is far away. See journal/three-sites.md.
+    #[serde(default, skip_serializing_if = "PerServer::is_empty")]
+    pub p2p: PerServer<String>,
+}
+
+/// A setting that each server has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a string or a list of strings")]
+pub enum PerServer<T> {
+    /// The first server's.
+    One(T),
+    /// One for each server, in order.
+    Each(Vec<T>),
+}
+
+impl Settings {
+    /// One server at `url`, whose port for peers is `p2p`.
+    pub fn one(url: impl Into<String>, p2p: Option<std::net::SocketAddr>) -> Self {
+        let p2p = p2p.map(|it| it.to_string().into()).unwrap_or_default();
+        Self { url: PerServer::One(url.into()), cookie_file: PerServer::default(), ca_cert: None, p2p }
+    }
+
+    /// Resolves its relative paths against `directory`.
+    pub(crate) fn resolve(&mut self, directory: &Path) {
+        let cookies = match &mut self.cookie_file {
+            PerServer::One(path) => std::slice::from_mut(path),
+            PerServer::Each(paths) => paths,
+        };
+        for path in cookies.iter_mut().chain(&mut self.ca_cert).filter(|it| !it.as_os_str().is_empty()) {
+            *path = directory.join(&*path);
+        }
+    }
+}
+
+impl<T> PerServer<T> {
+    /// The values, in the order of the servers.
+    pub fn all(&self) -> &[T] {
+        match self {
+            Self::One(value) => std::slice::from_ref(value),
+            Self::Each(values) => values,
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.all().is_empty()
+    }
+}
+
+impl<T: Clone + Default + PartialEq> PerServer<T> {
+    /// The value for the server at `place`, unless it has none.
+    pub(super) fn of(&self, place: usize) -> Option<T> {
+        self.all().get(place).filter(|&it| *it != T::default()).cloned()
+    }
+}
+
+impl<T> Default for PerServer<T> {
+    fn default() -> Self {
+        Self::Each(Vec::new())
+    }
+}
+
+impl<T> From<T> for PerServer<T> {
+    fn from(value: T) -> Self {
+        Self::One(value)
+    }
+}

@@ -1,0 +1,144 @@
+//! The client with a list of servers, and with a cookie file.
+
+use std::time::Duration;
+
+use axum::http::{HeaderMap, StatusCode};
+use basalt::control::Condition;
+use chain::BasaltStart;
+
+use super::*;
+
+/// Servers that share their first blocks, and a client of them all.
+struct Fleet {
+    controls: Vec<control::Client>,
+    client: Client,
+    _directory: tempfile::TempDir,
+}
+
+impl Fleet {
+    /// Servers with the same number are on the same network. The client's is number 1.
+    async fn of(networks: &[u64]) -> Self {
+        let (directory, mut controls) = (tempfile::tempdir().unwrap(), Vec::new());
+        let outputs = |network| [vec![output(network * COIN)], basalt::faucet::endowment()].concat();
+        for (place, &network) in networks.iter().enumerate() {
+            let config = Config {
+                data_dir: directory.path().join(place.to_string()),
+                credential: "test".into(),
+                genesis_outputs: outputs(network),
+                ..Config::default()
+            };
+            let server = Server::bind(config).await.unwrap();
+            controls.push(control::Client::new(server.address(), "test").unwrap());
+            tokio::spawn(server.serve());
+        }
+        let url = PerServer::Each(controls.iter().map(|it| format!("http://{}", it.address())).collect());
+        let block = basalt::genesis_block(&outputs(1)).block_hash();
+        let start = Some(BasaltStart { height: BasaltHeight::ZERO, block, baton: OutPoint::null() });
+        let (settings, network) =
+            (Settings { url, ..Settings::one("", None) }, Network { start, ..Network::default() });
+        Self { controls, client: Client::of(&settings, network, 0).unwrap(), _directory: directory }
+    }
+
+    fn in_use(&self) -> usize {
+        let name = self.client.rpc().name();
+        self.controls.iter().position(|it| name.ends_with(&it.address().to_string())).unwrap()
+    }
+
+    async fn until_it_uses(&self, place: usize) {
+        let waiting = async {
+            while self.in_use() != place {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), waiting).await.expect("it moves to that server");
+    }
+}
+
+#[tokio::test]
+async fn the_next_server_takes_over_within_the_same_request_and_the_first_is_used_again_once_it_is_well() {
+    let fleet = Fleet::of(&[1, 1, 1]).await;
+    block(&fleet.client, 0, None).await;
+    assert_eq!(fleet.in_use(), 0);
+
+    fleet.controls[0].play(Condition::WarmingUp).await.unwrap();
+    block(&fleet.client, 0, None).await;
+    assert_eq!((fleet.in_use(), fleet.client.trouble(Need::Blocks)), (1, None));
+
+    fleet.controls[0].play(Condition::Healthy).await.unwrap();
+    fleet.until_it_uses(0).await;
+}
+
+#[tokio::test]
+async fn a_server_that_is_behind_or_on_a_rival_tip_is_not_used_until_its_chain_is_longer() {
+    let fleet = Fleet::of(&[1, 1]).await;
+    fleet.controls[0].faucet(vec![output(COIN)], None).await.unwrap();
+    fleet.controls[0].mine(2).await.unwrap();
+    block(&fleet.client, 0, None).await;
+    fleet.controls[0].play(Condition::WarmingUp).await.unwrap();
+
+    for _ in 0..3 {
+        assert!(matches!(fetch(&fleet.client, 0, None).await, Fetched::Unreachable));
+        assert!(fleet.client.height().await.is_err());
+        fleet.controls[1].mine(1).await.unwrap();
+    }
+    block(&fleet.client, 3, None).await;
+}
+
+#[tokio::test]
+async fn a_server_of_another_network_is_not_used_although_it_is_first_and_its_chain_is_longer() {
+    let fleet = Fleet::of(&[2, 1]).await;
+    fleet.controls[0].mine(5).await.unwrap();
+    block(&fleet.client, 0, None).await;
+    assert_eq!(fleet.in_use(), 1);
+
+    fleet.controls[1].play(Condition::WarmingUp).await.unwrap();
+    assert!(matches!(fetch(&fleet.client, 0, None).await, Fetched::Unreachable));
+}
+
+#[tokio::test]
+async fn a_server_that_answers_is_left_when_it_has_no_estimate_or_gets_no_blocks() {
+    let fleet = Fleet::of(&[1, 1, 1]).await;
+    block(&fleet.client, 0, None).await;
+
+    fleet.controls[0].play(Condition::NoEstimate).await.unwrap();
+    fleet.until_it_uses(1).await;
+    fleet.controls[2].mine(1).await.unwrap();
+    fleet.until_it_uses(2).await;
+}
+
+#[tokio::test]
+async fn the_cookie_is_read_again_after_core_has_replaced_it() {
+    let answer = async |headers: HeaderMap| match headers["authorization"] == "Basic X19jb29raWVfXzpuZXc=" {
+        true => Ok(axum::Json(json!([{"id": 0, "result": 7}]))),
+        false => Err(StatusCode::UNAUTHORIZED),
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, directory) =
+        (format!("http://{}", listener.local_addr().unwrap()), tempfile::tempdir().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let cookie = directory.path().join(".cookie");
+    let settings = Settings { cookie_file: cookie.clone().into(), ..Settings::one(url, None) };
+    let client = Client::of(&settings, Network::default(), 0).unwrap();
+
+    assert!(client.height().await.unwrap_err().to_string().contains(".cookie"));
+    std::fs::write(&cookie, "__cookie__:old").unwrap();
+    assert!(matches!(client.height().await, Err(Error::WrongPassword)));
+    std::fs::write(&cookie, "__cookie__:new\r\n").unwrap();
+    assert_eq!(client.height().await.unwrap(), BasaltHeight(7));
+}
+
+#[test]
+fn settings_that_cannot_be_meant_are_refused_by_name() {
+    for (text, cause) in [
+        ("url = []", "`basalt.url`"),
+        ("url = 'http://127.0.0.1:1'\np2p = ['', 'localhost:2']", "`basalt.url`"),
+        ("url = 'http://127.0.0.1:1'\np2p = 'localhost'", "`basalt.p2p`"),
+        ("url = 'http://user:hunter2@127.0.0.1:1'\ncookie_file = 'cookie'", "`cookie_file`"),
+        ("url = 'https://127.0.0.1:1'\nca_cert = 'missing.pem'", "`basalt.ca_cert`"),
+        ("url = ['http://127.0.0.1:1', 'user:hunter2@127.0.0.1:2']", "URL must look like"),
+    ] {
+        let error =
+            Client::of(&toml::from_str(text).unwrap(), Network::default(), 0).err().unwrap().to_string();
+        assert!(error.contains(cause) && !error.contains("hunter2"), "{error}");
+    }
+}
