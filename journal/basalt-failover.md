@@ -23,7 +23,8 @@ It is not. Lookups of deposits do not pass through the books, and a backup on an
 Among those servers it prefers one that has reached the best height of the previous survey, then one that has not failed for ten seconds, then one with a fee estimate, then one with sound settings, and then the first in the list.
 Comparing with the previous survey keeps a block that reaches the backup a moment sooner from moving the node. The ten seconds matter for a server that passes the survey and fails the real calls, as a pruned one does.
 
-A fetch is abandoned as soon as the choice changes. Otherwise a hung server would hold it for ten seconds, twice as long as a node trusts its view of Basalt.
+A fetch is abandoned as soon as the choice changes. Otherwise a hung server would hold it for ten seconds, twice as long as a node trusts its view of Basalt. Other calls that are under way do wait out those ten seconds.
+When we hung a device's first server, it moved within 3 s, and each of 24 requests for its status said `ready`.
 
 ## Costs and limits
 
