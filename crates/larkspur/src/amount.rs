@@ -1,5 +1,6 @@
 //! Amounts as people type and read them: always with a unit, and never with a guess at what a dot or a comma means.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -27,14 +28,91 @@ impl FromStr for Amount {
     }
 }
 
-fn with_unit(text: &str) -> Result<Sats, String> {
+pub(crate) fn unit_named(name: &str) -> Option<Denomination> {
+    match name.to_lowercase().as_str() {
+        "btc" | "bitcoin" | "bitcoins" => Some(Denomination::Bitcoin),
+        "sat" | "sats" | "satoshi" | "satoshis" => Some(Denomination::Satoshi),
+        _ => None,
+    }
+}
+
+/// The number and its unit. The text must name the unit unless that is `given`.
+fn parts(text: &str, given: Option<Denomination>) -> Result<(&str, Denomination), String> {
     let number = text.trim_matches(char::is_alphabetic);
-    let unit = match text.replacen(number, "", 1).to_lowercase().as_str() {
-        "btc" | "bitcoin" | "bitcoins" => Denomination::Bitcoin,
-        "sat" | "sats" | "satoshi" | "satoshis" => Denomination::Satoshi,
-        _ => return Err("give the unit, btc or sat, as in 0.05btc or 5000000sat".into()),
+    let name = text.replacen(number, "", 1);
+    match if name.is_empty() { given } else { unit_named(&name) } {
+        None => Err("give the unit, btc or sat, as in 0.05btc or 5000000sat".into()),
+        Some(unit) if given.is_some_and(|it| it != unit) => Err("its column has another unit".into()),
+        Some(unit) => Ok((number.trim(), unit)),
+    }
+}
+
+fn with_unit(text: &str) -> Result<Sats, String> {
+    parts(text, None).and_then(|(number, unit)| value(number, unit))
+}
+
+/// The decimal mark, a dot or a comma, that a spreadsheet must be using for this cell to be an amount.
+pub(crate) fn decimal_mark(cell: &str, given: Option<Denomination>) -> Option<char> {
+    let (number, unit) = parts(cell, given).ok()?;
+    let last = number.chars().rfind(|it| ".,".contains(*it))?;
+    if number.contains(other_mark(last)) || !is_in_thousands(number.split(last)) {
+        return Some(last);
+    }
+    // No number has two decimal marks, and no satoshi has a fraction.
+    let is_grouped =
+        number.matches(last).count() > 1 || unit == Denomination::Satoshi && !number.ends_with("000");
+    is_grouped.then(|| other_mark(last))
+}
+
+/// Reads a spreadsheet's cell, whose column may have a unit. `marks` are the decimal marks that the column's cells show.
+pub(crate) fn in_cell(
+    cell: &str,
+    given: Option<Denomination>,
+    marks: &BTreeSet<char>,
+) -> Result<Sats, String> {
+    if !cell.contains(|it: char| it.is_ascii_digit()) {
+        return Err("that is not a number".into());
+    }
+    let (number, unit) = parts(cell, given)?;
+    if number.contains(['e', 'E']) {
+        let exact = without_exponent(number)
+            .ok_or("a spreadsheet may have rounded that; format the column to show every digit");
+        return value(&exact?, unit);
+    }
+    let of_column = marks.first().copied().filter(|_| marks.len() == 1);
+    // Other cells never make thousands of BTC of this one, since it may have been typed by hand.
+    let of_column = of_column.filter(|&mark| unit == Denomination::Satoshi || number.contains(mark));
+    let Some(mark) = decimal_mark(cell, given).or(of_column) else {
+        if number.contains('.') && marks.contains(&',') {
+            return Err("that is ambiguous, since a dot may mark thousands in this file; write it without one, or with more decimals".into());
+        }
+        return value(number, unit);
     };
-    let amount = bitcoin::Amount::from_str_in(&ungrouped(number.trim(), unit)?, unit);
+    let (whole, fraction) = number.split_once(mark).unwrap_or((number, "0"));
+    if whole.contains(other_mark(mark)) && !is_in_thousands(whole.split(other_mark(mark)))
+        || fraction.contains(['.', ','])
+    {
+        return Err("the digits are not in groups of three".into());
+    }
+    value(&format!("{}.{fraction}", whole.replace(other_mark(mark), "")), unit)
+}
+
+/// Spreadsheets and Python write 0.00005 as `5E-05` unasked, and exactly. A column that is formatted so has only three digits,
+/// which is too few from 0.00001 up.
+fn without_exponent(number: &str) -> Option<String> {
+    let (mantissa, exponent) = number.split_once(['e', 'E'])?;
+    let (whole, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
+    let place = exponent.strip_prefix('-')?.parse::<usize>().ok().filter(|it| (5..=8).contains(it))?;
+    let may_be_rounded = place == 5 && fraction.len() == 2 && number.contains('E');
+    (whole.len() == 1 && !may_be_rounded).then(|| format!("0.{whole:0>place$}{fraction}"))
+}
+
+fn other_mark(mark: char) -> char {
+    if mark == '.' { ',' } else { '.' }
+}
+
+fn value(number: &str, unit: Denomination) -> Result<Sats, String> {
+    let amount = bitcoin::Amount::from_str_in(&ungrouped(number, unit)?, unit);
     let amount = amount.map_err(|error| format!("{:#}", anyhow::Error::from(error)))?;
     if amount > bitcoin::Amount::MAX_MONEY {
         return Err("that is more than 21 million BTC; check the unit".into());
@@ -71,7 +149,7 @@ fn ungrouped(number: &str, unit: Denomination) -> Result<String, String> {
     }
 }
 
-fn is_in_thousands<'a>(mut groups: impl Iterator<Item = &'a str>) -> bool {
+pub(crate) fn is_in_thousands<'a>(mut groups: impl Iterator<Item = &'a str>) -> bool {
     groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && !first.starts_with('0'))
         && groups.all(|group| group.len() == 3)
 }

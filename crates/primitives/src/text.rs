@@ -29,7 +29,7 @@ pub fn compact(text: &str) -> String {
 }
 
 /// White space, or a character that web pages and chat programs insert and do not show.
-fn is_blank(character: char) -> bool {
+pub fn is_blank(character: char) -> bool {
     character.is_whitespace()
         || matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}')
 }

@@ -1,10 +1,24 @@
 //! An exchange that pays lists, signs with a cold key, and reconciles its books.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::process::Stdio;
+
+use api::{ErrorCode, PageQuery, RequestsQuery};
 use primitives::Bech32Key;
 use serde_json::{Value, json};
 
 use crate::exchange::restart_with_index;
-use crate::network::{Network, RECIPIENT};
+use crate::http::answer;
+use crate::network::{NODES, Network, Process, RECIPIENT, until};
+use crate::reruns::{MINERS, id_of, restore_elsewhere, withdrawals_made};
+
+/// Order N pays 10,000 + N sat.
+fn write_list(network: &Network, orders: Range<u64>, more: &str) {
+    let rows =
+        String::from_iter(orders.map(|order| format!("order-{order},{RECIPIENT},{}\n", 10_000 + order)));
+    network.write("list.csv", &format!("reference,address,amount (sat)\n{rows}{more}"));
+}
 
 async fn wallet(network: &Network, command: &str) -> Result<Value, api::Error> {
     let command = format!("wallet {}", command.replace('@', RECIPIENT));
@@ -13,6 +27,160 @@ async fn wallet(network: &Network, command: &str) -> Result<Value, api::Error> {
 
 fn column(rows: &Value, field: &str) -> Value {
     rows.as_array().unwrap().iter().map(|row| row[field].clone()).collect()
+}
+
+#[tokio::test]
+async fn each_row_is_paid_once_although_the_command_and_every_node_are_killed_and_two_machines_run_it() {
+    let mut network = Network::running().await;
+    restore_elsewhere(&network).await;
+    write_list(&network, 0..1_200, "");
+    let start = |network: &Network, key: &str| {
+        let mut command = network.command(&["wallet", "pay", "list.csv", "--yes", "--wait", "--key", key]);
+        Process::start(&mut command, &network.path(&format!("{key}.log")))
+    };
+    MINERS.into_iter().for_each(|miner| network.kill(miner));
+    let (killed, mut survivor) = (start(&network, "wallet.key"), start(&network, "restored.key"));
+    until("all are sent", async || network.read("restored.key.log").contains("1200 submitted").then_some(()))
+        .await;
+    drop(killed);
+    NODES[..4].iter().for_each(|device| network.kill(device));
+    NODES.into_iter().for_each(|node| network.start(node));
+
+    assert!(survivor.succeeds().await, "{}", network.read("restored.key.log"));
+
+    let again = wallet(&network, "pay list.csv").await.unwrap();
+    assert_eq!(
+        (column(&again, "state"), withdrawals_made(&network).await),
+        (json!(vec!["paid"; 1_200]), 1_200)
+    );
+    assert_eq!(again[1_199]["request"]["withdrawal"]["amount"], 11_199);
+}
+
+#[tokio::test]
+async fn a_list_pays_nothing_if_one_row_is_wrong_or_its_owner_does_not_agree_and_skips_what_is_paid_or_cancelled()
+ {
+    let network = Network::running().await;
+    let numbered = wallet(&network, "withdraw 10000sat @ --reference order-0 --nonce 0").await.unwrap();
+    wallet(&network, "withdraw 10001sat @ --reference order-1 --nonce 1 --max-fee 1sat").await.unwrap();
+    wallet(&network, "withdraw 77000sat @ --reference rent").await.unwrap();
+    wallet(&network, "cancel --reference order-1 --wait").await.unwrap();
+    wallet(&network, "cancel --reference order-2 --wait").await.unwrap();
+    let vault =
+        answer(async || network.client("device-1").vault().await).await.unwrap().addresses.remove(0).address;
+
+    for (row, cause) in [
+        (format!("rent,{RECIPIENT},78000"), "line 6: the reference rent already names another payment"),
+        (format!("gift,{vault},78000"), "line 6: that is the vault's own address"),
+        (format!("all,{RECIPIENT},1000000000"), "to spend"),
+    ] {
+        write_list(&network, 0..4, &row);
+        let refusal = wallet(&network, "pay list.csv --yes").await.expect_err(cause);
+        assert!(refusal.message.contains(cause), "{refusal:?}");
+    }
+    write_list(&network, 0..4, "");
+    let unasked = network.command(&["wallet", "pay", "list.csv"]).stdin(Stdio::null()).output().unwrap();
+    let said = String::from_utf8(unasked.stderr).unwrap();
+    assert!(said.contains("10003 sat, by 1 of them") && said.contains("did not agree"), "{said}");
+    assert_eq!(wallet(&network, "status --reference order-3").await.unwrap_err().code, ErrorCode::NotFound);
+
+    let (succeeded, said) =
+        network.output(network.command(&["wallet", "pay", "list.csv", "--yes", "--wait", "--json"])).await;
+
+    let rows: Value =
+        serde_json::from_str(said.lines().find(|it| it.starts_with('[')).expect(&said)).unwrap();
+    assert_eq!(
+        (succeeded, column(&rows, "state")),
+        (false, json!(["paid", "cancelled", "cancelled", "paid"]))
+    );
+    assert_eq!((&rows[0]["id"], withdrawals_made(&network).await), (&numbered["id"], 3));
+}
+
+#[tokio::test]
+async fn a_key_that_never_meets_a_node_pays_a_list_and_cancels_a_reference() {
+    let network = Network::running().await;
+    let account = Bech32Key(network.key("wallet"));
+    std::fs::rename(network.path("wallet.key"), network.path("cold.key")).unwrap();
+    let hot = wallet(&network, "new --key hot.key").await.unwrap()["account"].take();
+    let hot = hot.as_str().unwrap();
+    write_list(&network, 0..2, &format!("refill,{hot},5000000"));
+
+    for (name, what, shown) in
+        [("list", "list.csv", "(5020001 sat)"), ("cancel", "--cancel --reference rent", "cancels")]
+    {
+        let (unsigned, signed) = (format!("{name}.unsigned"), format!("{name}.signed"));
+        wallet(&network, &format!("prepare {what} --account {account} --out {unsigned}")).await.unwrap();
+        let sign = async |key, out: &str| {
+            let sign = ["wallet", "sign", &unsigned, "--yes", "--key", key, "--out", out, "--node", ""];
+            network.output(network.command(&sign)).await
+        };
+        assert!(sign("hot.key", &signed).await.1.contains("holds another key"));
+        assert!(sign("cold.key", "cold.key").await.1.contains("already exists"));
+        let (succeeded, said) = sign("cold.key", &signed).await;
+        assert!(succeeded && said.contains(shown), "{said}");
+    }
+    network.write("forged.signed", &network.read("list.signed").replace(": 5000000", ": 6000000"));
+    assert!(
+        wallet(&network, "submit forged.signed")
+            .await
+            .unwrap_err()
+            .message
+            .contains("refill: the signature is wrong")
+    );
+
+    for _ in 0..2 {
+        let rows = wallet(&network, "submit list.signed --wait").await.unwrap();
+        assert_eq!(column(&rows, "state"), json!(["paid", "paid", "saved"]));
+    }
+    wallet(&network, "submit cancel.signed --wait").await.unwrap();
+
+    assert_eq!(
+        wallet(&network, &format!("balance --account {hot}")).await.unwrap()["saved"]["balance"],
+        5_000_000
+    );
+    assert!(
+        wallet(&network, &format!("status --reference rent --account {account}"))
+            .await
+            .unwrap_err()
+            .cancelled
+    );
+    assert_eq!(withdrawals_made(&network).await, 2);
+}
+
+#[tokio::test]
+async fn an_accounts_requests_are_listed_whether_they_wait_are_recorded_or_are_saved() {
+    let mut network = Network::running().await;
+    restart_with_index(&mut network, "device-1", true);
+    network.until("device-1", "it is ready", |status| status.reason.is_none()).await;
+    let saved = wallet(&network, "withdraw 1btc @ --reference saved --wait").await.unwrap();
+    network.kill_between_seals(["device-3", "device-4"]).await;
+    write_list(&network, 0..3, "");
+    wallet(&network, "pay list.csv --yes").await.unwrap();
+    let status =
+        network.until("device-1", "they are recorded", |status| status.withdrawals.recorded == 4).await;
+    network.until("device-1", "they are deep", |it| it.tip.height > status.tip.height.plus(20)).await;
+    let held = wallet(&network, "withdraw 1btc @ --reference held --max-fee 1sat").await.unwrap();
+
+    let (node, mut listed, mut from) = (network.client("device-1"), Vec::new(), Some(u64::MAX));
+    while from.is_some() {
+        let page = PageQuery { from, limit: Some(2) };
+        let page = answer(async || {
+            node.account_requests(network.key("wallet"), RequestsQuery::default(), page).await
+        })
+        .await
+        .unwrap();
+        listed.extend(page.items);
+        from = page.next;
+    }
+    assert_eq!((listed.len(), BTreeSet::from_iter(listed.iter().map(|it| it.id)).len()), (5, 5));
+    assert_eq!(json!([listed[0].id, listed[4].id]), json!([held["id"], saved["id"]]));
+    assert!(listed[0].what_to_do.as_ref().unwrap().contains("higher max_fee"));
+
+    for (node, count) in [("device-1", 5), ("device-2", 4)] {
+        let rows = wallet(&network, &format!("payments --node {}", network.url(node))).await.unwrap();
+        assert_eq!(column(&rows, "id"), column(&json!(listed[..count]), "id"));
+    }
+    let (_, said) = network.output(network.command(&["wallet", "payments"])).await;
+    assert!(said.contains(&format!("larkspur wallet reprice {}", id_of(&held))), "{said}");
 }
 
 #[tokio::test]

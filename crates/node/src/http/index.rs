@@ -45,6 +45,10 @@ pub(super) fn last_position(height: Height) -> u64 {
     first_position(height).saturating_add(POSITIONS_PER_BLOCK - 1)
 }
 
+pub(super) fn height_of(position: u64) -> Height {
+    Height(position / POSITIONS_PER_BLOCK)
+}
+
 /// The hash of something that can be searched for.
 pub(super) type Term = [u8; 32];
 

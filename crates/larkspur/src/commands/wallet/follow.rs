@@ -9,6 +9,7 @@ use primitives::{Bech32Key, Key};
 use super::names::Name;
 use super::progress::Progress;
 use super::references::{Use, taken_by};
+use super::spend::Payee;
 use super::{Wallet, with_retries};
 use crate::amount::Amount;
 use crate::output::{advise, explain, roughly};
@@ -164,7 +165,7 @@ fn unknown() -> api::Error {
     api::Error { what_to_do, ..api::Error::new(ErrorCode::NotFound, "this node knows no such request") }
 }
 
-fn is_done(status: &RequestStatus) -> bool {
+pub(super) fn is_done(status: &RequestStatus) -> bool {
     status.is_saved() && status.state == if status.withdrawal.is_some() { State::Paid } else { State::Saved }
 }
 
@@ -208,11 +209,7 @@ fn summary(status: &RequestStatus) -> String {
 
 /// What a request asks for. Its status says that only for a withdrawal that is recorded.
 fn terms(request: &Request) -> Vec<(&'static str, String)> {
-    let to = match &request.action {
-        Action::Withdraw { script, .. } => api::address_of(script),
-        Action::Transfer { to, .. } => Some(Bech32Key(*to).to_string()),
-        _ => None,
-    };
+    let to = Payee::of(&request.action).name();
     let rows = [
         (!request.reference.is_empty()).then(|| ("reference", request.reference.to_string())),
         to.is_some().then(|| ("amount", Amount(request.action.amount()).to_string())),

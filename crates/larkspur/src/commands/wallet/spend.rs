@@ -4,6 +4,7 @@ use std::fmt;
 
 use api::ErrorCode;
 use bitcoin::{Script, XOnlyPublicKey};
+use chain::Action;
 use primitives::{Bech32Key, Key, Sats};
 
 use crate::amount::Amount;
@@ -51,7 +52,33 @@ pub(super) struct Spend<'a> {
     pub(super) funds: Option<Sats>,
 }
 
-impl Payee<'_> {
+impl<'a> Payee<'a> {
+    pub(super) fn of(action: &'a Action) -> Self {
+        match action {
+            Action::Withdraw { script, .. } => Self::Address(script),
+            Action::Transfer { to, .. } => Self::Account(*to),
+            _ => Self::Nobody,
+        }
+    }
+
+    pub(super) fn name(self) -> Option<String> {
+        match self {
+            Self::Address(script) => Some(api::address_of(script).unwrap_or_else(|| script.to_hex_string())),
+            Self::Account(key) => Some(Bech32Key(key).to_string()),
+            Self::Nobody => None,
+        }
+    }
+
+    /// [Checks](Self::check) the payee, and that the amount is no dust.
+    pub(super) fn check_amount(self, amount: Sats) -> Result<(), api::Error> {
+        let least = self.check()?;
+        if amount < least {
+            let problem = format!("{amount} is too little: the least payment to that recipient is {least}");
+            return Err(refuse(ErrorCode::Dust, problem, "Check the amount and its unit."));
+        }
+        Ok(())
+    }
+
     /// Refuses a payee that could not spend the money, or from whom anyone could take it. Returns the least that it can be paid.
     pub(super) fn check(self) -> Result<Sats, api::Error> {
         let unfit =
@@ -76,7 +103,13 @@ impl Payee<'_> {
     }
 }
 
-impl Spend<'_> {
+impl<'a> Spend<'a> {
+    /// A request that costs the market's `fee`, with no word yet on its funds.
+    pub(super) fn of(action: &'a Action, fee: Sats) -> Self {
+        let (amount, max_fee) = (action.amount(), action.max_fee());
+        Self { to: Payee::of(action), amount, fee, max_fee, market_fee: Some(fee), funds: None }
+    }
+
     /// Checks it, and tells the owner what is about to be signed.
     pub(super) fn approve(&self, consent: Consent) -> Result<(), api::Error> {
         self.check(consent)?;
@@ -84,20 +117,10 @@ impl Spend<'_> {
         Ok(())
     }
 
-    fn check(&self, consent: Consent) -> Result<(), api::Error> {
-        let least = self.to.check()?;
-        if self.amount < least {
-            let problem =
-                format!("{} is too little: the least payment to that recipient is {least}", self.amount);
-            return Err(refuse(ErrorCode::Dust, problem, "Check the amount and its unit."));
-        }
+    pub(super) fn check(&self, consent: Consent) -> Result<(), api::Error> {
+        self.to.check_amount(self.amount)?;
         let total = self.amount.saturating_add(self.likely_fee());
-        if let Some(funds) = self.funds.filter(|&funds| funds < total) {
-            let (total, funds) = (Amount(total), Amount(funds));
-            let problem = format!("this takes {total}, fee included, and the account has {funds} to spend");
-            let advice = "Check the amount and its unit, or deposit more first.";
-            return Err(refuse(ErrorCode::InsufficientBalance, problem, advice));
-        }
+        self.funds.map_or(Ok(()), |funds| check_funds(total, funds))?;
         match self.excess().filter(|_| !consent.allow_high_fee) {
             Some(problem) => Err(refuse(ErrorCode::Other, problem, "If you mean it, add --allow-high-fee.")),
             None => Ok(()),
@@ -131,14 +154,20 @@ impl Spend<'_> {
 impl fmt::Display for Spend<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (amount, fee) = (Amount(self.amount), Amount(self.fee));
-        let to = match self.to {
-            Payee::Address(script) => api::address_of(script).unwrap_or_else(|| script.to_hex_string()),
-            Payee::Account(key) => Bech32Key(key).to_string(),
-            Payee::Nobody => return write!(f, "paying only a fee, of at most {fee}"),
-        };
+        let Some(to) = self.to.name() else { return write!(f, "paying only a fee, of at most {fee}") };
         write!(f, "paying {amount} to {to}, for a fee of {fee}")?;
         self.max_fee.map_or(Ok(()), |limit| write!(f, " now and at most {}", Amount(limit)))
     }
+}
+
+pub(super) fn check_funds(total: Sats, funds: Sats) -> Result<(), api::Error> {
+    if funds < total {
+        let (total, funds) = (Amount(total), Amount(funds));
+        let problem = format!("this takes {total}, fee included, and the account has {funds} to spend");
+        let advice = "Check the amount and its unit, or deposit more first.";
+        return Err(refuse(ErrorCode::InsufficientBalance, problem, advice));
+    }
+    Ok(())
 }
 
 /// Refuses to pay a link anything but the amount that it asks for. `paid` is `None` if that is whatever there is.

@@ -47,6 +47,8 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
         .routes(routes!(requests::withdrawals))
         .routes(routes!(search::search))
         .routes(routes!(search::account_history))
+        .routes(routes!(search::account_requests))
+        .routes(routes!(search::used_references))
         .routes(routes!(deposits::account_deposits))
         .routes(routes!(deposits::deposits))
         .routes(routes!(deposits::announce))

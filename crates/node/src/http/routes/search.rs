@@ -1,6 +1,8 @@
 //! An account's requests and history, and searches. For what is saved, the lists need the optional index.
 
-use api::{EntriesQuery, Entry, ErrorCode, Page, PageQuery, SearchQuery};
+use api::{
+    AccountRequest, EntriesQuery, Entry, ErrorCode, Page, PageQuery, References, RequestsQuery, SearchQuery,
+};
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use primitives::Bech32Key;
@@ -25,6 +27,40 @@ pub(super) async fn account_history(
     quota.spend_on(page.length())?;
     let from = page.from.into_iter().chain(last_height.map(last_position)).min();
     read(&app, move |view, index| view.history(index, key, PageQuery { from, ..page })).await
+}
+
+/// An account's own requests: those that wait in this node's mempool, and then the recorded ones, newest first.
+///
+/// Only the saved ones need `api.index`. To page, pass an answer's `next` as `from`. A request that a block records meanwhile can
+/// come twice.
+#[utoipa::path(get, path = "/accounts/{key}/requests", tag = "accounts", params(("key" = String, Path), RequestsQuery, PageQuery), responses((status = OK, body = Page<AccountRequest>)))]
+pub(super) async fn account_requests(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Path(Bech32Key(key)): Path<Bech32Key>,
+    Query(RequestsQuery { unsaved }): Query<RequestsQuery>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<AccountRequest>>> {
+    quota.spend_on(page.length().max(PageQuery::default().length()))?;
+    let index = app.index.clone();
+    let list = move |view: &View| {
+        view.account_requests(key, page, (unsaved != Some(true)).then(|| complete(view, index.as_ref())))
+    };
+    app.read(list).await?.map(Json)
+}
+
+/// Whether each of up to 1,000 references is used, by a request of the account that is recorded or waits in this node's mempool.
+///
+/// It needs no index. Another node may hold a request with a reference that this one calls unused.
+#[utoipa::path(post, path = "/accounts/{key}/references", tag = "accounts", params(("key" = String, Path)), request_body = References, responses((status = OK, body = Vec<bool>)))]
+pub(super) async fn used_references(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Path(Bech32Key(key)): Path<Bech32Key>,
+    Json(References { references }): Json<References>,
+) -> Result<Json<Vec<bool>>> {
+    quota.spend_on(references.len())?;
+    app.read_sealed(move |view| view.used_references(key, &references)).await.map(Json)
 }
 
 /// Find saved requests and deposits by reference, recipient or Basalt transaction, newest first.

@@ -1,5 +1,6 @@
 //! A read-only view of the replica at one instant, in the API's types. All of this runs on the replica's thread.
 
+mod account_requests;
 mod blocks;
 mod delay;
 mod deposit_address;

@@ -1,0 +1,221 @@
+//! Paying from a key that is never online: one wallet prepares a file, another signs it, and anyone submits the result.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use chain::{Action, DEFAULT_LIFETIME_BLOCKS, Reference, Request};
+use primitives::{Bech32Key, GenesisHash, Height, Sats};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::input::{Assent, text_of};
+use super::payment::Payment;
+use super::plan::Fees;
+use super::sheet::{self, Row};
+use crate::amount::Amount;
+use crate::commands::wallet::spend::{Consent, Payee, Spend};
+use crate::commands::wallet::{Wallet, files, names};
+use crate::output::{advise, table};
+
+#[derive(clap::Args)]
+pub(in crate::commands::wallet) struct PrepareArgs {
+    /// A list of payments, as for `pay`.
+    #[arg(required_unless_present = "reference", conflicts_with = "reference")]
+    file: Option<PathBuf>,
+    /// The reference of a single payment, in place of a list.
+    #[arg(long, value_name = "TEXT", value_parser = names::reference, requires = "single")]
+    reference: Option<Reference>,
+    /// Its recipient: a Basalt address or a Larkspur account.
+    #[arg(long, value_name = "RECIPIENT", group = "single", requires_all = ["reference", "amount"])]
+    to: Option<String>,
+    /// What the recipient gets.
+    #[arg(long, value_name = "AMOUNT", requires = "to")]
+    amount: Option<Amount>,
+    /// Prepare the cancellation of that reference instead.
+    #[arg(long, group = "single", requires = "reference")]
+    cancel: bool,
+    /// For how many days from now the requests can be recorded.
+    #[arg(long, value_name = "N", default_value_t = 7, value_parser = clap::value_parser!(u64).range(1..=365))]
+    days: u64,
+    #[command(flatten)]
+    fees: Fees,
+    /// The file to write, for `wallet sign`.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub(in crate::commands::wallet) struct SignArgs {
+    /// The file that `wallet prepare` wrote.
+    file: PathBuf,
+    /// The file to write, for `wallet submit`.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    assent: Assent,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+#[derive(clap::Args)]
+pub(in crate::commands::wallet) struct SubmitArgs {
+    /// The file that `wallet sign` wrote.
+    file: PathBuf,
+    /// Follow the payments until they are paid.
+    #[arg(long)]
+    wait: bool,
+}
+
+/// Named requests without their signatures. The machine that wrote it is not trusted, so it holds only what the signatures cover.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Unsigned {
+    genesis: GenesisHash,
+    account: Bech32Key,
+    last_height: Height,
+    payments: Vec<Draft>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Draft {
+    reference: Reference,
+    action: Action,
+}
+
+impl Wallet {
+    pub(in crate::commands::wallet) async fn prepare(&self, args: PrepareArgs) -> anyhow::Result<()> {
+        let rows = match (&args.file, args.to.zip(args.amount)) {
+            (Some(file), _) => sheet::read(&text_of(file)?)?,
+            (None, single) => {
+                let action = single.map_or(Ok(Action::Cancel), |(to, amount)| sheet::payment(&to, amount.0));
+                let action = action.map_err(|why| advise(why, "Nothing was written."))?;
+                vec![Row { line: 0, reference: args.reference.unwrap_or_default(), action }]
+            }
+        };
+        refuse_to_replace(&args.out)?;
+        let open = self.plan(rows, args.fees).await?.into_iter().filter(Payment::is_open);
+        let unsigned = Unsigned {
+            payments: open.map(|Payment { reference, action, .. }| Draft { reference, action }).collect(),
+            genesis: self.outbox().await?.network,
+            account: Bech32Key(self.owner()?),
+            last_height: self.last_height().await?.plus((args.days - 1) * DEFAULT_LIFETIME_BLOCKS),
+        };
+        let next = "On the machine with the key, run `larkspur wallet sign` on that file.";
+        self.write(&args.out, &unsigned, unsigned.payments.len(), next)
+    }
+
+    /// It calls no node.
+    pub(in crate::commands::wallet) fn sign_file(&self, args: &SignArgs) -> anyhow::Result<()> {
+        let unsigned: Unsigned = serde_json::from_str(&text_of(&args.file)?)
+            .with_context(|| format!("{} is not a file from `wallet prepare`", args.file.display()))?;
+        let secret = self.secret()?;
+        if unsigned.account.0 != secret.key() {
+            let problem = format!(
+                "these payments are from {}, and {} holds another key",
+                unsigned.account,
+                self.key_file.display()
+            );
+            return Err(
+                advise(problem, "Nothing was signed. Name that account's key file with --key.").into()
+            );
+        }
+        refuse_to_replace(&args.out)?;
+        unsigned.payments.iter().try_for_each(|it| it.check(args.consent))?;
+        unsigned.show()?;
+        args.assent.ask("Sign these payments?")?;
+        let Unsigned { genesis, last_height, payments, .. } = unsigned;
+        let sign =
+            |Draft { reference, action }| Request::named(genesis, &secret, reference, action, last_height);
+        let signed = Vec::from_iter(payments.into_iter().map(sign));
+        self.write(
+            &args.out,
+            &signed,
+            signed.len(),
+            "On any machine with a node, run `larkspur wallet submit` on that file.",
+        )
+    }
+
+    /// It needs no key, since the file names the account.
+    pub(in crate::commands::wallet) async fn submit(mut self, args: &SubmitArgs) -> anyhow::Result<()> {
+        let requests: Vec<Request> = serde_json::from_str(&text_of(&args.file)?)
+            .with_context(|| format!("{} is not a file from `wallet sign`", args.file.display()))?;
+        let Some(first) = requests.first() else {
+            return Err(advise("the file has no payments", "").into());
+        };
+        let (account, network) = (*self.watched.insert(first.account), self.outbox().await?.network);
+        for request in &requests {
+            let problem = match request.clone().check(network) {
+                Err(why) => format!("payment {}: {why}", request.reference),
+                Ok(_) if request.account == account && request.nonce().is_none() => continue,
+                Ok(_) => "the file must hold only named requests of one account".into(),
+            };
+            return Err(advise(problem, "Nothing was sent.").into());
+        }
+        let mut payments = Vec::from_iter(requests.into_iter().map(Payment::of));
+        self.survey(&self.own_account().await?, &mut payments).await?;
+        self.deliver_all(&mut payments, args.wait).await
+    }
+
+    fn write(&self, file: &Path, contents: &impl Serialize, count: usize, next: &str) -> anyhow::Result<()> {
+        let text = serde_json::to_string_pretty(contents)? + "\n";
+        let written = File::create_new(file)
+            .and_then(|mut it| it.write_all(text.as_bytes()).and_then(|()| it.sync_all()));
+        written.with_context(|| format!("writing {}", file.display()))?;
+        let rows =
+            [("wrote", file.display().to_string()), ("payments", count.to_string()), ("", next.into())];
+        self.output.show(&json!({"file": file, "payments": count}), &rows)
+    }
+}
+
+/// The file could be a key.
+fn refuse_to_replace(file: &Path) -> anyhow::Result<()> {
+    if files::exists(file)? {
+        return Err(
+            advise(format!("{} already exists", file.display()), "Name another file with --out.").into()
+        );
+    }
+    Ok(())
+}
+
+impl Draft {
+    /// The chain sets the fee, so only its limit can be judged here.
+    fn check(&self, consent: Consent) -> Result<(), api::Error> {
+        let checked = match self.action {
+            Action::Withdraw { .. } | Action::Transfer { .. } | Action::Cancel
+                if !self.reference.is_empty() =>
+            {
+                Spend::of(&self.action, Sats::ZERO).check(consent)
+            }
+            _ => Err(advise(chain::RequestError::CannotBeNamed, "Nothing was signed.")),
+        };
+        checked
+            .map_err(|it| api::Error { message: format!("payment {}: {}", self.reference, it.message), ..it })
+    }
+}
+
+impl Unsigned {
+    fn show(&self) -> std::io::Result<()> {
+        let row = |Draft { reference, action }: &Draft| {
+            let to = Payee::of(action).name().unwrap_or_else(|| "nobody: this cancels the reference".into());
+            let max_fee = action.max_fee().map_or("fixed".into(), |it| it.to_string());
+            [reference.to_string(), to, Amount(action.amount()).to_string(), max_fee]
+        };
+        table(std::io::stderr(), ["reference", "to", "amount", "most fee"], self.payments.iter().map(row))?;
+        let sum = |part: fn(&Action) -> Sats| {
+            Amount(self.payments.iter().map(|it| part(&it.action)).fold(Sats::ZERO, Sats::saturating_add))
+        };
+        eprintln!("\nfrom         {}", self.account);
+        eprintln!("network      {}", self.genesis);
+        eprintln!("last height  {}", self.last_height.0);
+        eprintln!("payments     {}", self.payments.len());
+        eprintln!("total        {}", sum(Action::amount));
+        eprintln!(
+            "fees         at most {}, besides those that are fixed",
+            sum(|it| it.max_fee().unwrap_or_default())
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! Getting a list's signed requests to the node, and following them.
+
+use std::time::Duration;
+
+use api::{ClientError, ErrorCode, Outcome, State, Status};
+
+use super::payment::Payment;
+use super::report::{report, tally};
+use crate::commands::wallet::follow::is_done;
+use crate::commands::wallet::progress::Progress;
+use crate::commands::wallet::send::with_advice;
+use crate::commands::wallet::{Wallet, with_retries};
+use crate::output::explain;
+
+/// Small enough that a node which has no room checks few signatures in vain.
+const BATCH: usize = 500;
+/// The longest pause between two looks, if no block comes.
+const PAUSE: Duration = Duration::from_secs(3);
+/// Without `--wait`, the command gives up after this many looks in which the node had no room and none was being made.
+const IDLE_LOOKS: usize = 20;
+
+impl Wallet {
+    /// Ends once the node has every payment or has refused it. With `wait` it goes on until they are paid, and sends again any that is lost.
+    pub(super) async fn deliver_all(&self, payments: &mut [Payment], wait: bool) -> anyhow::Result<()> {
+        let (mut progress, mut last, mut idle) = (Progress::new(), None, 0);
+        loop {
+            match self.advance(payments, &mut last).await {
+                Ok(()) => progress.show(Some(tenths(payments)), tally(payments)),
+                Err(error) if wait && error.downcast_ref().is_some_and(ClientError::is_transient) => {
+                    progress.show(None, format!("still trying: {}", explain(&error).message));
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+                Err(error) => {
+                    let advice = "Some payments may have been made. Run the same command again, with any node; that pays none twice.";
+                    return Err(with_advice(&error, advice));
+                }
+            }
+            let is_moving = payments.iter().any(|it| it.standing() == "submitted");
+            idle = if is_moving { 0 } else { idle + 1 };
+            let has_ended = |it: &Payment| {
+                it.refusal.as_ref().is_some_and(|it| !it.retryable) || it.status.as_ref().is_some_and(is_done)
+            };
+            let is_over = match wait {
+                true => payments.iter().all(has_ended),
+                false => idle >= IDLE_LOOKS || payments.iter().all(|it| it.standing() != "unsent"),
+            };
+            if is_over {
+                drop(progress);
+                return report(self.output, payments);
+            }
+        }
+    }
+
+    /// Waits for a block after that of the `last` status, sends what the node lacks, and looks up what may have changed.
+    async fn advance(&self, payments: &mut [Payment], last: &mut Option<Status>) -> anyhow::Result<()> {
+        let status = with_retries(async || match &last {
+            Some(last) => self.node.status_after(last.tip.hash, PAUSE).await,
+            None => self.node.status().await,
+        });
+        let status = status.await?;
+        let paid = last.insert(status).withdrawals.paid;
+        self.send_unsent(payments).await?;
+        let may_have_changed = |it: &&mut Payment| match &it.status {
+            Some(status) if status.is_saved() => {
+                !is_done(status) && status.withdrawal.as_ref().is_some_and(|it| it.seq.0 < paid)
+            }
+            _ => it.is_sent,
+        };
+        self.look_up(payments.iter_mut().filter(may_have_changed).collect()).await
+    }
+
+    /// It stops when the node has no more room, which a block will make.
+    async fn send_unsent(&self, payments: &mut [Payment]) -> anyhow::Result<()> {
+        let mut unsent = Vec::from_iter(
+            payments.iter_mut().filter(|it| !it.is_sent && it.is_open() && it.signed.is_some()),
+        );
+        for batch in unsent.chunks_mut(BATCH) {
+            let requests = Vec::from_iter(batch.iter().filter_map(|it| it.signed.clone()));
+            let outcomes = with_retries(async || self.node.submit_batch(&requests).await).await?;
+            for (payment, outcome) in batch.iter_mut().zip(outcomes) {
+                let Outcome::Refused(refusal) = outcome else {
+                    (payment.is_sent, payment.refusal) = (true, None);
+                    continue;
+                };
+                // The request that has won may be this very payment, which the owner must not take for one that was not made.
+                let id = payment.id;
+                if refusal.code == ErrorCode::ReferenceUsed || refusal.is_final {
+                    self.meet_rival(&self.own_account().await?, payment).await?;
+                }
+                if payment.id == id {
+                    (payment.refusal, payment.status) = (Some(refusal), None);
+                }
+            }
+            if batch.iter().any(|it| it.refusal.as_ref().is_some_and(|it| it.code == ErrorCode::Busy)) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// How many tenths of the list are sent, saved and paid. A log gets a line only when these change.
+fn tenths(payments: &[Payment]) -> [usize; 3] {
+    let reached =
+        |state| payments.iter().filter(|it| it.status.as_ref().is_some_and(|it| it.state >= state)).count();
+    [State::Submitted, State::Saved, State::Paid].map(|state| 10 * reached(state) / payments.len().max(1))
+}

@@ -1,0 +1,70 @@
+//! One payment of a list, and where it stands.
+
+use api::{RequestStatus, State};
+use chain::{Action, Reference, Request};
+use primitives::{Key, RequestId};
+
+use super::sheet::Row;
+
+pub(super) struct Payment {
+    /// Its line in the list, or 0.
+    pub(super) line: u64,
+    pub(super) reference: Reference,
+    pub(super) action: Action,
+    /// That of the named request, unless one with a nonce has made the payment already.
+    pub(super) id: RequestId,
+    pub(super) signed: Option<Request>,
+    /// Whether the node has all that it needs of this payment, as far as we know.
+    pub(super) is_sent: bool,
+    pub(super) status: Option<RequestStatus>,
+    pub(super) refusal: Option<api::Error>,
+}
+
+impl Payment {
+    pub(super) fn new(account: Key, Row { line, reference, action }: Row) -> Self {
+        let id = action.named_id(account, &reference);
+        Self { line, reference, action, id, signed: None, is_sent: false, status: None, refusal: None }
+    }
+
+    pub(super) fn of(request: Request) -> Self {
+        let row = Row { line: 0, reference: request.reference.clone(), action: request.action.clone() };
+        let unsigned = Self::new(request.account, row);
+        Self { id: request.id(), signed: Some(request), ..unsigned }
+    }
+
+    /// Whether a signature for it could still be of use.
+    pub(super) fn is_open(&self) -> bool {
+        self.refusal.as_ref().is_none_or(|it| it.retryable)
+            && !self.status.as_ref().is_some_and(RequestStatus::is_saved)
+    }
+
+    pub(super) fn is_held_up(&self) -> bool {
+        self.status.as_ref().is_some_and(|it| it.waiting.is_some())
+    }
+
+    /// Whether the account's available balance has yet to pay for it.
+    pub(super) fn needs_funds(&self) -> bool {
+        self.is_open() && (self.status.is_none() || self.is_held_up())
+    }
+
+    pub(super) fn standing(&self) -> &'static str {
+        match (&self.refusal, &self.status) {
+            (Some(refusal), _) if refusal.cancelled => "cancelled",
+            (Some(refusal), _) if !refusal.is_transient() => "refused",
+            (_, None) => "unsent",
+            (_, Some(status)) => standing(status),
+        }
+    }
+}
+
+/// A request's state in one word. In an emergency, a payment that is not saved counts as recorded.
+pub(in crate::commands::wallet) fn standing(status: &RequestStatus) -> &'static str {
+    match status.state {
+        State::Submitted if status.waiting.is_some() => "held",
+        State::Submitted => "submitted",
+        State::Pending if status.is_saved() => "pending",
+        State::Paid if status.is_saved() => "paid",
+        State::Saved => "saved",
+        _ => "recorded",
+    }
+}

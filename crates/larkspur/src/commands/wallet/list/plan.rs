@@ -1,0 +1,167 @@
+//! Checking every payment of a list against the node, before anything is signed.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use api::{Account, MAX_PAGE};
+use chain::Action;
+use primitives::Sats;
+
+use super::payment::Payment;
+use super::problems::Problems;
+use super::report::tally;
+use super::sheet::Row;
+use crate::amount::Amount;
+use crate::commands::wallet::progress::Progress;
+use crate::commands::wallet::references::{Use, asks_for, taken_by};
+use crate::commands::wallet::spend::{Consent, Payee, Spend, check_funds, pays_the_vault};
+use crate::commands::wallet::{Wallet, with_retries};
+
+/// What the owner will pay in fees.
+#[derive(Clone, Copy, clap::Args)]
+pub(super) struct Fees {
+    /// The most that each withdrawal may be charged. The default is twice the present fee. To raise it, run the command again.
+    #[arg(long, value_name = "AMOUNT")]
+    max_fee: Option<Amount>,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+impl Wallet {
+    /// Finds which rows are paid already, prices the rest, and shows the owner the totals.
+    pub(super) async fn plan(&self, rows: Vec<Row>, fees: Fees) -> anyhow::Result<Vec<Payment>> {
+        // The balance is read first, or the requests of a second run at the same time would count twice against it.
+        let account = self.own_account().await?;
+        let mut payments = Vec::from_iter(rows.into_iter().map(|row| Payment::new(account.key, row)));
+        self.survey(&account, &mut payments).await?;
+        self.rule_out_vaults(&payments).await?;
+        let (fee, max_fee) = self.price_all(&mut payments, fees).await?;
+
+        let new = Vec::from_iter(payments.iter().filter(|it| it.needs_funds()));
+        let amount = new.iter().map(|it| it.action.amount()).fold(Sats::ZERO, Sats::saturating_add);
+        check_funds(amount.saturating_add(fee), account.available)?;
+        eprintln!("the list   {}", tally(&payments));
+        eprintln!("to pay     {}, by {} of them", Amount(amount), new.len());
+        eprintln!("fees       {} now, and at most {}", Amount(fee), Amount(max_fee));
+        eprintln!("available  {}", Amount(account.available));
+        Ok(payments)
+    }
+
+    /// Learns where each payment stands. It fails if a reference names some other payment.
+    pub(super) async fn survey(&self, account: &Account, payments: &mut [Payment]) -> anyhow::Result<()> {
+        let (outbox, count) = (self.outbox().await?, payments.len());
+        let (mut problems, mut progress) = (Problems::default(), Progress::new());
+        for (index, batch) in payments.chunks_mut(MAX_PAGE).enumerate() {
+            progress.live(format!("checked {} of {count} payments", index * MAX_PAGE));
+            let references = Vec::from_iter(batch.iter().map(|it| it.reference.clone()));
+            let used =
+                with_retries(async || self.node.used_references(account.key, references.clone()).await)
+                    .await?;
+            let made =
+                batch.iter_mut().zip(&used).filter_map(|(payment, &is_used)| is_used.then_some(payment));
+            self.look_up(made.collect()).await?;
+            for (payment, is_used) in batch.iter_mut().zip(used).filter(|(it, _)| it.status.is_none()) {
+                if !problems.are_enough()
+                    && (is_used || outbox.numbered_with(account.key, &payment.reference)?.is_some())
+                    && let Some(conflict) = self.meet_rival(account, payment).await?
+                {
+                    problems.add(payment.line, conflict.message);
+                }
+            }
+        }
+        Ok(problems.into_result()?)
+    }
+
+    /// Settles a payment whose reference has gone to a request with another id. That may be the same payment under a nonce, or its
+    /// cancellation. If it is neither, the result says so.
+    pub(super) async fn meet_rival(
+        &self,
+        account: &Account,
+        payment: &mut Payment,
+    ) -> anyhow::Result<Option<api::Error>> {
+        if payment.action == Action::Cancel {
+            return Ok(None);
+        }
+        match self.use_of(account, &payment.reference, None).await? {
+            Use::Made(same) | Use::Open(same) if asks_for(&same, &payment.action) => {
+                (payment.id, payment.signed, payment.refusal) = (same.id(), Some(same), None);
+                self.look_up(vec![payment]).await?;
+            }
+            Use::Made(other) if other.action == Action::Cancel => payment.refusal = Some(taken_by(&other)),
+            Use::Made(other) => return Ok(Some(taken_by(&other))),
+            Use::Cancelled(error) => payment.refusal = Some(error),
+            Use::Unused | Use::Open(_) => {}
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn look_up(&self, mut payments: Vec<&mut Payment>) -> anyhow::Result<()> {
+        for batch in payments.chunks_mut(MAX_PAGE) {
+            let ids = Vec::from_iter(batch.iter().map(|it| it.id));
+            let statuses = with_retries(async || self.node.requests(ids.clone()).await).await?;
+            for (payment, status) in batch.iter_mut().zip(statuses) {
+                payment.is_sent = status.as_ref().is_some_and(|it| payment.is_sent || it.waiting.is_none());
+                payment.status = status;
+            }
+        }
+        Ok(())
+    }
+
+    async fn rule_out_vaults(&self, payments: &[Payment]) -> anyhow::Result<()> {
+        let taproot = Vec::from_iter(payments.iter().filter_map(|it| match &it.action {
+            Action::Withdraw { script, .. } if it.needs_funds() && script.is_p2tr() => {
+                Some((it.line, script))
+            }
+            _ => None,
+        }));
+        let mut problems = Problems::default();
+        if !taproot.is_empty() {
+            let sets = with_retries(async || self.node.committees().await).await?;
+            let vaults = BTreeSet::from_iter(sets.into_iter().map(|it| it.script));
+            for (line, _) in taproot.into_iter().filter(|(_, script)| vaults.contains(*script)) {
+                problems.add(line, pays_the_vault().message);
+            }
+        }
+        Ok(problems.into_result()?)
+    }
+
+    /// Sets each open withdrawal's maximum fee. Returns what those that need funds cost now, and the most that they can.
+    async fn price_all(&self, payments: &mut [Payment], fees: Fees) -> anyhow::Result<(Sats, Sats)> {
+        let (mut prices, mut problems) = (BTreeMap::new(), Problems::default());
+        let (mut now, mut at_most) = (Sats::ZERO, Sats::ZERO);
+        for payment in payments.iter_mut().filter(|it| it.is_open()) {
+            // A fee depends only on the length of the script, or on whether the account exists.
+            let kind = match Payee::of(&payment.action) {
+                Payee::Address(script) => (script.len(), None),
+                Payee::Account(key) => (0, Some(key)),
+                Payee::Nobody => (0, None),
+            };
+            let (fee, market_fee, offer) = match prices.entry(kind) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(unknown) => {
+                    let Spend { fee, market_fee, .. } = self.price(&payment.action).await?;
+                    let offer = match &payment.action {
+                        Action::Withdraw { script, amount, .. } => {
+                            self.max_fee(fees.max_fee, *amount, script).await?
+                        }
+                        _ => fee,
+                    };
+                    *unknown.insert((fee, market_fee, offer))
+                }
+            };
+            if let Action::Withdraw { max_fee, .. } = &mut payment.action {
+                *max_fee = offer;
+            }
+            if let Err(refusal) =
+                (Spend { market_fee, ..Spend::of(&payment.action, fee) }).check(fees.consent)
+            {
+                problems.add(payment.line, format!("{}, which needs --allow-high-fee", refusal.message));
+            }
+            if payment.needs_funds() {
+                (now, at_most) = (now.saturating_add(fee.min(offer)), at_most.saturating_add(offer));
+            }
+        }
+        problems.into_result()?;
+        Ok((now, at_most))
+    }
+}

@@ -1,0 +1,33 @@
+//! What is wrong with a list, by line, so that its owner can correct all of it at once.
+
+use crate::output::advise;
+
+const SHOWN: usize = 20;
+
+#[derive(Default)]
+pub(super) struct Problems(Vec<(u64, String)>);
+
+impl Problems {
+    /// Line 0 stands for a payment that comes from no line.
+    pub(super) fn add(&mut self, line: u64, why: impl ToString) {
+        self.0.push((line, why.to_string()));
+    }
+
+    /// Whether a slow search for more would show the owner nothing new.
+    pub(super) fn are_enough(&self) -> bool {
+        self.0.len() > SHOWN
+    }
+
+    pub(super) fn into_result(mut self) -> Result<(), api::Error> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        self.0.sort();
+        let describe = |(line, why): &(u64, String)| {
+            if *line == 0 { why.clone() } else { format!("line {line}: {why}") }
+        };
+        let mut lines = Vec::from_iter(self.0.iter().take(SHOWN).map(describe));
+        lines.extend(self.are_enough().then(|| "More rows are wrong too".into()));
+        Err(advise(lines.join(".\n"), "This run has paid nothing. Correct that, and run it again."))
+    }
+}

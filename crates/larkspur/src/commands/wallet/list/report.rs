@@ -1,0 +1,63 @@
+//! Telling the owner what has become of a list.
+
+use std::collections::BTreeMap;
+
+use api::RequestStatus;
+use chain::Reference;
+use primitives::RequestId;
+use serde::Serialize;
+
+use super::payment::Payment;
+use crate::output::{Output, advise};
+
+/// A payment as programs get it.
+#[derive(Serialize)]
+struct Entry<'a> {
+    reference: &'a Reference,
+    id: RequestId,
+    state: &'static str,
+    request: Option<&'a RequestStatus>,
+    error: Option<&'a api::Error>,
+}
+
+/// Such as "3 payments: 2 paid, 1 held".
+pub(super) fn tally(payments: &[Payment]) -> String {
+    let mut counts = BTreeMap::<_, usize>::new();
+    payments.iter().for_each(|it| *counts.entry(it.standing()).or_default() += 1);
+    let counts = Vec::from_iter(counts.into_iter().map(|(standing, count)| format!("{count} {standing}")));
+    let plural = if payments.len() == 1 { "" } else { "s" };
+    format!("{} payment{plural}: {}", payments.len(), counts.join(", "))
+}
+
+/// It fails, after it has shown them all, unless every payment is paid or with the node.
+pub(super) fn report(output: Output, payments: &[Payment]) -> anyhow::Result<()> {
+    let entries = Vec::from_iter(payments.iter().map(|it| Entry {
+        reference: &it.reference,
+        id: it.id,
+        state: it.standing(),
+        request: it.status.as_ref(),
+        error: it.refusal.as_ref(),
+    }));
+    let trouble = |it: &Entry| {
+        let held = || Some(&it.request?.waiting.as_ref()?.message);
+        let why = it.error.map(|it| &it.message).or_else(held)?;
+        Some(("", format!("{} is {}: {why}.", it.reference, it.state)))
+    };
+    let mut rows = Vec::from_iter(entries.iter().filter_map(trouble));
+    rows.push(("", format!("{}.", tally(payments))));
+    if payments.iter().any(Payment::is_open) {
+        rows.push((
+            "",
+            "To follow them, run the same command with --wait, or `larkspur wallet payments`.".into(),
+        ));
+    }
+    output.show(&entries, &rows)?;
+    match payments.iter().filter(|it| it.status.is_none()).count() {
+        0 => Ok(()),
+        count => {
+            let advice = "Running the same command again pays nothing twice. Give a payment a new reference only if it is cancelled.";
+            Err(advise(format!("the node has not taken {count} of the {} payments", payments.len()), advice)
+                .into())
+        }
+    }
+}

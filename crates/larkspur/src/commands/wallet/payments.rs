@@ -1,0 +1,93 @@
+//! Lists an account's requests, and says what to do about those that are held up.
+
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+
+use api::{AccountRequest, ErrorCode, MAX_PAGE, PageQuery, RequestsQuery, WaitingCause};
+
+use super::list::standing;
+use super::{Wallet, with_retries};
+use crate::output::{name_of, table};
+
+#[derive(clap::Args)]
+pub(super) struct Args {
+    /// How many of the newest saved requests to show, after all that are not saved yet.
+    #[arg(long, value_name = "N", default_value_t = 20)]
+    saved: usize,
+}
+
+impl Wallet {
+    pub(super) async fn payments(&self, args: &Args) -> anyhow::Result<()> {
+        let requests = self.own_requests(args.saved).await?;
+        if self.output.json || requests.is_empty() {
+            return self
+                .output
+                .show(&requests, &[("", "This node lists no request of this account.".into())]);
+        }
+        let row = |it: &AccountRequest| {
+            let name = it.reference.clone().or(it.nonce.map(|nonce| format!("(nonce {nonce})")));
+            let to = it.to.clone().unwrap_or_else(|| format!("({})", name_of(it.kind)));
+            [
+                name.unwrap_or_default(),
+                standing(&it.status).into(),
+                it.amount.to_string(),
+                to,
+                it.id.to_string(),
+            ]
+        };
+        table(io::stdout(), ["reference", "state", "amount", "to", "id"], requests.iter().map(row))?;
+        let mut said = BTreeSet::new();
+        for advice in requests.iter().filter_map(advice).filter(|it| said.insert(it.clone())) {
+            writeln!(io::stdout(), "\n{advice}")?;
+        }
+        Ok(())
+    }
+
+    /// Newest first.
+    async fn own_requests(&self, mut saved: usize) -> anyhow::Result<Vec<AccountRequest>> {
+        let (account, query) = (self.owner()?, RequestsQuery { unsaved: Some(saved == 0) });
+        let (mut requests, mut ids, mut from) = (Vec::new(), BTreeSet::new(), None);
+        loop {
+            let page = PageQuery { from, limit: Some(MAX_PAGE) };
+            let page =
+                match with_retries(async || self.node.account_requests(account, query, page).await).await {
+                    Err(error) if error.code() == Some(ErrorCode::NoIndex) => {
+                        eprintln!(
+                            "This node keeps no index, so it lists only the requests that are not saved yet."
+                        );
+                        break;
+                    }
+                    page => page?,
+                };
+            from = page.next;
+            // One that is recorded between two pages comes twice.
+            for request in page.items.into_iter().filter(|it| ids.insert(it.id)) {
+                let Some(left) = saved.checked_sub(request.status.is_saved().into()) else {
+                    from = None;
+                    break;
+                };
+                saved = left;
+                requests.push(request);
+            }
+            if from.is_none() {
+                break;
+            }
+        }
+        // The node lists those in its mempool in no useful order.
+        requests.sort_by_key(|it| {
+            (it.status.height.is_some(), it.status.height.is_none().then(|| (it.nonce, it.reference.clone())))
+        });
+        Ok(requests)
+    }
+}
+
+fn advice(request: &AccountRequest) -> Option<String> {
+    let (id, waiting) = (request.id, request.status.waiting.as_ref()?);
+    let remedy = match waiting.cause {
+        WaitingCause::EarlierRequest => return Some(format!("Some are held because {}.", waiting.message)),
+        WaitingCause::FeeTooLow => format!("\n  offer more    larkspur wallet reprice {id}"),
+        _ => String::new(),
+    };
+    let name = request.reference.clone().unwrap_or_else(|| id.to_string());
+    Some(format!("{name} is held: {}.{remedy}\n  take it back  larkspur wallet cancel {id}", waiting.message))
+}

@@ -1,0 +1,119 @@
+//! An account's requests, from the mempool, the unsealed blocks and the index.
+//!
+//! All three share the index's positions. A request only moves down that order as it advances, so paging never misses one.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use api::{AccountRequest, Page, PageQuery, WaitingCause};
+use chain::{Action, Block, Reference, Request};
+use primitives::{Bech32Key, Height, Key, RequestId};
+
+use super::View;
+use super::queue::Queue;
+use super::search::kind_of;
+use crate::http::error::Result;
+use crate::http::index::{self, Index, Item};
+
+/// The lowest position of a request in the mempool. The highest still fits a JavaScript number.
+const WAITING: u64 = 1 << 52;
+/// How many unsealed blocks a page may read. There are thousands in an emergency.
+const BLOCKS_PER_PAGE: u64 = 16;
+
+impl View<'_> {
+    pub(in crate::http) fn used_references(&self, key: Key, references: &[Reference]) -> Vec<bool> {
+        let waiting = BTreeSet::from_iter(self.chain.pending_of(key).filter_map(Request::reference_key));
+        let is_used =
+            |it: &Reference| waiting.contains(&it.key(key)) || self.chain.records_reference(key, it);
+        references.iter().map(is_used).collect()
+    }
+
+    /// Newest first. `index` is `None` if the saved ones are not wanted. If it is an error, only a page that starts among them fails.
+    pub(in crate::http) fn account_requests(
+        &self,
+        key: Key,
+        page: PageQuery,
+        index: Option<Result<&Index>>,
+    ) -> Result<Page<AccountRequest>> {
+        let (from, last_saved) =
+            (page.from.unwrap_or(u64::MAX), index::last_position(self.chain.sealed().height));
+        let (mut requests, after) = self.unsaved_requests(key, from, page.length());
+        let next = match index {
+            _ if after > last_saved => Some(after),
+            None => None,
+            Some(Err(lack)) if from <= last_saved => return Err(lack),
+            Some(Err(_)) => Some(after),
+            Some(Ok(index)) => {
+                let mut positions = index.positions(index::account_term(key), after);
+                let items =
+                    positions.by_ref().take(page.length() - requests.len()).filter_map(|it| index.item(it));
+                requests.extend(items.filter_map(|(_, item, _)| match item {
+                    Item::Request(request) if request.account == key => Some(request),
+                    _ => None,
+                }));
+                positions.next()
+            }
+        };
+        let queue = self.queue();
+        Ok(Page { items: requests.iter().filter_map(|it| describe(&queue, it)).collect(), next })
+    }
+
+    /// Up to `limit` of them, and the position at which to go on.
+    fn unsaved_requests(&self, key: Key, from: u64, limit: usize) -> (Vec<Request>, u64) {
+        let waiting = self.chain.pending_of(key).filter(|_| from >= WAITING);
+        let mut waiting = Vec::from_iter(waiting.map(|it| (waiting_position(it.id()), it)));
+        waiting.sort_by_key(|&(position, _)| Reverse(position));
+        let waiting = waiting.into_iter().map(|(position, it)| (position, it.clone()));
+
+        let top = index::height_of(from).min(self.chain.tip().height);
+        let below = top.minus(BLOCKS_PER_PAGE).max(self.chain.sealed().height);
+        let blocks = (below.next().0..=top.0).rev().filter_map(|height| self.chain.block_at(Height(height)));
+        let recorded = blocks.flat_map(|Block { header, body, .. }| {
+            let first = index::first_position(header.height) + body.credits.len() as u64;
+            body.requests.into_iter().enumerate().rev().map(move |(place, it)| (first + place as u64, it))
+        });
+
+        let mut all = waiting.chain(recorded).filter(|(position, it)| *position <= from && it.account == key);
+        let requests = all.by_ref().take(limit).map(|(_, it)| it).collect();
+        (requests, all.next().map_or(from.min(index::last_position(below)), |(position, _)| position))
+    }
+}
+
+fn waiting_position(RequestId([a, b, c, d, e, f, ..]): RequestId) -> u64 {
+    WAITING + u64::from_be_bytes([0, 0, a, b, c, d, e, f])
+}
+
+fn describe(queue: &Queue, request: &Request) -> Option<AccountRequest> {
+    let status = queue.request(request.id())?;
+    Some(AccountRequest {
+        id: status.id,
+        kind: kind_of(&request.action),
+        reference: (!request.reference.is_empty()).then(|| request.reference.to_string()),
+        nonce: request.nonce(),
+        last_height: request.last_height(),
+        to: match &request.action {
+            Action::Withdraw { script, .. } => api::address_of(script),
+            Action::Transfer { to, .. } => Some(Bech32Key(*to).to_string()),
+            _ => None,
+        },
+        amount: request.action.amount(),
+        max_fee: request.action.max_fee(),
+        what_to_do: status.waiting.as_ref().map(|it| advice(it.cause).into()),
+        status,
+    })
+}
+
+fn advice(cause: WaitingCause) -> &'static str {
+    match cause {
+        WaitingCause::FeeTooLow => {
+            "Wait for the fee to fall, sign it again with a higher max_fee, or cancel it."
+        }
+        WaitingCause::InsufficientBalance => "Deposit more, or cancel it.",
+        WaitingCause::EarlierRequest => {
+            "Send, reprice or cancel the request with the account's first unused nonce."
+        }
+        WaitingCause::Duplicate => "Look up the other request with its reference. This one will pay nobody.",
+        WaitingCause::OwnBlock => "Wait until this node mines a block.",
+        WaitingCause::Other => "Remove the cause, or cancel it.",
+    }
+}
