@@ -26,6 +26,8 @@ def fees_by_block(run):
                 fees[request["id"]] = 0 if is_own and request["place"] == 0 else params["account_fee"]
             elif request["kind"] in ("vote", "approve", "stamp"):
                 fees[request["id"]] = 0
+            elif request["kind"] == "watch":
+                fees[request["id"]] = max(request["fee"], params["transfer_fee"])
             else:
                 payee = request["transfer"]["to"] if "transfer" in request else request["account"]
                 fees[request["id"]] = params["transfer_fee"] + (payee not in accounts) * params["account_fee"]

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, needed, weight_of
 from encoding import key_of, unhex
 from reader.op_returns import read_memo
+from reader.watches import price_of_addresses
 
 COMMITTEE_SIZE, CONNECTORS = 20, 7
 
@@ -17,6 +18,7 @@ class Ledger:
     def __init__(self, genesis, params, blocks):
         self.params = params
         self.balance = Counter({key_of(text): sats for text, sats in genesis["accounts"]})
+        self.watched = Counter()
         self.opening = sum(self.balance.values())
         self.nonce, self.advance, self.fees = Counter(), Counter(), 0
         # Each account's (height, nonce, balance), whenever one changed.
@@ -67,6 +69,10 @@ class Ledger:
             return max(params.transfer_fee, (rate * (17 + len(request.script) // 2) + 999) // 1000)
         if request.kind == "transfer":
             return params.transfer_fee + (0 if request.to in self.balance else params.account_fee)
+        if request.kind == "watch":
+            bought = self.watched[request.watch.epoch]
+            self.watched[request.watch.epoch] += request.watch.addresses()
+            return max(request.watch_fee, params.transfer_fee + price_of_addresses(bought, request.watch.addresses()))
         return params.transfer_fee if request.kind in ("cancel", "duplicate") else 0
 
 

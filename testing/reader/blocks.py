@@ -1,11 +1,12 @@
 """Larkspur's blocks. Keys and hashes are in hex."""
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .basalt import Outpoint
 from .encoding import Reader, digest
 from .requests import Request
+from .watches import Sighting, Watch, within_quotas
 
 # By the `version` in genesis, whether the first block must have the extension.
 STARTS_EXTENDED = {3: False, 4: True}
@@ -74,9 +75,12 @@ class Credit:
 class Extension:
     """The part of a body that follows the rewind."""
 
+    watches: list[Watch] = field(default_factory=list)
+    sightings: list[Sighting] = field(default_factory=list)
+
     @staticmethod
     def read(reader: Reader) -> "Extension":
-        return Extension()
+        return Extension(reader.borsh_list(Watch.read), reader.borsh_list(Sighting.read))
 
 
 @dataclass
@@ -127,6 +131,8 @@ def format_errors(version: int, chain: Iterable[Block]) -> Iterator[tuple[Block,
             yield block, "has bytes or flags that mean nothing"
         elif must_extend and block.extension is None:
             yield block, "lacks the extension"
+        elif block.extension and not within_quotas(block.extension.watches, block.extension.sightings, block.basalt_height):
+            yield block, "has watches or sightings beyond its quota"
         else:
             yield block, None
         must_extend = must_extend or block.extension is not None

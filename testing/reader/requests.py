@@ -4,8 +4,9 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from .encoding import Reader, borsh_bytes, digest, le, prefixed
+from .watches import Watch
 
-KINDS = ("transfer", "withdraw", "advertise", "cancel", "vote", "approve", "stamp")
+KINDS = ("transfer", "withdraw", "advertise", "cancel", "vote", "approve", "stamp", "watch")
 CANCEL = b"\3"
 # Either may stand before an action.
 NAMED, DUPLICATE = 128, 129
@@ -64,6 +65,8 @@ class Request:
     script: str | None = None
     keep: int | None = None
     change: DeviceChange | None = None
+    watch: Watch | None = None
+    watch_fee: int = 0
 
     @staticmethod
     def read(reader: Reader) -> "Request":
@@ -100,3 +103,5 @@ class Request:
                 reader.take(68)  # The proof and the voters' epoch.
             case "stamp":
                 reader.take(8)
+            case "watch":
+                self.watch, self.watch_fee = Watch.read(reader), reader.number(8)

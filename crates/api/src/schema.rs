@@ -1,7 +1,7 @@
 //! Describes [`chain::Request`] for the OpenAPI document. A test holds the two to the same JSON.
 
 use bitcoin::ScriptBuf;
-use primitives::{Height, Key, Sats, Signature};
+use primitives::{Epoch, Height, Key, Sats, Signature};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -56,6 +56,36 @@ pub enum Action {
     },
     /// Only uses up its nonce and its reference, so that no other request with either can be recorded.
     Cancel,
+    /// Has every node look for payments to some deposit addresses, which may be another account's.
+    Watch {
+        /// The addresses.
+        watch: Watch,
+        /// Exactly what the account pays. It must reach the price of those addresses.
+        fee: Sats,
+    },
+}
+
+/// Some of one account's deposit addresses at one signer set.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Watch {
+    /// The signer set.
+    pub epoch: Epoch,
+    /// Whose addresses they are, `lark1…`.
+    #[serde(with = "primitives::as_bech32")]
+    pub account: Key,
+    /// The fee limit that they state.
+    pub max_fee: Sats,
+    /// Their customer numbers. With none, it is the account's plain address.
+    pub customers: Option<Customers>,
+}
+
+/// A range of customer numbers.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Customers {
+    /// The lowest.
+    pub first: u32,
+    /// The highest.
+    pub last: u32,
 }
 
 /// An advertised key's consent to being replaced.
@@ -103,7 +133,14 @@ mod tests {
     #[test]
     fn the_documented_request_is_the_one_that_the_chain_reads() {
         let (network, secret) = (GenesisHash([7; 32]), SecretKey::from_seed(b"account"));
+        let watch = chain::Watch {
+            epoch: Epoch(1),
+            account: secret.key(),
+            max_fee: Sats(2),
+            customers: Some((3..=4).into()),
+        };
         for request in [
+            Request::sign(network, &secret, 0, chain::Action::Watch { watch, fee: Sats(5) }),
             Request::transfer(network, &secret, 0, secret.key(), Sats(1)),
             Request::sign(
                 network,

@@ -90,4 +90,6 @@ pub enum EntryKind {
     Approve,
     /// A device's stamp, which it makes after each start.
     Stamp,
+    /// The purchase of a watch.
+    Watch,
 }

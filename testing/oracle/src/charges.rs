@@ -64,6 +64,9 @@ impl Charges {
                     (RequestKind::Vote | RequestKind::Approve | RequestKind::Stamp, _) => {
                         (Sats::ZERO, Sats::ZERO)
                     }
+                    (RequestKind::Watch, _) => {
+                        (Sats::ZERO, request.fee.unwrap_or_default().max(params.transfer_fee))
+                    }
                     (RequestKind::Advertise, _) => (Sats::ZERO, params.account_fee),
                     (RequestKind::Cancel | RequestKind::Duplicate | RequestKind::Transfer, None) => {
                         (Sats::ZERO, params.transfer_fee)

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use primitives::{Height, Sats};
 
-use super::{device_change, turnout};
+use super::{device_change, turnout, watches};
 use crate::state::{State, UsedReferences};
 use crate::types::{Action, Genesis, Request, RequestError, Tariff};
 
@@ -72,6 +72,9 @@ impl Admission<'_> {
     ) -> Result<Sats, RequestError> {
         match &request.action {
             Action::Transfer { .. } | Action::Withdraw { .. } | Action::Cancel | Action::Duplicate(_) => {}
+            Action::Watch { watch, fee } => {
+                watches::check_fee(&self.genesis.params, self.state, watch, *fee)?
+            }
             Action::Vote { keep, closing } => {
                 turnout::check_vote(self.state, request.account, *keep, *closing)?
             }

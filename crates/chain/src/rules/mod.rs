@@ -8,6 +8,7 @@ pub mod lottery;
 pub(crate) mod seal;
 pub(crate) mod turnout;
 mod validate;
+pub(crate) mod watches;
 
 pub(crate) use admit::Admission;
 pub(crate) use execute::{Executor, Parent};

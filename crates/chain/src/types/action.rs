@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::device_change::DeviceProposal;
 use super::reference::Reference;
+use super::watch::Watch;
 
 /// Bounds the decoder. No recipient that can be paid takes more than 35 bytes.
 const MAX_SCRIPT_BYTES: usize = 60;
@@ -72,6 +73,13 @@ pub enum Action {
         /// A random number that the process drew when it started.
         run: u64,
     },
+    /// Has every node look for payments to some deposit addresses, which may be another account's.
+    Watch {
+        /// The addresses.
+        watch: Watch,
+        /// Exactly what the account pays into the reserve. It must reach the price of those addresses.
+        fee: Sats,
+    },
     /// How a block records a request that has a nonce and repeats a reference. It costs and does what a cancellation
     /// does, so the account's later requests can follow. Nobody signs it: the signature is that of the action inside.
     Duplicate(#[borsh(deserialize_with = "read_signed")] Box<Action>) = DUPLICATE,
@@ -101,6 +109,7 @@ impl Action {
             | Self::Vote { .. }
             | Self::Approve { .. }
             | Self::Stamp { .. }
+            | Self::Watch { .. }
             | Self::Duplicate(_) => Digest::of("payment-id", &(account, nonce, self)),
         };
         RequestId(digest.0)
@@ -147,6 +156,7 @@ impl Action {
             | Self::Vote { .. }
             | Self::Approve { .. }
             | Self::Stamp { .. }
+            | Self::Watch { .. }
             | Self::Duplicate(_) => Sats::ZERO,
         }
     }

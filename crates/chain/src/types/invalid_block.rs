@@ -22,6 +22,9 @@ pub enum InvalidBlock {
     /// A miner could go back to rules under which a reference is paid twice.
     #[error("it lacks the extension, which its chain already has")]
     NoExtension,
+    /// They cost their producer nothing, so the work that they cause must be bounded.
+    #[error("it holds a free watch or a sighting that it has no right to")]
+    OverQuota,
     /// Only genesis has height zero.
     #[error("its height is not one more than its parent's")]
     WrongHeight,

@@ -15,8 +15,10 @@ mod request_error;
 mod rig;
 mod seal;
 mod seal_error;
+mod sighting;
 mod tariff;
 mod turnout;
+mod watch;
 
 pub use action::{Action, Replaced, duplicate_id};
 pub use block::{
@@ -27,7 +29,7 @@ pub use credit::{
     Credit, MAX_UNDONE_CREDITS, Peg, Rewind, deposit_memo, deposit_memo_len, memo_amounts, memo_entries,
 };
 pub use device_change::{ApprovedChange, DeviceChange, DeviceProposal};
-pub use extension::Extension;
+pub use extension::{Extension, MAX_BLOCK_SIGHTINGS, MAX_BLOCK_WATCHES, MAX_BURIED_HEIGHTS};
 pub use genesis::{BasaltStart, CHAIN_VERSION, Genesis, GenesisError, OLDEST_CHAIN_VERSION, first_vault};
 pub use invalid_block::InvalidBlock;
 pub use params::{BURIED_DEPTH, DAY_SLOTS, Params, SAVED_DEPTH};
@@ -42,5 +44,7 @@ pub use seal::{
     precommit_digest,
 };
 pub use seal_error::{Never, NotYet, SealError};
+pub use sighting::{Sighted, Sighting};
 pub use tariff::Tariff;
 pub use turnout::Turnout;
+pub use watch::{Customers, MAX_EPOCHS_AHEAD, Watch, price_of_addresses};

@@ -276,7 +276,14 @@ impl Request {
             Action::Transfer { amount: Sats::ZERO, .. } => return Err(RequestError::NothingToTransfer),
             // Somebody must be able to spend it.
             Action::Transfer { to, .. } if !to.is_valid() => return Err(RequestError::RecipientIsNoKey),
+            Action::Watch { watch, .. } if watch.addresses() == 0 => {
+                return Err(RequestError::NothingToWatch);
+            }
+            Action::Watch { watch, .. } if !watch.account.is_valid() => {
+                return Err(RequestError::RecipientIsNoKey);
+            }
             Action::Transfer { .. }
+            | Action::Watch { .. }
             | Action::Advertise { replaces: None }
             | Action::Cancel
             | Action::Vote { .. }

@@ -1,6 +1,6 @@
 //! Why a request is not taken, in words for the person who sent it.
 
-use primitives::{Height, Key, Sats};
+use primitives::{Epoch, Height, Key, Sats};
 
 /// Why a request cannot be recorded on top of one node's chain. A block that holds such a request is invalid.
 ///
@@ -128,6 +128,23 @@ pub enum RequestError {
     /// The stamp is a stranger's, or a device's second in one block.
     #[error("only a device can stamp a block, and only once")]
     NeedlessStamp,
+    /// A watch's range of customers is empty.
+    #[error("a watch's last customer number must not be below its first")]
+    NothingToWatch,
+    /// Nobody can buy up the cheap addresses of a distant epoch.
+    #[error("a watch can be bought for no later set than that of {latest}")]
+    WatchTooFarAhead {
+        /// The last epoch that is for sale.
+        latest: Epoch,
+    },
+    /// The price rises as watches are bought for the same epoch.
+    #[error("the watch now costs {price}, and offers {fee}")]
+    WatchUnderpaid {
+        /// What it offers.
+        fee: Sats,
+        /// The least that it would have to.
+        price: Sats,
+    },
     /// A balance or a nonce would not fit in 64 bits.
     #[error("the request would overflow an account")]
     Overflow,
@@ -146,6 +163,7 @@ impl RequestError {
             self,
             Self::BadSignature
                 | Self::NothingToTransfer
+                | Self::NothingToWatch
                 | Self::RecipientIsNoKey
                 | Self::NonStandardRecipient
                 | Self::Dust { .. }

@@ -69,6 +69,7 @@ impl Tariff {
             }
             Action::Cancel | Action::Duplicate(_) => params.transfer_fee,
             Action::Advertise { .. } => params.account_fee,
+            Action::Watch { fee, .. } => *fee,
             // Votes and approvals are free, because funding a member's key could reveal who holds it.
             Action::Vote { .. } | Action::Approve { .. } => Sats::ZERO,
             // A device holds no money.

@@ -41,7 +41,13 @@ fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
             requests,
             orphans: vec![orphan; orphans],
             rewind: Some(rewind(MAX_UNDONE_CREDITS).into()),
-            ..Body::default()
+            extension: Some(
+                chain::Extension {
+                    watches: vec![crate::watches::watch(0, 7..=7); chain::MAX_BLOCK_WATCHES],
+                    sightings: vec![crate::watches::sighting(0); chain::MAX_BLOCK_SIGHTINGS],
+                }
+                .into(),
+            ),
         };
         net.block(&net.genesis.header(), 0, body)
     };

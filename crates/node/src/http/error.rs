@@ -86,6 +86,9 @@ impl From<RequestError> for HttpError {
             | RequestError::KeyInUse
             | RequestError::NotAnApprover
             | RequestError::NeedlessStamp
+            | RequestError::NothingToWatch
+            | RequestError::WatchTooFarAhead { .. }
+            | RequestError::WatchUnderpaid { .. }
             | RequestError::StaleApproval
             | RequestError::Overflow => ErrorCode::InvalidRequest,
         };

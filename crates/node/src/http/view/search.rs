@@ -145,6 +145,7 @@ pub(super) fn kind_of(action: &Action) -> EntryKind {
         Action::Vote { .. } => EntryKind::Vote,
         Action::Approve { .. } => EntryKind::Approve,
         Action::Stamp { .. } => EntryKind::Stamp,
+        Action::Watch { .. } => EntryKind::Watch,
     }
 }
 

@@ -1,0 +1,71 @@
+//! Reading the watches and the sightings that the best chain records.
+
+use primitives::{BasaltHeight, Epoch, Height, Sats, SecretKey};
+use vault::SignerSet;
+
+use super::Chain;
+use crate::rules::watches;
+use crate::state::tables::WATCHES_AND_SIGHTINGS;
+use crate::types::{Block, Body, Extension, Header, RequestError, Sighting, Watch};
+
+/// What one block records about deposit addresses.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AddressRecords {
+    /// The block's height.
+    pub height: Height,
+    /// The Basalt height that was buried when it was made.
+    pub basalt_height: BasaltHeight,
+    /// Its free and its paid watches.
+    pub watches: Vec<Watch>,
+    /// Its sightings, true or false.
+    pub sightings: Vec<Sighting>,
+}
+
+impl Chain {
+    /// The first block above `after` on the best chain that records a watch or a sighting. It need not be sealed.
+    pub fn next_address_records(&self, after: Height) -> Option<Height> {
+        WATCHES_AND_SIGHTINGS.scan(&*self.store, &after.next(), 1).pop()
+    }
+
+    /// What that block and the later ones record.
+    pub fn address_records(&self, after: Height) -> impl Iterator<Item = AddressRecords> {
+        let heights =
+            std::iter::successors(self.next_address_records(after), |&it| self.next_address_records(it));
+        heights.map_while(|height| {
+            let block = self.block_at(height)?;
+            let (watches, basalt_height) = (block.body.watches().collect(), block.header.basalt_height);
+            Some(AddressRecords {
+                height,
+                basalt_height,
+                watches,
+                sightings: block.body.extension?.sightings,
+            })
+        })
+    }
+
+    /// Adds to a block that was built on the tip the first of these free watches and sightings that it has room for, and signs it again.
+    pub fn with_address_records(
+        &self,
+        Block { header, body, .. }: Block,
+        owner: &SecretKey,
+        watches: impl IntoIterator<Item = Watch>,
+        sightings: impl IntoIterator<Item = Sighting>,
+    ) -> Block {
+        let has_set = |epoch| self.tip_state.set_of(epoch).is_some();
+        let body = Body {
+            extension: Some(Extension::fill(watches, sightings, header.basalt_height, has_set).into()),
+            ..body
+        };
+        Block::sign(self.network(), Header { body: body.digest(), ..header }, body, owner)
+    }
+
+    /// The signer set of `epoch`, if its election is sealed. It need never have taken office.
+    pub fn sealed_set(&self, epoch: Epoch) -> Option<&SignerSet> {
+        self.sealed_state.set_of(epoch)
+    }
+
+    /// The least fee for which the next block would record a watch of so many `addresses`.
+    pub fn watch_price(&self, epoch: Epoch, addresses: u64) -> Result<Sats, RequestError> {
+        watches::price(&self.genesis.params, &self.tip_state, epoch, addresses)
+    }
+}
