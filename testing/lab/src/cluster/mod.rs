@@ -4,6 +4,7 @@
 
 pub mod cores;
 mod faults;
+mod first_release;
 pub(crate) mod founding;
 mod ids;
 mod keyring;

@@ -23,7 +23,7 @@ use super::ports::Ports;
 use super::process::Group;
 use super::running::ACCEPTANCE_LOG;
 use super::service::{DATA_DIR, Program, Service};
-use super::{Cluster, Keyring, NodeBinary, NodeId, Options, Past};
+use super::{Cluster, Keyring, NodeBinary, NodeId, Options, Past, first_release};
 use crate::scenario::{FeeMarket, OPENING_MARKET_RATE, Scenario};
 
 const BASALT_DIR: &str = "basalt";
@@ -129,6 +129,7 @@ impl Cluster {
             past.map(|past| past.give_to_node(&service)).transpose()?;
             nodes.push(ManagedNode::new(id, service, wiring, keyring, (&keys, shares))?);
         }
+        first_release::adapt(options, &mut genesis, &mut nodes)?;
         let soon = crate::time::now() + time_to_start(scenario, &genesis, nodes.len()).into();
         genesis.start_ms = layout.map_or(soon, |layout| layout.start);
         let genesis = past.map_or(Ok(genesis), Past::genesis)?;
