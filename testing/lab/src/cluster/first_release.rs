@@ -25,6 +25,7 @@ pub(super) fn adapt(
     genesis.version = chain::OLDEST_CHAIN_VERSION;
     for node in nodes.iter_mut().filter(|node| node.service.is_here()) {
         fs::write(node.service.dir.join("signing.key.founding"), "")?;
+        node.change(|config| config.faults.machine_memory = None)?;
     }
     Ok(())
 }

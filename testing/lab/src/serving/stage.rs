@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use api::{MAX_PAGE, Outcome, RequestStatus, SyncState};
 use hyper::Uri;
 use primitives::{Height, Sats};
+use serde::de::IgnoredAny;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -67,6 +68,7 @@ impl<'a> Stage<'a> {
         for node in Vec::from_iter(stage.cluster.nodes()) {
             stage.wait_for(node, |it| it.sealed.height.0 >= size.blocks()).await?;
         }
+        stage.await_addresses().await?;
         Ok(stage)
     }
 
@@ -90,7 +92,21 @@ impl<'a> Stage<'a> {
         let past = self.trial.history.as_deref().map(Past);
         let follower = cores::start_on(&self.trial.cores, || self.cluster.add_follower(past))??;
         self.wait_for(follower, |_| true).await?;
+        self.await_addresses().await?;
         Ok(follower)
+    }
+
+    /// Deriving the vault's addresses takes each node seconds of CPU time, which no figure should include.
+    async fn await_addresses(&self) -> anyhow::Result<()> {
+        let has_derived = async |node| {
+            let mut node = Connection::open(self.cluster.client(node)?).await?;
+            while node.call::<IgnoredAny>(Uri::from_static("/v1/vault"), None).await?.is_err() {
+                sleep(5 * POLL).await;
+            }
+            anyhow::Ok(())
+        };
+        let all = futures::future::try_join_all(self.cluster.nodes().map(has_derived));
+        timeout(self.patience(), all).await.context("a node has not derived its addresses")?.map(drop)
     }
 
     /// From now on the witness is asked for its status and is sent a steady trickle of withdrawals, so that readers meet a state
