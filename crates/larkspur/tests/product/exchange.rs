@@ -173,12 +173,16 @@ async fn an_index_that_is_switched_on_late_finds_everything_and_pages_through_it
     let newest = history(secret.key(), None).await;
     let oldest = history(secret.key(), newest.next).await;
     assert_eq!(oldest_first(newest.items), ids);
-    assert_eq!((oldest.items.len(), oldest.items[0].kind, oldest.next), (1, EntryKind::Deposit, None));
+    let kinds = Vec::from_iter(oldest.items.iter().map(|it| it.kind));
+    assert_eq!((kinds, oldest.next), (vec![EntryKind::Deposit, EntryKind::Opening], None));
     assert_eq!(oldest_first(history(friend, None).await.items), ids[600..]);
 
     let txid = oldest.items[0].deposit.map(|output| output.txid);
     assert!(deposit.to_string().contains(&txid.unwrap().to_string()));
-    assert_eq!(search(&indexer, SearchQuery { txid, ..SearchQuery::default() }).await, oldest.items);
+    assert_eq!(
+        search(&indexer, SearchQuery { txid, ..SearchQuery::default() }).await,
+        [Entry { balance: None, ..oldest.items[0].clone() }]
+    );
     for (account, found) in [(None, &ids[600..]), (Some(secret.key()), &ids[600..]), (Some(friend), &[])] {
         let (reference, account) = ("order-17".parse().ok(), account.map(Bech32Key));
         let query = SearchQuery { reference, account, ..SearchQuery::default() };

@@ -70,7 +70,7 @@ impl Wallet {
 
     /// The first and the last block of the range, and whether no later block can belong to it.
     async fn heights_of(&self, args: &Args) -> anyhow::Result<(Height, Height, bool)> {
-        let sealed = self.node.seen().sealed;
+        let sealed = with_retries(async || self.node.status().await).await?.sealed.height;
         let is_backwards = match (args.from, args.to) {
             (Some(End::Height(from)), Some(End::Height(to))) => from > to,
             (Some(End::Time(from, _)), Some(End::Time(_, to))) => from > to,
