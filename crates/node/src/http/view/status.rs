@@ -206,7 +206,15 @@ impl View<'_> {
 let message = format!("two running nodes hold the key of each device in seats {seats:?}; stop the copy, or replace the device");
 alarm("key_in_use_elsewhere", message, false)
 });
-        [conflict, custody, copied, fees, floor, emergency, void, clock, overdue]
+        let twice =
+            Some(self.replica.seats_that_voted_twice()).filter(|seats| !seats.is_empty()).map(|seats| {
+                alarm(
+                    "conflicting_votes",
+                    format!("each device in seats {seats:?} has signed two conflicting votes; replace it"),
+                    false,
+                )
+            });
+        [conflict, custody, copied, twice, fees, floor, emergency, void, clock, overdue]
             .into_iter()
             .flatten()
             .collect()

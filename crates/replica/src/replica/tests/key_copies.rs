@@ -1,0 +1,54 @@
+//! A device's key in two hands.
+
+use primitives::StatementId;
+use seal::{Message, Phase, Vote};
+
+use super::*;
+
+fn peer_of(harness: &Harness, seat: u8) -> PeerId {
+    harness.replica.cx.peers.ids_where(|_, peer| peer.device == Some(seat))[0]
+}
+
+#[test]
+fn two_processes_with_one_devices_key_are_noticed_even_under_one_identity() {
+    let mut harness = Harness::new(vec![device(0)]);
+    harness.meet_devices(0..=2);
+    for _ in 0..10 {
+        assert!(!harness.replica.seats_in_use_twice().contains(&1));
+        harness.now = harness.now + Millis(1_000);
+        for (seat, run) in [(0, 1), (1, 1), (1, 2), (2, 1)] {
+            let status = Status { timestamp: Timestamp { run, at: harness.now.steady }, ..harness.status() };
+            harness.direct(peer_of(&harness, seat), &Direct::Status(status));
+        }
+    }
+    let mut seats = harness.replica.seats_in_use_twice();
+    seats.sort();
+    assert_eq!(seats, [0, 1]);
+}
+
+#[test]
+fn two_conflicting_votes_convict_their_signer_at_every_device_and_no_forgery_or_nil_vote_does() {
+    let [mut first, mut second] = [0, 1].map(|seat| Harness::new(vec![device(seat)]));
+    first.meet_devices([2]);
+    second.meet_devices([0]);
+    let mut prevote = |key, round, statement: Option<u8>| {
+        assert!(first.replica.seats_that_voted_twice().is_empty());
+        let statement = statement.map(|byte| StatementId([byte; 32]));
+        let vote = Vote::sign(
+            first.network.id(),
+            (3, &device(key)),
+            (SealNumber(9), round, Phase::Prevote),
+            statement,
+        );
+        first.direct(peer_of(&first, 2), &Direct::Sealing(Message::Vote(vote)))
+    };
+    for (key, round, statement) in
+        [(3, 0, Some(1)), (2, 0, Some(2)), (3, 1, Some(3)), (3, 1, None), (3, 1, Some(3))]
+    {
+        prevote(key, round, statement);
+    }
+    for (_, message) in sent(&prevote(3, 1, Some(4))) {
+        second.direct(peer_of(&second, 0), &message);
+    }
+    assert_eq!([first, second].map(|it| it.replica.seats_that_voted_twice()), [[3], [3]]);
+}
