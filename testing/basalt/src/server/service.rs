@@ -199,8 +199,12 @@ impl Service {
 
     pub(super) fn pay(&self, outputs: &[TxOut], rate: Option<Rate>) -> Result<Txid, Error> {
         let mut faucet = self.faucet.blocking_lock();
-        let tx = faucet.pay(&self.ledger.blocking_read(), outputs, rate)?;
-        Ok(self.admit(self.prepare(tx)?)?)
+        let payment = faucet.pay(&self.ledger.blocking_read(), outputs, rate);
+        let split = payment.is_err().then(|| faucet.split_spare(&self.ledger.blocking_read()));
+        if let Some(split) = split.flatten() {
+            self.admit(self.prepare(split)?)?;
+        }
+        Ok(self.admit(self.prepare(payment?)?)?)
     }
 
     pub(super) fn set_market_rate(&self, rate: Rate) -> Result<(), Error> {

@@ -41,3 +41,30 @@ fn a_large_payment_joins_coins_and_one_too_large_is_refused() {
     assert_eq!(faucet.pay(&ledger, &[output(20_000_000 * COIN)], None), Err(InsufficientFunds));
     pay(&mut faucet, &mut ledger, 35_000 * COIN);
 }
+
+#[test]
+fn it_pays_again_a_block_after_the_market_has_left_a_payment_behind_on_every_coin() {
+    let (mut faucet, mut ledger) = (Faucet::default(), Ledger::new(Rules::default(), endowment()));
+    for market in [50, 60, 70] {
+        (0..1_100).for_each(|_| _ = pay(&mut faucet, &mut ledger, COIN));
+        ledger.set_market_rate(Rate::from_sat_per_vb(market));
+        assert_eq!(faucet.pay(&ledger, &[output(COIN)], None), Err(InsufficientFunds));
+
+        ledger.submit(faucet.split_spare(&ledger).unwrap()).unwrap();
+        assert_eq!(faucet.split_spare(&ledger), None);
+        ledger.mine();
+        let later = pay(&mut faucet, &mut ledger, 200 * COIN);
+        assert_eq!(mined(&ledger.mine()), [later]);
+    }
+}
+
+#[test]
+fn the_largest_payment_is_not_put_behind_others_with_which_it_would_be_refused() {
+    let (mut faucet, mut ledger) =
+        (Faucet::default(), Ledger::new(Rules::default(), endowment()[..1].to_vec()));
+    let largest = [basalt::filler::padding(99_850)];
+    (0..20).for_each(|_| _ = pay(&mut faucet, &mut ledger, COIN));
+    assert_eq!(faucet.pay(&ledger, &largest, None), Err(InsufficientFunds));
+    ledger.mine();
+    ledger.submit(faucet.pay(&ledger, &largest, None).unwrap()).unwrap();
+}

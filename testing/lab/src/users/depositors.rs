@@ -4,18 +4,16 @@ use std::time::Duration;
 
 use api::Committee;
 use basalt::Rate;
-use basalt::control::Error;
 use bitcoin::{Amount, OutPoint, TxOut, Txid};
 use primitives::{Bech32Key, Key, Sats};
 
 use super::address_deposits::AddressDeposits;
+use super::faucet;
 use crate::observe::history::Entry;
 use crate::observe::network::Network;
 use crate::scenario::Via;
 
 const RETRY: Duration = Duration::from_millis(50);
-/// A faucet that has run dry has coins again after a block or two.
-const TIMEOUT_BLOCKS: u64 = 100;
 
 /// A payment to the vault or to a deposit address.
 #[derive(Clone, Copy, Debug)]
@@ -61,7 +59,7 @@ pub(crate) async fn pay(
         // Every other depositor's wallet sorts its outputs (BIP 69), which puts the memo first.
         let vout = event % outputs.len();
         outputs.rotate_right(vout);
-        match send(network, outputs, deposit.rate).await {
+        match faucet::pay(network, outputs, deposit.rate).await {
             Ok(txid) => {
                 let output = OutPoint::new(txid, vout as u32);
                 network.history.record(Entry::Deposit {
@@ -110,18 +108,4 @@ async fn addresses(network: &Network) -> Vec<Committee> {
     let view = network.view();
 
     view.offices.iter().filter(|office| office.epoch <= view.deposit_epoch).cloned().collect()
-}
-
-async fn send(network: &Network, outputs: Vec<TxOut>, rate: Option<Rate>) -> Result<Txid, Error> {
-    let give_up = tokio::time::Instant::now() + network.blocks_time(TIMEOUT_BLOCKS);
-    loop {
-        match network.basalt.faucet(outputs.clone(), rate).await {
-            Err(Error::Unreachable(_)) => {}
-            Err(Error::Refused(why))
-                if why == basalt::faucet::InsufficientFunds.to_string()
-                    && give_up > tokio::time::Instant::now() => {}
-            done => return done,
-        }
-        tokio::time::sleep(RETRY).await;
-    }
 }

@@ -6,6 +6,7 @@ use bitcoin::Txid;
 use bitcoin::consensus::encode::serialize_hex;
 use serde_json::json;
 
+use super::faucet;
 use crate::observe::network::Network;
 use crate::scenario::Limit;
 
@@ -18,12 +19,13 @@ pub(crate) async fn fill(network: &Network, by: Limit, rate: Rate, blocks: u32) 
     match by {
         Limit::Size => {
             for _ in 0..u64::from(blocks) * (rules.max_block_vbytes / rules.max_tx_vbytes) {
-                basalt.faucet(vec![filler::padding(rules.max_tx_vbytes - FRAME_VBYTES)], Some(rate)).await?;
+                faucet::pay(network, vec![filler::padding(rules.max_tx_vbytes - FRAME_VBYTES)], Some(rate))
+                    .await?;
             }
         }
         Limit::Sigops => {
             for _ in 0..blocks * filler::HEAVY_SPENDS_IN_A_BLOCK {
-                let funding = basalt.faucet(filler::heavy_coins(rate), Some(rate)).await?;
+                let funding = faucet::pay(network, filler::heavy_coins(rate), Some(rate)).await?;
                 let spend = serialize_hex(&filler::heavy_spend(funding, rate));
                 basalt.rpc::<Txid>("sendrawtransaction", json!([spend])).await?;
             }

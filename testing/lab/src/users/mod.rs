@@ -6,6 +6,7 @@ pub(crate) mod clients;
 pub(crate) mod depositors;
 pub(crate) mod double_spend;
 pub(crate) mod eager;
+mod faucet;
 pub(crate) mod fill;
 pub(crate) mod operators;
 pub(crate) mod pin;
