@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use api::{Status, SyncState};
+use api::{AddressRole, Status, SyncState, VaultAddress};
 use primitives::{Digest, Height};
 use serde::Serialize;
 
@@ -129,9 +129,11 @@ async fn wait_for_recycle(cluster: &mut Cluster, size: Size) -> anyhow::Result<(
     }
     let client = cluster.client(DEVICE)?.clone();
     let office = client.status().await?.office;
+    // A set's connector stays at its address for seven epochs.
+    let is_swept = |it: &VaultAddress| it.role == AddressRole::Retired && it.coins_worth_sweeping == 0;
     let is_over = async |_: &Status| {
         let vault = client.vault().await;
-        vault.is_ok_and(|it| it.addresses.iter().all(|it| it.epoch >= office))
+        vault.is_ok_and(|it| it.addresses.iter().all(|it| it.epoch >= office || is_swept(it)))
     };
     wait_until(cluster, DEVICE, POLL, is_over).await.map(drop)
 }
