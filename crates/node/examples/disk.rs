@@ -41,7 +41,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             let file = file?;
             let copy = crashed.path().join(file.file_name());
             fs::copy(file.path(), &copy)?;
-            fs::File::open(copy)?.sync_all()?;
+            node::disk::sync::all(&fs::File::open(copy)?)?;
         }
         let started = Instant::now();
         let _reopened = DiskStore::open(crashed.path())?;

@@ -6,6 +6,8 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+#[cfg(feature = "faults")]
+pub use p2p::Region;
 use primitives::{Bech32Key, Key};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -152,6 +154,12 @@ pub struct Faults {
     /// Whether their packets vanish, so that no socket closes.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub cut_is_silent: bool,
+    /// Which peers are near, and how far away the others are.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub region: Option<Region>,
+    /// How many milliseconds longer each sync of the disk takes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk_sync_ms: Option<u32>,
     /// How far the node's wall clock is ahead, or behind if negative.
     pub clock_offset_ms: i64,
     /// Whether the node is hostile.
@@ -285,6 +293,11 @@ impl From<DeviceName> for String {
 impl Faults {
     fn is_none(&self) -> bool {
         *self == Self::default()
+    }
+
+    pub(crate) fn of_links(&self) -> p2p::Faults {
+        let cut = p2p::Cut { peers: self.cut_off.iter().copied().collect(), is_silent: self.cut_is_silent };
+        p2p::Faults { cut, region: self.region.clone().unwrap_or_default() }
     }
 }
 

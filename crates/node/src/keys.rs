@@ -67,9 +67,9 @@ pub fn write(path: &Path, keys: &[SecretKey]) -> Result<(), KeyFileError> {
             let comment = format!(" # public key {}\n", Bech32Key(key.key()));
             file.write_all(Zeroizing::new([key.to_bech32().as_str(), &comment].concat()).as_bytes())?;
         }
-        file.sync_all()?;
+        crate::disk::sync::all(&file)?;
         // Money may be sent to the key from now on, so a power cut must not lose the file's name either.
-        File::open(path.with_file_name("."))?.sync_all()
+        crate::disk::sync::all(&File::open(path.with_file_name("."))?)
     };
     create().map_err(|error| KeyFileError { path: path.into(), problem: error.into() })
 }

@@ -8,7 +8,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::command::Command;
 #[cfg(feature = "faults")]
-use crate::command::Cut;
+use crate::command::{Cut, Faults};
 use crate::config::Config;
 use crate::event_loop::EventLoop;
 use crate::inbox::Inbox;
@@ -41,7 +41,7 @@ pub fn start(
     identity: &SecretKey,
     genesis: GenesisHash,
     config: &Config,
-    #[cfg(feature = "faults")] cut_off: Cut,
+    #[cfg(feature = "faults")] faults: Faults,
     inbox: Inbox,
 ) -> io::Result<(Network, NetworkThread)> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -54,7 +54,7 @@ pub fn start(
             genesis,
             config,
             #[cfg(feature = "faults")]
-            cut_off,
+            faults,
             inbox,
             counters.clone(),
         )

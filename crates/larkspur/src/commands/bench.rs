@@ -39,7 +39,7 @@ pub(crate) fn run(Args { other, preset, size, setup, out }: Args) -> anyhow::Res
     if let Some(Other::Serving(args)) = other {
         return serving::run(args);
     }
-    let generated = size.generate(preset.context("name the kind of run")?, setup.seed)?;
+    let generated = size.generate(preset.context("name the kind of run")?, setup.nodes, setup.seed)?;
     setup.can_play(&generated.scenario)?;
     let mut scratch = tempfile::Builder::new().prefix("larkspur-bench-").tempdir()?;
     let dir = out.clone().unwrap_or_else(|| scratch.path().into());
@@ -69,8 +69,6 @@ fn print_over_time(figures: &Figures) {
 
 /// One `name value` to a line, the most important last.
 pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
-    let Figures { wait_blocks, signing_wait_ms, .. } = figures;
-    let decimal = |value: Option<f64>| value.map(|value| format!("{value:.2}"));
     for role in &figures.roles {
         line(&format!("{}_peak_mib", role.role), decimal(Some(role.peak_mib)));
         line(&format!("{}_cpu_seconds", role.role), decimal(Some(role.cpu_seconds)));
@@ -80,16 +78,25 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
     line("p50_propagation_ms", figures.network.propagation_ms.map(|delay| delay.p50));
     line("p99_propagation_ms", figures.network.propagation_ms.map(|delay| delay.p99));
     line("fork_percent", decimal(figures.network.fork_rate.map(|share| share * 100.0)));
+    print_recycle(figures);
+    print_costs(figures);
+    print_waits(figures);
+    line("promises_held", Some(passed));
+}
+
+fn print_recycle(figures: &Figures) {
     if let Some(recycle) = figures.recycles.first() {
         line("recycle_coins", Some(recycle.coins));
         line("recycle_coins_left", Some(recycle.coins_left));
         line("recycle_blocks", recycle.blocks_to_last_sweep);
+        line("recycle_ideal_blocks", Some(recycle.ideal_blocks_to_last_sweep));
         line("recycle_blocks_to_90_percent", recycle.blocks_to_90_percent);
     }
     if let Some(waits) = figures.during_recycle {
         line("recycle_withdrawals", Some(waits.withdrawals));
         line("recycle_p99_signing_wait_ms", Some(waits.signing_wait_ms.p99));
         line("recycle_first_block_percent", decimal(Some(waits.share_in_first_block * 100.0)));
+        line("recycle_ideal_wait_blocks_p99", Some(waits.ideal_wait_blocks.p99));
         line("recycle_p99_wait_blocks", Some(waits.wait_blocks.p99));
     }
     if let Some(cpu) = figures.recycle_cpu {
@@ -97,11 +104,15 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
         line("recycle_following_cpu_seconds", decimal(Some(cpu.following_seconds)));
         line("recycle_bare_cpu_seconds", decimal(Some(cpu.bare_seconds)));
     }
+}
+
+fn print_costs(figures: &Figures) {
     figures.address_deposits.into_iter().for_each(print_deposits);
     let service = figures.service;
     line("busy_answers", Some(service.busy_answers));
     line("ready_percent", decimal(Some(100.0 * service.ready_polls as f64 / service.polls.max(1) as f64)));
     line("seals", Some(service.seals));
+    line("round_0_percent", decimal(figures.share_of_seals_in_round_0.map(|share| share * 100.0)));
     line("max_seal_lag_blocks", Some(service.max_seal_lag_blocks));
     line("payouts", Some(figures.payouts));
     line("withdrawals_measured", Some(figures.withdrawals_measured));
@@ -118,6 +129,10 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
     line("request_fees_sats", Some(figures.request_fees.0));
     line("p50_withdrawal_fee_sats", figures.withdrawal_fee_sats.map(|fee| fee.p50));
     line("max_withdrawal_fee_sats", figures.withdrawal_fee_sats.map(|fee| fee.max));
+}
+
+fn print_waits(figures: &Figures) {
+    let Figures { wait_blocks, ideal_wait_blocks, signing_wait_ms, .. } = figures;
     line(
         "busiest_account_p99_recording_wait_blocks",
         figures.busiest_account_recording_wait_blocks.map(|wait| wait.p99),
@@ -132,8 +147,18 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
     line("max_signing_wait_ms", signing_wait_ms.map(|wait| wait.max));
     line("first_block_percent", decimal(figures.share_in_first_block.map(|share| share * 100.0)));
     line("max_wait_blocks", wait_blocks.map(|wait| wait.max));
+    for late in figures.late.iter().rev() {
+        line(&format!("held_by_{}", late.cause), Some(late.withdrawals));
+        line(&format!("mean_blocks_lost_to_{}", late.cause), Some(format!("{:.3}", late.mean_blocks)));
+    }
+    line("ideal_wait_blocks_mean", ideal_wait_blocks.map(|wait| format!("{:.3}", wait.mean)));
+    line("mean_wait_blocks", wait_blocks.map(|wait| format!("{:.3}", wait.mean)));
+    line("ideal_wait_blocks_p99", ideal_wait_blocks.map(|wait| wait.p99));
     line("p99_wait_blocks", wait_blocks.map(|wait| wait.p99));
-    line("promises_held", Some(passed));
+}
+
+fn decimal(value: Option<f64>) -> Option<String> {
+    value.map(|value| format!("{value:.2}"))
 }
 
 fn print_deposits(deposits: AddressDeposits) {

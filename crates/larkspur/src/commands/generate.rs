@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::BufWriter;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -9,13 +10,18 @@ use anyhow::Context;
 use clap::value_parser;
 use lab::Scenario;
 use lab::scenario::generate::{Generated, Preset, Scale, generate};
-use lab::scenario::{ChainTime, FeeMarket};
+use lab::scenario::{ChainTime, FeeMarket, Machines, Regions};
 use primitives::Sats;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
+    /// The kind of run.
+    preset: Kind,
     #[command(flatten)]
-    recipe: Recipe,
+    size: Size,
+    /// How many producer processes will play it. With under 20, the pools are numbered so that an outage takes only those that it names.
+    #[arg(long, value_name = "N", default_value_t = Scale::default().nodes as u16, value_parser = value_parser!(u16).range(1..))]
+    nodes: u16,
     /// The same seed gives the same file.
     #[arg(long, value_name = "S", default_value_t = 1)]
     seed: u64,
@@ -24,19 +30,10 @@ pub(crate) struct Args {
     out: Option<PathBuf>,
 }
 
-/// What to generate.
-#[derive(clap::Args)]
-pub(super) struct Recipe {
-    /// The kind of run.
-    preset: Kind,
-    #[command(flatten)]
-    size: Size,
-}
-
 /// How large to make it, and how hard.
 #[derive(clap::Args)]
 pub(super) struct Size {
-    /// The vault's coins at the start [default: 8000, or 24000 in `backlog`].
+    /// The vault's coins at the start [default: 8000, unless the preset names a number].
     #[arg(long, value_parser = value_parser!(u32).range(1..=2_000_000))]
     outputs: Option<u32>,
     /// Producer keys.
@@ -45,14 +42,17 @@ pub(super) struct Size {
     /// Accounts that may withdraw or deposit.
     #[arg(long, default_value_t = Scale::default().accounts)]
     accounts: u64,
-    /// Larkspur blocks in an epoch. A real network has 2,880 [default: 480, or 120 in `whole-recycle`].
+    /// Larkspur blocks in an epoch. A real network has 2,880 [default: 480, 120 in `whole-recycle` and `five-regions`, and 2880 in a whole day].
     #[arg(long, value_parser = value_parser!(u32).range(1..=100_000))]
     epoch_blocks: Option<u32>,
     /// Epochs in `long-run` and `outages`.
     #[arg(long, default_value_t = Scale::default().epochs, value_parser = value_parser!(u32).range(1..=1_000))]
     epochs: u32,
+    /// How long the peak lasts in the presets whose signers fail for good [default: 4, or 1 in `worst-hour`, 2 in `backlog` and 6 in `worst-recycle`].
+    #[arg(long, value_parser = factor)]
+    hours: Option<f64>,
     /// Multiplies every rate of withdrawals and deposits.
-    #[arg(long, default_value_t = Scale::default().load, value_parser = load)]
+    #[arg(long, default_value_t = Scale::default().load, value_parser = factor)]
     load: f64,
     /// Gives the 20 pools equal hashrates, in place of shares like those of Bitcoin's.
     // It gives the harder case for the vault's keys: with equal weights and 3% of the seats down, an input took 88.6 vB against
@@ -71,6 +71,15 @@ pub(super) struct Size {
     /// The most that fees may take from the reserve at once, and again for each 144 Basalt blocks, in place of 5 BTC.
     #[arg(long, value_name = "SATS")]
     daily_fee_limit: Option<u64>,
+    /// Each sync of a node's disk takes this many real milliseconds longer.
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    disk_sync_ms: u32,
+    /// Deals the nodes over this many regions.
+    #[arg(long, value_name = "COUNT", requires = "round_trip_ms")]
+    regions: Option<NonZeroUsize>,
+    /// How far apart those regions are, in real milliseconds.
+    #[arg(long, value_name = "MS", requires = "regions")]
+    round_trip_ms: Option<u32>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -79,6 +88,20 @@ pub(super) enum Kind {
     TwoRecycles,
     /// 2,500 an hour through a recycle, with six members and four devices dead or hung.
     HardHour,
+    /// The hard hour, but that those six members and four devices are hostile. It is meant for `--speed 20`.
+    HostileHour,
+    /// 10,000 an hour through a recycle of 24,000 coins, with the hard hour's outages, whales, reorgs and a rising market. It is meant for `--speed 60`.
+    HardHours,
+    /// 25,000 in one hour, with two devices and three members hostile, as many dead, and pins.
+    WorstHour,
+    /// The hard hour with 24,000 coins.
+    LargeRecycle,
+    /// The hard hour with 80,000 coins.
+    WorstRecycle,
+    /// `whole-recycle` in five regions that are 300 ms apart. It is meant for `--speed 1`.
+    FiveRegions,
+    /// A day of 100,000 withdrawals and 20,000 deposits among a million accounts.
+    BusiestDay,
     /// A healthy network at the usual load, with no recycle.
     Quiet,
     /// 2,500 an hour for two epochs, under overlapping faults of every kind.
@@ -109,17 +132,18 @@ pub(super) enum Kind {
     Deposits,
 }
 
-impl Recipe {
-    pub(super) fn generate(&self, seed: u64) -> anyhow::Result<Generated> {
-        self.size.generate(self.preset, seed)
-    }
-}
-
 impl Size {
-    pub(super) fn generate(&self, kind: Kind, seed: u64) -> anyhow::Result<Generated> {
+    pub(super) fn generate(&self, kind: Kind, nodes: u16, seed: u64) -> anyhow::Result<Generated> {
         let preset = match kind {
             Kind::TwoRecycles => Preset::TwoRecycles,
             Kind::HardHour => Preset::HardHour,
+            Kind::HostileHour => Preset::HostileHour,
+            Kind::HardHours => Preset::HardHours,
+            Kind::WorstHour => Preset::WorstHour,
+            Kind::LargeRecycle => Preset::LargeRecycle,
+            Kind::WorstRecycle => Preset::WorstRecycle,
+            Kind::FiveRegions => Preset::FiveRegions,
+            Kind::BusiestDay => Preset::BusiestDay,
             Kind::Quiet => Preset::Quiet,
             Kind::RandomFaults => Preset::RandomFaults,
             Kind::Failover => Preset::Failover,
@@ -139,6 +163,8 @@ impl Size {
         let scale = Scale {
             outputs: outputs.map_or(preset.scale().outputs, |outputs| outputs as usize),
             keys: keys as usize,
+            nodes: nodes.into(),
+            hours: self.hours.unwrap_or(preset.scale().hours),
             accounts,
             epoch_blocks: epoch_blocks.unwrap_or(preset.scale().epoch_blocks),
             epochs,
@@ -152,13 +178,21 @@ impl Size {
             eager_recipients: self.eager_recipients,
             daily_fee_limit: self.daily_fee_limit.map(Sats).or(generated.scenario.fee_market.daily_fee_limit),
         };
+        let regions = self
+            .regions
+            .zip(self.round_trip_ms)
+            .map(|(count, round_trip_ms)| Regions { count, round_trip_ms });
+        generated.scenario.machines = Machines {
+            disk_sync_ms: self.disk_sync_ms,
+            regions: regions.or(generated.scenario.machines.regions),
+        };
         generated.scenario.validate().context("these settings make no scenario")?;
         Ok(generated)
     }
 }
 
-pub(crate) fn run(Args { recipe, seed, out }: Args) -> anyhow::Result<ExitCode> {
-    let scenario = recipe.generate(seed)?.scenario;
+pub(crate) fn run(Args { preset, size, nodes, seed, out }: Args) -> anyhow::Result<ExitCode> {
+    let scenario = size.generate(preset, nodes, seed)?.scenario;
     match out {
         Some(path) => save(&scenario, &path)?,
         None => scenario.write(BufWriter::new(std::io::stdout().lock()))?,
@@ -171,9 +205,9 @@ fn save(scenario: &Scenario, path: &Path) -> anyhow::Result<()> {
     written.with_context(|| format!("writing {}", path.display()))
 }
 
-fn load(text: &str) -> Result<f64, &'static str> {
+fn factor(text: &str) -> Result<f64, &'static str> {
     text.parse()
         .ok()
-        .filter(|load| (0.001..=1_000.0).contains(load))
+        .filter(|factor| (0.001..=1_000.0).contains(factor))
         .ok_or("expected a number from 0.001 to 1,000")
 }

@@ -35,7 +35,7 @@ pub(crate) struct Args {
 pub(super) struct Setup {
     /// How many producer processes share the producer keys.
     #[arg(long, value_name = "N", default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=9_000))]
-    nodes: u16,
+    pub(super) nodes: u16,
     /// How many times faster than the wall clock chain time runs. It is rounded to a whole number.
     #[arg(long, value_name = "X", default_value = "100", value_parser = speed)]
     speed: u32,
@@ -100,6 +100,11 @@ impl Setup {
             self.program.larkspurd.is_none() || scenario.basalt_limits == 1,
             "basalt_limits: larkspurd accepts only Bitcoin's limits"
         );
+        if let Some(field) =
+            scenario.machines.needs_fault_controls().filter(|_| self.program.larkspurd.is_some())
+        {
+            anyhow::bail!("{field}: it needs fault controls, and larkspurd has none");
+        }
         match scenario.events.iter().position(|event| event.action.needs_fault_controls()) {
             Some(index) if self.program.larkspurd.is_some() => {
                 anyhow::bail!("events[{index}]: it needs fault controls, and larkspurd has none")
@@ -143,6 +148,12 @@ pub(super) async fn play(
     layout: Option<&Layout>,
 ) -> anyhow::Result<Report> {
     let options = setup.options(out, measured)?;
+    if let pools @ [_, ..] = scenario.pools_hit_unnamed(options.nodes).as_slice() {
+        let nodes = options.nodes;
+        eprintln!(
+            "warning: {nodes} processes share the keys, so the faults also hit the producers {pools:?}"
+        );
+    }
     let (progress, watched) = watch::channel(Progress::default());
     let bar = tokio::spawn(show_progress(watched, scenario.events.len()));
     let report =

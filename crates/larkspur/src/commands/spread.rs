@@ -100,9 +100,10 @@ pub(crate) fn run(Args { part }: Args) -> anyhow::Result<ExitCode> {
 impl Plan {
     fn prepare(&self, me: &str) -> anyhow::Result<Prepared> {
         let (scenario, measured) = match Kind::from_str(&self.source.to_string_lossy(), false) {
-            Ok(kind) => {
-                self.size.generate(kind, self.setup.seed).map(|made| (made.scenario, made.measured))?
-            }
+            Ok(kind) => self
+                .size
+                .generate(kind, self.setup.nodes, self.setup.seed)
+                .map(|made| (made.scenario, made.measured))?,
             Err(_) => (scenario::read(&self.source)?, ChainTime(0.0)..ChainTime(f64::INFINITY)),
         };
         lab::run::playable_apart(&scenario)?;

@@ -79,7 +79,7 @@ impl DataDir {
         }
         // A file's contents are of no use after a power cut unless its name is durable too.
         for parent in [&directory, &self.path] {
-            File::open(parent)?.sync_all()?;
+            super::sync::all(&File::open(parent)?)?;
         }
         Ok(store)
     }

@@ -117,7 +117,7 @@ impl redb::StorageBackend for CheckedFile {
     fn sync_data(&self) -> io::Result<()> {
         #[cfg(test)]
         self.synced_length.store(self.len()?, std::sync::atomic::Ordering::Relaxed);
-        self.file.sync_data()
+        super::sync::data(&self.file)
     }
 }
 

@@ -21,9 +21,9 @@ pub(super) fn create(store: &Path) -> io::Result<()> {
     for name in FILES {
         let mut file = File::create(temporary.join(name))?;
         writeln!(file, "{FILES_VERSION}")?;
-        file.sync_all()?;
+        super::sync::all(&file)?;
     }
-    File::open(&temporary)?.sync_all()?;
+    super::sync::all(&File::open(&temporary)?)?;
     fs::rename(temporary, store)
 }
 

@@ -89,7 +89,7 @@ fn open_one(memory: &Memory, path: PathBuf) -> Result<(File, Slots), AnchorError
         TryLockError::WouldBlock => AnchorError::InUse(path.clone()),
         TryLockError::Error(error) => unusable(error),
     })?;
-    let mut slots = file.try_clone().and_then(Slots::open).map_err(unusable)?;
+    let mut slots = file.try_clone().and_then(Slots::in_memory).map_err(unusable)?;
     if !is_fresh(&file) {
         slots.write(&[])?;
     }

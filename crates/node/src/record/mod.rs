@@ -53,6 +53,6 @@ fn on_disk(data_dir: &Path) -> io::Result<Slots> {
         .mode(0o600)
         .open(data_dir.join(FILE))?;
     let slots = Slots::open(file)?;
-    File::open(data_dir)?.sync_all()?;
+    crate::disk::sync::all(&File::open(data_dir)?)?;
     Ok(slots)
 }

@@ -12,6 +12,8 @@ use primitives::Digest;
 use signer::{MAX_RECORD_BYTES, Medium};
 use store::StoreError;
 
+use crate::disk::sync;
+
 /// The first bytes of the file are its owner's to use.
 const HEADER_BYTES: usize = 4_096;
 const SLOT_BYTES: usize = MAX_RECORD_BYTES + 4_096;
@@ -19,22 +21,29 @@ const FILE_BYTES: usize = HEADER_BYTES + 4 * SLOT_BYTES;
 
 pub(super) struct Slots {
     file: File,
+    is_on_disk: bool,
     /// How many writes there have been.
     generation: u64,
     value: Vec<u8>,
 }
 
 impl Slots {
-    /// A file with no whole slot holds the empty value.
+    /// Reads a file on a disk, for which every write then waits. A file with no whole slot holds the empty value.
     pub(super) fn open(file: File) -> io::Result<Self> {
+        let slots = Self { is_on_disk: true, ..Self::in_memory(file)? };
+        // What a killed process wrote may not be on the disk yet, and the next write goes over the value before it.
+        sync::all(&slots.file)?;
+        Ok(slots)
+    }
+
+    /// The same for a file that need not outlast the machine's boot.
+    pub(super) fn in_memory(file: File) -> io::Result<Self> {
         let length = file.metadata()?.len().min(FILE_BYTES as u64);
         file.write_all_at(&vec![0; FILE_BYTES - length as usize], length)?;
         let mut bytes = vec![0; FILE_BYTES - HEADER_BYTES];
         file.read_exact_at(&mut bytes, HEADER_BYTES as u64)?;
-        // What a killed process wrote may not be on the disk yet, and the next write goes over the value before it.
-        file.sync_all()?;
         let (generation, value) = bytes.chunks(SLOT_BYTES).filter_map(decode).max().unwrap_or_default();
-        Ok(Self { file, generation, value })
+        Ok(Self { file, is_on_disk: false, generation, value })
     }
 
     fn replace(&mut self, value: &[u8]) -> io::Result<()> {
@@ -47,7 +56,9 @@ impl Slots {
             self.file
                 .write_all_at(&slot, HEADER_BYTES as u64 + (generation % 2 * 2 + copy) * SLOT_BYTES as u64)?;
         }
-        self.file.sync_data()?;
+        if self.is_on_disk {
+            sync::data(&self.file)?;
+        }
         (self.generation, self.value) = (generation, value.to_vec());
         Ok(())
     }

@@ -33,7 +33,8 @@ impl Node {
         let (secret, inbox) = (SecretKey::from_seed(name.as_bytes()), Inbox::default());
         let bootstrap = bootstrap.iter().map(|node| node.address.clone()).collect();
         let config = Config { listen, bootstrap, federation: Vec::new() };
-        let (network, thread) = start(&secret, NO_GENESIS, &config, Cut::default(), inbox.clone()).unwrap();
+        let (network, thread) =
+            start(&secret, NO_GENESIS, &config, Faults::default(), inbox.clone()).unwrap();
         Self {
             address: PeerAddress {
                 identity: Identity::of(&secret),
@@ -191,7 +192,7 @@ fn a_peer_comes_back_after_a_partition_and_after_a_restart() {
     host.thread.stop();
     let (config, inbox) = (Config { listen, ..Config::default() }, Inbox::default());
     let (network, thread) =
-        start(&SecretKey::from_seed(b"host"), NO_GENESIS, &config, Cut::default(), inbox.clone()).unwrap();
+        start(&SecretKey::from_seed(b"host"), NO_GENESIS, &config, Faults::default(), inbox.clone()).unwrap();
     let mut host = Node { address: host.address, inbox, unread: Vec::new(), network, thread };
     assert_eq!(host.id(), id);
     host.meets(member.id());
@@ -242,7 +243,7 @@ fn a_port_that_is_taken_is_refused_rather_than_shared() {
     let first = Node::start("first", &[]);
     let config = Config { listen: ([127, 0, 0, 1], first.address.port).into(), ..Config::default() };
     let second =
-        start(&SecretKey::from_seed(b"second"), NO_GENESIS, &config, Cut::default(), Inbox::default());
+        start(&SecretKey::from_seed(b"second"), NO_GENESIS, &config, Faults::default(), Inbox::default());
 
     assert_eq!(second.err().unwrap().kind(), io::ErrorKind::AddrInUse);
 }
@@ -252,7 +253,7 @@ async fn a_port_that_is_taken_is_an_error_and_no_panic_for_an_asynchronous_calle
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
     let config = Config { listen: taken.local_addr().unwrap(), ..Config::default() };
     let started =
-        start(&SecretKey::from_seed(b"second"), NO_GENESIS, &config, Cut::default(), Inbox::default());
+        start(&SecretKey::from_seed(b"second"), NO_GENESIS, &config, Faults::default(), Inbox::default());
 
     assert_eq!(started.err().unwrap().kind(), io::ErrorKind::AddrInUse);
 }

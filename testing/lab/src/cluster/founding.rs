@@ -84,6 +84,17 @@ impl Founding {
     }
 }
 
+/// Basalt's limits. Its blocks grow in step with the largest transaction that genesis allows for.
+pub(crate) fn basalt_rules(params: &Params) -> basalt::Rules {
+    let usual = basalt::Rules::default();
+    basalt::Rules {
+        max_block_vbytes: params.max_tx_size.0 * (usual.max_block_vbytes / usual.max_tx_vbytes),
+        max_tx_vbytes: params.max_tx_size.0,
+        max_cluster_vbytes: params.max_cluster_size.0,
+        ..usual
+    }
+}
+
 /// Elects epoch 0's committee from one epoch of blocks drawn at the opening shares.
 fn warm_up(scenario: &Scenario, keys: &[Key], params: &Params, seed: u64) -> anyhow::Result<Vec<Member>> {
     let winners = ChaCha8Rng::seed_from_u64(seed).sample_iter(WeightedIndex::new(&scenario.producers)?);

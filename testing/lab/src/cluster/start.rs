@@ -11,12 +11,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bitcoin::TxOut;
 use chain::Genesis;
-use node::config::{Basalt, Faults, Operator, P2p};
+use node::config::{Basalt, Faults, Operator, P2p, Region};
 use primitives::Bech32Key;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
+use vault::MAX_MEMBERS;
 
-use super::founding::{Founding, HashrateScale};
+use super::founding::{Founding, HashrateScale, basalt_rules};
 use super::layout::{Layout, Site};
 use super::managed::{self, GENESIS_FILE, ManagedNode, Wiring};
 use super::ports::Ports;
@@ -24,10 +25,12 @@ use super::process::Group;
 use super::running::ACCEPTANCE_LOG;
 use super::service::{DATA_DIR, Program, Service};
 use super::{Cluster, Keyring, NodeBinary, NodeId, Options, Past, first_release};
-use crate::scenario::{FeeMarket, OPENING_MARKET_RATE, Scenario};
+use crate::scenario::{FeeMarket, OPENING_MARKET_RATE, Regions, Scenario};
 
 const BASALT_DIR: &str = "basalt";
 const START_TIMEOUT: Duration = Duration::from_secs(300);
+/// More than the CPU time that it takes to derive an address.
+const DERIVATION: Duration = Duration::from_millis(1_500);
 const POLL: Duration = Duration::from_millis(20);
 
 impl Cluster {
@@ -119,7 +122,7 @@ impl Cluster {
         let shares = HashrateScale::of(scenario);
         let (program, testing, p2p) = node_program(options, for_peers.address);
         let source = Basalt::one(format!("http://{}", site.address), p2p);
-        let faults = if testing { opening_faults(options)? } else { Faults::default() };
+        let faults = if testing { opening_faults(scenario, options)? } else { Faults::default() };
         let mut nodes = Vec::new();
         let sites = sites(scenario, options, layout, &mut ports)?;
         for (id, at, wiring) in wire(scenario, options, &sites, keyring, &source, testing, &faults) {
@@ -130,7 +133,7 @@ impl Cluster {
             nodes.push(ManagedNode::new(id, service, wiring, keyring, (&keys, shares))?);
         }
         first_release::adapt(options, &mut genesis, &mut nodes)?;
-        let soon = crate::time::now() + time_to_start(scenario, &genesis, nodes.len()).into();
+        let soon = crate::time::now() + time_to_start(scenario, options, &genesis, nodes.len()).into();
         genesis.start_ms = layout.map_or(soon, |layout| layout.start);
         let genesis = past.map_or(Ok(genesis), Past::genesis)?;
         if basalt.is_here() {
@@ -209,14 +212,6 @@ fn basalt_settings(
     genesis: &Genesis,
     seed: u64,
 ) -> anyhow::Result<basalt::server::Config> {
-    let (usual, params) = (basalt::Rules::default(), &genesis.params);
-    // Blocks grow in step with the largest transaction that genesis allows for.
-    let rules = basalt::Rules {
-        max_block_vbytes: params.max_tx_size.0 * (usual.max_block_vbytes / usual.max_tx_vbytes),
-        max_tx_vbytes: params.max_tx_size.0,
-        max_cluster_vbytes: params.max_cluster_size.0,
-        ..usual
-    };
     Ok(basalt::server::Config {
         listen: rpc.listen,
         p2p_listen: Some(p2p.listen),
@@ -229,7 +224,7 @@ fn basalt_settings(
         seed: seed & (u64::MAX >> 1),
         market_rate: OPENING_MARKET_RATE.try_into().map_err(anyhow::Error::msg)?,
         acceptance_log: Some(dir.join(ACCEPTANCE_LOG)),
-        rules,
+        rules: basalt_rules(&genesis.params),
         genesis_outputs,
         ..Default::default()
     })
@@ -263,11 +258,12 @@ fn sites(
     .collect()
 }
 
-fn opening_faults(Options { derivation, dir, .. }: &Options) -> std::io::Result<Faults> {
+fn opening_faults(scenario: &Scenario, Options { derivation, dir, .. }: &Options) -> std::io::Result<Faults> {
     let shared_dir = derivation.shared.then(|| std::path::absolute(dir.join("addresses"))).transpose()?;
     Ok(Faults {
         derive_seconds: derivation.extra_seconds,
         share_derivations_in: shared_dir,
+        disk_sync_ms: Some(scenario.machines.disk_sync_ms).filter(|&millis| millis > 0),
         ..Faults::default()
     })
 }
@@ -296,6 +292,7 @@ fn wire(
         ))
     };
     let device_names: BTreeMap<_, _> = (0..federation.len()).filter_map(name).collect();
+    let regions = regions(scenario, sites.iter().map(|&(id, _)| id), keyring);
     let wiring = |(place, &(id, [api, p2p, operator])): (usize, &(NodeId, [Site; 3]))| {
         let bootstrap = managed::bootstrap(place, &founders, &producers);
         let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
@@ -316,20 +313,44 @@ fn wire(
                 basalt,
                 elections,
                 testing,
-                faults: faults.clone(),
+                faults: Faults { region: regions.get(&id).cloned(), ..faults.clone() },
             },
         )
     };
     sites.iter().enumerate().map(wiring).collect()
 }
 
+/// The region of each node, if the scenario has any.
+fn regions(
+    scenario: &Scenario,
+    nodes: impl Iterator<Item = NodeId>,
+    keyring: Keyring,
+) -> BTreeMap<NodeId, Region> {
+    let Some(Regions { count, round_trip_ms }) = scenario.machines.regions else { return BTreeMap::new() };
+    let mut by_region = BTreeMap::<usize, Vec<NodeId>>::new();
+    for id in nodes {
+        if let NodeId::Device(number) | NodeId::Producer(number) = id {
+            by_region.entry(number % count).or_default().push(id);
+        }
+    }
+    let of_each = |nodes: Vec<NodeId>| {
+        let peers = nodes.iter().map(|&id| node::Identity::of(&keyring.identity(id))).collect();
+        nodes.into_iter().zip(std::iter::repeat(Region { peers, round_trip_ms }))
+    };
+    by_region.into_values().flat_map(of_each).collect()
+}
+
 /// Genesis names the time of slot 0 and the nodes need genesis to start, so that time is a guess. It is on the
-/// long side: each node must read every account and coin and find its peers.
-fn time_to_start(scenario: &Scenario, genesis: &Genesis, nodes: usize) -> Duration {
+/// long side: each node must read every account and coin and find its peers. The signers must also derive the first
+/// address, or a run would measure that wait as if its first faults had caused it.
+fn time_to_start(scenario: &Scenario, options: &Options, genesis: &Genesis, nodes: usize) -> Duration {
     let items = scenario.vault_outputs.len() + genesis.accounts.len() + 4 * genesis.rigs.len();
     let each = Duration::from_millis(150) + Duration::from_micros(10).mul_f64(items as f64);
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    Duration::from_secs(2) + each.mul_f64((nodes as f64 / cores as f64).max(1.0))
+    let deriving = if options.derivation.shared { 0 } else { nodes.min(scenario.federation.n + MAX_MEMBERS) };
+    Duration::from_secs(2)
+        + each.mul_f64((nodes as f64 / cores as f64).max(1.0))
+        + DERIVATION.mul_f64(deriving as f64 / cores as f64)
 }
 
 async fn wait_until_up(

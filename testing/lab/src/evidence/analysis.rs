@@ -5,6 +5,7 @@ use oracle::{Audit, Withdrawal};
 use primitives::{BasaltHeight, FeeRate, Height, Millis, Sats, Seq};
 use vault::Vault;
 
+use super::ideal::{self, Comparison, Queued};
 use super::{Evidence, Timeline};
 
 /// What the chains say of one `withdraw` event.
@@ -26,12 +27,19 @@ pub struct WithdrawalOutcome {
     pub accepted: Option<Millis>,
     /// The block that pays it.
     pub mined: Option<BasaltHeight>,
+    /// How it fared beside the ideal payer, once it is at depth 12.
+    pub comparison: Option<Comparison>,
 }
 
 impl WithdrawalOutcome {
     /// Depth 12 to mined. After a Basalt reorg heights are not in the order of time, so it is at least 1.
     pub fn wait_blocks(&self) -> Option<i64> {
         Some(self.mined?.0.saturating_sub(self.depth12?.1.0).max(1).into())
+    }
+
+    /// What that wait would have been with the ideal payer.
+    pub fn ideal_wait_blocks(&self) -> Option<i64> {
+        Some(self.comparison.as_ref()?.ideal.0.saturating_sub(self.depth12?.1.0).into())
     }
 
     /// Submission to recorded. A reorg can record a request below the height at which it was made, so it is at least 1.
@@ -80,11 +88,34 @@ impl Analysis {
                 fee,
                 recorded,
                 depth12: depth12.map(|&time| (time, timeline.height_at(time))),
-                accepted: recorded.and_then(|(seq, _)| timeline.first_accepted(seq.0 as usize)),
+                accepted: recorded.and_then(|(seq, _)| Some(timeline.first_accepted(seq.0 as usize)?.0)),
                 mined,
+                comparison: None,
             }
         };
-        let outcomes = audit.withdrawals.iter().map(outcome).collect();
+        let mut outcomes = Vec::from_iter(audit.withdrawals.iter().map(outcome));
+        compare_with_the_ideal(&mut outcomes, evidence, &timeline);
         Self { audit, outcomes, timeline, gap }
     }
+}
+
+/// Ordered payments form one cluster of Basalt's mempool. The ideal payer's room is the size of the largest transaction, which leaves
+/// the last hundredth of that cluster for inputs and change.
+fn compare_with_the_ideal(outcomes: &mut [WithdrawalOutcome], evidence: &Evidence, timeline: &Timeline) {
+    let queued = |outcome: &WithdrawalOutcome| {
+        let (seq, recorded) = outcome.recorded?;
+        Some(Queued {
+            vbytes: outcome.output.size() as u64,
+            recorded,
+            due: outcome.depth12?.1.plus(1),
+            sealed: evidence.notes.sealed.range(recorded..).next().map(|(_, &time)| time),
+            accepted_after: timeline.first_accepted(seq.0 as usize).map(|(_, earlier)| earlier),
+            mined: outcome.mined,
+        })
+    };
+    let mut deep = Vec::from_iter(outcomes.iter_mut().filter_map(|it| Some((queued(it)?, it))));
+    deep.sort_by_key(|(_, outcome)| outcome.recorded);
+    let (queue, outcomes): (Vec<_>, Vec<_>) = deep.into_iter().unzip();
+    let compared = ideal::compare(&queue, &timeline.blocks, evidence.records.genesis.params.max_tx_size.0);
+    outcomes.into_iter().zip(compared).for_each(|(outcome, it)| outcome.comparison = Some(it));
 }

@@ -3,6 +3,7 @@
 mod analysis;
 mod block_tree;
 mod gathered;
+mod ideal;
 mod notes;
 mod timeline;
 
@@ -10,5 +11,6 @@ pub use analysis::{Analysis, WithdrawalOutcome};
 pub(crate) use block_tree::BlockTree;
 pub(crate) use gathered::orders_of;
 pub use gathered::{Evidence, Metrics, Reading, Recovery};
+pub use ideal::{Cause, Comparison};
 pub use notes::{Availability, Notes};
 pub use timeline::Timeline;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use oracle::AddressDeposit;
-use primitives::Millis;
+use primitives::{Height, Millis};
 use serde::Serialize;
 
 /// What the report says of a run besides what the chains show.
@@ -22,6 +22,10 @@ pub struct Notes {
     pub address_deposits: BTreeMap<OutPoint, AddressDeposit>,
     /// Those of them that their clients announced.
     pub announced: BTreeSet<OutPoint>,
+    /// When a node was first seen with each new sealed height.
+    pub sealed: BTreeMap<Height, Millis>,
+    /// The round that decided each seal that was read, by the height of its block.
+    pub seal_rounds: BTreeMap<Height, u32>,
     /// How the nodes held up.
     pub service: Availability,
 }

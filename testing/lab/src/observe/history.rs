@@ -205,6 +205,18 @@ impl History {
         }
     }
 
+    /// Notes that a node has sealed `height`, if none was seen that far before.
+    pub(crate) fn sealed(&self, height: Height) {
+        let sealed = &mut self.lock().notes.sealed;
+        if sealed.last_key_value().is_none_or(|(&highest, _)| highest < height) {
+            sealed.insert(height, crate::time::now());
+        }
+    }
+
+    pub(crate) fn read_seal(&self, seal: &chain::Seal) {
+        self.lock().notes.seal_rounds.insert(seal.statement.block.height, seal.round);
+    }
+
     pub(crate) fn voted(&self, node: NodeId, keep: Epoch) {
         self.record(Entry::Voted { node, keep });
     }

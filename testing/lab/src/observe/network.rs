@@ -166,6 +166,7 @@ impl Network {
             view.avoided_until.remove(&node);
         }
         view.statuses.insert(node, status.clone());
+        self.history.sealed(status.sealed.height);
         let sealed = view.latest.as_ref().map_or(Height::ZERO, |latest| latest.sealed.height);
         if sealed.since(status.sealed.height) <= SEAL_SLACK {
             let tip = status.tip.height;

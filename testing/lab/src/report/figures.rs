@@ -7,7 +7,8 @@ use serde::Serialize;
 use super::roles::{Roles, usage_by_role};
 use super::stats::{chain_hours, ratio};
 use super::{
-    AddressDeposits, NetworkFigures, Percentiles, Recycle, RecycleCpu, Reserve, RoleUsage, Term, costs,
+    AddressDeposits, Lateness, NetworkFigures, Percentiles, Recycle, RecycleCpu, Reserve, RoleUsage, Term,
+    costs,
 };
 use crate::evidence::{Analysis, Availability, Evidence, Recovery, WithdrawalOutcome};
 use oracle::{Election, Spend, VaultHistory};
@@ -24,6 +25,12 @@ pub struct Figures {
     pub accepted_per_real_hour: Option<f64>,
     /// Depth 12 to mined, in Basalt blocks. The very next block counts as 1.
     pub wait_blocks: Option<Percentiles>,
+    /// The same for the ideal payer, on this run's blocks and queue.
+    pub ideal_wait_blocks: Option<Percentiles>,
+    /// What held those that waited longer than that.
+    pub late: Vec<Lateness>,
+    /// The part of their seals that round 0 decided. The newest seal is read four times a second, so a fast run has only a sample.
+    pub share_of_seals_in_round_0: Option<f64>,
     /// Submission to recorded, in Larkspur blocks. The very next block counts as 1.
     pub recording_wait_blocks: Option<Percentiles>,
     /// The same for the account that made the most of them.
@@ -88,6 +95,8 @@ pub struct Waits {
     pub withdrawals: usize,
     /// Depth 12 to mined, in Basalt blocks.
     pub wait_blocks: Percentiles,
+    /// The same for the ideal payer.
+    pub ideal_wait_blocks: Percentiles,
     /// The part of them that the very next block paid.
     pub share_in_first_block: f64,
     /// Depth 12 to accepted by Basalt, in real milliseconds.
@@ -97,11 +106,13 @@ pub struct Waits {
 impl Waits {
     fn of(outcomes: &[&WithdrawalOutcome]) -> Option<Self> {
         let blocks: Vec<i64> = outcomes.iter().filter_map(|outcome| outcome.wait_blocks()).collect();
+        let paid = outcomes.iter().filter(|outcome| outcome.mined.is_some());
         let at_once = blocks.iter().filter(|&&wait| wait == 1).count();
         Some(Self {
             withdrawals: blocks.len(),
             share_in_first_block: ratio(at_once as f64, blocks.len() as f64)?,
             wait_blocks: Percentiles::of(blocks)?,
+            ideal_wait_blocks: Percentiles::of(paid.filter_map(|it| it.ideal_wait_blocks()).collect())?,
             signing_wait_ms: Percentiles::of(
                 outcomes.iter().filter_map(|outcome| outcome.signing_wait_ms()).collect(),
             )?,
@@ -137,10 +148,6 @@ impl Figures {
         let times = || measured.iter().filter_map(|outcome| Some(outcome.depth12?.0));
         let span = times().max().unwrap_or_default().since(times().min().unwrap_or_default());
 
-        let mut by_block = BTreeMap::<BasaltHeight, usize>::new();
-        for spend in &history.spends {
-            *by_block.entry(spend.height).or_default() += spend.payments.len();
-        }
         let accepted = || measured.iter().filter_map(|outcome| outcome.accepted);
         let accepting = accepted().max().unwrap_or_default().since(accepted().min().unwrap_or_default());
         let recycles = Recycle::all(evidence, history);
@@ -148,8 +155,7 @@ impl Figures {
         let recording = |outcomes: &[&WithdrawalOutcome]| {
             Percentiles::of(outcomes.iter().filter_map(|outcome| outcome.recording_wait_blocks()).collect())
         };
-        let signing = || measured.iter().filter_map(|outcome| outcome.signing_wait_ms());
-        let mean_signing_wait_ms = ratio(signing().sum::<i64>() as f64, signing().count() as f64);
+        let mean_signing_wait_ms = waits.map(|it| it.signing_wait_ms.mean);
         let interval =
             evidence.records.genesis.real_time(evidence.records.genesis.params.basalt_block_seconds);
         Self {
@@ -168,6 +174,9 @@ impl Figures {
             withdrawals_per_hour: ratio(measured.len() as f64, chain_hours(evidence, span)),
             share_in_first_block: waits.map(|it| it.share_in_first_block),
             wait_blocks: waits.map(|it| it.wait_blocks),
+            ideal_wait_blocks: waits.map(|it| it.ideal_wait_blocks),
+            late: Lateness::all(&measured),
+            share_of_seals_in_round_0: share_of_seals_in_round_0(evidence, &measured),
             signing_wait_ms: waits.map(|it| it.signing_wait_ms),
             vbytes_per_withdrawal: ratio(
                 payouts().map(|payout| payout.size.0 as f64).sum(),
@@ -179,7 +188,7 @@ impl Figures {
             fees_paid: history.spends.iter().filter(|spend| spend.deposits == 0).map(|spend| spend.fee).sum(),
             address_deposits: AddressDeposits::of(evidence, analysis),
             reserve: Reserve::of(evidence, analysis),
-            most_payments_in_a_block: by_block.into_values().max().unwrap_or(0),
+            most_payments_in_a_block: most_payments_in_a_block(history),
             during_recycle: recycles.first().and_then(|first| Waits::during(first, evidence, analysis)),
             recycle_cpu: recycles.first().and_then(|first| RecycleCpu::of(first, evidence, analysis, &roles)),
             elections: analysis.audit.elections.clone(),
@@ -192,6 +201,20 @@ impl Figures {
             roles: usage_by_role(evidence, &roles),
         }
     }
+}
+
+fn most_payments_in_a_block(history: &VaultHistory) -> usize {
+    let mut by_block = BTreeMap::<BasaltHeight, usize>::new();
+    for spend in &history.spends {
+        *by_block.entry(spend.height).or_default() += spend.payments.len();
+    }
+    by_block.into_values().max().unwrap_or(0)
+}
+
+fn share_of_seals_in_round_0(evidence: &Evidence, measured: &[&WithdrawalOutcome]) -> Option<f64> {
+    let heights = || measured.iter().filter_map(|outcome| Some(outcome.recorded?.1));
+    let rounds = evidence.notes.seal_rounds.range(heights().min()?..=heights().max()?);
+    ratio(rounds.clone().filter(|&(_, &round)| round == 0).count() as f64, rounds.count() as f64)
 }
 
 fn of_busiest_account<'a>(

@@ -35,7 +35,7 @@ fn propagation<'a>(mut metrics: impl Iterator<Item = &'a Metrics>) -> Option<Per
         let bucket = buckets.iter().find(|&&(_, count)| count * 100 >= all * percent).or(buckets.last())?;
         Some(bucket.0.round() as i64)
     };
-    Some(Percentiles { p50: at(50)?, p95: at(95)?, p99: at(99)?, max: at(100)? })
+    Percentiles::of((1..=100).filter_map(at).collect())
 }
 
 #[cfg(test)]
@@ -53,7 +53,7 @@ mod tests {
         let nodes = [node(100, [60, 98, 100, 100]), node(20, [0, 20, 20, 20]), node(0, [0; 4])];
         let figures = NetworkFigures::of(nodes.iter());
 
-        assert_eq!(figures.propagation_ms, Some(Percentiles { p50: 2, p95: 3, p99: 9, max: 9 }));
+        assert_eq!(figures.propagation_ms, Some(Percentiles { mean: 2.62, p50: 2, p95: 3, p99: 9, max: 9 }));
         assert_eq!(figures.fork_rate, Some(0.1));
     }
 }

@@ -1,9 +1,10 @@
 //! How long each recycle took.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
+use crate::cluster::founding::basalt_rules;
 use crate::evidence::{Analysis, Evidence};
 use oracle::VaultHistory;
 use primitives::{BasaltHeight, Epoch, Millis, Sats};
@@ -26,6 +27,8 @@ pub struct Recycle {
     pub blocks_to_90_percent: Option<u32>,
     /// Until the last coin that moved at all had moved.
     pub blocks_to_last_sweep: Option<u32>,
+    /// The least that block space allowed for that: one block for the handover, and then its sweeps in all the room that others left.
+    pub ideal_blocks_to_last_sweep: u32,
     /// How many never moved.
     pub coins_left: usize,
 }
@@ -35,10 +38,10 @@ impl Recycle {
     pub(super) fn all(evidence: &Evidence, history: &VaultHistory) -> Vec<Self> {
         let reported = evidence.records.reported_committees();
         let offices: BTreeMap<_, _> = reported.map(|it| (it.epoch, it.in_office_basalt_height)).collect();
-        offices.into_iter().skip(1).map(|(epoch, began)| Self::of(history, epoch, began)).collect()
+        offices.into_iter().skip(1).map(|(epoch, began)| Self::of(evidence, history, epoch, began)).collect()
     }
 
-    fn of(history: &VaultHistory, epoch: Epoch, began: BasaltHeight) -> Self {
+    fn of(evidence: &Evidence, history: &VaultHistory, epoch: Epoch, began: BasaltHeight) -> Self {
         let handover =
             history.spends.iter().find(|spend| spend.baton_to >= Some(epoch)).map(|spend| spend.height);
         // Deposits go to the old address until the handover is mined, so the coins are counted then.
@@ -46,6 +49,9 @@ impl Recycle {
         let old = history.coins.values().filter(|coin| coin.epoch < epoch && coin.made <= counted);
         // A connector is meant to stay for seven epochs, so it is no part of a recycle.
         let old = old.filter(|coin| !coin.is_connector());
+        let spenders = BTreeSet::from_iter(old.clone().filter_map(|coin| coin.spent_by));
+        let spenders = spenders.into_iter().filter_map(|place| history.spends.get(place));
+        let swept = spenders.filter(|it| it.is_sweep() && it.height >= counted).map(|it| it.size.0).sum();
         let old = old.map(|coin| (history.spender(coin).map(|spend| spend.height), coin.value));
         let (mut moved, left): (Vec<_>, Vec<_>) = old
             .filter(|(spent, _)| spent.is_none_or(|spent| spent >= counted))
@@ -67,6 +73,7 @@ impl Recycle {
             blocks_to_handover: blocks(handover),
             blocks_to_90_percent: blocks(most.and_then(|coin| coin.0)),
             blocks_to_last_sweep: blocks(moved.last().and_then(|coin| coin.0)),
+            ideal_blocks_to_last_sweep: 1 + blocks_to_hold(swept, began.plus(2), evidence, history),
             coins_left: left.len(),
         }
     }
@@ -82,4 +89,19 @@ impl Recycle {
             .copied();
         Some((mined(0).max(elected)?, self.blocks_to_last_sweep.and_then(mined).unwrap_or(evidence.ended)))
     }
+}
+
+/// How many blocks from `first` on had room for `vbytes` of sweeps, beside all else that they hold.
+fn blocks_to_hold(mut vbytes: u64, first: BasaltHeight, evidence: &Evidence, history: &VaultHistory) -> u32 {
+    let whole = basalt_rules(&evidence.records.genesis.params).max_block_vbytes;
+    let mut blocks = 0;
+    while vbytes > 0 {
+        let height = first.plus(blocks);
+        let used =
+            evidence.records.basalt.get(height.0 as usize).map_or(0, |it| it.weight().to_vbytes_ceil());
+        let sweeps = history.spends.iter().filter(|it| it.is_sweep() && it.height == height);
+        let room = (whole + sweeps.map(|it| it.size.0).sum::<u64>()).saturating_sub(used);
+        (vbytes, blocks) = (vbytes.saturating_sub(room), blocks + 1);
+    }
+    blocks
 }

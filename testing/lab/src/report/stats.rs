@@ -5,9 +5,11 @@ use serde::Serialize;
 
 use crate::evidence::Evidence;
 
-/// Nearest-rank percentiles.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+/// Nearest-rank percentiles, and the mean.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Percentiles {
+    /// The mean.
+    pub mean: f64,
     /// The median.
     pub p50: i64,
     /// All but the slowest twentieth.
@@ -23,7 +25,8 @@ impl Percentiles {
         samples.sort_unstable();
         let at =
             |percent: usize| samples.get((samples.len() * percent).div_ceil(100).checked_sub(1)?).copied();
-        Some(Self { p50: at(50)?, p95: at(95)?, p99: at(99)?, max: at(100)? })
+        let mean = ratio(samples.iter().map(|&sample| sample as f64).sum(), samples.len() as f64)?;
+        Some(Self { mean, p50: at(50)?, p95: at(95)?, p99: at(99)?, max: at(100)? })
     }
 }
 

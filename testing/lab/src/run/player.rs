@@ -67,7 +67,7 @@ impl Player {
     ) -> Self {
         let mut tasks = JoinSet::new();
         watcher::spawn(&network, &mut tasks);
-        crate::observe::leader::spawn(&network, &scenario, &mut tasks);
+        tasks.spawn(crate::observe::leader::follow(network.clone()));
         crate::users::eager::spawn(&network, &scenario, seed, &mut tasks);
         let clients = Clients::spawn(&network, scenario.funding().max_fee, &mut tasks);
         tasks.spawn(queue::follow(network.clone(), clients.clone()));

@@ -63,7 +63,9 @@ pub async fn host(
     let network = Arc::new(Network::new(&cluster, history, rand::random())?);
     let mut followers = JoinSet::new();
     watcher::spawn_for_height(&network, &mut followers);
-    leader::spawn(&network, scenario, &mut followers);
+    if scenario.events.iter().any(|event| event.action.targets().contains(&Who::Leader)) {
+        followers.spawn(leader::follow(network.clone()));
+    }
     let usage_log = UsageLog::open(&options.out, &network);
     let mut machine = Machine { cluster, network, usage_log, next_roll_call: Instant::now() };
     tokio::select! {

@@ -4,6 +4,7 @@ mod error;
 mod funding;
 pub mod generate;
 mod parse;
+mod pools;
 mod recipient;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,6 @@ pub use parse::Parsed;
 pub use recipient::{Kind, Recipient};
 pub use types::{
     AccountId, Action, BLOCK_SECONDS, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, Event,
-    FederationSize, FeeMarket, Ledger, Limit, OPENING_MARKET_RATE, Order, Scenario, Via,
+    FederationSize, FeeMarket, Ledger, Limit, Machines, OPENING_MARKET_RATE, Order, Regions, Scenario, Via,
 };
 pub use who::Who;

@@ -9,7 +9,7 @@ use super::generate::Background;
 use super::who::Several;
 use super::{
     AccountId, Action, BadScenario, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, Event,
-    FederationSize, FeeMarket, Kind, Ledger, Limit, Recipient, Scenario, Via, Who,
+    FederationSize, FeeMarket, Kind, Ledger, Limit, Machines, Recipient, Regions, Scenario, Via, Who,
 };
 
 /// So that a file with a comment on every event does not bury the terminal.
@@ -70,6 +70,7 @@ impl Scenario {
                 eager_recipients: file.eager_recipients.unwrap_or_default(),
                 daily_fee_limit: file.daily_fee_limit,
             },
+            machines: Machines { disk_sync_ms: file.disk_sync_ms.unwrap_or_default(), regions: file.regions },
             events: file.events.into_iter().flat_map(|entry| entry.0).collect(),
         };
         // The file's own events are validated before the traffic comes between them, so that an error names its entry.
@@ -103,6 +104,8 @@ struct File {
     mempool_lag: Option<ChainTime>,
     eager_recipients: Option<f64>,
     daily_fee_limit: Option<Sats>,
+    disk_sync_ms: Option<u32>,
+    regions: Option<Regions>,
     traffic: Option<Background>,
     events: Vec<Entry>,
 }

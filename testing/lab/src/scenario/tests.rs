@@ -174,3 +174,27 @@ fn the_fee_market_survives_being_written_and_its_limit_reaches_genesis() {
         assert_eq!(parse(&bad).unwrap_err().place, field);
     }
 }
+
+#[test]
+fn slow_disks_and_regions_survive_being_written() {
+    let mut file = file(json!([]));
+    file["disk_sync_ms"] = json!(100);
+    file["regions"] = json!({"count": 5, "round_trip_ms": 300});
+    let Parsed { scenario, ignored } = parse(&file).unwrap();
+    assert!(ignored.is_empty());
+    let regions = Some(Regions { count: 5.try_into().unwrap(), round_trip_ms: 300 });
+    assert_eq!(scenario.machines, Machines { disk_sync_ms: 100, regions });
+
+    let mut written = Vec::new();
+    scenario.write(&mut written).unwrap();
+    assert_eq!(Scenario::parse(&written).unwrap().scenario, scenario);
+
+    file["regions"]["count"] = json!(0);
+    assert_eq!(parse(&file).unwrap_err().place, "regions.count");
+}
+
+#[test]
+fn deposits_that_the_faucet_could_never_pay_are_refused() {
+    let top_up = json!({"at": 0, "do": "top_up", "sats": 6_000_000 * 100_000_000_u64});
+    assert_eq!(parse(&file(json!([top_up, top_up]))).unwrap_err().place, "events[1].sats");
+}

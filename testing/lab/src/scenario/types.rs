@@ -1,6 +1,7 @@
 //! What a scenario holds: a network, and the events that happen to it.
 
 use std::io::{self, Write};
+use std::num::NonZeroUsize;
 
 use primitives::Sats;
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,9 @@ pub struct Scenario {
     /// What makes fees harder to get right.
     #[serde(flatten)]
     pub fee_market: FeeMarket,
+    /// What makes the machines slower than the lab's own.
+    #[serde(flatten)]
+    pub machines: Machines,
     /// In the order in which they fire.
     #[serde(skip)]
     pub events: Vec<Event>,
@@ -62,6 +66,32 @@ pub struct FeeMarket {
     /// Genesis's limit, if it is not the usual one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub daily_fee_limit: Option<Sats>,
+}
+
+/// The machines that the nodes run on. By default they are as fast and as close together as the lab's processes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Machines {
+    /// Each sync of a node's disk takes this many real milliseconds longer.
+    pub disk_sync_ms: u32,
+    /// Where the machines are, if not all in one place.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub regions: Option<Regions>,
+}
+
+/// Device I and producer process I are in region I mod `count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Regions {
+    /// How many regions there are.
+    pub count: NonZeroUsize,
+    /// How far apart peers in different regions are, in real milliseconds.
+    pub round_trip_ms: u32,
+}
+
+impl Machines {
+    /// The first field with which a node has to play along, as `larkspurd` cannot.
+    pub fn needs_fault_controls(self) -> Option<&'static str> {
+        (self.disk_sync_ms > 0).then_some("disk_sync_ms").or(self.regions.map(|_| "regions"))
+    }
 }
 
 /// `m` of `n` devices.

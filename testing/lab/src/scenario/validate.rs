@@ -19,6 +19,10 @@ const MAX_TIME: ChainTime = ChainTime(1e9);
 const MAX_BLOCKS: u32 = 10_000_000;
 /// The lab mines a reorg's branch in one go.
 const MAX_REORG_DEPTH: u32 = 10_000;
+/// A minute. Every timeout of a node is shorter.
+const MAX_DELAY_MS: u32 = 60_000;
+/// Basalt's faucet pays every deposit, and needs the rest of its money for fees.
+const MAX_DEPOSITED: Sats = Sats(10_000_000 * 100_000_000);
 
 /// A field, and what is wrong with it.
 type FieldError = (&'static str, String);
@@ -75,6 +79,10 @@ impl Scenario {
         })?;
         require((1..=10).contains(&self.basalt_limits), "basalt_limits", || "must be 1 to 10".into())?;
         self.fee_market.validate()?;
+        let delay = || format!("must be 0 to {MAX_DELAY_MS}");
+        require(self.machines.disk_sync_ms <= MAX_DELAY_MS, "disk_sync_ms", delay)?;
+        let round_trip_ms = self.machines.regions.map_or(0, |regions| regions.round_trip_ms);
+        require(round_trip_ms <= MAX_DELAY_MS, "regions.round_trip_ms", delay)?;
         require(self.min_rate_percent <= 100, "min_rate_percent", || "must be 0 to 100".into())?;
         let blocks = || format!("must be 1 to {MAX_BLOCKS}");
         require((1..=MAX_BLOCKS).contains(&self.epoch_blocks), "epoch_blocks", blocks)?;
@@ -98,7 +106,10 @@ impl Scenario {
                 so_far.spend(action)
             }
             Action::Deposit { sats, .. } | Action::TopUp { sats } => {
-                require(*sats <= MAX_MONEY, "sats", || "more than 21 million coins".into())
+                so_far.deposited += *sats;
+                require(so_far.deposited <= MAX_DEPOSITED, "sats", || {
+                    "the deposits and top-ups up to here come to more than 10 million coins".into()
+                })
             }
             Action::Hashrate { producer, share } => {
                 self.validate_who(Who::Producer(*producer), "producer")?;
@@ -198,6 +209,7 @@ impl FeeMarket {
 struct SoFar {
     time: ChainTime,
     unspoken_for: Sats,
+    deposited: Sats,
     killed: BTreeSet<Who>,
     advertised: BTreeSet<AccountId>,
 }

@@ -80,6 +80,7 @@ impl Play {
             basalt_limits: 1,
             ends_with_recycle: false,
             fee_market: Default::default(),
+            machines: Default::default(),
             reserve: None,
             events: actions.map(|action| Event { at: ChainTime(0.0), action }).collect(),
         }

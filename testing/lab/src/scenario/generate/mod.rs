@@ -1,6 +1,7 @@
 //! Scenarios drawn from a seed: the runs that the project is measured by.
 
 mod background;
+mod hard;
 mod load;
 mod presets;
 mod random_faults;

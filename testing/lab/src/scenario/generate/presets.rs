@@ -1,21 +1,24 @@
 //! The named kinds of run, and how each is drawn.
 
+use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use primitives::Sats;
 
+use super::hard::Hard;
 use super::load::{
-    DEPOSITS_PER_HOUR, HARD_HOURS, LEAD_BLOCKS, MEAN_COIN, PEAK_PER_HOUR, USUAL_PER_HOUR, before_boundary,
-    epoch_seconds, usual, vault_for, with_signers_down,
+    DEPOSITS_PER_HOUR, MEAN_COIN, PEAK_PER_HOUR, USUAL_PER_HOUR, epoch_seconds, usual, vault_for,
 };
 use super::traffic::{HOUR, Traffic};
 use super::{Scale, random_faults, spam, stress, traffic};
 use crate::scenario::{
-    ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, FederationSize, FeeMarket, Scenario,
+    ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, FederationSize, FeeMarket, Machines,
+    Regions, Scenario,
 };
 
 /// 500 BTC, a hundred times the usual `daily_fee_limit`.
 const AMPLE_FEE_LIMIT: Sats = Sats(50_000_000_000);
+const FIVE_REGIONS: Regions = Regions { count: NonZeroUsize::new(5).unwrap(), round_trip_ms: 300 };
 
 /// The kinds of run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
@@ -26,6 +29,27 @@ pub enum Preset {
     /// Peak load through a recycle, with six members and four devices dead or hung.
     #[display("hard-hour")]
     HardHour,
+    /// The hard hour, but that those signers are hostile.
+    #[display("hostile-hour")]
+    HostileHour,
+    /// The hard hour with four times the load and three times the coins, and with whales, reorgs and a rising market.
+    #[display("hard-hours")]
+    HardHours,
+    /// Ten times the peak for one hour, with pins. Half of the hard hour's signers are hostile, and the others dead.
+    #[display("worst-hour")]
+    WorstHour,
+    /// The hard hour with three times the coins.
+    #[display("large-recycle")]
+    LargeRecycle,
+    /// The hard hour with ten times the coins.
+    #[display("worst-recycle")]
+    WorstRecycle,
+    /// [`WholeRecycle`](Self::WholeRecycle) in five regions that are 300 ms apart.
+    #[display("five-regions")]
+    FiveRegions,
+    /// A day of 100,000 withdrawals and 20,000 deposits among a million accounts.
+    #[display("busiest-day")]
+    BusiestDay,
     /// A healthy network at the usual load, with no recycle.
     #[display("quiet")]
     Quiet,
@@ -77,8 +101,14 @@ impl Preset {
     /// The size that it is meant for.
     pub fn scale(self) -> Scale {
         match self {
-            Self::Backlog => Scale { outputs: 24_000, ..Scale::default() },
-            Self::WholeRecycle => Scale { epoch_blocks: 120, ..Scale::default() },
+            Self::Backlog => Scale { outputs: 24_000, hours: 2.0, ..Scale::default() },
+            Self::HardHours | Self::LargeRecycle => Scale { outputs: 24_000, ..Scale::default() },
+            Self::WorstHour => Scale { hours: 1.0, ..Scale::default() },
+            Self::WorstRecycle => Scale { outputs: 80_000, hours: 6.0, ..Scale::default() },
+            Self::BusiestDay => {
+                Scale { accounts: 1_000_000, epoch_blocks: DEFAULT_EPOCH_BLOCKS, ..Scale::default() }
+            }
+            Self::WholeRecycle | Self::FiveRegions => Scale { epoch_blocks: 120, ..Scale::default() },
             Self::Deposits => Scale { outputs: 1, epoch_blocks: DEFAULT_EPOCH_BLOCKS, ..Scale::default() },
             _ => Scale::default(),
         }
@@ -98,27 +128,12 @@ pub struct Generated {
 pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
     let producers = traffic::producers(scale.keys, scale.flat);
     let mut traffic = Traffic::new(seed, scale.accounts);
-    let measured = match preset {
-        Preset::TwoRecycles => busy_epochs(&mut traffic, scale, 2),
-        Preset::Epochs(count) => busy_epochs(&mut traffic, scale, count),
-        Preset::HardHour => hard_hour(&mut traffic, scale, &producers),
-        Preset::RandomFaults => random_faults(&mut traffic, scale, seed),
-        Preset::Failover => stress::failover(&mut traffic, scale),
-        Preset::Flood => stress::flood(&mut traffic, scale),
-        Preset::Backlog => stress::backlog(&mut traffic, scale, &producers),
-        Preset::Whale => stress::whale(&mut traffic, scale),
-        Preset::WholeRecycle => stress::whole_recycle(&mut traffic, scale, &producers),
-        Preset::Spam => spam::spam(&mut traffic, scale),
-        Preset::NewAccounts => spam::new_accounts(&mut traffic, scale),
-        Preset::Capacity => stress::capacity(&mut traffic, scale),
-        Preset::Recycle => stress::recycle(&mut traffic, scale, &producers),
-        Preset::LongRun => stress::long_run(&mut traffic, scale),
-        Preset::Outages => stress::outages(&mut traffic, scale, seed),
-        Preset::Deposits => stress::deposits(&mut traffic, scale, seed),
-        Preset::Quiet => usual(&mut traffic, scale, 0.0..(2.0 * HOUR).min(epoch_seconds(scale) * 0.6)),
-    };
+    let measured = draw(preset, &mut traffic, scale, &producers, seed);
     // The others measure payouts and sweeps, and keep the load at which their figures were taken.
-    if matches!(preset, Preset::TwoRecycles | Preset::Quiet | Preset::RandomFaults | Preset::LongRun) {
+    if matches!(
+        preset,
+        Preset::TwoRecycles | Preset::Quiet | Preset::RandomFaults | Preset::LongRun | Preset::BusiestDay
+    ) {
         traffic.mix_in_addresses();
     }
     let mut scenario = Scenario {
@@ -132,10 +147,14 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         min_rate_percent: chain::Params::default().min_rate_percent,
         self_vote_seconds: chain::SELF_VOTE_SECONDS,
         basalt_limits: if preset == Preset::Capacity { 10 } else { 1 },
-        ends_with_recycle: preset == Preset::WholeRecycle,
+        ends_with_recycle: matches!(preset, Preset::WholeRecycle | Preset::FiveRegions),
         fee_market: FeeMarket {
             daily_fee_limit: (preset == Preset::Backlog).then_some(AMPLE_FEE_LIMIT),
             ..FeeMarket::default()
+        },
+        machines: Machines {
+            regions: (preset == Preset::FiveRegions).then_some(FIVE_REGIONS),
+            ..Machines::default()
         },
         events: traffic.take_events(),
     };
@@ -143,7 +162,39 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         Preset::Whale => vec![MEAN_COIN; scale.outputs],
         _ => vault_for(&scenario, scale.outputs, &mut traffic),
     };
+    // These draw their faults for whole processes.
+    if !matches!(preset, Preset::RandomFaults | Preset::Outages | Preset::Deposits) {
+        scenario.part_pools_by_fate(scale.nodes);
+    }
     Generated { scenario, measured: ChainTime(measured.start)..ChainTime(measured.end) }
+}
+
+/// Draws the events, and returns the span that is measured.
+fn draw(preset: Preset, traffic: &mut Traffic, scale: Scale, producers: &[f64], seed: u64) -> Range<f64> {
+    let hard = Hard { traffic, scale, producers };
+    match preset {
+        Preset::HardHour | Preset::LargeRecycle | Preset::WorstRecycle => hard.hour(),
+        Preset::HostileHour => hard.hostile_hour(),
+        Preset::HardHours => hard.hours(),
+        Preset::WorstHour => hard.worst_hour(),
+        Preset::Backlog => hard.backlog(),
+        Preset::WholeRecycle | Preset::FiveRegions => hard.whole_recycle(),
+        Preset::TwoRecycles => busy_epochs(traffic, scale, 2),
+        Preset::Epochs(count) => busy_epochs(traffic, scale, count),
+        Preset::RandomFaults => random_faults(traffic, scale, seed),
+        Preset::Failover => stress::failover(traffic, scale),
+        Preset::Flood => stress::flood(traffic, scale),
+        Preset::Whale => stress::whale(traffic, scale),
+        Preset::BusiestDay => stress::busiest_day(traffic, scale),
+        Preset::Spam => spam::spam(traffic, scale),
+        Preset::NewAccounts => spam::new_accounts(traffic, scale),
+        Preset::Capacity => stress::capacity(traffic, scale),
+        Preset::Recycle => stress::recycle(traffic, scale, producers),
+        Preset::LongRun => stress::long_run(traffic, scale),
+        Preset::Outages => stress::outages(traffic, scale, seed),
+        Preset::Deposits => stress::deposits(traffic, scale, seed),
+        Preset::Quiet => usual(traffic, scale, 0.0..(2.0 * HOUR).min(epoch_seconds(scale) * 0.6)),
+    }
 }
 
 fn busy_epochs(traffic: &mut Traffic, scale: Scale, count: u32) -> Range<f64> {
@@ -158,18 +209,14 @@ fn busy_epochs(traffic: &mut Traffic, scale: Scale, count: u32) -> Range<f64> {
 
 fn random_faults(traffic: &mut Traffic, scale: Scale, seed: u64) -> Range<f64> {
     let span = 0.0..2.0 * epoch_seconds(scale);
-    for (at, action) in random_faults::draw(span.end, FederationSize::default().n, scale.keys, seed) {
+    for (at, action) in
+        random_faults::draw(span.end, FederationSize::default().n, scale.keys.min(scale.nodes), seed)
+    {
         traffic.event(at, action);
     }
     traffic.withdrawals(span.clone(), PEAK_PER_HOUR * scale.load);
     traffic.deposits(span.clone(), DEPOSITS_PER_HOUR * scale.load);
     span
-}
-
-fn hard_hour(traffic: &mut Traffic, scale: Scale, producers: &[f64]) -> Range<f64> {
-    let start = before_boundary(scale, LEAD_BLOCKS);
-    usual(traffic, scale, 0.0..start);
-    with_signers_down(traffic, scale, producers, start, HARD_HOURS, PEAK_PER_HOUR)
 }
 
 #[cfg(test)]
@@ -202,6 +249,11 @@ mod tests {
             Preset::LongRun,
             Preset::Outages,
             Preset::Deposits,
+            Preset::HostileHour,
+            Preset::HardHours,
+            Preset::WorstHour,
+            Preset::FiveRegions,
+            Preset::BusiestDay,
         ] {
             for epoch_blocks in [5, 120] {
                 generate(preset, Scale { epoch_blocks, ..Scale::default() }, 1).scenario.validate().unwrap();
@@ -214,6 +266,43 @@ mod tests {
         for preset in [Preset::Spam, Preset::NewAccounts] {
             generate(preset, Scale { load: 0.1, ..Scale::default() }, 1).scenario.validate().unwrap();
         }
+    }
+
+    #[test]
+    fn an_outage_takes_the_same_pools_however_few_processes_hold_them() {
+        // The shares of the pools in the processes that are down, and in those that are hostile.
+        let struck = |preset, nodes| {
+            let scenario =
+                generate(preset, Scale { nodes, keys: 20, load: 0.01, ..Scale::default() }, 1).scenario;
+            scenario.validate().unwrap();
+            [false, true].map(|is_hostile| {
+                let faults = scenario.events.iter().map(|event| &event.action);
+                let faults =
+                    faults.filter(|action| matches!(action, Action::Compromise { .. }) == is_hostile);
+                let named = Vec::from_iter(faults.flat_map(Action::targets));
+                let is_hit = |key| {
+                    named.iter().any(|who| matches!(who, Who::Producer(it) if it % nodes == key % nodes))
+                };
+                let hit =
+                    scenario.producers.iter().enumerate().filter(|&(key, &share)| share > 0.0 && is_hit(key));
+                let mut shares = Vec::from_iter(hit.map(|(_, &share)| share));
+                shares.sort_by(f64::total_cmp);
+                shares
+            })
+        };
+        for preset in [Preset::HardHour, Preset::HostileHour, Preset::WorstHour, Preset::WholeRecycle] {
+            (3..20).for_each(|nodes| {
+                assert_eq!(struck(preset, nodes), struck(preset, 64), "{preset} on {nodes}")
+            });
+        }
+    }
+
+    #[test]
+    fn failover_measures_nothing_from_the_start_of_the_network_and_all_that_its_first_kill_delays() {
+        let Generated { scenario, measured } = generate(Preset::Failover, Scale::default(), 1);
+        let kill = scenario.events.iter().find(|event| matches!(event.action, Action::Kill { .. })).unwrap();
+        let first_measured = measured.start.split().0;
+        assert!(first_measured >= 30 && first_measured + chain::SAVED_DEPTH < kill.at.split().0);
     }
 
     #[test]

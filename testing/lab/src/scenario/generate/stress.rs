@@ -8,8 +8,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Scale;
 use super::load::{
-    DEPOSITS_PER_HOUR, HARD_HOURS, LEAD_BLOCKS, MEAN_COIN, PEAK_PER_HOUR, USUAL_PER_HOUR, before_boundary,
-    epoch_seconds, usual, with_signers_down,
+    BUSIEST_DEPOSITS_PER_HOUR, BUSIEST_PER_HOUR, DEPOSITS_PER_HOUR, FLOOD_PER_HOUR, LEAD_BLOCKS, MEAN_COIN,
+    PEAK_PER_HOUR, POOLS, USUAL_PER_HOUR, epoch_seconds, usual,
 };
 use super::traffic::{HOUR, Traffic};
 use crate::scenario::{
@@ -21,21 +21,19 @@ const BLOCK: f64 = BLOCK_SECONDS as f64;
 const FAILOVERS: u32 = 12;
 const FAILOVER_GAP_BLOCKS: f64 = 30.0;
 const DOWN_BLOCKS: f64 = 18.0;
-const FLOOD_PER_HOUR: f64 = 10.0 * PEAK_PER_HOUR;
 /// A little under what Basalt's blocks hold.
 const COINS_SWEPT_PER_HOUR: f64 = 7_500.0;
-const POOLS: usize = 20;
-/// A slot is a second, so at this multiple of the usual hashrate most slots have a block.
-const RUSH: f64 = 30.0;
 /// Time is cut into spells of this many blocks, and each signer is down for a spell with this chance.
 const SPELL_BLOCKS: f64 = 20.0;
 const DOWN_CHANCE: f64 = 0.03;
 
 /// Kills and hangs take turns. Half come just as a block arrives, which is in the middle of a seal and a payout.
+///
+/// The first gap is not measured and ends with no fault, since on a busy machine the nodes are still starting then.
 pub(super) fn failover(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
     let (who, gap) = (Who::Leader, FAILOVER_GAP_BLOCKS * BLOCK);
     for number in 0..FAILOVERS {
-        let at = f64::from(number + 1) * gap + if number % 4 < 2 { 0.0 } else { BLOCK / 2.0 };
+        let at = f64::from(number + 2) * gap + if number % 4 < 2 { 0.0 } else { BLOCK / 2.0 };
         let (fault, cure) = match number % 2 {
             0 => (Action::Kill { who }, Action::Restart { who }),
             _ => (Action::Pause { who }, Action::Resume { who }),
@@ -43,7 +41,7 @@ pub(super) fn failover(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
         traffic.event(at, fault);
         traffic.event(at + DOWN_BLOCKS * BLOCK, cure);
     }
-    peak(traffic, scale, 0.0..f64::from(FAILOVERS + 1) * gap)
+    gap..peak(traffic, scale, 0.0..f64::from(FAILOVERS + 2) * gap).end
 }
 
 /// The flood meets a recycle. The usual load goes on until Basalt has had room for every sweep.
@@ -55,13 +53,6 @@ pub(super) fn flood(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
     start..start + HOUR
 }
 
-/// More withdrawals than Basalt has room for, and a large vault to recycle beside them.
-pub(super) fn backlog(traffic: &mut Traffic, scale: Scale, producers: &[f64]) -> Range<f64> {
-    let start = before_boundary(scale, LEAD_BLOCKS);
-    usual(traffic, scale, 0.0..start);
-    with_signers_down(traffic, scale, producers, start, 2.0, FLOOD_PER_HOUR)
-}
-
 /// It is the only withdrawal, so every figure on waits is its own. The vault's coins are all of the mean size.
 pub(super) fn whale(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
     let sats = Sats(MEAN_COIN.saturating_mul(scale.outputs as u64).0 / 5 * 4);
@@ -70,17 +61,12 @@ pub(super) fn whale(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
     0.0..BLOCK
 }
 
-/// The pools rush through an idle first epoch, and slow down two blocks before its end, when the hard hour begins. So the
-/// election closes and reaches depth 12 at its usual pace. The run is cut short when the recycle is over.
-pub(super) fn whole_recycle(traffic: &mut Traffic, scale: Scale, producers: &[f64]) -> Range<f64> {
-    let start = before_boundary(scale, 2);
-    for (producer, &share) in producers.iter().enumerate().take(POOLS) {
-        traffic.event(0.0, Action::Hashrate { producer, share: share * RUSH });
-        traffic.event(start, Action::Hashrate { producer, share });
-    }
-    let span = with_signers_down(traffic, scale, producers, start, HARD_HOURS, PEAK_PER_HOUR);
-    traffic.forget_old_addresses();
-    span
+/// The day runs on until its recycle has begun.
+pub(super) fn busiest_day(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
+    let day = 0.0..epoch_seconds(scale) + f64::from(LEAD_BLOCKS) * BLOCK;
+    traffic.withdrawals(day.clone(), BUSIEST_PER_HOUR * scale.load);
+    traffic.deposits(day.clone(), BUSIEST_DEPOSITS_PER_HOUR * scale.load);
+    day
 }
 
 pub(super) fn capacity(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
@@ -133,13 +119,13 @@ pub(super) fn deposits(traffic: &mut Traffic, scale: Scale, seed: u64) -> Range<
     day
 }
 
-/// Until `end`, each device and each pool is down for some of the spells.
+/// Until `end`, each device and each pool is down for some of the spells. Pools that share a process share its spells.
 fn strike_seats(traffic: &mut Traffic, scale: Scale, end: f64, seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(1);
     let spell = SPELL_BLOCKS * BLOCK;
     let devices = (0..FederationSize::default().n).map(Who::Device);
-    for who in devices.chain((0..scale.keys.min(POOLS)).map(Who::Producer)) {
+    for who in devices.chain((0..scale.keys.min(POOLS).min(scale.nodes)).map(Who::Producer)) {
         for start in (1..(end / spell) as u32).map(|number| f64::from(number) * spell) {
             if rng.random_bool(DOWN_CHANCE) {
                 traffic.event(start, Action::Kill { who });
