@@ -363,7 +363,8 @@ def a_ready_node_counts_too_few(record):
 
 
 def deny_deposit(record, wanted, born=0):
-    call = next(call for call in record.replies("/deposits/.*") if call.reply and wanted(call.reply[0]))
+    calls = (call for call in record.replies("/deposits/.*") if call.reply and not call.reply[0].get("provisional"))
+    call = next(call for call in calls if wanted(call.reply[0]))
     record.lines["call"].append(SimpleNamespace(**{**vars(call), "t0": call.t + 4, "born": call.t + born, "status": 404}))
 
 

@@ -55,7 +55,7 @@ pub struct DepositAddress {
     pub good_for_seconds: u64,
     /// Whether this node looks for payments to it. If not, announce each one with `POST /deposits`.
     pub watched: bool,
-    /// Whether another node looks for them too. If not, announce each payment after this node has lost its disk.
+    /// Whether a sealed watch covers it, so that every node looks for them. If this node loses its disk before that, announce each payment.
     #[serde(default)]
     pub copied: bool,
     /// The Taproot internal key, both of this address and of the set's own.

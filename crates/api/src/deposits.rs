@@ -1,16 +1,11 @@
 //! Following a deposit from Basalt's mempool until its credit is saved.
 
-use std::time::Duration;
-
 use bitcoin::Txid;
 use primitives::{BasaltHeight, Bech32Key, Epoch, Sats};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::Delay;
-
-/// The longest that a node holds back an answer until the devices have named the payments in it.
-pub const MAX_DEPOSIT_WAIT: Duration = Duration::from_secs(25);
 
 /// Tells a node of a payment to an account's deposit address.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -50,10 +45,14 @@ pub struct Deposit {
     /// Whether the state is the last: it is `saved`, or it is `reclaimed` or `lost` with six confirmations.
     #[serde(rename = "final")]
     pub is_final: bool,
+    /// Whether other nodes may not know it yet: it is unconfirmed, or it was paid or stolen at a deposit address and no sealed block
+    /// says so yet. Such an entry is never final.
+    #[serde(default)]
+    pub provisional: bool,
     /// How deep on Basalt the transaction is that led to this state: the payment, its forward, its sweep or its reclaim.
     /// It is 0 while the deposit waits for a sweep.
     pub confirmations: u32,
-    /// What was paid. A node that saw only the forward does not know.
+    /// What was paid. For a payment to a deposit address, every node knows this once its sighting is sealed.
     pub paid: Option<Sats>,
     /// What the account gets, once the deposit is in the vault.
     pub amount: Option<Sats>,
@@ -61,9 +60,9 @@ pub struct Deposit {
     pub repaid: Sats,
     /// The block that holds the payment, if this node knows.
     pub basalt_height: Option<BasaltHeight>,
-    /// The signer set of its deposit address, if this node watches that.
+    /// The signer set of its deposit address, if this node knows.
     pub epoch: Option<Epoch>,
-    /// The fee limit of its deposit address, if this node watches that.
+    /// The fee limit of its deposit address, if this node knows.
     pub max_fee: Option<Sats>,
     /// The forward, the reclaim or the theft, once it is mined.
     #[schema(value_type = Option<String>)]

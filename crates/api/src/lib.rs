@@ -39,7 +39,7 @@ pub use client::{COOKIE_FILE, Client, ClientError, EventStream};
 pub use deposit_address::{
     DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery, usual_fee_limits,
 };
-pub use deposits::{AnnounceDeposit, Deposit, DepositCause, DepositProblem, DepositState, MAX_DEPOSIT_WAIT};
+pub use deposits::{AnnounceDeposit, Deposit, DepositCause, DepositProblem, DepositState};
 pub use elections::{CastVote, ElectionRate, ElectionRates, VoidElection, Voter};
 pub use encoded::Encoded;
 pub use error::{Error, ErrorCode};

@@ -40,9 +40,7 @@ pub enum Request {
     },
     /// Which of these outputs are mined and unspent, whatever the mempool holds (`gettxout`).
     Outputs(Vec<OutPoint>),
-    /// The same for the payments that a peer has told of.
-    Unspent(Vec<OutPoint>),
-    /// A block that holds such a payment, or its spend (`getblock`).
+    /// A block that may hold a payment to a deposit address, or its spend (`getblock`).
     OldBlock(bitcoin::BlockHash),
     /// The witnesses of the block at this height on the best chain (`getblockhash`, `getblock`, `getrawtransaction`).
     Witnesses(BasaltHeight),
@@ -63,13 +61,9 @@ pub enum Reply {
     Mempool(Option<MempoolSnapshot>),
     /// Those that are. It is empty if Basalt could not be reached.
     Outputs(Vec<Utxo>),
-    /// Those that are, each with Basalt's tip at that moment.
-    Unspent(Vec<(Utxo, bitcoin::BlockHash)>),
-    /// `None` if Basalt says that it has no such block.
-    OldBlock(Option<Arc<BasaltBlock>>),
-    /// In place of those two, if the call failed. It must not pass for a denial, or the node would deny a true payment in turn.
-    Unanswered,
     /// `None` if Basalt could not be reached, or has no such block.
+    OldBlock(Option<Arc<BasaltBlock>>),
+    /// The same.
     Witnesses(Option<Witnesses>),
     /// The same.
     StaleBlock(Option<Arc<bitcoin::Block>>),

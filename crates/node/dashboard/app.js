@@ -11,8 +11,6 @@ import { withdrawal } from "./withdrawal.js";
 const REFRESH_MS = 1000;
 const SAMPLES_KEPT = 360;
 const TIMEOUT_MS = 5000;
-// A node holds back an answer about a new payment until the devices have named it.
-const DEPOSIT_TIMEOUT_MS = 30000;
 const SYNC_STATES = {
   ready: ["good", "Live"],
   catching_up: ["warn", "Catching up"],
@@ -32,8 +30,7 @@ let round = 0;
 
 /** Fails with the API's own error, if it gave one. */
 async function get(path) {
-  const timeout = path.includes("deposits") ? DEPOSIT_TIMEOUT_MS : TIMEOUT_MS;
-  const response = await fetch(`/v1/${path}`, { signal: AbortSignal.timeout(timeout) });
+  const response = await fetch(`/v1/${path}`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   const body = await response.json();
   if (!response.ok) throw body;
   return body;

@@ -103,7 +103,8 @@ const note = ({ state, confirmations }, step) =>
     saved: "sealed; it cannot be undone",
   })[step];
 
-function details({ txid, vout, account, state, paid, amount, max_fee, epoch, basalt_height, spent_by, reclaim_from }) {
+function details(deposit) {
+  const { txid, vout, account, state, paid, amount, max_fee, epoch, basalt_height, spent_by, reclaim_from } = deposit;
   const sats = (value) => `${btc(value)} (${count(value)} sat)`;
   const address = `${location.origin}/#/deposit/${txid}/${vout}`;
   const rows = [
@@ -111,6 +112,8 @@ function details({ txid, vout, account, state, paid, amount, max_fee, epoch, bas
     ["Output", String(vout)],
     basalt_height !== null && ["Basalt block", count(basalt_height)],
     account && ["Account", copyable("account", searchLink(account))],
+    deposit.customer > 0 && ["Customer", String(deposit.customer)],
+    deposit.provisional === true && ["Provisional", "Other nodes may not know of it yet"],
     paid !== null && ["Paid", sats(paid)],
     paid !== null && amount !== null && ["Fee", `${count(paid - amount)} sat`],
     amount !== null && ["Credit", sats(amount)],

@@ -36,8 +36,6 @@ pub(crate) struct Handle {
     pub(crate) settled: watch::Sender<(Option<Height>, primitives::Epoch)>,
     /// The newest ticket that a roll call of the devices has confirmed.
     pub(crate) confirmed: watch::Sender<Ticket>,
-    /// The newest one for which the node also has the payments that the devices named.
-    pub(crate) confirmed_for_payments: watch::Sender<Ticket>,
     pub(crate) network: Network,
     pub(crate) basalt: Arc<basalt::Client>,
     pub(crate) clock: Clock,

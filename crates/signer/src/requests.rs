@@ -54,7 +54,6 @@ impl Signer {
         challenge: Digest,
         lock: Option<&Statement>,
         most: Assurance,
-        inventory: Option<Digest>,
     ) -> Option<Word> {
         let (device, secret) = self.keys.device(chain.federation())?;
         let (assurance, basalt) = self.bind(|state| {
@@ -82,7 +81,6 @@ impl Signer {
             height: lock.map_or(sealed, |it| it.block.height.max(sealed)),
             seating: seating.map_or(SealNumber::ZERO, |it| it.number),
             basalt,
-            inventory,
             signature: Signature([0; 64]),
         };
         Some(Word { signature: secret.sign(&unsigned.digest(chain.network(), challenge)), ..unsigned })

@@ -24,8 +24,6 @@ pub struct Word {
     pub seating: SealNumber,
     /// How far it has read Basalt.
     pub basalt: BasaltHeight,
-    /// The digest of its inventory of payments, unless it may be behind on those.
-    pub inventory: Option<Digest>,
     /// By the device's key.
     pub signature: Signature,
 }
@@ -44,10 +42,10 @@ pub enum Assurance {
 impl Word {
     /// What its signature covers.
     pub fn digest(&self, network: GenesisHash, challenge: Digest) -> Digest {
-        let Self { assurance, office, seal, sealed, height, seating, basalt, inventory, .. } = *self;
+        let Self { assurance, office, seal, sealed, height, seating, basalt, .. } = *self;
         Digest::of(
             "roll call/word",
-            &(network, challenge, assurance, office, seal, sealed, height, seating, basalt, inventory),
+            &(network, challenge, assurance, office, seal, sealed, height, seating, basalt),
         )
     }
 

@@ -180,7 +180,7 @@ impl Search {
                 let word = |seat| {
                     let other = Self::cold_signer(chain, seat);
                     Self::follow(&other, chain, true);
-                    other.word(chain, challenge, None, Assurance::Full, None)
+                    other.word(chain, challenge, None, Assurance::Full)
                 };
                 let signer = Self::cold_signer(chain, 0);
                 signer.vouch_for_seal(SealNumber::ZERO);

@@ -121,13 +121,19 @@ def passes_readyz(node):
 
 
 def give_out(stage, node, keys, **terms):
-    """Each account with its address, if the node says that a peer has a copy."""
+    """Each account with its address, once the node says that its watch is sealed."""
 
     def offer(key):
         return key, stage.cluster.get(node, f"/accounts/{key.text}/deposit-address", terms, timeout=5)
 
+    def await_watch(given):
+        key, reply = given
+        path, same = f"/accounts/{key.text}/deposit-address", {name: reply[name] for name in ("epoch", "max_fee")}
+        return until(10, lambda: (stage.cluster.get(node, path, same, timeout=5) or {}).get("copied"))
+
     with ThreadPoolExecutor(32) as pool:
-        return [(key, reply) for key, reply in pool.map(offer, keys) if reply and reply["copied"]]
+        given = [(key, reply) for key, reply in pool.map(offer, keys) if reply]
+        return [each for each, is_sealed in zip(given, pool.map(await_watch, given)) if is_sealed]
 
 
 def pay(stage, node, offers, amount):

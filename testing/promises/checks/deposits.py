@@ -119,12 +119,14 @@ def knows_payments(record):
 
 
 def payments_stay_known(record):
-    """Nor does any node, in a call that begins after the first report. There is no allowance."""
+    """Nor does any node, in a call that begins after the first report that is not provisional. There is no allowance."""
     return _no_denied_payments(record, lambda call: call.t0)
 
 
 def _no_denied_payments(record, known_by):
-    for call, entry, claim, said in _later_answers(record, lambda entry: entry["state"] in ("received", "not_forwarded")):
+    for call, entry, claim, said in _later_answers(
+        record, lambda entry: entry["state"] in ("received", "not_forwarded") and not entry.get("provisional")
+    ):
         if said < known_by(call) and not record.unmined[claim["txid"]]:
             yield (
                 entry,

@@ -26,8 +26,6 @@ pub struct Client {
     pub(super) http: reqwest::Client,
     pub(super) url: String,
     pub(super) timeout: Duration,
-    /// That of a call whose answer may wait for the devices to name a payment.
-    pub(super) deposit_timeout: Duration,
     /// The heights that the answers so far have reached, if this client asks for monotonic reads.
     pub(super) seen: Option<SeenSoFar>,
     pub(super) behind: BehindQuery,
@@ -43,7 +41,6 @@ impl Client {
             http,
             url: base_url(&url.into()),
             timeout: DEFAULT_TIMEOUT,
-            deposit_timeout: DEFAULT_TIMEOUT + crate::MAX_DEPOSIT_WAIT,
             seen: None,
             authorization: None,
             behind: BehindQuery::default(),
@@ -100,9 +97,9 @@ impl Client {
         Ok(Self { authorization: Some(authorization), ..self.clone() })
     }
 
-    /// The same client, giving up on each call after `timeout` rather than ten seconds, or 35 for a call about deposits.
+    /// The same client, giving up on each call after `timeout` rather than ten seconds.
     pub fn with_timeout(self, timeout: Duration) -> Self {
-        Self { timeout, deposit_timeout: timeout, ..self }
+        Self { timeout, ..self }
     }
 
     /// Where the node is.

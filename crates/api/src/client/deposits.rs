@@ -24,12 +24,12 @@ impl Client {
 
     /// Tells the node of a payment to a deposit address that it may not watch, and returns the account's deposits in it.
     pub async fn announce_deposit(&self, payment: AnnounceDeposit) -> Result<Vec<Deposit>> {
-        self.json(self.post("deposits").json(&payment).timeout(self.deposit_timeout)).await
+        self.json(self.post("deposits").json(&payment)).await
     }
 
     /// Where the deposits of a Basalt transaction are. If the node knows none, the error is [`NotFound`](ErrorCode::NotFound).
     pub async fn deposits(&self, txid: Txid) -> Result<Vec<Deposit>> {
-        self.json(self.get(&format!("deposits/{txid}")).timeout(self.deposit_timeout)).await
+        self.json(self.get(&format!("deposits/{txid}"))).await
     }
 
     /// Up to `limit` of an account's mined deposits, newest first.
@@ -48,6 +48,6 @@ impl Client {
     /// One page of them.
     pub async fn deposits_page(&self, key: Key, page: PageQuery) -> Result<Page<Deposit>> {
         let call = self.get(&format!("accounts/{}/deposits", Bech32Key(key))).query(&page);
-        self.json(call.timeout(self.deposit_timeout)).await
+        self.json(call).await
     }
 }

@@ -1,16 +1,26 @@
-//! The rows about deposits that release 0.1.0 stored. All its addresses were plain, and its rows have no place for a customer number.
+//! The rows about deposits that release 0.1.0 stored.
+//!
+//! All its addresses were plain, so its rows have no place for a customer number. No block holds its addresses or payments, so each is
+//! queued to be offered.
 
+use ledger::books::coins::Address;
 use store::{Store, rewrite_table};
 
-/// An announcement's epoch, output, amount, account and fee limit.
-const ANNOUNCEMENT_BYTES: usize = 4 + 36 + 8 + 32 + 8;
+use super::records::{self, PAYMENTS, Payment};
+use super::{unsighted, watchlist};
 
-/// Each table that names an address, and where its fee limit ends in a row.
-const WITH_ADDRESSES: [(&str, usize); 4] = [
-    ("deposits/watched", 4 + 32 + 8),
-    ("deposits/payments", ANNOUNCEMENT_BYTES),
-    ("deposits/open", ANNOUNCEMENT_BYTES),
-    ("deposits/sightings", 8 + ANNOUNCEMENT_BYTES),
+/// An address's epoch, account and fee limit.
+const WATCHED_BYTES: usize = 4 + 32 + 8;
+/// An announcement has an output and an amount too.
+const ANNOUNCEMENT_BYTES: usize = WATCHED_BYTES + 36 + 8;
+
+/// The lists from which that release sent addresses and payments to its peers.
+const DROPPED: [&str; 5] = [
+    "deposits/sightings",
+    "deposits/sighting-places",
+    "deposits/watched-order",
+    "deposits/watched-on",
+    "deposits/watched-count",
 ];
 
 /// How `None` is encoded.
@@ -18,10 +28,32 @@ const NO_CUSTOMER: u8 = 0;
 
 /// Changes the rows that this build would misread.
 pub fn migrate(store: &dyn Store) {
-    for (table, after_limit) in WITH_ADDRESSES {
-        rewrite_table(store, table, |_, mut row| {
-            row.insert(after_limit.min(row.len()), NO_CUSTOMER);
-            Some(row)
-        });
+    rewrite_table(store, watchlist::OWN.name(), |key, row| {
+        let row = with_no_customer(row, WATCHED_BYTES);
+        if let (Ok(address), Ok(watched)) = (key.try_into(), borsh::from_slice(&row)) {
+            watchlist::inherit(store, Address(address), watched);
+        }
+        Some(row)
+    });
+    rewrite_table(store, PAYMENTS.name(), |_, row| {
+        let row = with_no_customer(row, ANNOUNCEMENT_BYTES);
+        borsh::from_slice(&row).iter().for_each(|payment| inherit(store, payment));
+        Some(row)
+    });
+    rewrite_table(store, "deposits/open", |_, row| Some(with_no_customer(row, ANNOUNCEMENT_BYTES)));
+    DROPPED.into_iter().for_each(|table| rewrite_table(store, table, |_, _| None));
+}
+
+fn with_no_customer(mut row: Vec<u8>, after_limit: usize) -> Vec<u8> {
+    row.insert(after_limit.min(row.len()), NO_CUSTOMER);
+    row
+}
+
+/// No node denies a payment that was forwarded, so those can wait.
+fn inherit(store: &dyn Store, payment: &Payment) {
+    let is_forwarded = payment.spent.is_some_and(|it| records::is_forward(store, payment, it));
+    unsighted::add(store, &payment.sighting(), is_forwarded);
+    if let Some(spending) = payment.spent.filter(|_| !is_forwarded) {
+        unsighted::add(store, &payment.sighting_of(spending), false);
     }
 }

@@ -1,16 +1,29 @@
 //! Finding deposits, bringing them to a coordinator, and saying what became of them.
 //!
-//! No money depends on anything here. A payment to a deposit address is not the vault's until its [forward](ledger::tx::forward) is
-//! mined. If every node forgets the payment, its owner can announce it again, or reclaim it.
+//! The vault's money depends on nothing here. A payment to a deposit address is not the vault's until its [forward](ledger::tx::forward)
+//! is mined. If every node forgets the payment, its owner can announce it again, or reclaim it.
+//!
+//! Start with `tracker`, which reads each Basalt block, and `log`, which reads the watches and sightings in Larkspur's.
 
 pub(crate) mod announcement;
-pub(crate) mod hearsay;
+mod coverage;
+mod evidence;
+mod hearsay;
+pub(crate) mod index;
+mod judge;
+pub(crate) mod log;
+mod look_back;
 pub(crate) mod migration;
 pub(crate) mod pool;
 pub(crate) mod records;
-pub(crate) mod sightings;
+mod sets;
+mod sightings;
 pub(crate) mod spenders;
 pub(crate) mod tracker;
 mod unchecked;
 pub(crate) mod undone;
+mod unsealed_blocks;
+mod unsighted;
+mod waiting;
+pub(crate) mod watches;
 pub(crate) mod watchlist;

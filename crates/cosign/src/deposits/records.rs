@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::Credit;
+use chain::{Credit, Sighted, Sighting};
 use ledger::basalt::{BasaltBlock, BasaltTx};
 use ledger::books::coins::Coin;
 use ledger::books::ledger::{Books, Entries};
+use ledger::tx::deposit::Deposit;
 use primitives::{BasaltHeight, Key, Sats, codec};
-use store::{SharedStore, Table};
+use store::{SharedStore, Store, Table};
 
 use super::announcement::Announcement;
 
@@ -21,7 +22,7 @@ use super::announcement::Announcement;
 const HASHES: Table<u64, [u8; 32]> = Table::new("deposits/hashes");
 /// The transactions whose deposits each block changed.
 const CHANGED: Table<u64, Vec<[u8; 32]>> = Table::new("deposits/changed");
-const PAYMENTS: Table<OutputKey, Payment> = Table::new("deposits/payments");
+pub(super) const PAYMENTS: Table<OutputKey, Payment> = Table::new("deposits/payments");
 /// By output, account and the transaction that brought it to the vault. After a reorg, another forward may have done that again.
 const ARRIVALS: Table<ArrivalKey, Arrival> = Table::new("deposits/arrivals");
 /// The number of the credit of each vault output and account.
@@ -77,6 +78,20 @@ pub(crate) struct Payment {
     pub(crate) announcement: Announcement,
     pub(crate) mined: Source,
     pub(crate) spent: Option<Spending>,
+}
+
+impl Payment {
+    /// The sighting of its being paid.
+    pub(crate) fn sighting(&self) -> Sighting {
+        let Announcement { epoch, deposit: Deposit { outpoint, amount, account, max_fee, customer } } =
+            self.announcement;
+        let (height, event) = (self.mined.height, Sighted::Paid);
+        Sighting { height, event, outpoint, amount, epoch, account, max_fee, customer }
+    }
+
+    pub(crate) fn sighting_of(&self, spending: Spending) -> Sighting {
+        Sighting { height: spending.mined.height, event: Sighted::Spent, ..self.sighting() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -233,10 +248,8 @@ impl Records {
         scan_while(rows, |it| it.deposit == outpoint && it.account == Some(account))
     }
 
-    /// The same for any account.
-    pub(crate) fn arrivals_of(&self, outpoint: OutPoint) -> Vec<Arrival> {
-        let rows = |limit| ARRIVALS.scan(&*self.store, &(output_key(outpoint), Default::default()), limit);
-        scan_while(rows, |it| it.deposit == outpoint)
+    pub(super) fn is_forward(&self, payment: &Payment, spending: Spending) -> bool {
+        is_forward(&*self.store, payment, spending)
     }
 
     /// The rows about the outputs of one transaction, on any branch.
@@ -272,6 +285,12 @@ impl Records {
             outpoint: OutPoint::new(Txid::from_byte_array(txid), vout as u32),
         })
     }
+}
+
+/// Whether `spending` has brought `payment` to the vault.
+pub(super) fn is_forward(store: &dyn Store, payment: &Payment, spending: Spending) -> bool {
+    let Deposit { outpoint, account, .. } = payment.announcement.deposit;
+    ARRIVALS.get(store, &(output_key(outpoint), (account.0, spending.by.to_byte_array()))).is_some()
 }
 
 /// The greatest key below this one.

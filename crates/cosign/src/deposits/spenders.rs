@@ -20,6 +20,8 @@ use super::records::{OutputKey, Records, Source, Spending, output_key};
 /// The blocks whose witnesses have yet to be read, by height.
 const UNREAD: Table<u64, Source> = Table::new("deposits/unread-spends");
 const RECLAIMS: Table<OutputKey, Reclaim> = Table::new("deposits/reclaims");
+/// The spends that true sightings have shown.
+const SIGHTED: Table<OutputKey, Spending> = Table::new("deposits/sighted-spends");
 
 /// More than the outputs of a standard transaction.
 const MOST_ROWS: usize = 4_096;
@@ -51,6 +53,18 @@ impl Spenders {
 
     pub(crate) fn reclaim(&self, deposit: OutPoint) -> Option<Reclaim> {
         RECLAIMS.get(&*self.store, &output_key(deposit))
+    }
+
+    pub(super) fn add_sighted(&self, deposit: OutPoint, spending: Spending) {
+        SIGHTED.put(&*self.store, &output_key(deposit), &spending);
+    }
+
+    /// The reclaim of `deposit` and its sighted spend, on any branch.
+    pub(super) fn of(&self, deposit: OutPoint) -> impl Iterator<Item = Spending> {
+        self.reclaim(deposit)
+            .map(|it| it.spent)
+            .into_iter()
+            .chain(SIGHTED.get(&*self.store, &output_key(deposit)))
     }
 
     /// The reclaims of one transaction's outputs.

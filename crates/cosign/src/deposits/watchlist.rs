@@ -1,76 +1,30 @@
-//! The deposit addresses that this node looks for in every Basalt block: its own, and copies of those that other nodes have given out.
-//!
-//! Addresses cost nothing to make, so a stranger can fill any list that is open to it. This node's own clients therefore have a list
-//! to themselves, and so has each peer that the operator has listed. An address may be on several lists.
-
-use std::collections::BTreeMap;
+//! The deposit addresses that this node looks for in every Basalt block: those of the sealed watches, and its *own*, which it has given
+//! out and which no sealed watch covers yet. It offers each of its own as a free watch.
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{MAX_BLOCK_WATCHES, Watch};
 use ledger::basalt::BasaltTx;
 use ledger::books::coins::Address;
-use ledger::sender::Sender;
 use ledger::tx::deposit::Deposit;
 use primitives::{Epoch, Key, Sats};
-use store::{SharedStore, Table};
+use store::{SharedStore, Store, Table};
 use vault::AddressTerms;
 
 use super::announcement::Announcement;
+use super::unsealed_blocks::UnsealedBlocks;
+use super::watches::SealedWatches;
 
-/// How many addresses a node gives out, and how many it copies from strangers. They take about 150 MB of disk.
-const MAX_WATCHED: u64 = 500_000;
+/// How many addresses of its own a node keeps. They take about 100 MB of disk.
+const MAX_OWN: u64 = 500_000;
 
-const WATCHED: Table<[u8; 32], Watched> = Table::new("deposits/watched");
-/// The addresses of each list in the order in which they were added, as a ring.
-const ORDER: Table<(u64, u64), Address> = Table::new("deposits/watched-order");
-/// Which addresses are on which list.
-const MEMBERS: Table<(u64, [u8; 32]), ()> = Table::new("deposits/watched-on");
-/// How many were ever added to each. A read returns only the value, so it repeats the key.
-const ADDED: Table<u64, (u64, u64)> = Table::new("deposits/watched-count");
+pub(super) const OWN: Table<[u8; 32], Watched> = Table::new("deposits/watched");
+/// The same in the order in which they are offered: the newest epoch first, and then by place.
+const QUEUE: Table<(Epoch, u64), Queued> = Table::new("deposits/unsealed-watches");
+const COUNTS: Table<(), Counts> = Table::new("deposits/unsealed-watch-counts");
 
-#[derive(Clone, Copy)]
-pub(crate) enum List {
-    Own,
-    Copies,
-    /// Those that this node or one listed peer has given out, as that peer has sent them. Each gets them back from the other.
-    SharedWith(Sender),
-}
-
-impl List {
-    /// What a peer is sent. The copies come last, since a peer that has no room for them gets no further.
-    fn all_for(peer: Sender) -> [Self; 3] {
-        [Self::SharedWith(peer), Self::Own, Self::Copies]
-    }
-
-    fn number(self) -> u64 {
-        match self {
-            Self::Own => 0,
-            Self::Copies => 1,
-            Self::SharedWith(Sender([a, b, c, d, e, f, g, h, ..])) => {
-                u64::from_be_bytes([a, b, c, d, e, f, g, h]).max(2)
-            }
-        }
-    }
-
-    fn length(self) -> u64 {
-        if matches!(self, Self::SharedWith(_)) { 2 * MAX_WATCHED } else { MAX_WATCHED }
-    }
-}
-
-/// How far a peer has got through the addresses that a node watches. The default is the start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct WatchCursor([u64; 3]);
-
-/// Some addresses of one list, for one peer.
-#[derive(Clone, Debug, Default)]
-pub struct WatchBatch {
-    /// The addresses.
-    pub addresses: Vec<(Address, Watched)>,
-    /// Whether this node or that peer has given them out.
-    pub is_shared: bool,
-    /// The cursor after them.
-    pub next: WatchCursor,
-}
+/// The places from here on hold what release 0.1.0 watched. Most of that may be a stranger's, so it takes no client's room or turn.
+const INHERITED: u64 = 1 << 63;
 
 /// What a deposit address was derived from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -86,28 +40,79 @@ pub struct Watched {
 }
 
 impl Watched {
+    fn new(epoch: Epoch, AddressTerms { account, max_fee, customer }: AddressTerms) -> Self {
+        Self { epoch, account, max_fee, customer }
+    }
+
     /// What the address commits to.
     pub fn terms(&self) -> AddressTerms {
         AddressTerms { account: self.account, max_fee: self.max_fee, customer: self.customer }
     }
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Queued {
+    place: u64,
+    address: Address,
+    watch: Watch,
+}
+
+impl Queued {
+    fn key(&self) -> (Epoch, u64) {
+        (Epoch(u32::MAX - self.watch.epoch.0), self.place)
+    }
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Counts {
+    given_out: u64,
+    inherited: u64,
+    ever_queued: u64,
+}
+
+impl Counts {
+    fn at(&mut self, place: u64) -> &mut u64 {
+        if place < INHERITED { &mut self.given_out } else { &mut self.inherited }
+    }
+
+    fn enqueue(&mut self, store: &dyn Store, first_place: u64, address: Address, watched: Watched) {
+        let watch = Watch::of(watched.epoch, watched.terms());
+        let queued = Queued { place: first_place + self.ever_queued, address, watch };
+        *self.at(queued.place) += 1;
+        self.ever_queued += 1;
+        QUEUE.put(store, &queued.key(), &queued);
+        COUNTS.put(store, &(), self);
+    }
+}
+
+/// Has an address that release 0.1.0 stored offered.
+pub(super) fn inherit(store: &dyn Store, address: Address, watched: Watched) {
+    COUNTS.get(store, &()).unwrap_or_default().enqueue(store, INHERITED, address, watched);
+}
+
 pub(crate) struct Watchlist {
     store: SharedStore,
-    added: BTreeMap<u64, u64>,
+    counts: Counts,
+    pub(crate) sealed: SealedWatches,
 }
 
 impl Watchlist {
-    pub(crate) fn open(store: SharedStore) -> Self {
-        Self { added: ADDED.scan(&*store, &0, usize::MAX).into_iter().collect(), store }
+    pub(super) fn open(store: SharedStore) -> Self {
+        let counts = COUNTS.get(&*store, &()).unwrap_or_default();
+        Self { sealed: SealedWatches::open(store.clone()), counts, store }
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.added.is_empty()
+    pub(super) fn is_empty(&self) -> bool {
+        self.own() == 0 && self.sealed.pages() == 0
+    }
+
+    pub(crate) fn own(&self) -> u64 {
+        self.counts.given_out + self.counts.inherited
     }
 
     pub(crate) fn get(&self, address: Address) -> Option<Watched> {
-        WATCHED.get(&*self.store, &address.0)
+        let sealed = self.sealed.index.get(address).map(|(epoch, terms)| Watched::new(epoch, terms));
+        sealed.or_else(|| (self.own() > 0).then(|| OWN.get(&*self.store, &address.0))?)
     }
 
     /// The outputs of `tx` that pay a watched address.
@@ -122,65 +127,54 @@ impl Watchlist {
         })
     }
 
-    fn added(&self, list: List) -> u64 {
-        self.added.get(&list.number()).copied().unwrap_or_default()
-    }
-
-    /// The cursor after all that is on the lists for `peer` now.
-    pub(crate) fn end(&self, peer: Sender) -> WatchCursor {
-        WatchCursor(List::all_for(peer).map(|list| self.added(list)))
-    }
-
-    /// Up to `limit` addresses from `cursor` on, and before `end`.
-    pub(crate) fn after(
-        &self,
-        peer: Sender,
-        mut cursor: WatchCursor,
-        end: WatchCursor,
-        limit: usize,
-    ) -> WatchBatch {
-        let mut lists = List::all_for(peer).into_iter().zip(&mut cursor.0).zip(end.0);
-        let Some(((list, next), end)) = lists.find(|((_, next), end)| **next < *end) else {
-            return WatchBatch { next: cursor, ..WatchBatch::default() };
-        };
-        let start = (*next).max(self.added(list).saturating_sub(list.length()));
-        *next = end.min(start + limit as u64);
-        let addresses =
-            (start..*next).filter_map(|it| ORDER.get(&*self.store, &(list.number(), it % list.length())));
-        let addresses = addresses.filter_map(|it| Some((it, self.get(it)?))).collect();
-        WatchBatch { addresses, is_shared: !matches!(list, List::Copies), next: cursor }
-    }
-
-    pub(crate) fn is_on(&self, list: List, address: Address) -> bool {
-        MEMBERS.get(&*self.store, &(list.number(), address.0)).is_some() && self.get(address).is_some()
-    }
-
     /// Returns false if the list is full. It forgets only addresses of sets that have stopped forwarding, so a stranger who fills it
     /// cannot make it break its word.
     pub(crate) fn add(
         &mut self,
-        list: List,
         address: Address,
-        watched: Watched,
+        epoch: Epoch,
+        terms: AddressTerms,
         forwards: impl Fn(Epoch) -> bool,
     ) -> bool {
-        if self.is_on(list, address) {
+        if self.get(address).is_some() {
             return true;
         }
-        let (store, number, added) = (&*self.store, list.number(), self.added(list));
-        let place = (number, added % list.length());
-        if let Some(oldest) = ORDER.get(store, &place) {
-            if self.get(oldest).is_some_and(|oldest| forwards(oldest.epoch)) {
-                return false;
+        if self.counts.given_out >= MAX_OWN {
+            match QUEUE.floor(&*self.store, &(Epoch(u32::MAX), u64::MAX)) {
+                Some(oldest) if !forwards(oldest.watch.epoch) => self.remove(&oldest),
+                _ => return false,
             }
-            WATCHED.remove(store, &oldest.0);
-            MEMBERS.remove(store, &(number, oldest.0));
         }
-        self.added.insert(number, added + 1);
-        WATCHED.put(store, &address.0, &watched);
-        MEMBERS.put(store, &(number, address.0), &());
-        ORDER.put(store, &place, &address);
-        ADDED.put(store, &number, &(number, added + 1));
+        let watched = Watched::new(epoch, terms);
+        OWN.put(&*self.store, &address.0, &watched);
+        self.counts.enqueue(&*self.store, 0, address, watched);
         true
+    }
+
+    /// The first of its own that the best chain lacks. It drops those that it finds sealed.
+    pub(super) fn offers(&mut self, recorded: &UnsealedBlocks) -> Vec<Watch> {
+        let mut offers = Vec::new();
+        if self.own() == 0 {
+            return offers;
+        }
+        for queued in
+            QUEUE.scan(&*self.store, &Default::default(), recorded.watches.len() + 8 * MAX_BLOCK_WATCHES)
+        {
+            match queued.watch {
+                _ if offers.len() == MAX_BLOCK_WATCHES => break,
+                watch if recorded.watches.contains_key(&watch) => {}
+                watch if self.sealed.lacks(&watch) => offers.push(watch),
+                _ => self.remove(&queued),
+            }
+        }
+        offers
+    }
+
+    fn remove(&mut self, queued: &Queued) {
+        let count = self.counts.at(queued.place);
+        *count = count.saturating_sub(1);
+        OWN.remove(&*self.store, &queued.address.0);
+        QUEUE.remove(&*self.store, &queued.key());
+        COUNTS.put(&*self.store, &(), &self.counts);
     }
 }

@@ -7,7 +7,7 @@ use chain::{Chain, Credit};
 use ledger::basalt::BasaltTx;
 use ledger::books::follower::Follower;
 use ledger::books::ledger::Books;
-use primitives::{BasaltHeight, Epoch, Key, Sats};
+use primitives::{BasaltHeight, Epoch, Height, Key, Sats};
 use vault::RECLAIM_AFTER_BLOCKS;
 
 use crate::deposits::announcement::Announcement;
@@ -33,6 +33,10 @@ pub struct DepositStatus {
     pub repaid: Sats,
     /// What its deposit address was derived from, if this node watches that.
     pub announcement: Option<Announcement>,
+    /// The first sealed block that holds a true sighting of its being paid.
+    pub sighted_in: Option<Height>,
+    /// Whether its state does not follow from the two chains yet, so that another node may not know it.
+    pub is_provisional: bool,
     /// Where it is now.
     pub state: DepositState,
 }
@@ -110,6 +114,8 @@ pub(crate) fn unconfirmed(
         changed_at: books.height(),
         repaid: Sats::ZERO,
         announcement: Some(announcement),
+        sighted_in: None,
+        is_provisional: true,
         state: DepositState::Unconfirmed { uncredited: None, set_retired: !forwards },
     });
     let tip = Source { height: books.height(), block: books.block() };
@@ -122,6 +128,8 @@ pub(crate) fn unconfirmed(
             changed_at: books.height(),
             repaid: Sats::ZERO,
             announcement: None,
+            sighted_in: None,
+            is_provisional: true,
             state: DepositState::Unconfirmed { uncredited: it.credited.err(), set_retired: false },
         });
     to_address.chain(to_vault).collect()
@@ -182,6 +190,8 @@ impl Reader<'_> {
             changed_at: spent.mined.height,
             repaid: Sats::ZERO,
             announcement: None,
+            sighted_in: None,
+            is_provisional: false,
             state: DepositState::Reclaimed { by: spent.by, height: spent.mined.height },
         })
     }
@@ -222,7 +232,7 @@ impl Reader<'_> {
         match (kept.or_else(|| arrived.map(|it| self.of_arrival(it))), payment.map(|it| self.of_payment(&it)))
         {
             (Some(DepositStatus { state, changed_at, repaid, .. }), Some(payment)) => {
-                Some(DepositStatus { state, changed_at, repaid, ..payment })
+                Some(DepositStatus { state, changed_at, repaid, is_provisional: false, ..payment })
             }
             (arrival, payment) => arrival.or(payment),
         }
@@ -248,10 +258,10 @@ impl Reader<'_> {
     }
 
     fn of_payment(&self, payment: &Payment) -> DepositStatus {
-        let Payment { announcement, mined, spent } = *payment;
+        let Payment { announcement, mined, .. } = *payment;
         let reclaim_from = mined.height.plus(RECLAIM_AFTER_BLOCKS.into());
         let is_young = self.books.confirmations(mined.height) <= FORWARD_UNTIL_BLOCKS;
-        let spent = spent.filter(|it| self.is_on_best_chain(it.mined));
+        let spent = self.tracker.spending(self.books, payment);
         let is_reclaim = |it| self.tracker.spenders.is_reclaim(announcement.deposit.outpoint, it);
         let state = match spent.and_then(|it| Some((it, is_reclaim(it)?))) {
             Some((it, true)) => DepositState::Reclaimed { by: it.by, height: it.mined.height },
@@ -261,7 +271,10 @@ impl Reader<'_> {
             }
             None => DepositState::NotForwarded { reclaim_from },
         };
-        let deposit = announcement.deposit;
+        let sealed_in = |sighting| self.tracker.sightings.sealed_in(&sighting);
+        let (deposit, sighted_in) = (announcement.deposit, sealed_in(payment.sighting()));
+        let is_sealed =
+            sighted_in.is_some() && spent.is_none_or(|it| sealed_in(payment.sighting_of(it)).is_some());
         DepositStatus {
             outpoint: deposit.outpoint,
             account: Some(deposit.account),
@@ -270,6 +283,8 @@ impl Reader<'_> {
             changed_at: spent.map_or(mined, |it| it.mined).height,
             repaid: Sats::ZERO,
             announcement: Some(announcement),
+            sighted_in,
+            is_provisional: !is_sealed && !matches!(state, DepositState::Reclaimed { .. }),
             state,
         }
     }
@@ -290,6 +305,8 @@ impl Reader<'_> {
             changed_at: mined.height,
             repaid: repaid.saturating_sub(ahead).min(credited.unwrap_or_default()),
             announcement: None,
+            sighted_in: None,
+            is_provisional: false,
             state: credited.map_or_else(DepositState::Uncredited, arrived),
         }
     }

@@ -1,71 +1,38 @@
 //! What a node says of a deposit that was stolen, reclaimed, or undone after it was saved.
 
 use bitcoin::{OutPoint, ScriptBuf, Sequence, TxOut, Txid};
-use chain::BURIED_DEPTH;
 use chain::testing::{Network, Setup, account, device, producer};
+use chain::{BURIED_DEPTH, Sighting};
 use cosign::basalt::{BasaltTx, Reply, Witnesses};
 use cosign::testing::{ScriptedBasalt, tell, transaction};
-use cosign::{
-    Address, Copied, Custody, Deposit, DepositState, DepositStatus, Event, Sighting, UndoneDeposits,
-};
+use cosign::{Custody, Deposit, DepositState, DepositStatus, Event, UndoneDeposits};
 use primitives::{BasaltHeight, Epoch, Key, Millis, Sats};
 use store::MemoryStore;
 use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
 
 use crate::bench::{Bench, COIN, EPOCH_BLOCKS, open_script};
+use crate::deposit_log::{of_sightings, paid, seal_offers, tell_of};
 use crate::deposits::{sign_as_old_signers, spend_as_old_signers};
 use crate::forgetting::outlast_forwarding;
 use crate::forwarding::{LIMIT, mine, pay, reclaim, shop, state};
 use crate::recycling::finish;
 
-fn statuses(bench: &Bench, deposit: &Deposit) -> Vec<DepositStatus> {
+pub(crate) fn statuses(bench: &Bench, deposit: &Deposit) -> Vec<DepositStatus> {
     bench.nodes[&shop()].deposits(&bench.chain, deposit.outpoint.txid)
 }
 
-fn wipe_the_shop(bench: &mut Bench) {
+pub(crate) fn wipe_the_shop(bench: &mut Bench) {
     bench.restart(producer(3), MemoryStore::shared());
     bench.run(Millis(2_000));
     assert_eq!(bench.nodes[&shop()].basalt_block(), Some(bench.ledger.tip()));
 }
 
-fn peer() -> Key {
+pub(crate) fn peer() -> Key {
     device(7).key()
 }
 
-fn sightings(bench: &Bench, of: Key) -> Vec<Sighting> {
-    bench.nodes[&of].sightings(0, 100).0
-}
-
-/// Whether `node` has them all once it has checked them.
-fn tell_of(bench: &mut Bench, node: Key, sightings: &[Sighting]) -> bool {
-    bench.nodes.get_mut(&node).unwrap().check(&bench.chain, sightings);
-    bench.run(Millis(200));
-    assert!(!bench.nodes[&node].is_checking());
-    sightings.iter().all(|it| bench.nodes[&node].has_seen(it))
-}
-
-/// Does the replica's part in passing payments from one node to another.
-fn pass_on(bench: &mut Bench, from: Key, to: Key) {
-    let sightings = sightings(bench, from);
-    assert!(tell_of(bench, to, &sightings));
-}
-
-/// A stranger could otherwise keep up a backlog for every peer at no cost, and a node with a backlog lists no deposits.
-#[test]
-fn a_payment_that_is_announced_again_is_not_passed_on_again() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    pay(&mut bench, 0, 1, 400_000, Sats(256));
-    mine(&mut bench, 1);
-    let (told, end, _) = bench.nodes[&shop()].sightings(0, 100);
-
-    let node = bench.nodes.get_mut(&shop()).unwrap();
-    assert!(node.track(&bench.chain, told[0].announcement, 1, bench.ledger.tip()));
-
-    assert_eq!(node.sightings(end, 100).0, []);
-}
-
 /// A payment that no forward could afford, and whose owner may reclaim it in the next block.
-fn with_a_ripe_payment() -> (Bench, Deposit) {
+pub(crate) fn with_a_ripe_payment() -> (Bench, Deposit) {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let deposit = pay(&mut bench, 0, 1, 400_000, Sats(256));
     (0..RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
@@ -97,7 +64,7 @@ fn with_an_undone_forward() -> (Bench, [(Deposit, Sats); 2]) {
 }
 
 /// The thieves give their input the lock time of a reclaim.
-fn steal(bench: &mut Bench, deposit: &Deposit) -> Txid {
+pub(crate) fn steal(bench: &mut Bench, deposit: &Deposit) -> Txid {
     let loot = TxOut { value: Sats(300_000).into(), script_pubkey: open_script(0).to_p2wsh() };
     let mut theft = spend_as_old_signers(bench, &[deposit.outpoint], vec![loot]);
     theft.input[0].sequence = Sequence::from_height(RECLAIM_AFTER_BLOCKS);
@@ -261,16 +228,15 @@ fn a_reclaim_from_another_networks_address_is_no_deposit() {
     assert_eq!(bench.nodes[&shop()].deposits(&bench.chain, outpoint.txid), []);
 }
 
-/// Neither chain names the payment's account, and no node passes on an address that is no longer forwarded.
+/// Basalt does not name the payment's account.
 #[test]
 fn a_node_with_an_empty_disk_knows_a_payment_that_was_stolen() {
     let (mut bench, deposit) = with_a_ripe_payment();
     steal(&mut bench, &deposit);
     assert!(matches!(state(&bench, &deposit), DepositState::Stolen { .. }));
+    seal_offers(&mut bench, shop());
     let before = statuses(&bench, &deposit);
-    pass_on(&mut bench, shop(), peer());
     wipe_the_shop(&mut bench);
-    pass_on(&mut bench, peer(), shop());
     assert!(!statuses(&bench, &deposit).is_empty(), "it has forgotten the payment");
     assert_eq!(statuses(&bench, &deposit), before);
     assert_eq!(bench.nodes[&shop()].deposits_of(&bench.chain, deposit.account, None, 10).0, before);
@@ -282,30 +248,12 @@ fn a_theft_that_a_node_hears_of_late_is_among_its_newest_changes() {
     let (mut bench, deposit) = with_a_ripe_payment();
     steal(&mut bench, &deposit);
     bench.mine(2 * BURIED_DEPTH);
-    pass_on(&mut bench, shop(), peer());
+    seal_offers(&mut bench, shop());
     wipe_the_shop(&mut bench);
     let since = BasaltHeight(bench.ledger.height());
 
-    pass_on(&mut bench, peer(), shop());
-
     let (changed, _) = bench.nodes[&shop()].deposits_changed(&bench.chain, deposit.account, since, None, 10);
     assert!(matches!(changed[..], [DepositStatus { state: DepositState::Stolen { .. }, .. }]), "{changed:?}");
-}
-
-/// A node does this for each payment and each peer, so a block of thousands would otherwise keep it from everything else.
-#[test]
-fn passing_on_a_payment_takes_no_more_work_if_its_block_holds_many() {
-    let work_for_one = |payments: u64| {
-        let mut bench = Bench::with_connector(&[COIN; 5]);
-        (0..payments).for_each(|more| _ = pay(&mut bench, 0, 1, 400_000 + more, Sats(256)));
-        bench.mine(1);
-        let (node, store) = (&bench.nodes[&shop()], &bench.stores[&shop()]);
-        assert_eq!(node.sightings_len(), payments);
-        let before = store.bytes_got();
-        assert!(node.has_seen(&node.sightings(0, 1).0[0]));
-        store.bytes_got() - before
-    };
-    assert_eq!(work_for_one(20), work_for_one(1));
 }
 
 /// It watches no address, and the payment is too old to be announced.
@@ -313,10 +261,9 @@ fn passing_on_a_payment_takes_no_more_work_if_its_block_holds_many() {
 fn a_node_that_was_told_of_an_old_payment_sees_its_theft() {
     let (mut bench, deposit) = with_a_ripe_payment();
     bench.run(Millis(2_000));
+    seal_offers(&mut bench, shop());
     let before = statuses(&bench, &deposit);
-    pass_on(&mut bench, shop(), peer());
     wipe_the_shop(&mut bench);
-    pass_on(&mut bench, peer(), shop());
     assert_eq!(statuses(&bench, &deposit), before);
     bench.mine(1);
 
@@ -332,22 +279,19 @@ fn a_node_checks_a_payment_to_a_set_whose_vault_it_has_not_derived() {
     finish(&mut bench);
     let deposit = pay(&mut bench, 1, 1, 400_000, Sats(256));
     bench.mine(1);
-    pass_on(&mut bench, shop(), peer());
     bench.hand_over();
     finish(&mut bench);
+    bench.grow_with(of_sightings(&[Sighting { epoch: Epoch(2), ..paid(&bench, &deposit) }]));
+    seal_offers(&mut bench, shop());
     outlast_forwarding(&mut bench);
     wipe_the_shop(&mut bench);
     assert!(bench.nodes[&shop()].forwarding(&bench.chain).all(|vault| vault.epoch() > Epoch(1)));
 
-    let [sighting] = sightings(&bench, peer())[..] else { panic!() };
-    let of_another_set = cosign::Announcement { epoch: Epoch(2), ..sighting.announcement };
-    assert!(!tell_of(&mut bench, shop(), &[Sighting { announcement: of_another_set, ..sighting }]));
-    pass_on(&mut bench, peer(), shop());
-
     assert!(matches!(state(&bench, &deposit), DepositState::NotForwarded { .. }));
+    assert_eq!(statuses(&bench, &deposit)[0].announcement.unwrap().epoch, Epoch(1));
 }
 
-/// A node that was shown that set's seating in time could watch its addresses. Its peers would never get past such a payment in its list.
+/// A node that was shown that set's seating in time could watch its addresses.
 #[test]
 fn a_node_checks_a_payment_to_a_set_that_the_baton_has_passed_over() {
     let mut bench = Bench::new(&[COIN; 5]);
@@ -364,105 +308,9 @@ fn a_node_checks_a_payment_to_a_set_that_the_baton_has_passed_over() {
     bench.run(Millis(1_000));
 
     let deposit = Deposit { outpoint, amount, account, max_fee: LIMIT, customer: None };
-    let announcement = cosign::Announcement { epoch: Epoch(2), deposit };
-    assert!(tell_of(&mut bench, shop(), &[Sighting { announcement, tree: (&vault).into(), spent: None }]));
+    let sighting = Sighting { epoch: Epoch(2), ..paid(&bench, &deposit) };
+    tell_of(&mut bench, shop(), &[sighting]);
     assert!(matches!(state(&bench, &deposit), DepositState::AwaitingForward { .. }));
-}
-
-/// Both nodes that saw it lose their disks, the second after it has passed on the address and before it has passed on the payment.
-#[test]
-#[should_panic(expected = "it has forgotten the payment")]
-fn a_payment_outlasts_the_loss_of_every_disk_that_knew_of_it() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    let deposit = pay(&mut bench, 0, 1, 400_000, Sats(256));
-    bench.mine(1);
-    let address = Address::of(deposit.address(&bench.vault(0)).script_pubkey()).unwrap();
-    let copies = [(address, bench.nodes[&shop()].watched(address).unwrap())];
-    wipe_the_shop(&mut bench);
-
-    assert_eq!(bench.nodes.get_mut(&shop()).unwrap().watch_copies(&bench.chain, &copies), Copied::All);
-    mine(&mut bench, 2);
-
-    assert!(!statuses(&bench, &deposit).is_empty(), "it has forgotten the payment");
-}
-
-/// The address comes back only after its block was read, and the one node that saw the payment announces nothing.
-#[test]
-fn a_payment_that_was_mined_while_its_node_had_no_disk_is_forwarded() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    let (deposit, other) = (pay(&mut bench, 0, 1, 400_000, LIMIT), producer(2).key());
-    let address = Address::of(deposit.address(&bench.vault(0)).script_pubkey()).unwrap();
-    let copies = [(address, bench.nodes[&shop()].watched(address).unwrap())];
-    let copy_to = |bench: &mut Bench, node| {
-        assert_eq!(bench.nodes.get_mut(&node).unwrap().watch_copies(&bench.chain, &copies), Copied::All)
-    };
-    copy_to(&mut bench, other);
-    bench.down.insert(other);
-    wipe_the_shop(&mut bench);
-    mine(&mut bench, 2);
-    copy_to(&mut bench, shop());
-    assert_eq!(statuses(&bench, &deposit), []);
-
-    pass_on(&mut bench, other, shop());
-    mine(&mut bench, 3);
-
-    assert!(matches!(state(&bench, &deposit), DepositState::Arrived { .. }));
-    assert_eq!(sightings(&bench, shop()), [], "its forward says whose it is");
-}
-
-#[test]
-fn a_payment_is_passed_on_again_once_a_reorg_has_undone_its_forward() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    let deposit = pay(&mut bench, 0, 1, 400_000, LIMIT);
-    mine(&mut bench, 2);
-    assert_eq!(sightings(&bench, shop()), []);
-    bench.ledger.reorg(1).unwrap();
-    bench.run(Millis(500));
-    let listed = sightings(&bench, shop());
-    assert_eq!(
-        Vec::from_iter(listed.iter().map(|it| (it.announcement.deposit, it.spent))),
-        [(deposit, None)]
-    );
-}
-
-#[test]
-fn a_peer_cannot_make_a_node_believe_in_a_payment_or_a_theft_that_basalt_does_not_show() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    let [stolen, waiting] = [1, 2].map(|owner| pay(&mut bench, 0, owner, 400_000, Sats(256)));
-    let foreign = DepositAddress::new(bench.vault(0).internal_key(), [7; 32], waiting.account, Sats(256));
-    let abroad = bench.send(&[foreign.unwrap().output(waiting.amount)]);
-    (0..RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
-    steal(&mut bench, &stolen);
-    let [unspent, theft] = sightings(&bench, shop())[..] else { panic!() };
-    let (paid, spent) = theft.spent.unwrap();
-    let with = |sighting: Sighting, deposit| Sighting {
-        announcement: cosign::Announcement { deposit, ..sighting.announcement },
-        ..sighting
-    };
-
-    for lie in [
-        Sighting { spent: None, ..theft },
-        Sighting { spent: theft.spent, ..unspent },
-        Sighting { spent: Some((paid.plus(1), spent)), ..theft },
-        Sighting { spent: Some((paid, paid)), ..theft },
-        Sighting { spent: Some((paid, BasaltHeight(u32::MAX))), ..theft },
-        with(theft, Deposit { account: waiting.account, ..stolen }),
-        with(theft, Deposit { amount: Sats(400_001), ..stolen }),
-        with(unspent, Deposit { account: stolen.account, ..waiting }),
-        with(unspent, Deposit { max_fee: LIMIT, ..waiting }),
-        Sighting {
-            tree: cosign::Tree { merkle_root: [7; 32], ..unspent.tree },
-            ..with(unspent, Deposit { outpoint: abroad, ..waiting })
-        },
-    ] {
-        assert!(!tell_of(&mut bench, peer(), &[lie]), "{lie:?}");
-    }
-
-    let lies = Vec::from_iter((1..100).map(|off| Sighting { spent: Some((paid, paid.plus(off))), ..theft }));
-    bench.fetched.clear();
-    assert!(!tell_of(&mut bench, peer(), &lies));
-    assert_eq!(bench.fetched.len(), 2);
-    assert!(tell_of(&mut bench, peer(), &[unspent, theft]));
 }
 
 #[test]

@@ -21,7 +21,9 @@ use tokio::net::{TcpListener, TcpStream};
 use vault::Tier;
 use vault::testing::{Keyring, spend};
 
-use crate::deposits::{address, alice, memo_to_the_baton, pay, reaches, unwatched, with_basalt_paused};
+use crate::deposits::{
+    address, alice, memo_to_the_baton, pay, reaches, until_copied, unwatched, with_basalt_paused,
+};
 use crate::http::answer;
 use crate::network::{NODES, Network, RECIPIENT, TIMEOUT, until};
 use crate::no_stale_blocks;
@@ -86,7 +88,7 @@ async fn a_node_that_comes_back_with_an_empty_disk_does_not_take_back_a_saved_de
     assert_eq!([listed, found].map(|it| it.map_err(|error| error.code())), [saved.clone(), saved]);
 }
 
-/// Basalt shows it the payment that was forwarded. It can learn of the other only from its peers.
+/// Basalt shows it the payment that was forwarded. It can learn of the other only from its sighting.
 #[tokio::test]
 async fn nor_does_it_leave_out_one_output_of_a_transaction_because_it_knows_another() {
     let mut network = Network::running().await;
@@ -95,22 +97,28 @@ async fn nor_does_it_leave_out_one_output_of_a_transaction_because_it_knows_anot
     let too_cheap = address(&node, alice(), Some(Sats(1))).await;
     let txid = pay(&network, &[(&forwarded.script, COIN), (&too_cheap.script, COIN)]).await;
     reaches(&node, txid, DepositState::Saved).await;
-    assert_eq!(answer(async || node.deposits(txid).await).await.unwrap().len(), 2);
+    let facts = |all: Vec<Deposit>| {
+        Vec::from_iter(all.iter().map(|it| (it.provisional, it.paid, it.basalt_height, it.epoch)))
+    };
+    let is_sealed =
+        |all: &Vec<Deposit>| all.len() == 2 && all.iter().all(|it| !it.provisional && it.paid == Some(COIN));
+    let before = until("both are sealed", async || node.deposits(txid).await.ok().filter(is_sealed)).await;
 
-    // It cannot check its peers' word while its Basalt server looks up no output.
     network.kill("producer-3");
     fs::remove_dir_all(network.path("producer-3")).unwrap();
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(lose_answers_to("\"gettxout\"", listener, network.basalt_port));
-    network.configure("producer-3", |config| config.basalt.url = url.clone().into());
     network.start("producer-3");
 
-    let is_verdict = |it: &Result<_, ClientError>| {
-        it.as_ref().err().is_none_or(|it| it.to_string().contains("yet to hear"))
+    // It is asked without a pause, so as to get its very first answer.
+    let unlimited = Client::new(network.operator_url("producer-3"));
+    let first_answer = async {
+        loop {
+            match unlimited.deposits(txid).await {
+                Err(refusal) if refusal.is_transient() => tokio::task::yield_now().await,
+                answer => return answer.unwrap(),
+            }
+        }
     };
-    let told = until("it answers", async || Some(node.deposits(txid).await).filter(is_verdict)).await;
-    assert_eq!(told.map(|found| found.len()).map_err(|it| it.code()), Err(Some(ErrorCode::NotReady)));
+    assert_eq!(facts(tokio::time::timeout(TIMEOUT, first_answer).await.unwrap()), facts(before));
 }
 
 /// A mined transaction with this many payments that nobody watches, and that cannot pay for a forward.
@@ -122,7 +130,7 @@ async fn unknown_payments(network: &Network, count: usize) -> AnnounceDeposit {
     AnnounceDeposit { txid, account: Bech32Key(alice()), vout: None, epoch, max_fee, customer: None }
 }
 
-/// At any time, some of the account's payments have yet to be named. There are more than the test has the patience for.
+/// At any time, some of the account's payments are provisional. There are more than the test has the patience for.
 #[tokio::test]
 async fn a_stranger_that_keeps_announcing_an_accounts_dust_does_not_withhold_its_list() {
     let network = with_basalt_paused().await;
@@ -135,13 +143,15 @@ async fn a_stranger_that_keeps_announcing_an_accounts_dust_does_not_withhold_its
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     };
-    let list = async |node: &Client| node.account_deposits(alice(), 20).await.ok().map(|it| it.len());
+    let list = async |node: &Client| {
+        let all = node.account_deposits(alice(), 200).await.ok()?;
+        Some(all.iter().filter(|it| !it.provisional).count())
+    };
     let asking = async {
         answer(async || node.announce_deposit(AnnounceDeposit { vout: Some(0), ..dust }).await)
             .await
             .unwrap();
-        let listed = until("it lists them", async || list(&node).await).await;
-        assert!(listed > 0);
+        let listed = until("it lists them", async || list(&node).await.filter(|&it| it > 0)).await;
         let ask = async |name| {
             let other = network.client(name);
             assert!(until("it lists them", async || list(&other).await).await >= listed, "{name} lacks some");
@@ -154,55 +164,33 @@ async fn a_stranger_that_keeps_announcing_an_accounts_dust_does_not_withhold_its
     }
 }
 
-/// The devices cannot check the payment while their Basalt servers look up no output.
 #[tokio::test]
-async fn no_route_reports_a_payment_before_the_devices_have_named_it() {
+async fn every_route_calls_a_payment_provisional_until_no_node_can_deny_it() {
     let mut network = with_basalt_paused().await;
     let (node, payment) = (network.client("producer-3"), unknown_payments(&network, 1).await);
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let lossy = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(lose_answers_to("\"gettxout\"", listener, network.basalt_port));
-    let move_devices = |network: &mut Network, url: String| {
-        for device in &NODES[..4] {
-            network.kill(device);
-            network.configure(device, |config| config.basalt.url = url.clone().into());
-            network.start(device);
-        }
-    };
-    move_devices(&mut network, lossy);
-    let mut stream = answer(async || node.events_with_deposits(None, alice()).await).await.unwrap();
+    network.kill_between_seals(["device-3", "device-4"]).await;
 
-    let refusals = async {
-        tokio::join!(
-            is_held_back(async || node.announce_deposit(payment).await),
-            is_held_back(async || node.deposits(payment.txid).await),
-            is_held_back(async || node.account_deposits(alice(), 10).await),
-        )
-    };
-    let new_streams = until("a stream reports it", async || {
-        let mut stream = node.events_with_deposits(None, alice()).await.ok()?;
-        let is_sent = reports(&mut stream, payment.txid, DepositState::Received);
-        tokio::time::timeout(Duration::from_secs(2), is_sent).await.ok()
+    let announced = answer(async || node.announce_deposit(payment).await).await.unwrap();
+    let found = answer(async || node.deposits(payment.txid).await).await.unwrap();
+    let listed = answer(async || node.account_deposits(alice(), 10).await).await.unwrap();
+    let mut stream = answer(async || node.events_with_deposits(None, alice()).await).await.unwrap();
+    let streamed = until("a stream reports it", async || match stream.next().await.unwrap() {
+        Some(Event::Deposit(deposit)) => Some(vec![deposit]),
+        _ => None,
     });
-    tokio::select! {
-        _ = refusals => {}
-        _ = new_streams => panic!("a stream has reported it"),
+    for told in [announced, found, listed, streamed.await] {
+        assert_eq!(Vec::from_iter(told.iter().map(|it| (it.txid, it.provisional))), [(payment.txid, true)]);
     }
 
-    let direct = format!("http://127.0.0.1:{}", network.basalt_port);
-    move_devices(&mut network, direct);
-    network.basalt().mine(1).await.unwrap();
-    assert!(reports(&mut stream, payment.txid, DepositState::Received).await);
-    reaches(&node, payment.txid, DepositState::Received).await;
-}
-
-/// Makes the call until it is refused because the devices have not named a payment.
-async fn is_held_back(call: impl AsyncFn() -> Result<Vec<Deposit>, ClientError>) {
-    until("it is held back", async || match call().await {
-        Ok(told) => (!told.is_empty()).then(|| panic!("it has reported {told:?}")),
-        Err(refusal) => refusal.to_string().contains("have yet to name").then_some(()),
-    })
-    .await
+    ["device-3", "device-4"].into_iter().for_each(|device| network.start(device));
+    until("it is sealed", async || node.deposits(payment.txid).await.ok().filter(|it| !it[0].provisional))
+        .await;
+    network.kill("producer-3");
+    fs::remove_dir_all(network.path("producer-3")).unwrap();
+    network.start("producer-3");
+    for other in NODES.map(|name| network.client(name)) {
+        assert!(!answer(async || other.deposits(payment.txid).await).await.unwrap()[0].provisional);
+    }
 }
 
 /// Whether the stream comes to say that `txid` is in `state`.
@@ -416,7 +404,8 @@ async fn a_deposit_that_the_keys_of_its_old_set_have_taken_is_not_said_to_be_rec
     basalt.rpc::<Value>("sendrawtransaction", json!([serialize_hex(&theft), 0])).await.unwrap();
     basalt.mine(chain::BURIED_DEPTH).await.unwrap();
 
-    let is_spent = |it: &Deposit| it.spent_by.is_some() && it.confirmations >= chain::BURIED_DEPTH;
+    let is_spent =
+        |it: &Deposit| it.spent_by.is_some() && !it.provisional && it.confirmations >= chain::BURIED_DEPTH;
     let Deposit { state, is_final, problem, .. } =
         until("it has read the theft", async || node.deposits(txid).await.ok()?.pop().filter(is_spent)).await;
     assert_eq!(
@@ -589,7 +578,7 @@ async fn a_payment_to_an_address_that_is_still_good_is_forwarded_after_its_node_
     let mut network = with_basalt_paused().await;
     let (node, basalt, account) = (network.client("producer-3"), network.basalt(), network.key("wallet"));
     let to = address(&node, account, None).await;
-    assert!(to.watched && to.copied);
+    until_copied(&node, &to, to.max_fee).await;
     network.kill("producer-3");
     fs::remove_dir_all(network.path("producer-3")).unwrap();
     network.start("producer-3");

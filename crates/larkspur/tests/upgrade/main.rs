@@ -102,4 +102,9 @@ async fn a_deposit_to_an_address_from_before_is_credited_and_no_earlier_payment_
         let now = network.until(node, &format!("deposits/{}", text(&too_small)), |_| true).await;
         assert_eq!((&now[0]["state"], &now[0]["paid"]), (&json!("received"), &json!(600)), "{node}");
     }
+
+    // Only the stores of the release knew this payment. The chain now has it.
+    network
+        .until("follower", &format!("deposits/{}", text(&too_small)), |it| it[0]["provisional"] == false)
+        .await;
 }

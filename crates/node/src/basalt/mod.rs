@@ -26,7 +26,7 @@ use serde_json::json;
 use tracing::debug;
 
 pub use error::Error;
-use error::{ALREADY_MINED, MISCELLANEOUS, NOT_FOUND};
+use error::{ALREADY_MINED, NOT_FOUND};
 pub use health::Need;
 pub use peer_connection::PeerConnection;
 use primitives::BasaltHeight;
@@ -93,22 +93,11 @@ impl Client {
                 let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up deposits"));
                 Reply::Outputs(unspent.into_iter().flatten().map(|(utxo, _)| utxo).collect())
             }
-            Request::Unspent(outpoints) => {
-                let unspent = self.unspent(&outpoints).await;
-                let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up payments"));
-                unspent.map_or(Reply::Unanswered, Reply::Unspent)
-            }
             Request::OldBlock(hash) => {
                 let server = self.servers.in_use();
                 let block = blocks::download(&server.rpc, server.peer.as_ref(), hash).await;
                 let block = block.inspect_err(|error| debug!(%error, "could not read a block again"));
-                match block {
-                    Ok(block) => Reply::OldBlock(Some(Arc::new(block))),
-                    Err(Error::Pruned | Error::Refused { code: NOT_FOUND | MISCELLANEOUS, .. }) => {
-                        Reply::OldBlock(None)
-                    }
-                    Err(_) => Reply::Unanswered,
-                }
+                Reply::OldBlock(block.ok().map(Arc::new))
             }
             Request::Witnesses(height) => {
                 let witnesses = self.witnesses(height).await;

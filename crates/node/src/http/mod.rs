@@ -14,7 +14,6 @@ mod listener;
 mod memory;
 mod monitor;
 mod monotonic_reads;
-mod naming;
 mod parameters;
 mod roll_call;
 mod routes;
@@ -77,7 +76,6 @@ fn router(app: App, cookie: Cookie, rates: Arc<ClientRateLimits>) -> Router {
         .route_layer(middleware::from_fn_with_state(cookie, cookie::require))
         .layer(middleware::from_fn_with_state(app.node.seen.subscribe(), monotonic_reads::enforce))
         .layer(middleware::from_fn(memory::charge))
-        .layer(middleware::from_fn_with_state(app.clone(), naming::hold))
         .layer(middleware::from_fn_with_state(rates, limits::admit))
         .layer(middleware::map_response(error::into_json_error))
         .layer(middleware::map_response_with_state(app.node.seen.subscribe(), monotonic_reads::show))

@@ -4,8 +4,8 @@
 use api::{Status, SyncState};
 
 use super::error::Result;
-use super::view::{Unready, lacks_payments};
-use crate::{Handle, timeouts};
+use super::view::Unready;
+use crate::Handle;
 
 /// Waits until this node holds all that any node could have called saved before now. Returns false if it cannot be sure.
 pub(super) async fn catch_up(node: &Handle) -> Result<bool> {
@@ -43,18 +43,6 @@ async fn around_with<T, B: PartialEq, C: Future<Output = Result<bool>>, F: Futur
     let has_caught_up = catch_up().await?;
     let answer = read(has_caught_up).await?;
     Ok((answer, has_caught_up && (basalt() == before || catch_up().await?)))
-}
-
-/// What `attempt` gives. It gives nothing while the node lacks payments, and is then made once more after a short wait for their `arrival`.
-pub(super) async fn await_payments<T, F: Future<Output = Result<Option<T>>>>(
-    attempt: impl Fn() -> F,
-    arrival: impl Future<Output = ()>,
-) -> Result<T> {
-    if let Some(answer) = attempt().await? {
-        return Ok(answer);
-    }
-    _ = tokio::time::timeout(timeouts::NAMED_PAYMENTS, arrival).await;
-    attempt().await?.ok_or_else(lacks_payments)
 }
 
 /// The status that `read` gives, which then says `ready` only if it is current.
@@ -108,13 +96,5 @@ mod tests {
     async fn there_is_no_second_roll_call_without_a_new_block_or_after_the_first_has_failed() {
         assert_eq!(answer_while_reading([0, 0], 10).await, (Some(10), 1));
         assert_eq!(answer_while_reading([1, 0], 9).await, (None, 1));
-    }
-
-    #[tokio::test]
-    async fn an_answer_waits_for_the_payments_that_the_devices_have_named_and_is_refused_without_them() {
-        let has_them = Cell::new(false);
-        let attempt = || ready(Ok(has_them.get().then_some("the list")));
-        assert!(await_payments(attempt, std::future::pending()).await.is_err());
-        assert_eq!(await_payments(attempt, async { has_them.set(true) }).await.ok(), Some("the list"));
     }
 }

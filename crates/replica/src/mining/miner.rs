@@ -74,6 +74,8 @@ impl Miner {
             let Some(producer) = keys().find(|&key| cx.chain.can_produce_for(key)) else { continue };
             // A ticket is lost if its slot is taken.
             if let Ok(block) = cx.chain.build_block(ticket, producer, &rig.owner, cx.custody.peg()) {
+                let offer = cx.custody.offer(&cx.chain);
+                let block = cx.chain.with_address_records(block, &rig.owner, offer.watches, offer.sightings);
                 let id = block.id();
                 if cx.submit_block(block, now).is_ok() {
                     cx.outbox.report(Report::Mined(id));

@@ -6,7 +6,6 @@ use primitives::{BlockId, Epoch, Key, Millis, SealNumber};
 use vault::Federation;
 
 use super::rate_limit::RateLimit;
-use crate::relay::{PeerAddresses, PeerComparisons, PeerPayments, PeerRefill};
 use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE, ROLL_CALL_RETRY, ROLL_CALL_STUCK};
 use crate::wire::{Status, Timestamp};
 use crate::{PeerId, SyncState};
@@ -53,10 +52,6 @@ pub(crate) struct Peer {
     /// The newest seal that it has, as far as we can tell.
     pub(crate) seal: SealNumber,
     pub(crate) download: PeerDownload,
-    pub(crate) addresses: PeerAddresses,
-    pub(crate) payments: PeerPayments,
-    pub(crate) comparisons: PeerComparisons,
-    pub(crate) refill: PeerRefill,
     pub(crate) roll_calls: PeerRollCalls,
 }
 

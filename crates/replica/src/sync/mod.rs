@@ -14,9 +14,9 @@ mod tracker;
 
 pub(crate) use download::Downloader;
 pub(crate) use heartbeat::{Heartbeat, LocalStatus, match_claims, record_status};
+pub(crate) use roll_call::RollCalls;
 pub use roll_call::Ticket;
 #[cfg(test)]
 pub(crate) use roll_call::parent;
-pub(crate) use roll_call::{Heard, RollCalls, words_needed};
 pub(crate) use serve::serve;
 pub(crate) use tracker::SyncTracker;

@@ -129,7 +129,7 @@ impl Bench {
 
     pub(crate) fn word(&self) -> Option<Assurance> {
         self.step();
-        let word = self.signer.word(&self.chain, CHALLENGE, None, Assurance::Full, None);
+        let word = self.signer.word(&self.chain, CHALLENGE, None, Assurance::Full);
         self.step();
         word.map(|word| word.assurance)
     }
@@ -137,7 +137,7 @@ impl Bench {
     pub(crate) fn word_of(&self, seat: usize, height: BasaltHeight) -> Word {
         let other = Signer::from(vec![device(seat)]);
         other.follow(&self.chain, Basalt { height, ..self.basalt }, true, self.now);
-        other.word(&self.chain, CHALLENGE, None, Assurance::Full, None).unwrap()
+        other.word(&self.chain, CHALLENGE, None, Assurance::Full).unwrap()
     }
 
     /// A polka for the next seal, on a block that is grown for it.

@@ -228,9 +228,5 @@ async fn announce(
         max_fee: Some(asked.max_fee),
         customer: None,
     };
-    match endpoint.api.announce_deposit(payment).await {
-        // A node takes the payment at once, but answers only when the devices have named it. If it is stuck, the payment falls due again.
-        Err(api::ClientError::Unreachable(error)) if error.is_timeout() => Ok(()),
-        answer => answer.map(drop),
-    }
+    endpoint.api.announce_deposit(payment).await.map(drop)
 }

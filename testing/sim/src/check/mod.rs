@@ -12,6 +12,7 @@ mod freshness;
 mod payments;
 mod prices;
 mod records;
+mod sightings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,6 +63,8 @@ pub enum Violation {
     PaidUnsaved(Txid),
     #[error("deposit {0} was not credited once, or not in full")]
     WrongCredit(OutPoint),
+    #[error("{0} denies or misreports payment {1}, whose sighting is sealed")]
+    DeniedPayment(HostId, OutPoint),
     #[error("forward {0} {1}")]
     WrongForward(Txid, &'static str),
     #[error("the block at {0} has a price that no payout posted")]
@@ -277,6 +280,7 @@ impl Checker {
     /// against the earlier ones, and [`work_left`](Self::work_left) waits for old addresses to empty while new elections go on.
     pub fn audit(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         self.check_payments(cluster.signed(), cluster, users)?;
+        sightings::check(cluster, users)?;
         self.check_sweeps(cluster.signed(), cluster, users)?;
         self.check_forwards(cluster.signed(), users)?;
         self.check_forgotten(cluster)?;

@@ -121,7 +121,7 @@ impl Wallet {
         let unwatched =
             "This node cannot watch the address. After each payment, run `larkspur wallet announce TXID`.";
         rows.extend((!to.watched).then(|| ("", unwatched.into())));
-        let alone = "Only this node watches the address. If a payment does not show, run `larkspur wallet announce TXID`.";
+        let alone = "Other nodes normally watch the address within minutes. If a payment does not show, run `larkspur wallet announce TXID`.";
         rows.extend((to.watched && !to.copied).then(|| ("", alone.into())));
         let outputs = amount.map(|amount| output(amount.0, &to.script)).into_iter().collect();
         Ok(Instructions { outputs, json: serde_json::to_value(&to)?, rows })

@@ -179,23 +179,6 @@ async fn an_outage_is_an_answer_that_does_not_give_away_the_password() {
 }
 
 #[tokio::test]
-async fn a_lookup_that_fails_is_told_apart_from_one_that_finds_nothing() {
-    let directory = tempfile::tempdir().unwrap();
-    let (_, client, [coin, ..]) = start(&directory).await;
-    let down = Client::new("http://127.0.0.1:1", None).unwrap();
-
-    let lookup = |vout| Request::Unspent(vec![OutPoint { vout, ..coin }]);
-    assert!(matches!(down.serve(lookup(0)).await, Reply::Unanswered));
-    for vout in [1_000, u32::MAX] {
-        assert!(matches!(client.serve(lookup(vout)).await, Reply::Unspent(found) if found.is_empty()));
-    }
-
-    let unknown = Request::OldBlock("11".repeat(32).parse().unwrap());
-    assert!(matches!(down.serve(unknown.clone()).await, Reply::Unanswered));
-    assert!(matches!(client.serve(unknown).await, Reply::OldBlock(None)));
-}
-
-#[tokio::test]
 async fn an_announcement_of_an_output_number_that_core_refuses_does_not_hide_the_deposits_beside_it() {
     let answer = async |axum::Json(calls): axum::Json<Vec<serde_json::Value>>| {
         let answer = |call: &serde_json::Value| match call["params"][1] == u32::MAX {

@@ -1,7 +1,6 @@
 //! Giving out deposit addresses, and following what is paid to them.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
 
 use api::{
     AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery,
@@ -12,14 +11,11 @@ use axum::{Extension, Json};
 use bitcoin::{OutPoint, TxOut, Txid};
 use cosign::Announcement;
 use primitives::{Bech32Key, Epoch, Key};
-use replica::Copies;
 use vault::{AddressTerms, OWN_NUMBER, RECLAIM_AFTER_BLOCKS, Vault};
 
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
 use crate::http::limits::ClientQuota;
-use crate::http::naming::Unnamed;
-use crate::http::view::View;
 use crate::timeouts;
 
 /// A watched address takes room on disk for a week, so it is charged like a page of this many items.
@@ -31,7 +27,8 @@ const TRACK_ATTEMPTS: usize = 10;
 
 /// Get an account's own deposit address, and have this node watch it.
 ///
-/// By the time that it answers, the node has stored the address and so has one of its peers. Calling again is harmless.
+/// By the time that it answers, the node has stored the address, and it offers a free watch until a block records one. Calling again is
+/// harmless, and shows whether that watch is sealed.
 #[utoipa::path(post, path = "/accounts/{key}/deposit-address", tag = "deposits", params(("key" = String, Path)), request_body = DepositAddressQuery, responses((status = OK, body = DepositAddress)))]
 pub(super) async fn deposit_address(
     State(app): State<App>,
@@ -40,35 +37,17 @@ pub(super) async fn deposit_address(
     Json(query): Json<DepositAddressQuery>,
 ) -> Result<Json<DepositAddress>> {
     check_account(account)?;
-    quota.spend_on(ADDRESS_COST)?;
-    let (vault, terms) = app.read(move |view| view.choose_address(account, query)).await??;
-    let address = app.mutate(move |replica, now| {
-        replica.watch_deposit_address(&vault, terms);
-        let address = View::new(replica, now).deposit_address(&vault, terms)?;
-        let number = replica.copy_deposit_address(cosign::Address::of(&address.script)?);
-        Some((address, number))
+    let chosen = app.read(move |view| {
+        let (vault, terms) = view.choose_address(account, query)?;
+        let address = view.deposit_address(&vault, terms).ok_or_else(HttpError::no_address)?;
+        Result::Ok((vault, terms, address))
     });
-    let (mut address, number) = address.await?.ok_or_else(HttpError::no_address)?;
-    if let Some(number) = number {
-        address.copied = await_copy(&app, number).await?;
+    let (vault, terms, mut address) = chosen.await??;
+    if !address.copied {
+        quota.spend_on(ADDRESS_COST)?;
+        address.watched = app.mutate(move |replica, _| replica.watch_deposit_address(&vault, terms)).await?;
     }
     Ok(Json(address))
-}
-
-/// Returns false if the peers have no room, or only strangers have answered. That is no error, or a stranger who filled their lists could stop all deposits.
-async fn await_copy(app: &App, number: u64) -> Result<bool> {
-    let give_up_at = Instant::now() + timeouts::ADDRESS_COPY;
-    loop {
-        let copies = app.node.read_unsynced(move |replica, _| replica.copies(number)).await?;
-        match (copies, Instant::now() >= give_up_at) {
-            (Copies::Stored, _) => return Ok(true),
-            (Copies::Refused, true) => return Ok(false),
-            (Copies::Awaited, true) => {
-                return Err(HttpError::new(ErrorCode::NotReady, "no other node has stored the address yet"));
-            }
-            (_, false) => tokio::time::sleep(timeouts::ADDRESS_COPY_POLL_INTERVAL).await,
-        }
-    }
 }
 
 /// How to pay the vault directly, for a wallet that can add a memo.
@@ -92,12 +71,12 @@ pub(super) async fn account_deposits(
     Extension(quota): Extension<ClientQuota>,
     Path(Bech32Key(account)): Path<Bech32Key>,
     Query(query): Query<PageQuery>,
-) -> Result<(Extension<Unnamed>, Json<Page<Deposit>>)> {
+) -> Result<Json<Page<Deposit>>> {
     quota.spend_on(query.length())?;
     let page =
-        app.read_all_payments(move |view| Ok(view.deposits_of(account)?.of_account(account, query))).await?;
+        app.read_deposits(move |view| Ok(view.deposits_of(account)?.of_account(account, query))).await?;
     let items = with_pending_reclaims(&app, &quota, page.items).await?;
-    Ok((Unnamed::mark(&items), Json(Page { items, next: page.next })))
+    Ok(Json(Page { items, next: page.next }))
 }
 
 /// Where the deposits of a Basalt transaction are.
@@ -106,29 +85,29 @@ pub(super) async fn deposits(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
     Path(txid): Path<Txid>,
-) -> Result<(Extension<Unnamed>, Json<Vec<Deposit>>)> {
+) -> Result<Json<Vec<Deposit>>> {
     let mut deposits = find(&app, Some(&quota), txid).await?;
     if deposits.is_empty() {
-        // A peer may have told of it since, and that may be why the node no longer doubts.
-        let found = app.read(move |view| {
+        // A sighting may have been judged since, and that may be why the node no longer doubts.
+        let found = app.read_deposits(move |view| {
             let mined = view.deposits()?.mined(txid)?;
             if mined.is_empty() { Err(view.no_deposit(txid)) } else { Ok(mined) }
         });
-        deposits = found.await??;
+        deposits = found.await?;
     }
-    Ok((Unnamed::mark(&deposits), Json(with_pending_reclaims(&app, &quota, deposits).await?)))
+    Ok(Json(with_pending_reclaims(&app, &quota, deposits).await?))
 }
 
 /// Announce a payment to a deposit address, so that this node has it forwarded.
 ///
-/// It is needed only if no node watches the address. The payment may be mined or in the mempool. By the time that it answers, a peer knows
-/// the payment or has stored its address.
+/// It is needed only if no node watches the address. The payment may be mined or in the mempool. Its entry is provisional until a sighting of it
+/// is sealed, or it is forwarded.
 #[utoipa::path(post, path = "/deposits", tag = "deposits", request_body = AnnounceDeposit, responses((status = OK, body = Vec<Deposit>)))]
 pub(super) async fn announce(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
     Json(asked): Json<AnnounceDeposit>,
-) -> Result<(Extension<Unnamed>, Json<Vec<Deposit>>)> {
+) -> Result<Json<Vec<Deposit>>> {
     check_account(asked.account.0)?;
     quota.spend_on(MAX_PAGE)?;
     let vaults = app.read(move |view| view.forwarding_payments(asked.epoch)).await??;
@@ -139,18 +118,13 @@ pub(super) async fn announce(
     let payments = tokio::task::spawn_blocking(move || payments_among(outputs, &vaults, asked)).await;
     let payments = payments.map_err(|_| crate::Stopped)?;
     // To wait for the quota would keep other clients' calls waiting, since only a few long answers are built at once.
-    quota.owe_for(payments.len().saturating_sub(MAX_PAGE));
+    quota.owe_for(payments.len().max(addresses_of(&payments).len() * ADDRESS_COST).saturating_sub(MAX_PAGE));
     for batch in payments.chunks(MAX_PAGE) {
         track(&app, batch.to_vec()).await?;
     }
 
     // That can leave no quota, so a lookup that needed some could be refused on every try.
     let mut deposits = find(&app, None, asked.txid).await?;
-    if deposits.iter().any(|it| it.state == DepositState::Unconfirmed) {
-        copy_addresses(&app, &quota, &payments).await?;
-        // A peer that had read its block by then has missed it, so the answer must wait as for any mined payment.
-        deposits = find(&app, None, asked.txid).await?;
-    }
     quota.owe_for(deposits.len().min(MAX_PAGE));
     deposits.retain(|deposit| deposit.account == Some(asked.account));
     if deposits.is_empty() && needs_vout {
@@ -167,25 +141,7 @@ pub(super) async fn announce(
             "Check the transaction id and the account. Check the balance too, since the payment may have been forwarded already. A payment to an address that is too old can be taken back after a week, with `larkspur wallet reclaim --scan`.",
         ));
     }
-    Ok((Unnamed::mark(&deposits), Json(deposits)))
-}
-
-/// Until a payment is mined, a node keeps only its address. The announcement would be lost with this disk unless a peer has that too.
-async fn copy_addresses(app: &App, quota: &ClientQuota, payments: &[(Vault, Announcement)]) -> Result<()> {
-    let addresses = addresses_of(payments);
-    quota.owe_for((addresses.len() * ADDRESS_COST).saturating_sub(MAX_PAGE));
-    for ((_, terms), vault) in addresses {
-        let address = cosign::Address::of(vault.deposit_addresses().of(terms).script_pubkey());
-        let number = app.mutate(move |replica, _| replica.copy_deposit_address(address?)).await?;
-        if let Some(number) = number
-            && !await_copy(app, number).await?
-        {
-            let message =
-                "no other node has room for the address, so announce the payment again once it is mined";
-            return Err(HttpError::new(ErrorCode::Busy, message));
-        }
-    }
-    Ok(())
+    Ok(Json(deposits))
 }
 
 /// What each address of `payments` is derived from.
@@ -255,7 +211,7 @@ async fn track(app: &App, payments: Vec<(Vault, Announcement)>) -> Result<()> {
 /// only if it has reached the tip that Basalt had afterwards. Without a `quota`, it is the caller that charges.
 async fn find(app: &App, quota: Option<&ClientQuota>, txid: Txid) -> Result<Vec<Deposit>> {
     let spend_on = |items| quota.map_or(Ok(()), |it| it.spend_on(items));
-    let mined = app.read_all_payments(move |view| view.deposits()?.mined(txid)).await?;
+    let mined = app.read_deposits(move |view| view.deposits()?.mined(txid)).await?;
     if !mined.is_empty() {
         return spend_on(mined.len().min(MAX_PAGE)).map(|()| mined);
     }

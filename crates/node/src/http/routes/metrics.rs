@@ -32,6 +32,11 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
         "1 if this is a cold device that hears too few warm ones to go on without its operator",
         u8::from(absence.is_some_and(|it| it.needs_operator)),
     );
+    metrics.gauge(
+        "unsealed_deposit_records",
+        "This node's watches and sightings that no sealed block holds yet",
+        app.node.call(|replica, _| replica.custody().unsealed()).await? as f64,
+    );
     metrics.role(&status);
     metrics.traffic(app.node.traffic());
     Usage::of(std::process::id()).inspect(|&usage| metrics.usage(usage));

@@ -71,11 +71,9 @@ pub(super) async fn why_not_ready(app: &App, status: &Status) -> Result<Option<S
         return Ok(Some(reason.into()));
     }
     // An operator who restarts or wipes one node after another must not go on while this one cannot vouch for the next, or lacks its addresses.
-    let (absence, has_refilled) =
-        app.node.call(|replica, _| (replica.absence(), replica.has_refilled())).await?;
-    let refill = (!has_refilled).then(|| {
-        "this node is still getting deposit addresses, their payments or undone deposits from its peers"
-            .into()
-    });
-    Ok(absence.map(|it| format!("this node {it}")).or(refill))
+    let (absence, has_read) =
+        app.node.call(|replica, _| (replica.absence(), replica.has_read_deposits())).await?;
+    let reading = (!has_read)
+        .then(|| "this node is still reading deposit addresses, their payments or undone deposits".into());
+    Ok(absence.map(|it| format!("this node {it}")).or(reading))
 }

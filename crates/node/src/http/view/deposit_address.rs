@@ -3,7 +3,7 @@
 use api::{DepositAddress, DepositAddressQuery, DepositMemo, ErrorCode};
 use bitcoin::TapNodeHash;
 use bitcoin::hashes::Hash;
-use chain::{BURIED_DEPTH, Genesis, Hashrate};
+use chain::{BURIED_DEPTH, Genesis, Hashrate, Watch};
 use cosign::{Address, FORWARDING_SETS};
 use primitives::{Epoch, Key, Sats};
 use vault::{AddressTerms, CUSTOMER_FEE_LIMIT, OWN_NUMBER, Vault};
@@ -65,7 +65,8 @@ impl View<'_> {
         vault: &Vault,
         terms @ AddressTerms { account, max_fee, customer }: AddressTerms,
     ) -> Option<DepositAddress> {
-        let script = vault.deposit_addresses().of(terms).script_pubkey().to_owned();
+        let script = vault.deposit_addresses().script_of(terms);
+        let copied = self.custody.is_covered(&Watch::of(vault.epoch(), terms));
         let address = api::address_of(&script)?;
         Some(DepositAddress {
             account,
@@ -77,8 +78,8 @@ impl View<'_> {
             customer,
             minimum: Sats(max_fee.0.saturating_add(1)),
             good_for_seconds: self.forwards_for_seconds(vault.epoch()),
-            watched: self.custody.watched(Address::of(&script)?).is_some(),
-            copied: false,
+            watched: copied || self.custody.watched(Address::of(&script)?).is_some(),
+            copied,
             script,
             internal_key: vault.internal_key(),
             merkle_root: TapNodeHash::from_byte_array(vault.merkle_root()),

@@ -18,7 +18,6 @@ use std::collections::BTreeSet;
 
 use chain::{Chain, Genesis};
 use cosign::Custody;
-pub(super) use deposits::lacks_payments;
 use primitives::{Key, Now};
 use replica::Replica;
 pub(super) use status::Unready;

@@ -1,0 +1,104 @@
+//! The payments that may still have to be announced. All are on disk, and those that can pay most are in memory too.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, Txid};
+use chain::BURIED_DEPTH;
+use ledger::books::ledger::Books;
+use primitives::Epoch;
+use store::{SharedStore, Table};
+
+use super::announcement::{Announcement, MAX_POOLED, by_priority};
+use super::pool::FORWARD_UNTIL_BLOCKS;
+use super::records::{OutputKey, Payment, Records, output_key};
+
+/// The most that stay in memory after a block. The last [`by_priority`] wait on disk, and return in turn.
+///
+/// Between blocks there can be twice as many, so that they need not be sorted for each one that is added.
+const MAX_LOADED: usize = 4 * MAX_POOLED;
+
+const OPEN: Table<OutputKey, Announcement> = Table::new("deposits/open");
+
+pub(super) struct Waiting {
+    store: SharedStore,
+    loaded: BTreeMap<OutPoint, Payment>,
+    /// Whose turn it is to return, once some have been left on disk.
+    next_to_load: Option<OutputKey>,
+}
+
+impl Waiting {
+    pub(super) fn open(store: SharedStore, records: &Records) -> Self {
+        let mut waiting = Self { store, loaded: BTreeMap::new(), next_to_load: None };
+        waiting.next_to_load = waiting.load(OutputKey::default(), MAX_LOADED, records);
+        waiting
+    }
+
+    /// Returns the key after those that it has loaded, if there is one.
+    fn load(&mut self, from: OutputKey, count: usize, records: &Records) -> Option<OutputKey> {
+        let mut outpoints =
+            OPEN.scan(&*self.store, &from, count + 1).into_iter().map(|it| it.deposit.outpoint);
+        self.loaded.extend(outpoints.by_ref().take(count).filter_map(|it| Some((it, records.payment(it)?))));
+        outpoints.next().map(output_key)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Payment> {
+        self.loaded.values()
+    }
+
+    pub(super) fn of_transaction(&self, txid: Txid) -> impl Iterator<Item = Announcement> {
+        self.loaded
+            .range(OutPoint::new(txid, 0)..=OutPoint::new(txid, u32::MAX))
+            .map(|(_, it)| it.announcement)
+    }
+
+    pub(super) fn add(&mut self, payment: Payment) {
+        let outpoint = payment.announcement.deposit.outpoint;
+        OPEN.put(&*self.store, &output_key(outpoint), &payment.announcement);
+        self.loaded.insert(outpoint, payment);
+    }
+
+    /// The same between blocks.
+    pub(super) fn add_late(&mut self, payment: Payment, books: &Books, records: &Records) {
+        if !is_done(&payment, books, records) {
+            self.add(payment);
+            if self.loaded.len() >= 2 * MAX_LOADED {
+                self.trim(|_| true);
+            }
+        }
+    }
+
+    pub(super) fn block_connected(
+        &mut self,
+        books: &Books,
+        records: &Records,
+        forwards: impl Fn(Epoch) -> bool,
+    ) {
+        if let Some(from) = self.next_to_load {
+            self.next_to_load = Some(self.load(from, MAX_POOLED, records).unwrap_or_default());
+        }
+        for (outpoint, _) in self.loaded.extract_if(.., |_, payment| is_done(payment, books, records)) {
+            OPEN.remove(&*self.store, &output_key(outpoint));
+        }
+        if self.loaded.len() > MAX_LOADED {
+            self.trim(forwards);
+        }
+    }
+
+    /// A set that has stopped forwarding keeps its payments in memory only while there is room for all.
+    fn trim(&mut self, forwards: impl Fn(Epoch) -> bool) {
+        let all = || self.loaded.values().map(|it| it.announcement);
+        let mut sets = BTreeSet::from_iter(all().map(|it| it.epoch));
+        sets.retain(|&epoch| forwards(epoch));
+        let ranked = by_priority(all().filter(|it| sets.contains(&it.epoch)));
+        let kept = BTreeSet::from_iter(ranked.iter().take(MAX_LOADED).map(|it| it.deposit.outpoint));
+        self.loaded.retain(|outpoint, _| kept.contains(outpoint));
+        self.next_to_load.get_or_insert_default();
+    }
+}
+
+/// One that is not on the best chain is not done. It may be mined again, or lie in a block that a restarted node has yet to reach.
+fn is_done(payment: &Payment, books: &Books, records: &Records) -> bool {
+    let spent = payment.spent.filter(|it| records.is_on_best_chain(books, it.mined));
+    spent.is_some_and(|it| books.confirmations(it.mined.height) >= BURIED_DEPTH)
+        || books.confirmations(payment.mined.height) > FORWARD_UNTIL_BLOCKS
+}

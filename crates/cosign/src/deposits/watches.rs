@@ -1,0 +1,158 @@
+//! Turning sealed watches into indexed addresses. They are derived on another thread, a few thousand at a time.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{Chain, Watch};
+use primitives::Epoch;
+use store::{SharedStore, Table};
+use vault::DepositAddresses;
+
+use super::coverage;
+use super::index::{Index, PAGE_ADDRESSES, Page};
+use super::sets::Sets;
+
+/// A job of this many pages takes about 50 ms, so a vault that is needed does not wait long behind it.
+const JOB_PAGES: usize = 64;
+/// The most watches in a job. Each costs the voting thread a few reads and writes.
+const JOB_WATCHES: usize = 512;
+
+/// How many addresses of sets that have stopped forwarding stay watched, for the sake of late payments. The oldest epoch goes first.
+const MAX_EXPIRED: usize = 1 << 22;
+
+/// What has yet to be derived, by epoch and then in the order of the chain. A read returns only the value, so it repeats its place.
+const PENDING: Table<(Epoch, u64), (u64, Watch)> = Table::new("deposits/pending-watches");
+const PROGRESS: Table<(), Progress> = Table::new("deposits/watch-progress");
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Progress {
+    /// How many watches were ever taken.
+    watches: u64,
+    /// How many pages were ever made.
+    pages: u32,
+    /// The watches of earlier epochs have been given up.
+    oldest: Epoch,
+}
+
+/// Some pages to derive.
+#[derive(Debug)]
+pub(crate) struct Derivation {
+    set: DepositAddresses,
+    pages: Vec<Vec<Watch>>,
+}
+
+impl Derivation {
+    pub(crate) fn run(self) -> Vec<Page> {
+        self.pages.into_iter().map(|watches| Page::derive(&self.set, watches)).collect()
+    }
+}
+
+/// A job that is out.
+struct Running {
+    epoch: Epoch,
+    /// The place of each of its watches, and what it leaves of that.
+    rests: Vec<(u64, Option<Watch>)>,
+}
+
+pub(crate) struct SealedWatches {
+    store: SharedStore,
+    pub(super) index: Index,
+    progress: Progress,
+    running: Option<Running>,
+    /// Nothing is pending up to this epoch.
+    done_up_to: Option<Epoch>,
+}
+
+impl SealedWatches {
+    pub(super) fn open(store: SharedStore) -> Self {
+        let progress = PROGRESS.get(&*store, &()).unwrap_or_default();
+        Self { index: Index::open(store.clone()), store, progress, running: None, done_up_to: None }
+    }
+
+    pub(crate) fn covers(&self, watch: &Watch) -> bool {
+        coverage::contains(&*self.store, watch)
+    }
+
+    /// Whether sealing `watch` would add an address.
+    pub(super) fn lacks(&self, watch: &Watch) -> bool {
+        watch.epoch >= self.progress.oldest && !self.covers(watch)
+    }
+
+    /// The number of the next page.
+    pub(super) fn pages(&self) -> u32 {
+        self.progress.pages
+    }
+
+    /// Whether all are indexed whose sets have been elected.
+    pub(super) fn is_done(&self) -> bool {
+        self.done_up_to.is_some()
+    }
+
+    pub(super) fn add(&mut self, watch: Watch) {
+        let place = self.progress.watches;
+        PENDING.put(&*self.store, &(watch.epoch, place), &(place, watch));
+        (self.progress.watches, self.done_up_to) = (place + 1, None);
+        PROGRESS.put(&*self.store, &(), &self.progress);
+    }
+
+    /// The next job, unless one is out. The newest epoch goes first, since its addresses are the ones being paid.
+    pub(crate) fn next_derivation(&mut self, chain: &Chain, sets: &mut Sets) -> Option<Derivation> {
+        let newest = chain.newest_election(chain.sealed())?.epoch();
+        if self.running.is_some() || self.done_up_to == Some(newest) {
+            return None;
+        }
+        let last = PENDING.floor(&*self.store, &(newest, u64::MAX));
+        self.done_up_to = last.is_none().then_some(newest);
+        let epoch = last?.1.epoch;
+        let mut rows = PENDING.scan(&*self.store, &(epoch, 0), JOB_WATCHES);
+        rows.retain(|(_, watch)| watch.epoch == epoch);
+        if epoch < self.progress.oldest || chain.sealed_set(epoch).is_none() {
+            rows.iter().for_each(|&(place, _)| PENDING.remove(&*self.store, &(epoch, place)));
+            return None;
+        }
+        let mut job = Derivation { set: sets.get(epoch)?, pages: Vec::new() };
+        let rests = rows.into_iter().map_while(|(place, watch)| {
+            (job.pages.len() < JOB_PAGES).then(|| (place, self.fill(&mut job.pages, watch)))
+        });
+        self.running = Some(Running { epoch, rests: rests.collect() });
+        Some(job)
+    }
+
+    /// Puts as much of `watch` on `pages` as a job has room for, and returns the rest.
+    fn fill(&self, pages: &mut Vec<Vec<Watch>>, watch: Watch) -> Option<Watch> {
+        let mut rest = Some(watch).filter(|it| !self.covers(it));
+        while let Some(watch) = rest.filter(|_| pages.len() < JOB_PAGES) {
+            let part;
+            (part, rest) = watch.split(PAGE_ADDRESSES);
+            let size_with_part =
+                |page: &[Watch]| page.iter().chain([&part]).map(Watch::addresses).sum::<u64>();
+            match pages.last_mut().filter(|page| size_with_part(page) <= PAGE_ADDRESSES.into()) {
+                Some(page) => page.push(part),
+                None => pages.push(vec![part]),
+            }
+        }
+        rest
+    }
+
+    /// Takes the result of the job.
+    pub(crate) fn derived(&mut self, pages: &[Page], forwards: impl Fn(Epoch) -> bool) {
+        let (store, Some(Running { epoch, rests })) = (&*self.store, self.running.take()) else { return };
+        for page in pages {
+            self.index.add(self.progress.pages, epoch, page);
+            self.progress.pages = self.progress.pages.saturating_add(1);
+            page.watches.iter().for_each(|watch| coverage::add(store, watch));
+        }
+        for (place, rest) in rests {
+            match rest {
+                Some(rest) => PENDING.put(store, &(epoch, place), &(place, rest)),
+                None => PENDING.remove(store, &(epoch, place)),
+            }
+        }
+        let expired = Vec::from_iter(self.index.sizes().take_while(|&(epoch, _)| !forwards(epoch)));
+        if let Some(&(oldest, _)) = expired.first()
+            && expired.iter().map(|(_, addresses)| addresses).sum::<usize>() > MAX_EXPIRED
+        {
+            self.index.remove(oldest);
+            self.progress.oldest = Epoch(oldest.0.saturating_add(1));
+        }
+        PROGRESS.put(store, &(), &self.progress);
+    }
+}

@@ -1,0 +1,58 @@
+# Watches and sightings: deposits in the sealed log
+
+## The problem
+
+Basalt does not show whose a payment to a deposit address is until it is forwarded or reclaimed. Release 0.1.0 spread that knowledge by a second replication protocol: copies of addresses, lists of payments, the devices' inventories,
+comparisons between devices, and a wait before each report. [Its journal](bug-29-wiped-node-denies-deposit.md) shows how each repair opened the next hole. It still had these faults.
+
+- A node could deny a payment that another had reported, and a stranger could leave an address on one disk. Tests expected those failures.
+- Each report waited 10 to 19 s.
+- A wiped node gave null for `paid`, `basalt_height` and `epoch` of every saved deposit.
+- A burst of 5,000 deposits made another node refuse a stranger's lookups for 18 s. With 9,000, seals paused.
+
+All of them come from proving absence with gossip. Roll calls already prove that a node has every sealed block, so we put the facts into blocks.
+
+## The rules of the chain
+
+The rejected options here and below were argued, and not built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Does consensus check a sighting? | No. Each node judges it alone, and again after a reorg. | Checking it would park a Larkspur block at every Basalt reorg of one block. Waiting for burial would keep a payment provisional for an hour. |
+| What names a sighting? | All of its content. | By the output alone, a miner's false sighting would keep out the true one. |
+| How does a new node check a payment to an old set? | It derives that set's vault once, and keeps 64 bytes. | A tree in each sighting adds 64 bytes to 106. One tree for each block could be false, and then a true sighting would count at old nodes and not at new ones. |
+| How is a theft recorded? | As a second sighting, so that one Basalt block judges any sighting. | A sighting with two heights needs a check in two phases. With no record, a new node must search every later block for the spend. |
+| How far ahead may a height be? | Five above the header's buried height, which is the producer's own tip. | The draft allowed 144. A miner could then aim a day's sightings at one future block. |
+| How many heights in a block? | Four buried ones, and the five newest without count. | With four in all, four old payments would take the place of any new one. |
+| How many sightings? | 256. | At 128, only 15,000 of a burst are recorded before their credits are due. |
+| What bounds paid watches? | A price that doubles with each 262,144 addresses of an epoch beyond the first 1,048,576. | Under a cap, whoever fills it first shuts the others out. |
+| What does a watch pay? | Exactly the `fee` in the request. | With a maximum, the fee would depend on the state, and neither the index nor a judge could read it from the block. |
+
+## What a node does
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who watches? | Every node. | With a setting, an unconfirmed or provisional payment would show at some nodes only, and the defaults would decide whether any producer watched. |
+| How do sightings reach producers? | Four times a second, a node offers its next peer what its best chain lacks. The peer checks that, and offers it in turn. | The gossip for forwards leaves out the payments that cannot be forwarded, and those need a sighting most. Acknowledgements are needless, since the chain is one. |
+| Which sightings go first? | The largest, by powers of two, and then the newest. | Basalt carries about four times as much dust as blocks can record, so in order of arrival a stranger could keep any payment provisional. By exact amount, an old backlog would scatter over more heights than a block can name. |
+| Which free watches go first? | The node's own and those of its known peers share half of a block, and all peers take turns at the rest. Only each peer's last offer is kept. | A pool with room for strangers is what the release had, and a stranger filled it. |
+| What waits for an unjudged sighting? | Answers about its account and its transaction, by two rows on disk that go with the verdict. | Holding up all answers lets one failed read silence a node. We first planned counters on two bytes of each, but 20,000 unjudged payments would then refuse a quarter of all lookups. |
+| When is a sighting judged? | When its block joins the best chain, twelve blocks before the seal. | If it were at the seal, each false one would silence its account for one read of Basalt. |
+| What about a payment that was mined before its address was indexed? | A node keeps six bytes of each Taproot output of the last 1,008 blocks, and reads again the blocks that match new addresses. | The books' filters are dropped at each handover, and with four bytes a million addresses match most blocks by chance. Reading the whole week again cannot be done for each free watch. |
+
+Watched addresses lie on disk in pages of 64, and memory holds eight bytes for each. We first meant to keep eight bytes and confirm a match by deriving the address. At 55 µs each, as it then was, a block with 20,000 payments would have stopped the voting thread for a second.
+Leaving out the confirmation is unsafe at any length, because a stranger can pay a key that merely begins like a watched one. For the same reason the buckets are sorted: a stranger can grind free watches into one bucket, and pay thousands of keys that fall into it.
+
+## What we found on the way
+
+- The release gave up every waiting payment beyond 16,384, and nothing brought one back. They now wait on disk and return in turn.
+- Our first draft had a new node skip the watches of expired sets. Late payments would then go unseen once every disk had been replaced. It now derives them too, newest first, up to about four million addresses.
+- A peer takes no word of a theft before it knows the payment, or a stranger could have every spend on Basalt stored. Four old thefts could then fill each offer for ever, ahead of their own payments. So a theft is offered only once its payment is in a block.
+
+## What stays open
+
+- Strangers can take all free watches, and a buyer can raise the price of paid ones for one epoch.
+- A theft is known only to the nodes that knew the payment by then, until its sighting is sealed. If there is none, or all lose their disks, the payment shows as lying at its address.
+- While seals have stopped, every new payment stays provisional until it is forwarded.
+- A node whose Basalt server lacks an old block cannot judge the sightings at that height, and refuses answers about their accounts and transactions until it gets the block.
+- After the upgrade, stored addresses enter the log at 32 a block, and stored payments at four old heights a block.
