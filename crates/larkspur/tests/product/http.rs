@@ -84,7 +84,10 @@ async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from
         }
     }
     answered.sort_unstable();
-    assert_eq!(answered, ["/v1/genesis", "/v1/history", "/v1/status"]);
+    assert_eq!(answered, ["/v1/genesis", "/v1/history", "/v1/signers", "/v1/status"]);
+    // A device must still say who is missing, but must neither seem up to date nor show a quorum.
+    let signers = network.client("device-1").signers().await.unwrap();
+    assert!(signers.may_be_behind && signers.devices.live < signers.devices.needed, "{signers:?}");
 
     let submitted = network.client("device-1").submit(&signer(&network).await(0, recipient(), 1_000)).await;
     assert_eq!(submitted.unwrap_err().code(), Some(ErrorCode::NotReady));
