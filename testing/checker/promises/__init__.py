@@ -1,6 +1,6 @@
 """Each check is a generator of `(reason, details)` for what it finds wrong, and returns what it looked at."""
 
-from . import answers, books, committees, costs, deposits, events, forwards, keys, layers, nonces, payments, references, rewinds, seen
+from . import answers, books, committees, costs, deposits, events, forwards, keys, layers, nonces, payments, reboots, references, rewinds, seen
 
 CHECKS = {
     "basalt is valid": books.basalt_is_valid,
@@ -31,5 +31,6 @@ CHECKS = {
     "no answer from the past": answers.none_from_the_past,
     "never going backwards": seen.never_going_backwards,
     "event streams": events.streams_lose_and_repeat_nothing,
+    "cold devices wait": reboots.cold_devices_wait,
     "alarms": answers.alarms,
 }

@@ -43,7 +43,7 @@ impl Anchor {
         if keys.len() > MAX_KEYS {
             return Err(AnchorError::TooManyKeys);
         }
-        let opened = keys.iter().map(|&key| open_one(memory, path_of(memory, network, key)));
+        let opened = keys.iter().map(|&key| open_one(memory, memory.anchor_of(key, network)));
         let (files, copies): (Vec<_>, _) = opened.collect::<Result<_, _>>()?;
         let (stop, stopped) = mpsc::channel();
         let keep = move || {
@@ -63,7 +63,7 @@ pub(crate) struct NoAnchor;
 impl NoAnchor {
     /// Deletes the files, which would be out of date by the time that they could be used again. Another user's may stay, and never counts.
     pub(crate) fn new(memory: &Memory, network: GenesisHash, keys: &[Key]) -> Self {
-        keys.iter().for_each(|&key| _ = std::fs::remove_file(path_of(memory, network, key)));
+        keys.iter().for_each(|&key| _ = std::fs::remove_file(memory.anchor_of(key, network)));
         Self
     }
 }
@@ -76,10 +76,6 @@ impl Medium for NoAnchor {
     fn write(&mut self, _: &[u8]) -> Result<(), StoreError> {
         Ok(())
     }
-}
-
-fn path_of(memory: &Memory, network: GenesisHash, key: Key) -> PathBuf {
-    memory.path(key, &format!("{network}.anchor"))
 }
 
 fn open_one(memory: &Memory, path: PathBuf) -> Result<(File, Slots), AnchorError> {
@@ -135,7 +131,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let memory = Memory::simulated(Some(directory.path().into()));
         Anchor::open(&memory, NETWORK, &[KEY]).unwrap().write(b"record").unwrap();
-        let path = path_of(&memory, NETWORK, KEY);
+        let path = memory.anchor_of(KEY, NETWORK);
         (directory, memory, path)
     }
 

@@ -34,6 +34,12 @@ impl Memory {
         Self { stand_in: directory }
     }
 
+    /// Deletes what a reboot would of one key's files on one network, and leaves those of the machine's other nodes.
+    #[cfg(feature = "faults")]
+    pub fn forget(&self, key: Key, network: primitives::GenesisHash) -> io::Result<()> {
+        delete(&self.mark_of(key)).and(delete(&self.anchor_of(key, network)))
+    }
+
     /// That of the machine on which a node runs with these settings.
     pub(crate) fn of(#[cfg_attr(not(feature = "faults"), expect(unused_variables))] config: &Config) -> Self {
         #[cfg(feature = "faults")]
@@ -64,22 +70,15 @@ impl Memory {
         self.open(&self.mark_of(key), false).is_ok_and(|file| is_fresh(&file))
     }
 
-    /// Deletes the key's mark, even if it could not be read. Another user's mark never counts, and is left alone.
-    fn delete_mark(&self, key: Key) -> io::Result<()> {
-        let mark = self.mark_of(key);
-        match fs::symlink_metadata(&mark)
-            .and_then(|it| if is_ours(&it) { fs::remove_file(&mark) } else { Ok(()) })
-        {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            outcome => outcome,
-        }
+    pub(super) fn anchor_of(&self, key: Key, network: primitives::GenesisHash) -> PathBuf {
+        self.path(key, &format!("{network}.anchor"))
     }
 
     fn mark_of(&self, key: Key) -> PathBuf {
         self.path(key, "founding")
     }
 
-    pub(super) fn path(&self, key: Key, ending: &str) -> PathBuf {
+    fn path(&self, key: Key, ending: &str) -> PathBuf {
         self.directory().join(format!("larkspur-{key}.{ending}"))
     }
 
@@ -128,8 +127,18 @@ impl FoundingMarks {
 
     pub(crate) fn delete(&mut self) -> Result<(), Error> {
         self.keys.drain(..).try_for_each(|key| {
-            self.memory.delete_mark(key).map_err(|error| Error::FoundingMark(self.memory.mark_of(key), error))
+            let mark = self.memory.mark_of(key);
+            delete(&mark).map_err(|error| Error::FoundingMark(mark, error))
         })
+    }
+}
+
+/// Deletes a file even if it could not be read. Another user's never counts, and is left alone.
+fn delete(path: &Path) -> io::Result<()> {
+    match fs::symlink_metadata(path).and_then(|it| if is_ours(&it) { fs::remove_file(path) } else { Ok(()) })
+    {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
     }
 }
 
@@ -183,7 +192,7 @@ mod tests {
         let (memory, key) = (Memory::simulated(Some(directory.path().into())), Key([1; 32]));
         memory.mark_unused(key).unwrap();
         assert!(memory.is_unused(key) && !memory.is_unused(Key([2; 32])));
-        memory.delete_mark(key).unwrap();
+        delete(&memory.mark_of(key)).unwrap();
         assert!(!memory.is_unused(key));
 
         memory.mark_unused(key).unwrap();

@@ -27,6 +27,12 @@ impl Cluster {
         Ok(self.service(process.into())?.resume()?)
     }
 
+    /// Kills a node, and empties its machine's memory. A device is cold when it next starts.
+    pub fn reboot(&mut self, node: NodeId) -> anyhow::Result<()> {
+        self.kill(node)?;
+        self.managed(node)?.clear_memory(self.genesis.hash())
+    }
+
     /// Deletes everything but a node's keys and settings.
     pub fn wipe(&mut self, node: NodeId) -> anyhow::Result<()> {
         Ok(self.managed_mut(node)?.service.replace_disk(None)?)

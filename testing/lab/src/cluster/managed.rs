@@ -14,7 +14,7 @@ use api::Fault;
 use chain::RigId;
 use node::config::{Api, Basalt, DeviceName, Elections, Faults, Keys, Operator, P2p, RigConfig};
 use node::{Config, Identity, PeerAddress};
-use primitives::{Bech32Key, Key, SecretKey};
+use primitives::{Bech32Key, GenesisHash, Key, SecretKey};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
@@ -182,6 +182,21 @@ impl ManagedNode {
         self.change(|config| {
             config.rigs.iter_mut().filter(|rig| rig.target == old).for_each(|rig| rig.target = new.key())
         })
+    }
+
+    /// Deletes the anchors and the founding marks of a dead node. A `larkspurd` keeps them in this machine's real memory.
+    pub(super) fn clear_memory(&self, network: GenesisHash) -> anyhow::Result<()> {
+        if !self.service.is_here() {
+            return Ok(());
+        }
+        let (config, dir) = (self.wanted.borrow(), &self.service.dir);
+        let memory = node::Memory::simulated(config.faults.machine_memory.as_ref().map(|it| dir.join(it)));
+        for file in &config.keys.signing {
+            node::keys::read(&dir.join(file))?
+                .iter()
+                .try_for_each(|secret| memory.forget(secret.key(), network))?;
+        }
+        Ok(())
     }
 
     pub(super) fn is_compromised(&self) -> bool {

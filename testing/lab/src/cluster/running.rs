@@ -153,11 +153,13 @@ impl Cluster {
         Ok(self.managed(node)?.service.wakes())
     }
 
-    /// Stops every process and deletes the stores. Dropping a cluster stops it too, and leaves them.
+    /// Stops every process and deletes the stores and the anchors. Dropping a cluster stops it too, and leaves them.
     pub fn stop(mut self) -> anyhow::Result<()> {
         // All stand still first, so that the last to go do not fill their logs with the loss of the first.
         self.services().try_for_each(|(_, service)| service.pause())?;
         self.services().for_each(|(_, service)| service.kill());
+        let network = self.genesis.hash();
+        self.nodes.iter().try_for_each(|managed| managed.clear_memory(network))?;
         Ok(self.services().try_for_each(|(_, service)| service.retire())?)
     }
 

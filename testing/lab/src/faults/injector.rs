@@ -66,7 +66,10 @@ impl FaultInjector {
             | Action::SkewClock { who, .. } => (who, None),
             Action::Restart { who } => (who, of_rank(&mut self.killed, who).and_then(VecDeque::pop_front)),
             Action::Resume { who } => (who, of_rank(&mut self.paused, who).and_then(VecDeque::pop_front)),
-            Action::Wipe { who } | Action::Corrupt { who } | Action::StaleDisk { who, .. } => {
+            Action::Reboot { who }
+            | Action::Wipe { who }
+            | Action::Corrupt { who }
+            | Action::StaleDisk { who, .. } => {
                 (who, of_rank(&mut self.killed, who).and_then(|dead| dead.front().copied()))
             }
             _ => bail!("it is not done to a process"),
@@ -85,6 +88,7 @@ impl FaultInjector {
             }
             Action::Restart { .. } => cluster.restart(process)?,
             Action::Resume { .. } => cluster.resume(process)?,
+            Action::Reboot { .. } => cluster.reboot(as_node(process)?)?,
             Action::Wipe { .. } => cluster.wipe(as_node(process)?)?,
             Action::Corrupt { .. } => cluster.corrupt(as_node(process)?)?,
             Action::FillDisk { .. } => cluster.fill_disk(as_node(process)?)?,

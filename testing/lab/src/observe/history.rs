@@ -108,6 +108,10 @@ pub(crate) enum Entry<'a> {
         node: NodeId,
         keep: Epoch,
     },
+    Operator {
+        node: NodeId,
+        did: Intervention,
+    },
     Warning {
         message: &'a str,
     },
@@ -117,6 +121,14 @@ pub(crate) enum Entry<'a> {
     },
     /// From here on, another cluster may listen at the nodes' addresses.
     Stop,
+}
+
+/// What an operator did for a cold device.
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Intervention {
+    ConfirmDisk,
+    Override,
 }
 
 /// What came of a submission.

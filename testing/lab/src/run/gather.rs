@@ -33,8 +33,7 @@ impl Player {
         scenario: &Scenario,
         ending: Result<FinalState, String>,
     ) -> Evidence {
-        self.tasks.shutdown().await;
-        drop((std::mem::take(&mut self.operators), std::mem::take(&mut self.replacements)));
+        self.dismiss_users().await;
         let network = self.network.clone();
         let (history, ended) = (&network.history, crate::time::now());
         let warn = |what: &str, error: anyhow::Error| history.warn(format!("{what}: {error:#}"));
@@ -105,6 +104,11 @@ impl Player {
             recoveries: std::mem::take(&mut view.recoveries),
             notes,
         }
+    }
+
+    async fn dismiss_users(&mut self) {
+        self.tasks.shutdown().await;
+        (self.operators, self.device_operators, self.replacements) = Default::default();
     }
 
     async fn read_basalt(&mut self) -> anyhow::Result<Vec<Block>> {

@@ -21,6 +21,7 @@ use crate::observe::watcher;
 use crate::scenario::{Action, ChainTime, Ledger, OPENING_MARKET_RATE, Order, Scenario, Via};
 use crate::users::clients::Clients;
 use crate::users::depositors::Deposit;
+use crate::users::device_operators::DeviceOperators;
 use crate::users::operators::Operators;
 use crate::users::pin;
 use crate::users::queue;
@@ -38,6 +39,7 @@ pub(super) struct Player {
     pub(super) clients: Clients,
     pub(super) background: Tasks,
     pub(super) operators: Operators,
+    pub(super) device_operators: DeviceOperators,
     pub(super) replacements: Replacements,
     pub(super) tasks: JoinSet<()>,
     pub(super) progress: watch::Sender<Progress>,
@@ -83,6 +85,7 @@ impl Player {
             clock: EventClock::new(now, network.genesis.speed.into()),
             height: network.height.subscribe(),
             operators: Operators::default(),
+            device_operators: DeviceOperators::new(&cluster, &network),
             replacements: Replacements::default(),
             cut_at: None,
             injector: FaultInjector::default(),
@@ -213,10 +216,10 @@ impl Player {
 
     fn sabotage(&mut self, event: usize, action: &Action) {
         for process in self.injector.strike(&mut self.cluster, &self.network, event, action) {
+            self.device_operators.note(&self.cluster, &self.network, action, &process);
             if let Action::Wipe { .. } = action {
                 self.wiped.insert(process);
             } else if let Action::Restart { .. } = action {
-                self.operators.attend_start(&self.cluster, &self.network, &process);
                 let wiped = self.wiped.remove(&process);
                 self.tasks.spawn(recovery::time(self.network.clone(), process, wiped));
             }

@@ -23,6 +23,7 @@ use crate::observe::usage::UsageLog;
 use crate::observe::watcher;
 use crate::options::Options;
 use crate::scenario::{Action, Scenario, Who};
+use crate::users::device_operators::DeviceOperators;
 use crate::users::operators::Operators;
 
 const ROLL_CALL: Duration = Duration::from_secs(2);
@@ -89,6 +90,7 @@ impl Machine {
         let mut clock = EventClock::new(start, genesis.speed.into());
         let (mut height, mut injector) = (self.network.height.subscribe(), FaultInjector::default());
         let mut operators = Operators::default();
+        let mut device_operators = DeviceOperators::new(&self.cluster, &self.network);
         // Other people's events are waited for too, since the time of each can depend on the one before.
         for (index, event) in scenario.events.iter().enumerate() {
             loop {
@@ -110,7 +112,9 @@ impl Machine {
                 self.network.history.fault(index, &event.action, Vec::new(), "done");
                 operators.accept_loss(&self.cluster, &self.network);
             } else if is_done_to_processes(&event.action) {
-                injector.strike(&mut self.cluster, &self.network, index, &event.action);
+                for process in injector.strike(&mut self.cluster, &self.network, index, &event.action) {
+                    device_operators.note(&self.cluster, &self.network, &event.action, &process);
+                }
             }
         }
         loop {

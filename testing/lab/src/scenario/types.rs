@@ -192,6 +192,8 @@ pub enum Action {
     Pause { who: Who },
     /// SIGCONT.
     Resume { who: Who },
+    /// Empties the memory of a killed node's machine, and with it the anchor.
+    Reboot { who: Who },
     /// Deletes everything but a killed process's keys and settings.
     Wipe { who: Who },
     /// Puts back a killed process's disk as it was at `from`.
@@ -312,6 +314,7 @@ impl Action {
             | Self::Restart { who }
             | Self::Pause { who }
             | Self::Resume { who }
+            | Self::Reboot { who }
             | Self::Wipe { who }
             | Self::StaleDisk { who, .. }
             | Self::Corrupt { who }

@@ -133,7 +133,7 @@ impl Scenario {
                 self.validate_who(*who, "who")
             }
             Action::Pause { who } | Action::Resume { who } => self.validate_who(*who, "who"),
-            Action::Wipe { who } | Action::Corrupt { who } => {
+            Action::Reboot { who } | Action::Wipe { who } | Action::Corrupt { who } => {
                 self.validate_node(*who, "who").and(so_far.require_killed(*who))
             }
             Action::StaleDisk { who, from } => {
@@ -229,7 +229,9 @@ impl SoFar {
         let is_producer = |who: &Who| matches!(who, Who::Producer(_) | Who::Member(_));
         let may_be_dead =
             self.killed.contains(&who) || is_producer(&who) && self.killed.iter().any(is_producer);
-        require(may_be_dead, "who", || format!("{who} must be killed before its disk is changed"))
+        require(may_be_dead, "who", || {
+            format!("{who} must be killed before its disk or its memory is changed")
+        })
     }
 }
 

@@ -4,6 +4,7 @@ pub(crate) mod address_deposits;
 mod basalt_scan;
 pub(crate) mod clients;
 pub(crate) mod depositors;
+pub(crate) mod device_operators;
 pub(crate) mod double_spend;
 pub(crate) mod eager;
 mod faucet;

@@ -1,16 +1,15 @@
 //! The nodes' operators, who vote for a slower rate of blocks, or accept the loss from a deep reorg, when the scenario says so.
-//! They also follow the runbook when too many devices have lost their disks.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{AcceptLoss, Awaits, CastVote, SyncState, Vouch};
+use api::{AcceptLoss, Awaits, CastVote};
 use primitives::Epoch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, NodeId};
+use crate::cluster::Cluster;
 use crate::observe::network::{Endpoint, Network};
 
 /// Each operator acts again after this time for each node of the network, in case its node was down or its vote was lost.
@@ -20,7 +19,6 @@ const REPEAT_PER_NODE: Duration = Duration::from_millis(25);
 pub(crate) struct Operators {
     tasks: JoinSet<()>,
     recoveries: JoinSet<()>,
-    rejoinings: JoinSet<()>,
 }
 
 impl Operators {
@@ -31,16 +29,6 @@ impl Operators {
             if let Some(data_dir) = cluster.data_dir(endpoint.node) {
                 self.recoveries.spawn(recover(network.clone(), endpoint, data_dir));
             }
-        }
-    }
-
-    /// The operator of `process`, which has just been started, sees it through if it is a device that needs that.
-    pub(crate) fn attend_start(&mut self, cluster: &Cluster, network: &Arc<Network>, process: &str) {
-        let endpoint = network.endpoints.iter().find(|it| it.node.to_string() == process);
-        if let Some(endpoint) = endpoint.filter(|it| matches!(it.node, NodeId::Device(_)))
-            && let Some(data_dir) = cluster.data_dir(endpoint.node)
-        {
-            self.rejoinings.spawn(rejoin(network.clone(), endpoint.clone(), data_dir));
         }
     }
 
@@ -78,23 +66,6 @@ async fn operate(network: Arc<Network>, endpoint: Endpoint, data_dir: PathBuf, l
                 && noted.replace(keep) != Some(keep)
             {
                 network.history.voted(endpoint.node, keep);
-            }
-        }
-        sleep(REPEAT_PER_NODE * network.endpoints.len() as u32).await;
-    }
-}
-
-/// Steps in only if the device can never rejoin by itself, because a seal's worth of devices have new disks.
-async fn rejoin(network: Arc<Network>, endpoint: Endpoint, data_dir: PathBuf) {
-    while !endpoint.api.status().await.is_ok_and(|status| status.sync_state == SyncState::Ready) {
-        if let Ok(operator) = endpoint.operator_port.as_operator(&data_dir)
-            && let Ok(api::Rejoining { new_disks, .. }) = operator.rejoining().await
-            && new_disks.len() >= network.genesis.federation.threshold()
-        {
-            let statuses =
-                futures::future::join_all(network.endpoints.iter().map(|it| it.api.status())).await;
-            if let Some(newest_seal) = statuses.into_iter().flatten().map(|it| it.seal_number).max() {
-                _ = operator.vouch(Vouch { newest_seal, discard_record: false }).await;
             }
         }
         sleep(REPEAT_PER_NODE * network.endpoints.len() as u32).await;

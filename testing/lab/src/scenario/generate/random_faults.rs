@@ -75,7 +75,21 @@ pub(super) fn draw(end: f64, devices: usize, keys: usize, seed: u64) -> Vec<(f64
         events.extend(doing.into_iter().map(|action| (from, action)));
         events.extend(undoing.into_iter().map(|action| (until, action)));
     }
-    events
+    with_reboots(events, seed)
+}
+
+/// Half of the nodes that are killed lose their machine's memory too. That is drawn apart, so the other faults do not depend on it.
+fn with_reboots(events: Vec<(f64, Action)>, seed: u64) -> Vec<(f64, Action)> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(2);
+    let and_reboot = |(at, action)| {
+        let reboot = match action {
+            Action::Kill { who } if who != Who::Basalt && rng.random() => Some((at, Action::Reboot { who })),
+            _ => None,
+        };
+        std::iter::once((at, action)).chain(reboot)
+    };
+    events.into_iter().flat_map(and_reboot).collect()
 }
 
 fn actions(
