@@ -151,6 +151,12 @@ class Node(Process):
     def snapshot(self):
         self.copy(self.data, self.dir / "snapshot")
 
+    def reboot(self) -> None:
+        shutil.rmtree(self.dir / "memory", ignore_errors=True)
+
+    def rejoining(self) -> dict[str, object]:
+        return self.operate("/v1/operator/rejoining")
+
     def wipe(self):
         self.disk_lost = time.time()
         shutil.rmtree(self.data, ignore_errors=True)
@@ -292,7 +298,7 @@ class Cluster:
                 self.log("derived", epoch=int(epoch), seconds=int(millis) / 1000)
         with self.lock:
             self.record.close()
-        for pattern in ("*/data", "*/snapshot", "basalt-data", "stalled-basalt", "addresses"):
+        for pattern in ("*/data", "*/snapshot", "*/memory", "basalt-data", "stalled-basalt", "addresses"):
             for folder in self.out.glob(pattern):
                 shutil.rmtree(folder, ignore_errors=True)
 

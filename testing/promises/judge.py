@@ -84,7 +84,7 @@ def report(out):
         outcomes.update({name: outcome_or_doubt(record, name, outcomes["harness"][1]) for name in names if name not in outcomes})
         found = verdict(number, [outcomes[name] for name in names])
         verdicts[found] += 1
-        lines.append(f"{found:13} {number:>2}  {title}  [{', '.join(tally(name, *outcomes[name]) for name in names)}]")
+        lines.append(f"{found:13} {number:>3}  {title}  [{', '.join(tally(name, *outcomes[name]) for name in names)}]")
     lines.append("")
     lines += [f"{name}: {text}" for name, (_, complaints) in outcomes.items() for text in complaints[:2] + complaints[2:][-1:]]
     lines += ["", *summary(record), ", ".join(f"{count} {name}" for name, count in verdicts.items())]

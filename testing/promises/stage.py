@@ -161,6 +161,15 @@ class Stage:
             time.sleep(0.2)
         return nodes
 
+    def cold(self, devices, seconds):
+        """Those of the devices that have not become warm within that time."""
+
+        def still_cold():
+            return [device for device in devices if device.rejoining().get("cold")]
+
+        until(seconds, lambda: not still_cold())
+        return still_cold()
+
     def explain(self, nodes):
         return {node.name: [self.status(node).get(field) for field in ("sync_state", "reason", "delay", "alarms")] for node in nodes[:2]}
 
@@ -169,6 +178,7 @@ class Stage:
         self.mend()
         began = time.time()
         late = self.unready(self.cluster.nodes, 120)
+        late = late or self.cold(self.cluster.devices, began + 120 - time.time())
         self.cluster.log("ready")
         paid = not late and self.pays(120)
         text = f"after {after}: {time.time() - began:.0f} s"

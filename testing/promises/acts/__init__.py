@@ -9,6 +9,7 @@ from .ends import begin, drop_index, end
 from .links import boundary_fork, even_split, forgetful_split, silent_cuts, uneven_split
 from .processes import blackout, churn, clock_jump, outage, power_cut
 from .quorums import emergency, lagging_emergency, no_quorum, refusing_signers, undone_settlement
+from .reboots import cold_blackout, cold_emergency, cold_power_cut, new_machines, restored_machines, restored_quorum, rolling_reboot
 from .upgrading import upgrade
 from .wallets import restored_wallet
 
@@ -19,6 +20,7 @@ SHUFFLED = [
     *(basalt_down, basalt_behind, deep_reorg),
     *(flood, hostile_minority, restored_wallet),
 ]
+FORGETTING = [total_amnesia, rolling_reboot, restored_machines, new_machines, cold_power_cut, cold_blackout, restored_quorum]
 OTHERS = [
     outage,
     replace_device,
@@ -31,14 +33,14 @@ OTHERS = [
     lagging_emergency,
     refusing_signers,
     hostile_devices,
-    total_amnesia,
+    cold_emergency,
     rolling_wipe,
     dusty_wipe,
     undone_handover,
     undone_settlement,
     upgrade,
 ]
-BY_NAME = {act.__name__: act for act in SHUFFLED + OTHERS}
+BY_NAME = {act.__name__: act for act in SHUFFLED + FORGETTING + OTHERS}
 
 __all__ = ["BY_NAME", "begin", "end", "programme"]
 
@@ -47,5 +49,5 @@ def programme(rng, seed):
     """The acts of a whole run. Those that leap ahead on Basalt come last."""
     middle = [*SHUFFLED, void_election if seed % 2 else hashrate_quits]
     rng.shuffle(middle)
-    leaps = [reclaim, emergency, lagging_emergency, refusing_signers]
-    return [outage, replace_device, *middle[:2], drop_index, *middle[2:], fee_spike, *leaps, hostile_devices]
+    leaps = [reclaim, emergency, lagging_emergency, cold_emergency, refusing_signers]
+    return [outage, replace_device, *middle[:2], drop_index, *middle[2:], *FORGETTING, fee_spike, *leaps, hostile_devices]

@@ -20,7 +20,7 @@ def mass_amnesia(stage):
 
 @stops_payments
 def total_amnesia(stage):
-    """Every device is rolled back, with most of the weight. That can fork the network for good, so a whole run leaves it out."""
+    """Every device is rolled back, with most of the weight. Only their anchors remember."""
     roll_back(stage, stage.seated() + stage.members(0.7, 0.85), seconds=12)
     time.sleep(10)
 
@@ -69,7 +69,7 @@ def roll_back(stage, nodes, seconds):
     come_back(cluster, nodes, "old_disk", nodes)
 
 
-def forget_seals(stage, loss):
+def forget_seals(stage, loss, rebooted=False):
     cluster, devices = stage.cluster, stage.devices(11)
     laggards, forgetful = devices[:4], devices[4:] + stage.members(0.6, 0.75)
     stop_basalt(stage)
@@ -77,12 +77,13 @@ def forget_seals(stage, loss):
         cluster.fault("snapshot", forgetful)
     cluster.split(laggards)
     time.sleep(8)
-    come_back(cluster, forgetful, loss, laggards + forgetful)
+    come_back(cluster, forgetful, loss, laggards + forgetful, rebooted)
     time.sleep(10)
 
 
-def come_back(cluster, nodes, loss, side):
+def come_back(cluster, nodes, loss, side, rebooted=False):
     cluster.fault("kill", nodes)
+    cluster.fault("reboot", nodes if rebooted else [])
     cluster.fault(loss, nodes)
     cluster.split(side)
     time.sleep(3)

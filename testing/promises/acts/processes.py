@@ -82,16 +82,12 @@ def blackout(stage):
 
 @stops_payments
 def power_cut(stage):
-    """Every device is killed, and only eleven come back, with their disks. If they wait, their operators follow the runbook."""
+    """Every device is killed, and only eleven come back, with their disks and their anchors."""
     cluster = stage.cluster
     back = stage.devices(THRESHOLD)
     cluster.fault("kill", cluster.devices)
     time.sleep(2)
     cluster.fault("start", back)
     late = stage.unready(back, 25)
-    if not cluster.note("restarts_unaided", not late, f"11 devices and every member are up, and after 25 s: {stage.explain(late)}"):
-        newest = max(status.get("seal_number", 0) for status in stage.statuses(stage.up()))
-        for device in back[:5]:
-            device.operate("/v1/operator/rejoining", {"newest_seal": newest})
-        late = stage.unready(back, 40)
+    cluster.note("restarts_unaided", not late, f"11 devices and every member are up, and after 25 s: {stage.explain(late)}")
     cluster.note("tolerates", not late and stage.pays(60), f"payments by 11 devices after a power cut: {stage.explain(late or back)}")
