@@ -126,6 +126,9 @@ impl Network {
             .replace("<account>", self.run(&["wallet", "new"]).await.unwrap()["account"].as_str().unwrap());
         plan = plan.replace("delay_blocks = 4032", &format!("delay_blocks = {EMERGENCY_DELAY}"));
         plan = plan.replace("delay_seconds = 604800", "delay_seconds = 300");
+        // Four devices are the fewest that survive a loss, and networks that release 0.1.0 founded have these thresholds.
+        plan = plan.replace(r#", "<device-5>""#, "").replace("threshold = 3", "threshold = 2");
+        plan = plan.replace("threshold = 4", "threshold = 3");
         let mut keys = BTreeMap::new();
         for name in NODES.into_iter().chain(["rig-1", "rig-2", "rig-3"]) {
             keys.insert(name, self.keygen(&format!("{name}.key"), "key").await);
@@ -346,7 +349,7 @@ impl Drop for Network {
 }
 
 /// One that no other test takes, even while the node that listens on it is stopped.
-fn free_port() -> u16 {
+pub(crate) fn free_port() -> u16 {
     static PORTS: LazyLock<Mutex<Ports>> = LazyLock::new(Mutex::default);
     PORTS.lock().unwrap().take().unwrap().port()
 }

@@ -1,0 +1,87 @@
+//! What a device's anchor does for its operator: after a power cut, and when its key runs twice.
+
+use api::{Status, SyncState};
+
+use crate::network::{NODES, Network, RECIPIENT, free_port, until};
+
+const COMMAND: &str = "larkspur device confirm-disk";
+
+fn says(words: &str) -> impl Fn(&Status) -> bool {
+    move |status| status.reason.iter().any(|reason| reason.contains(words))
+}
+
+async fn confirm(network: &Network, url: &str, data_dir: &str) -> Result<serde_json::Value, api::Error> {
+    network.run(&["device", "confirm-disk", "--node", url, "--data-dir", data_dir]).await
+}
+
+async fn until_metric_is(network: &Network, device: &str, value: u8) {
+    let (port, line) = (
+        api::Client::new(network.operator_url(device)),
+        format!("\nlarkspur_device_needs_confirmation {value}"),
+    );
+    until(&line, async || port.metrics().await.ok().filter(|text| text.contains(&line))).await;
+}
+
+/// Writes `copy.toml`, for a second node with the key of `device-4`, and returns the address of its operator's port.
+async fn configure_a_copy(network: &Network) -> String {
+    let port = free_port();
+    network.run(&["keygen", "copy.identity"]).await.unwrap();
+    network.write("copy.toml", &network.read("device-4.toml"));
+    network.configure("copy", |config| {
+        (config.data_dir, config.keys.identity) = ("copy".into(), "copy.identity".into());
+        config.p2p.listen.set_port(free_port());
+        config.api.listen.set_port(free_port());
+        config.operator.listen.set_port(port);
+    });
+    format!("http://127.0.0.1:{port}")
+}
+
+#[tokio::test]
+async fn after_a_power_cut_the_status_the_log_and_a_metric_name_the_command_that_resumes_payments() {
+    let (mut network, devices) = (Network::running().await, &NODES[..4]);
+    network.run(&["wallet", "withdraw", "0.01btc", RECIPIENT, "--wait"]).await.unwrap();
+    devices.iter().for_each(|device| network.kill(device));
+    network.clear_memory();
+    std::fs::remove_dir_all(network.path("device-4")).unwrap();
+    devices.iter().for_each(|device| network.start(device));
+
+    for device in devices {
+        network.until(device, "what to run", says(COMMAND)).await;
+        until_metric_is(&network, device, 1).await;
+        until("its log says so", async || network.read(&format!("{device}.log")).find(COMMAND)).await;
+    }
+    let refusal = confirm(&network, &network.operator_url("device-4"), "device-4").await.unwrap_err();
+    assert!(refusal.message.contains("no record"), "{refusal}");
+    for device in &devices[..3] {
+        confirm(&network, &network.operator_url(device), device).await.unwrap();
+    }
+    for device in devices {
+        network.until(device, "it is ready", |status| status.sync_state == SyncState::Ready).await;
+        until_metric_is(&network, device, 0).await;
+    }
+    network.run(&["wallet", "withdraw", "0.02btc", RECIPIENT, "--wait"]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_second_node_with_a_devices_key_does_not_start_on_its_machine_and_stays_cold_on_another() {
+    let mut network = Network::running().await;
+    let url = configure_a_copy(&network).await;
+    let (ran, text) = network.output(network.command(&["node", "--config", "copy.toml"])).await;
+    assert!(!ran && text.contains(".anchor"), "{text}");
+
+    network.configure("copy", |config| {
+        (config.testing, config.faults.machine_memory) = (true, Some("another-machine".into()));
+    });
+    network.start("copy");
+    for device in &NODES[..3] {
+        let has_alarm = |status: &Status| status.alarms.iter().any(|it| it.name == "key_in_use_elsewhere");
+        network.until(device, "that a key runs twice", has_alarm).await;
+    }
+    let copy = api::Client::new(&url);
+    until("the copy says why it waits", async || copy.status().await.ok().filter(says("holds its key")))
+        .await;
+    assert!(confirm(&network, &url, "copy").await.is_err());
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    assert_eq!(http.get(format!("{url}/readyz")).send().await.unwrap().status(), 503);
+    network.run(&["wallet", "withdraw", "0.01btc", RECIPIENT, "--wait"]).await.unwrap();
+}
