@@ -178,6 +178,17 @@ def a_node_halts_long_after_the_recovery_from_a_deep_reorg(record):
     record.replies("/status")[-1].reply["alarms"] = [{"name": "credit_undone", "stops_signing": True}]
 
 
+@caught_by("cold_devices_wait")
+def devices_go_on_by_themselves_after_all_have_rebooted(record):
+    devices = [f"device-{number}" for number in range(SEATS)]
+    record.lines["fault"].insert(0, SimpleNamespace(t=record.lines["ready"][0].t, do="reboot", nodes=devices))
+
+
+@caught_by("depth_means_saved")
+def an_unsealed_withdrawal_is_called_twelve_deep(record):
+    next(status for _, _, status, saved in record.told if status and not saved)["depth"] = 12
+
+
 def forget_sets(record, epochs):
     for call in record.replies("/committees.*"):
         call.reply["items"] = [each for each in call.reply["items"] if each["epoch"] not in epochs]
