@@ -9,8 +9,8 @@ use chain::{Hashrate, RigId};
 use p2p::inbox::{Call, Inbox, Input, Priority};
 use p2p::queue_limit::{Capacity, QueueLimit};
 use p2p::{Network, Traffic};
-use primitives::{Height, Now};
-use replica::{Replica, Report, Ticket};
+use primitives::Now;
+use replica::{Answer, Confirmations, Progress, Read, Replica, Report};
 use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::block_metrics::BlockMetrics;
@@ -32,10 +32,8 @@ pub(crate) struct Handle {
     pub(crate) reports: broadcast::Sender<Report>,
     /// The node's progress on both chains, which is at least as far as any answer that it has given.
     pub(crate) seen: watch::Sender<Seen>,
-    /// The height of the sealed block, while no seal shows that it is final, and the epoch in office.
-    pub(crate) settled: watch::Sender<(Option<Height>, primitives::Epoch)>,
-    /// The newest ticket that a roll call of the devices has confirmed.
-    pub(crate) confirmed: watch::Sender<Ticket>,
+    /// How far the roll calls of the devices have come.
+    pub(crate) confirmed: watch::Sender<Confirmations>,
     pub(crate) network: Network,
     pub(crate) basalt: Arc<basalt::Client>,
     pub(crate) clock: Clock,
@@ -97,14 +95,23 @@ impl Handle {
         self.ask(Priority::Client, call, answer).await
     }
 
-    /// Asks for a roll call of the devices, unless the node is out of touch with them. Also says whether there is an emergency.
-    pub(crate) async fn call_roll(&self) -> Result<Option<(Ticket, bool)>, Stopped> {
-        let (reply, answer) = oneshot::channel();
-        let call: Call = Box::new(move |replica, now| {
-            _ = reply.send(replica.has_lease(now).then(|| (replica.call_roll(now), replica.is_emergency())));
-            None
-        });
-        self.ask(Priority::Client, call, answer).await
+    /// Takes `read` through its roll calls, and answers once everything that it saw is on disk.
+    pub(crate) async fn read<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        mut read: Read<T>,
+    ) -> Result<Answer<T>, Stopped> {
+        loop {
+            match self.call_at(priority, |replica, now| read.advance(replica, now)).await? {
+                Progress::Done(answer) => return Ok(answer),
+                Progress::Waits(rest, awaited) => {
+                    let mut confirmed = self.confirmed.subscribe();
+                    let outcome = confirmed.wait_for(|&so_far| awaited.outcome(so_far).is_some());
+                    _ = tokio::time::timeout(self.clock.until(awaited.until), outcome).await;
+                    read = rest;
+                }
+            }
+        }
     }
 
     async fn ask<T>(

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Genesis, Hashrate, RigId};
-use primitives::{BlockId, Epoch, Key, SealNumber, SecretKey};
+use primitives::{BasaltHeight, BlockId, Epoch, Key, SealNumber, SecretKey};
 
 use crate::SyncState;
 
@@ -99,6 +99,8 @@ pub enum Event {
     },
     /// The answer to an [`Action::Basalt`].
     Basalt(cosign::basalt::Reply),
+    /// The answer to an [`Action::AskBasaltHeight`] with that number, unless the server gave none.
+    BasaltHeight(u64, Option<BasaltHeight>),
     /// The result of an [`Action::Work`].
     Done(cosign::Done),
 }
@@ -125,6 +127,8 @@ pub enum Action {
     JoinFederation(bool),
     /// Ask Basalt.
     Basalt(cosign::basalt::Request),
+    /// Ask Basalt's server for its height, without waiting for a block. The answer carries this number.
+    AskBasaltHeight(u64),
     /// Run this on another thread.
     Work(cosign::Job),
     /// Tell the log and any subscribers.

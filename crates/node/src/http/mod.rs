@@ -15,7 +15,6 @@ mod memory;
 mod monitor;
 mod monotonic_reads;
 mod parameters;
-mod roll_call;
 mod routes;
 mod stream_position;
 mod view;

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use api::{RoleKind, Sample, Status, SyncState};
 use chain::Genesis;
+use p2p::inbox::Priority;
 use primitives::Millis;
+use replica::{Answer, Read, Unready};
 use tokio::sync::watch;
 
 use super::error::Result;
-use super::roll_call;
 use super::view::View;
 use crate::Handle;
 use crate::timeouts;
@@ -63,9 +64,9 @@ impl Monitor {
         let is_news = |fresh: &Status| {
             self.status.borrow().clone().is_none_or(|old| Status { now_ms: fresh.now_ms, ..old } != *fresh)
         };
-        let mut fresh = read_public_status(node).await?;
+        let mut fresh = for_the_public(read_status(node).await?);
         if fresh.sync_state == SyncState::Ready && is_news(&fresh) {
-            let current = roll_call::current_status(node, read_public_status(node)).await?;
+            let current = for_the_public(current_status(node).await?);
             fresh = Status { now_ms: fresh.now_ms, ..current };
         }
         Ok(Some(fresh).filter(is_news))
@@ -94,19 +95,30 @@ impl Monitor {
 
 /// Reads the node's status, which is available whether or not the node is ready.
 pub(super) async fn read_status(node: &Handle) -> Result<Status> {
-    let (identity, roles, traffic) = (node.identity(), node.roles.clone(), node.traffic());
-    let basalt = node.basalt.clone();
-    Ok(node
-        .call(move |replica, now| View::new(replica, now).status(identity, &roles, traffic, &basalt))
-        .await?)
+    let handle = node.clone();
+    Ok(node.call(move |replica, now| status_of(&handle, &View::new(replica, now))).await?)
+}
+
+/// The same, but it says `ready` only if it is current.
+pub(super) async fn current_status(node: &Handle) -> Result<Status> {
+    let handle = node.clone();
+    let read = Read::anyway(move |replica, now, _| status_of(&handle, &View::new(replica, now)));
+    let Answer { value: mut status, is_current } = node.read(Priority::Client, read).await?;
+    if !is_current && status.sync_state == SyncState::Ready {
+        (status.sync_state, status.reason) = (SyncState::CutOff, Some(Unready::NoWord.to_string()));
+    }
+    Ok(status)
+}
+
+fn status_of(node: &Handle, view: &View) -> Status {
+    view.status(node.identity(), &node.roles, node.traffic(), &node.basalt)
 }
 
 /// The status without what would give a member away. A producer and a follower hide their roles too, or a member would
 /// be known by its silence.
-pub(super) async fn read_public_status(node: &Handle) -> Result<Status> {
-    let mut status = read_status(node).await?;
+pub(super) fn for_the_public(mut status: Status) -> Status {
     if status.role.take_if(|role| role.kind != RoleKind::Device).is_some() {
         status.costly_payouts.clear();
     }
-    Ok(status)
+    status
 }

@@ -4,6 +4,7 @@
 //! `serve.rs`). The statuses are also the evidence (`quorum.rs`) from which it decides its sync state (`tracker.rs`).
 //! That is enough to mine and to attest. To answer a client, it needs the devices' signed word as well (`roll_call.rs`).
 
+mod basalt_tip;
 mod download;
 mod heartbeat;
 mod protection;
@@ -12,6 +13,7 @@ mod roll_call;
 mod serve;
 mod tracker;
 
+pub(crate) use basalt_tip::TipChecks;
 pub(crate) use download::Downloader;
 pub(crate) use heartbeat::{Heartbeat, LocalStatus, match_claims, record_status};
 pub(crate) use roll_call::RollCalls;

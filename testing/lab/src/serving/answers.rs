@@ -153,7 +153,7 @@ mod tests {
             let withdrawal = json!({
                 "seq": 0, "account": Bech32Key(account(0).key()), "script": recipient(0), "amount": amount, "fee": 1
             });
-            let status = json!({"id": order.id, "state": "recorded", "height": 7, "depth": 11, "withdrawal": withdrawal});
+            let status = json!({"id": order.id, "state": "recorded", "provisional": false, "height": 7, "depth": 11, "withdrawal": withdrawal});
             serde_json::from_value(status).unwrap()
         };
         let sealed = |height| Progress { sealed: Height(height), ..Progress::default() };

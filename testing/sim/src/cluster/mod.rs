@@ -239,6 +239,10 @@ impl Cluster {
                 let delay = self.basalt_delay();
                 self.plan(delay, Scheduled::AskBasalt(caller, request));
             }
+            Action::AskBasaltHeight(check) => {
+                let answer = Event::BasaltHeight(check, self.server_height(host));
+                self.plan(Millis(2), Scheduled::Return(caller, answer));
+            }
             Action::Work(job) => {
                 let delay = Millis(match job.priority() {
                     cosign::Priority::Payout => self.rng.random_range(1..=3),

@@ -4,6 +4,7 @@ use api::{BehindQuery, BlockRef, BlockSummary, Encoded, ErrorCode, Page, PageQue
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use chain::Block;
+use replica::Scope;
 
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
@@ -54,9 +55,9 @@ async fn read<T: Send + 'static>(
     read: impl FnOnce(&View) -> T + Send + 'static,
 ) -> Result<T> {
     if query.even_if_behind == Some(true) {
-        app.read_larkspur(read).await
+        app.peek(Scope::Larkspur, read).await
     } else {
-        app.read_sealed(read).await
+        app.read_within(Scope::Larkspur, read).await
     }
 }
 

@@ -12,6 +12,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use replica::Scope;
 
 use super::status::why_not_ready;
 use crate::Usage;
@@ -41,10 +42,10 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     metrics.traffic(app.node.traffic());
     Usage::of(std::process::id()).inspect(|&usage| metrics.usage(usage));
     metrics.block_metrics(app.node.block_metrics.clone());
-    let (signers, sample) = app.read_unchecked(|view| (view.signers(), view.telling_sample())).await?;
+    let (signers, sample) = app.peek(Scope::Node, |view| (view.signers(), view.telling_sample())).await?;
     metrics.signers(&app.node.roles.name_devices(signers));
     sample.inspect(|sample| metrics.queue(&status, sample));
-    if let Ok((election, vault)) = app.read_recent(|view| (view.election(), view.vault())).await {
+    if let Ok((election, vault)) = app.peek(Scope::BothChains, |view| (view.election(), view.vault())).await {
         metrics.elections(&election);
         vault.inspect(|vault| metrics.vault(vault, &status, app.node.genesis().params.daily_fee_limit));
     }

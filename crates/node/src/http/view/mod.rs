@@ -20,7 +20,6 @@ use chain::{Chain, Genesis};
 use cosign::Custody;
 use primitives::{Key, Now};
 use replica::Replica;
-pub(super) use status::Unready;
 
 pub(super) struct View<'a> {
     replica: &'a Replica,

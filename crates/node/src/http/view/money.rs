@@ -12,9 +12,10 @@ use bitcoin::{Script, ScriptBuf, WPubkeyHash};
 use chain::{Obstacle, RequestError};
 use cosign::Address;
 use primitives::{Epoch, Key, Sats};
+use replica::Unready;
 use vault::Vault;
 
-use super::{Unready, View};
+use super::View;
 use crate::http::error::HttpError;
 
 /// The dust limit of P2PKH, which is the highest.
@@ -79,7 +80,7 @@ impl View<'_> {
             return Err(HttpError::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
         }
         if !is_current && self.replica.may_have_missed_an_office(self.now) {
-            return Err(Unready::no_word().into());
+            return Err(Unready::NoWord.into());
         }
         let knows_all = self.custody.office_addresses(self.chain).len() == self.chain.offices().len();
         knows_all.then_some(()).ok_or_else(HttpError::no_address)

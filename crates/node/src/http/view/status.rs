@@ -4,6 +4,7 @@ use api::{Alarm, Bump, BumpCause, Delay, DelayCause, ErrorCode, Sample, Status, 
 use chain::{BURIED_DEPTH, Header, MAX_CLOCK_SKEW, SAVED_DEPTH};
 use p2p::Traffic;
 use primitives::{Millis, Seq};
+use replica::{Scope, Unready};
 
 use super::View;
 use crate::basalt::{self, Need};
@@ -11,60 +12,19 @@ use crate::http::error::HttpError;
 use crate::role::Roles;
 use crate::{Identity, elections};
 
-/// The reason why a node may not answer, because its answer could be stale.
-pub(in crate::http) struct Unready {
-    sync_state: SyncState,
-    pub(in crate::http) reason: String,
-}
-
-impl Unready {
-    pub(in crate::http) fn no_word() -> Self {
-        Self {
-            sync_state: SyncState::CutOff,
-            reason: "this node has no word from the federation: too few devices are online or sure of the newest seal, or it cannot reach them, or its Basalt server and theirs are at different heights".into(),
-        }
-    }
-}
-
 impl From<Unready> for HttpError {
     fn from(unready: Unready) -> Self {
-        Self::new(ErrorCode::NotReady, unready.reason)
+        Self::new(ErrorCode::NotReady, unready)
     }
 }
 
 impl View<'_> {
-    /// Checks both chains and the federation. A replica that cannot reach Basalt stays ready so that Larkspur keeps
-    /// running, but its view of the vault is then stale.
     pub(in crate::http) fn unready(&self) -> Option<Unready> {
-        self.unready_on_larkspur().or_else(|| self.behind_basalt()).or_else(|| self.lacks_lease())
+        self.replica.check_sync(Scope::BothChains, self.now).err()
     }
 
-    /// A replica without a lease from the federation also stays ready, so that Larkspur keeps recording requests while
-    /// the devices are down. It cannot tell which of them are saved.
-    pub(in crate::http) fn lacks_lease(&self) -> Option<Unready> {
-        (!self.replica.has_lease(self.now)).then(Unready::no_word)
-    }
-
-    pub(in crate::http) fn unready_on_larkspur(&self) -> Option<Unready> {
-        let unready =
-            |sync_state, reason: &str| Some(Unready { sync_state, reason: format!("this node {reason}") });
-        match self.replica.sync_state(self.now) {
-            replica::SyncState::Ready => None,
-            replica::SyncState::Halted => unready(
-                SyncState::Halted,
-                &format!("has halted: {}", self.replica.halt_reason().unwrap_or_default()),
-            ),
-            replica::SyncState::CutOff => unready(SyncState::CutOff, "hears too few of its peers"),
-            replica::SyncState::CatchingUp | replica::SyncState::Behind => self
-                .behind_basalt()
-                .or_else(|| unready(SyncState::CatchingUp, &self.replica.absence()?.to_string()))
-                .or_else(|| unready(SyncState::CatchingUp, "is catching up with its peers")),
-        }
-    }
-
-    fn behind_basalt(&self) -> Option<Unready> {
-        (!self.custody.follows_basalt(self.now))
-            .then(|| Unready { sync_state: SyncState::CatchingUp, reason: Status::BEHIND_BASALT.into() })
+    fn is_ready_on_larkspur(&self) -> bool {
+        self.replica.check_sync(Scope::Larkspur, self.now).is_ok()
     }
 
     /// A call that failed counts only once the node lacks what it was for, or payments are late.
@@ -82,8 +42,9 @@ impl View<'_> {
     /// A device is connected to the signers itself. If they fall below quorum in the middle of a seal, it cannot tell
     /// what is saved, but it can still report the cause, and that is when people need it.
     pub(in crate::http) fn knows_why_it_is_late(&self) -> bool {
-        self.unready_on_larkspur().or_else(|| self.behind_basalt()).is_none()
-            && (self.replica.is_device() || self.lacks_lease().is_none())
+        self.is_ready_on_larkspur()
+            && self.custody.follows_basalt(self.now)
+            && (self.replica.is_device() || self.replica.has_lease(self.now))
     }
 
     pub(in crate::http) fn status(
@@ -94,7 +55,7 @@ impl View<'_> {
         basalt: &basalt::Client,
     ) -> Status {
         let (sync_state, reason) =
-            self.unready().map_or((SyncState::Ready, None), |it| (it.sync_state, Some(it.reason)));
+            self.unready().map_or((SyncState::Ready, None), |it| (sync_state(&it), Some(it.to_string())));
         // A node that has a peer of its own network does not blame its file on a stranger's word.
         let reason = match other_genesis.filter(|_| self.replica.peers().next().is_none()) {
             Some(theirs) => {
@@ -141,7 +102,8 @@ impl View<'_> {
 
     /// The sample, unless it could hide a wait or show a false one. Whatever else a node lacks, what Basalt has not paid is waiting.
     pub(in crate::http) fn telling_sample(&self) -> Option<Sample> {
-        let shows_a_wait = |it: &Sample| it.oldest_wait_seconds > 0.0 && self.behind_basalt().is_none();
+        let shows_a_wait =
+            |it: &Sample| it.oldest_wait_seconds > 0.0 && self.custody.follows_basalt(self.now);
         Some(self.sample()).filter(|it| self.knows_why_it_is_late() || shows_a_wait(it))
     }
 
@@ -190,7 +152,7 @@ impl View<'_> {
             )
         });
         // A node that is catching up passes elections that were dealt with long ago.
-        let void = elections::warning(self.chain).filter(|_| self.unready_on_larkspur().is_none());
+        let void = elections::warning(self.chain).filter(|_| self.is_ready_on_larkspur());
         let void = void.map(|message| alarm("election_void", message, false));
         let overdue = self.custody.held_for_overdue(self.chain).filter(|_| self.knows_why_it_is_late());
         let overdue = overdue.map(|home| {
@@ -247,6 +209,14 @@ alarm("key_in_use_elsewhere", message, false)
     }
 }
 
+fn sync_state(unready: &Unready) -> SyncState {
+    match unready {
+        Unready::Halted(_) => SyncState::Halted,
+        Unready::CutOff | Unready::NoWord => SyncState::CutOff,
+        Unready::BehindBasalt | Unready::Absent(_) | Unready::CatchingUp => SyncState::CatchingUp,
+    }
+}
+
 fn describe(cosign::Bump { cause, from, to }: cosign::Bump) -> Bump {
     let (cause, why) = match cause {
         cosign::BumpCause::Market => (BumpCause::MarketRose, "Basalt's market rate rose"),
@@ -268,5 +238,15 @@ fn name_of(alarm: &cosign::Alarm) -> &'static str {
         cosign::Alarm::BatonOffChain(_) | cosign::Alarm::OfficeOffChain(_) => "baton_off_chain",
         cosign::Alarm::BatonLost(_) => "baton_lost",
         cosign::Alarm::WrongBasalt => "wrong_basalt",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_can_recognize_a_node_that_is_behind_basalt() {
+        assert_eq!(Unready::BehindBasalt.to_string(), Status::BEHIND_BASALT);
     }
 }

@@ -1,0 +1,207 @@
+//! When a node may answer a client. The HTTP server and the simulation's clients both go through this, and decide nothing themselves.
+//!
+//! A [`Read`] looks at the replica between two roll calls. The first shows that the node lacks nothing that another has said. The second
+//! shows that no other will say less, and is needed only if something became final here that the first did not cover.
+
+use primitives::{BasaltHeight, Epoch, Height, Millis, Now};
+
+use super::Replica;
+use crate::timeouts::ROLL_CALL_PATIENCE;
+use crate::{SyncState, Ticket};
+
+/// What an answer rests on. The node must be in sync with that much.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// Nothing but the node itself. The answer reports the sync state, or its client has said that an old one will do.
+    Node,
+    /// Larkspur's chain. Such an answer stays available while Basalt is not.
+    Larkspur,
+    /// Basalt's newest block too, and what the devices have sealed.
+    BothChains,
+}
+
+/// Why a node may not answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unready {
+    /// It has [halted](SyncState::Halted), for this reason.
+    #[error("this node has halted: {0}")]
+    Halted(String),
+    /// It is [cut off](SyncState::CutOff).
+    #[error("this node hears too few of its peers")]
+    CutOff,
+    /// It may lack Basalt's newest blocks.
+    #[error("this node is behind Basalt, or cannot reach it")]
+    BehindBasalt,
+    /// It is a device that has yet to rejoin, for this reason.
+    #[error("this node {0}")]
+    Absent(String),
+    /// It may lack Larkspur's newest blocks.
+    #[error("this node is catching up with its peers")]
+    CatchingUp,
+    /// Its roll calls fail.
+    #[error(
+        "this node has no word from the federation: too few devices are online or sure of the newest seal, or it cannot reach them, \
+         or its Basalt server and theirs are at different heights"
+    )]
+    NoWord,
+}
+
+/// Makes an answer. It is told whether the first roll call has succeeded.
+type Look<T> = Box<dyn FnOnce(&mut Replica, Now, bool) -> T + Send>;
+
+/// A client's question, on its way to an answer.
+pub struct Read<T>(Stage<T>);
+
+enum Stage<T> {
+    New(Look<T>),
+    FirstRollCall(Look<T>, Awaited, Finality),
+    SecondRollCall(T, Awaited),
+}
+
+/// What [`Read::advance`] comes to.
+pub enum Progress<T> {
+    /// Advance it again once this has an outcome, or its time is up.
+    Waits(Read<T>, Awaited),
+    /// [Sync](Replica::sync) the replica before this goes to a client.
+    Done(Answer<T>),
+}
+
+/// What a read has found.
+#[derive(Clone)]
+pub struct Answer<T> {
+    /// What the replica showed.
+    pub value: T,
+    /// Whether no node had said more when the read began, and none will say less from now on.
+    pub is_current: bool,
+}
+
+/// A roll call that a read waits for.
+#[derive(Clone, Copy, Debug)]
+pub struct Awaited {
+    ticket: Ticket,
+    /// The check of Basalt's tip that goes with it, or 0.
+    tip_check: u64,
+    /// When the read gives up, on the steady clock.
+    pub until: Millis,
+}
+
+/// How far a replica's roll calls have come. A driver can show this to waiting reads, so that they need not ask the replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Confirmations {
+    ticket: Ticket,
+    tip_passed: u64,
+    tip_failed: u64,
+}
+
+/// What a node can hold to be final before the devices do. A roll call covers as much of it as the node had when it began.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Finality {
+    basalt: Option<BasaltHeight>,
+    settled: Option<Height>,
+    office: Epoch,
+}
+
+impl<T> Read<T> {
+    /// A read that looks at the replica in any case, and tells `look` whether the node has caught up.
+    pub fn anyway(look: impl FnOnce(&mut Replica, Now, bool) -> T + Send + 'static) -> Self {
+        Self(Stage::New(Box::new(look)))
+    }
+
+    /// Goes as far as it can without waiting. The replica must be flushed afterwards.
+    pub fn advance(self, replica: &mut Replica, now: Now) -> Progress<T> {
+        let outcome =
+            |it: Awaited| it.outcome(replica.confirmations()).or((now.steady >= it.until).then_some(false));
+        let done = |value, is_current| Progress::Done(Answer { value, is_current });
+        match self.0 {
+            Stage::New(look) => match replica.await_roll_call(now) {
+                Some(awaited) => {
+                    Progress::Waits(Self(Stage::FirstRollCall(look, awaited, replica.finality())), awaited)
+                }
+                None => done(look(replica, now, false), false),
+            },
+            Stage::FirstRollCall(_, awaited, _) | Stage::SecondRollCall(_, awaited)
+                if outcome(awaited).is_none() =>
+            {
+                Progress::Waits(self, awaited)
+            }
+            Stage::FirstRollCall(look, awaited, covered) => {
+                let has_caught_up = outcome(awaited) == Some(true);
+                let value = look(replica, now, has_caught_up);
+                if !has_caught_up || replica.finality() == covered {
+                    return done(value, has_caught_up);
+                }
+                match replica.await_roll_call(now) {
+                    Some(awaited) => Progress::Waits(Self(Stage::SecondRollCall(value, awaited)), awaited),
+                    None => done(value, false),
+                }
+            }
+            Stage::SecondRollCall(value, awaited) => done(value, outcome(awaited) == Some(true)),
+        }
+    }
+}
+
+impl<T> Read<Result<T, Unready>> {
+    /// A read that looks only at a node which has caught up, and is in sync with `scope` at that instant.
+    pub fn of(scope: Scope, look: impl FnOnce(&Replica, Now) -> T + Send + 'static) -> Self {
+        Self::anyway(move |replica, now, has_caught_up| {
+            replica.check_sync(scope, now)?;
+            has_caught_up.then(|| look(replica, now)).ok_or(Unready::NoWord)
+        })
+    }
+}
+
+impl<T> Answer<Result<T, Unready>> {
+    /// The value, unless it could be stale.
+    pub fn if_current(self) -> Result<T, Unready> {
+        self.is_current.then_some(self.value?).ok_or(Unready::NoWord)
+    }
+}
+
+impl Awaited {
+    /// Whether it has succeeded, once that is known.
+    pub fn outcome(self, so_far: Confirmations) -> Option<bool> {
+        let has_passed = so_far.tip_passed >= self.tip_check;
+        (so_far.ticket >= self.ticket && (has_passed || so_far.tip_failed >= self.tip_check))
+            .then_some(has_passed)
+    }
+}
+
+impl Replica {
+    /// Whether the node is in sync with `scope`, as far as it can tell without a roll call. It may be some seconds behind, so
+    /// no client must be able to take something's absence for an answer.
+    ///
+    /// A replica that has lost Basalt or the devices stays [ready](SyncState::Ready), so that Larkspur goes on recording requests.
+    pub fn check_sync(&self, scope: Scope, now: Now) -> Result<(), Unready> {
+        let is_behind_basalt = !self.custody().follows_basalt(now);
+        match (scope, self.sync_state(now)) {
+            (Scope::Node, _) | (Scope::Larkspur, SyncState::Ready) => Ok(()),
+            (_, SyncState::Halted) => Err(Unready::Halted(self.halt_reason().unwrap_or_default())),
+            (_, SyncState::CutOff) => Err(Unready::CutOff),
+            _ if is_behind_basalt => Err(Unready::BehindBasalt),
+            (_, SyncState::Ready) => self.has_lease(now).then_some(()).ok_or(Unready::NoWord),
+            (_, SyncState::CatchingUp | SyncState::Behind) => {
+                Err(self.absence().map_or(Unready::CatchingUp, |why| Unready::Absent(why.to_string())))
+            }
+        }
+    }
+
+    /// How far its roll calls have come.
+    pub fn confirmations(&self) -> Confirmations {
+        let (tip_passed, tip_failed) = (self.tip_checks.passed, self.tip_checks.failed);
+        Confirmations { ticket: self.confirmed(), tip_passed, tip_failed }
+    }
+
+    /// A node that is out of touch with the devices keeps no client waiting for them.
+    fn await_roll_call(&mut self, now: Now) -> Option<Awaited> {
+        self.has_lease(now).then(|| Awaited {
+            ticket: self.call_roll(now),
+            tip_check: if self.is_emergency() { self.tip_checks.issue() } else { 0 },
+            until: now.steady + ROLL_CALL_PATIENCE,
+        })
+    }
+
+    fn finality(&self) -> Finality {
+        let (chain, basalt) = (self.chain(), self.custody().basalt_height());
+        Finality { basalt, settled: chain.settled_height(), office: chain.office().epoch() }
+    }
+}
