@@ -9,6 +9,7 @@ use sim::{Cluster, FederationSize, HostId, Rigging, Topology, Trial};
 use store::MemoryStore;
 use vault::AddressTerms;
 
+use crate::loss::Loss;
 use crate::replacing::{changes, observer, replace, work_until};
 use crate::{busy_network, chain, run_until, seconds};
 
@@ -74,7 +75,7 @@ fn a_new_device_forwards_a_late_deposit_that_needs_the_restarted_retired_one() {
     let old = trial.checker.offices().rfind(|it| it.signers().devices().contains(&device(0).key()));
     let old = old.unwrap().clone();
 
-    trial.cluster.swap_disk(HostId(0), &MemoryStore::default());
+    Loss::Machine.strike(&mut trial.cluster, HostId(0), &MemoryStore::default());
     trial.cluster.start(HostId(0));
     for host in trial.cluster.hosts() {
         trial.cluster.call(host, |it, _| it.refuse_coordinators(vec![device(2).key(), device(3).key()]));

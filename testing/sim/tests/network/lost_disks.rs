@@ -13,7 +13,7 @@ use crate::{answers, busy_network, chain, may_answer, run_until, seconds};
 
 const AMOUNT: Sats = Sats(50_000);
 
-fn hosts(numbers: impl IntoIterator<Item = u8>) -> Vec<HostId> {
+pub(crate) fn hosts(numbers: impl IntoIterator<Item = u8>) -> Vec<HostId> {
     numbers.into_iter().map(HostId).collect()
 }
 
@@ -21,7 +21,7 @@ fn all_but(cluster: &Cluster, left_out: &[HostId]) -> Vec<HostId> {
     cluster.hosts().filter(|host| !left_out.contains(host)).collect()
 }
 
-fn is_saved_at(cluster: &Cluster, host: HostId, id: RequestId) -> bool {
+pub(crate) fn is_saved_at(cluster: &Cluster, host: HostId, id: RequestId) -> bool {
     matches!(chain(cluster, host).request_status(id), Some(RequestStatus::Recorded { sealed: true, .. }))
 }
 
@@ -33,7 +33,7 @@ fn has_rejoined(cluster: &Cluster, host: HostId) -> bool {
     cluster.replica(host).unwrap().has_rejoined()
 }
 
-fn expect_another_seal(cluster: &mut Cluster, devices: &[HostId]) {
+pub(crate) fn expect_another_seal(cluster: &mut Cluster, devices: &[HostId]) {
     let newest = devices.iter().map(|&host| chain(cluster, host).last_seal_number()).max().unwrap();
     run_until(cluster, |it| {
         devices.iter().all(|&host| is_back(it, host) && chain(it, host).last_seal_number() > newest.next())
@@ -51,7 +51,7 @@ fn locked_on(cluster: &Cluster, devices: &[HostId], id: RequestId) -> Option<Hos
 }
 
 /// A network with one set in office throughout, which has paid all that was asked of it.
-fn quiet_network(topology: Topology) -> Trial {
+pub(crate) fn quiet_network(topology: Topology) -> Trial {
     let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..topology }, 0);
     trial.takes_deposits = false;
     trial.work_for(seconds(10)).unwrap();
@@ -175,6 +175,34 @@ fn nor_does_it_when_a_split_leaves_it_with_the_device_that_missed_the_seal() {
             "it denies a seal that it voted for"
         );
     }
+}
+
+/// After the deadline a roll call does without the locks of some of its devices, and the liar is the one signer among the rest.
+#[test]
+#[should_panic(expected = "one liar has hidden a seal")]
+fn in_an_emergency_one_liar_does_not_make_a_node_deny_a_seal() {
+    let federation = FederationSize::FIVE;
+    let mut trial = quiet_network(Topology { federation, emergency_delay_blocks: 20, ..Topology::default() });
+    let absent = HostId(4);
+    run_until(&mut trial.cluster, |cluster| cluster.replica(absent).unwrap().is_emergency());
+    trial.cluster.keep_back(1.0);
+    let (unaware, liar, id) = save_without(&mut trial, &[absent]);
+
+    // A restored machine that is vouched for says what a liar would.
+    let cluster = &mut trial.cluster;
+    Loss::Machine.strike(cluster, liar, &MemoryStore::default());
+    cluster.heal();
+    cluster.cut_off(&[unaware, liar, absent], true);
+    [liar, absent].into_iter().for_each(|host| cluster.start(host));
+    cluster.call(liar, |it, _| it.vouch_for_seal(SealNumber::ZERO));
+    run_until(cluster, |cluster| is_back(cluster, liar));
+    cluster.run_for(seconds(10));
+    cluster.call(liar, |it, _| {
+        it.discard_record();
+        it.vouch_for_seal(SealNumber::ZERO);
+    });
+    cluster.run_for(seconds(5));
+    assert!(!answers(cluster, absent) || is_saved_at(cluster, absent, id), "one liar has hidden a seal");
 }
 
 /// Mining stops after an election, so the winners are seated on a block that is sealed already. The last device is cut off before that.
@@ -617,8 +645,9 @@ fn nor_do_three_that_first_meet_after_the_deadline_and_then_lose_power() {
     hosts(0..3).into_iter().for_each(|host| cluster.start(host));
     run_until(cluster, |cluster| hosts(0..3).into_iter().all(|host| has_rejoined(cluster, host)));
 
-    cluster.devices().for_each(|host| cluster.crash(host));
+    cluster.devices().for_each(|host| cluster.reboot(host));
     cluster.devices().for_each(|host| cluster.start(host));
+    hosts(0..3).into_iter().for_each(|host| cluster.call(host, |it, _| it.confirm_disk().unwrap()).unwrap());
     expect_another_seal(cluster, &hosts(0..4));
 }
 
