@@ -43,6 +43,16 @@ The rejected options here and below were argued, and not built.
 Watched addresses lie on disk in pages of 64, and memory holds eight bytes for each. We first meant to keep eight bytes and confirm a match by deriving the address. At 55 µs each, as it then was, a block with 20,000 payments would have stopped the voting thread for a second.
 Leaving out the confirmation is unsafe at any length, because a stranger can pay a key that merely begins like a watched one. For the same reason the buckets are sorted: a stranger can grind free watches into one bucket, and pay thousands of keys that fall into it.
 
+## What it changed
+
+These are single runs of a test build on a busy machine, with four devices, three producers and two followers at 60 times real speed.
+
+| | Release 0.1.0 | Now |
+|---|---|---|
+| A stranger's lookups at another node, after 5,000 payments in one block | Refused for 18 s | None refused, and the slowest took 0.4 s |
+| Free addresses given out in a second | About 250 | About 850, and none is `copied` until its watch is sealed |
+| `paid`, `basalt_height` and `epoch` at a wiped node | Null | The same as before for all 200 that we sampled, and the node was ready in 2.3 s |
+
 ## What we found on the way
 
 - The release gave up every waiting payment beyond 16,384, and nothing brought one back. They now wait on disk and return in turn.

@@ -136,3 +136,63 @@ impl Index {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use primitives::{Digest, Key, Sats};
+    use store::MemoryStore;
+
+    use super::*;
+
+    fn address(customer: u32) -> Address {
+        Address(Digest::of("test address", &customer).0)
+    }
+
+    /// The pages alternate between two epochs.
+    fn with_pages(store: SharedStore, pages: u32) -> Index {
+        let mut index = Index::open(store);
+        for number in 0..pages {
+            let (epoch, customers) =
+                (Epoch(number % 2), number * PAGE_ADDRESSES..=(number + 1) * PAGE_ADDRESSES - 1);
+            let watch = Watch {
+                epoch,
+                account: Key([1; 32]),
+                max_fee: Sats(1),
+                customers: Some(customers.clone().into()),
+            };
+            index.add(
+                number,
+                epoch,
+                &Page { watches: vec![watch], addresses: customers.map(address).collect() },
+            );
+        }
+        index
+    }
+
+    #[test]
+    fn a_million_addresses_take_under_ten_megabytes_and_are_found_after_a_restart() {
+        let store = MemoryStore::shared();
+        for index in [with_pages(store.clone(), 1_000_000 / PAGE_ADDRESSES), Index::open(store)] {
+            let entries: usize = index.buckets.values().map(Vec::capacity).sum();
+            assert!(entries * size_of::<(u32, u32)>() < 10_000_000);
+            for customer in (0..1_000_000).step_by(997).chain([999_999]) {
+                assert_eq!(index.get(address(customer)).unwrap().1.customer, Some(customer));
+            }
+            assert_eq!(index.get(address(1_000_000)), None);
+        }
+    }
+
+    #[test]
+    fn an_epoch_that_is_given_up_leaves_memory_and_disk_and_takes_no_other_with_it() {
+        let store = MemoryStore::shared();
+        let mut index = with_pages(store.clone(), 4);
+        index.remove(Epoch(0));
+
+        assert_eq!(store.rows().len(), 4);
+        for index in [index, Index::open(store)] {
+            let is_kept = |page| index.pages_with(Tag::of(address(page * PAGE_ADDRESSES))).eq([page]);
+            assert_eq!([0, 1, 2, 3].map(is_kept), [false, true, false, true]);
+            assert!(index.sizes().eq([(Epoch(1), 128)]));
+        }
+    }
+}

@@ -1,12 +1,16 @@
 //! Watches and sightings: how they get into blocks, and what a node makes of them, true or false.
 
-use chain::testing::{account, producer};
+use std::collections::BTreeSet;
+
+use chain::testing::{Network, Setup, account, producer};
 use chain::{
     Action, BURIED_DEPTH, Extension, MAX_BLOCK_SIGHTINGS, MAX_BLOCK_WATCHES, Request, Sighted, Sighting,
     Watch,
 };
-use cosign::{Address, Announcement, Deposit, DepositState, DepositStatus, Sender};
-use primitives::{BasaltHeight, Epoch, Key, Millis, Sats};
+use cosign::basalt::{Fetched, Reply};
+use cosign::testing::{ScriptedBasalt, transaction};
+use cosign::{Address, Announcement, Custody, Deposit, DepositState, DepositStatus, Event, Sender, World};
+use primitives::{BasaltHeight, Epoch, Key, Millis, Now, Sats};
 use store::{MemoryStore, Store};
 use vault::{AddressTerms, DepositAddress, RECLAIM_AFTER_BLOCKS};
 
@@ -404,4 +408,47 @@ fn a_watch_that_was_bought_ahead_counts_once_its_set_is_elected_and_after_a_rest
     assert_eq!((watched.epoch, watched.terms()), (Epoch(1), customer(100)));
     key[31] ^= 1;
     assert_eq!(bench.nodes[&shop()].watched(Address(key)), None, "it only begins like a watched address");
+}
+
+/// A node keeps 16,384 in memory, and announces 4,096 after each block. Here each block spends those that it has announced.
+#[test]
+fn every_payment_of_a_burst_of_20_000_is_announced_in_its_turn() {
+    let mut genesis = Setup::default().genesis();
+    let mut basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
+    let network = Network::with(genesis);
+    let (chain, mut node) =
+        (network.chain(), Custody::open(network.genesis.clone(), MemoryStore::shared(), vec![]));
+    let vault = vault::testing::derived(&chain.office().signers);
+    let (mut requests, mut announced, mut now) = (Vec::new(), BTreeSet::new(), Now::default());
+
+    for block in 0..12 {
+        let mut inputs = Vec::new();
+        for _ in 0..100 {
+            now = now + Millis(100);
+            let tip = basalt.blocks.last().unwrap().hash;
+            let serve =
+                |it| Event::Basalt(basalt.serve(&it).unwrap_or(Reply::Block(Fetched::NoneYet { tip })));
+            let mut events = Vec::from_iter(requests.drain(..).map(serve).chain([Event::Tick]));
+            let world = World { chain: &chain, now, ready: true, lock: None, live: &BTreeSet::new() };
+            while let Some(event) = events.pop() {
+                for action in node.handle(event, &world) {
+                    match action {
+                        cosign::Action::Basalt(request) => requests.push(request),
+                        cosign::Action::Work(job) => {
+                            events.push(Event::Done(cosign::testing::run(job, [0; 32])))
+                        }
+                        cosign::Action::Announce(all) => {
+                            inputs.extend(all.iter().map(|it| it.deposit.outpoint))
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
+        announced.extend(inputs.iter().copied());
+        assert!(node.watch(&chain, &vault, customer(1)));
+        let output = vault.deposit_addresses().of(customer(1)).output(Sats(400_000));
+        basalt.mine(vec![transaction(inputs, vec![output; if block == 0 { 20_000 } else { 0 }])]);
+    }
+    assert_eq!(announced.len(), 20_000);
 }

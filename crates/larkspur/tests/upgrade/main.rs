@@ -102,9 +102,27 @@ async fn a_deposit_to_an_address_from_before_is_credited_and_no_earlier_payment_
         let now = network.until(node, &format!("deposits/{}", text(&too_small)), |_| true).await;
         assert_eq!((&now[0]["state"], &now[0]["paid"]), (&json!("received"), &json!(600)), "{node}");
     }
+}
 
-    // Only the stores of the release knew this payment. The chain now has it.
-    network
-        .until("follower", &format!("deposits/{}", text(&too_small)), |it| it[0]["provisional"] == false)
-        .await;
+/// Only the stores of the release knew them. The follower starts with an empty disk.
+#[tokio::test]
+async fn the_addresses_and_payments_from_before_enter_the_sealed_log() {
+    let mut network = Released::unpack().await;
+    std::fs::remove_dir_all(network.path("follower/data")).unwrap();
+    network.upgrade().await;
+
+    let (credited, too_small) = (&network.told("credited")["deposits"][0], network.told("too-small"));
+    let is_binding = |it: &Value| it[0]["provisional"] == false && it[0]["paid"] == 600;
+    network.until("follower", &format!("deposits/{}", text(&too_small)), is_binding).await;
+    let is_as_told = |it: &Value| {
+        ["state", "paid", "epoch", "basalt_height"].iter().all(|key| it[0][key] == credited[key])
+    };
+    network.until("follower", &format!("deposits/{}", text(&credited["txid"])), is_as_told).await;
+
+    // Nobody has asked for the address since, and no node tells another of a payment in the mempool.
+    network.basalt().pause().await.unwrap();
+    let script_pubkey = ScriptBuf::from_hex(text(&network.told("address")["script"])).unwrap();
+    let txid =
+        network.basalt().faucet(vec![TxOut { value: Amount::ONE_BTC, script_pubkey }], None).await.unwrap();
+    network.until("follower", &format!("deposits/{txid}"), |it| it[0]["state"] == "unconfirmed").await;
 }
