@@ -2,10 +2,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 
-use bitcoin::{OutPoint, Script, ScriptBuf};
+use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, Script, ScriptBuf, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::HashTable;
+use itertools::Itertools;
 use primitives::{BasaltHeight, Key, Sats, codec};
 use vault::Vault;
 
@@ -88,6 +92,10 @@ impl Coin {
         }
     }
 
+    fn is_ordinary(&self) -> bool {
+        *self == Self::new(self.outpoint, self.address, self.amount)
+    }
+
     pub(crate) fn claimed(&self) -> Sats {
         self.claims.iter().map(|claim| claim.amount).sum()
     }
@@ -118,17 +126,34 @@ impl Holding {
         self.by_size.iter().map(|&(Reverse(amount), outpoint)| (outpoint, amount))
     }
 
+    /// The amounts of those of them that are worth at most `most`, largest first.
+    pub(crate) fn amounts_up_to(&self, most: Sats) -> impl Iterator<Item = Sats> {
+        let first = (Reverse(most), OutPoint::new(Txid::all_zeros(), 0));
+        self.by_size.range(first..).map(|&(Reverse(amount), _)| amount)
+    }
+
     pub fn in_fee_outputs(&self) -> Sats {
         self.fee_outputs.values().map(|(amount, _)| amount).sum()
     }
 }
 
-/// A set of coins.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// A set of coins. Nearly all are [ordinary](Coin::new), and the holding at its address is the only record of such a coin.
+#[derive(Clone, Debug, Default)]
 pub struct Coins {
-    by_outpoint: BTreeMap<OutPoint, Coin>,
     by_address: BTreeMap<Address, Holding>,
+    /// The hash of each ordinary coin's outpoint, with its amount. That is enough to look for it in the holdings, which decide.
+    ordinary: HashTable<(u64, Sats)>,
+    hasher: RandomState,
+    special: BTreeMap<OutPoint, Coin>,
 }
+
+impl PartialEq for Coins {
+    fn eq(&self, other: &Self) -> bool {
+        self.by_address == other.by_address && self.special == other.special
+    }
+}
+
+impl Eq for Coins {}
 
 impl Coins {
     pub fn at(&self, address: Address) -> &Holding {
@@ -149,15 +174,44 @@ impl Coins {
     }
 
     pub fn contains(&self, outpoint: &OutPoint) -> bool {
-        self.by_outpoint.contains_key(outpoint)
+        self.special.contains_key(outpoint) || self.find_ordinary(*outpoint).is_some()
     }
 
-    pub fn get(&self, outpoint: &OutPoint) -> Option<&Coin> {
-        self.by_outpoint.get(outpoint)
+    pub(crate) fn get(&self, outpoint: OutPoint) -> Option<Coin> {
+        self.special.get(&outpoint).cloned().or_else(|| self.find_ordinary(outpoint))
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Coin> {
-        self.by_outpoint.values()
+    fn find_ordinary(&self, outpoint: OutPoint) -> Option<Coin> {
+        let hash = self.hasher.hash_one(outpoint);
+        self.ordinary.iter_hash(hash).filter(|it| it.0 == hash).find_map(|&(_, amount)| {
+            let (address, _) =
+                self.holdings().find(|(_, it)| it.by_size.contains(&(Reverse(amount), outpoint)))?;
+            Some(Coin::new(outpoint, address, amount))
+        })
+    }
+
+    /// The coins that carry a claim or a surplus, the fee outputs and the connectors.
+    pub(crate) fn special(&self) -> &BTreeMap<OutPoint, Coin> {
+        &self.special
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.special.len() + self.ordinary.len()
+    }
+
+    /// All of them, in the order of their outpoints.
+    pub fn sorted(&self) -> Vec<Coin> {
+        self.iter().sorted_unstable_by_key(|coin| coin.outpoint).collect()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = Coin> {
+        let by_size = self.holdings().flat_map(|(address, holding)| {
+            holding.largest_first().map(move |(outpoint, amount)| Coin::new(outpoint, address, amount))
+        });
+        self.special
+            .values()
+            .cloned()
+            .chain(by_size.filter(|coin| !self.special.contains_key(&coin.outpoint)))
     }
 
     pub fn insert(&mut self, coin: Coin) {
@@ -170,11 +224,22 @@ impl Coins {
         holding.value += coin.amount;
         holding.claimed += coin.claimed();
         holding.surplus += coin.surplus;
-        self.by_outpoint.insert(coin.outpoint, coin);
+        if coin.is_ordinary() {
+            let hash = self.hasher.hash_one(coin.outpoint);
+            self.ordinary.insert_unique(hash, (hash, coin.amount), |&(hash, _)| hash);
+        } else {
+            self.special.insert(coin.outpoint, coin);
+        }
+    }
+
+    fn take_ordinary(&mut self, outpoint: OutPoint) -> Option<Coin> {
+        let (coin, hash) = (self.find_ordinary(outpoint)?, self.hasher.hash_one(outpoint));
+        self.ordinary.find_entry(hash, |&it| it == (hash, coin.amount)).ok()?.remove();
+        Some(coin)
     }
 
     pub fn remove(&mut self, outpoint: &OutPoint) -> Option<Coin> {
-        let coin = self.by_outpoint.remove(outpoint)?;
+        let coin = self.special.remove(outpoint).or_else(|| self.take_ordinary(*outpoint))?;
         let holding = self.by_address.get_mut(&coin.address)?;
         holding.by_size.remove(&(Reverse(coin.amount), coin.outpoint));
         holding.value = holding.value.saturating_sub(coin.amount);
@@ -192,7 +257,8 @@ impl Coins {
 /// Only the coins are stored. The indexes are rebuilt.
 impl BorshSerialize for Coins {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.by_outpoint.values().collect::<Vec<_>>().serialize(writer)
+        u32::try_from(self.iter().count()).map_err(io::Error::other)?.serialize(writer)?;
+        self.iter().try_for_each(|coin| coin.serialize(writer))
     }
 }
 

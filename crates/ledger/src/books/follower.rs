@@ -2,13 +2,14 @@
 //!
 //! It never asks for a sync. All that it stores can be read from a sound Basalt server again, but for a [`Settlement`], which is written before its block is settled.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{BURIED_DEPTH, Chain, Credit, Genesis, Peg};
 use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Millis, Sats, Seq, codec};
-use store::{Paged, SharedStore, Table};
+use store::{SharedStore, Table};
 use vault::Vault;
 
 use super::ahead::Ahead;
@@ -20,11 +21,11 @@ use super::ledger::{Books, Entries};
 use super::records::PayoutRecord;
 use super::rescan::{Reorganized, Rescan};
 use super::settlement::Settlement;
+use super::stored::StoredBooks;
 use crate::basalt::{BasaltBlock, Fetched, Request};
 use crate::timeouts;
 use crate::timer::Timer;
 
-const SNAPSHOT: Paged<Books> = Paged::new("books");
 /// By number. Entries past the books' count are left over from a reorg and are never read.
 const CREDITS: Table<u64, Credit> = Table::new("credits");
 /// By first withdrawal.
@@ -34,9 +35,6 @@ const PAYOUTS: Table<u64, PayoutRecord> = Table::new("payouts");
 const PRICES: Table<u64, ((FeeRate, Seq), Epoch)> = Table::new("prices");
 /// The server's tip when the books last lost a block to a reorg.
 const WINNER: Table<(), Option<Tip>> = Table::new("reorg_winner");
-
-/// A restart reads at most this many blocks again.
-const SNAPSHOT_EVERY: u32 = 8;
 
 /// Bounds the work of a node whose Larkspur is far behind its Basalt. Leaving credits out can only overstate the loss.
 const MAX_CREDITS_ON_THE_WAY: usize = 10_000;
@@ -60,8 +58,9 @@ pub struct Follower {
     genesis: Arc<Genesis>,
     store: SharedStore,
     books: Option<Books>,
-    /// The books' block at the last [`save`](Self::save).
-    saved_at: Option<bitcoin::BlockHash>,
+    stored: StoredBooks,
+    /// The books' block at the last [`has_moved`](Self::has_moved).
+    noticed_at: Option<bitcoin::BlockHash>,
     /// The next block, while it waits for earlier ones to be read again.
     waiting: Option<(Arc<BasaltBlock>, Rescan)>,
     /// The newest block, until it is [taken](Self::take_connected).
@@ -84,18 +83,22 @@ pub struct Follower {
     winner: Option<Tip>,
     /// The last loss that was worked out, and what it is for.
     loss: Cell<Option<(LossInputs, Sats)>>,
+    /// What [`count_from`](Self::count_from) has counted at the books' block.
+    counts: RefCell<BTreeMap<(Address, Sats), usize>>,
 }
 
 impl Follower {
     pub fn open(genesis: Arc<Genesis>, store: SharedStore) -> Self {
-        let (books, winner) = (SNAPSHOT.get(&*store), WINNER.get(&*store, &()).flatten());
+        let ((stored, books), winner) =
+            (StoredBooks::open(store.clone()), WINNER.get(&*store, &()).flatten());
         let (waiting, connected, asked_at, retry, fresh, is_unreachable, reached, loss) = Default::default();
-        let (saved_at, ahead, extended_at, asked_ahead) = Default::default();
+        let (noticed_at, ahead, extended_at, asked_ahead) = Default::default();
         Self {
             genesis,
             store,
             books,
-            saved_at,
+            stored,
+            noticed_at,
             ahead,
             extended_at,
             asked_ahead,
@@ -108,6 +111,7 @@ impl Follower {
             reached,
             winner,
             loss,
+            counts: RefCell::default(),
         }
     }
 
@@ -242,6 +246,7 @@ impl Follower {
         let Some(books) = &self.books else {
             // The height of another network's chain must not outlast the operator's mistake.
             let books = Books::open(&self.genesis, &block).inspect_err(|_| self.set_winner(None))?;
+            self.stored.replace(Some(&books));
             self.books = Some(books);
             filters::add(&*self.store, self.genesis.basalt.height, &block);
             return Ok(());
@@ -269,6 +274,7 @@ impl Follower {
     fn connect(&mut self, block: &Arc<BasaltBlock>, rescan: &Rescan) -> Result<(), Alarm> {
         let (store, Some(books)) = (&*self.store, &mut self.books) else { return Ok(()) };
         let entries = books.connect_block(block, rescan)?;
+        self.counts.get_mut().clear();
         let baton = books.baton();
         PRICES.put(store, &books.height().0.into(), &((baton.prices.rate, baton.paid), baton.holder));
         filters::add(store, books.height(), block);
@@ -288,21 +294,14 @@ impl Follower {
             }
             PAYOUTS.put(store, &payout.first.0, payout);
         }
-        if books.height().0 % SNAPSHOT_EVERY == 0 {
-            SNAPSHOT.put(store, books);
-        }
+        self.stored.connected(books);
         self.connected = Some((block.clone(), entries));
         Ok(())
     }
 
-    /// Stores the books as they are now. Returns false if the last call has stored just these.
-    pub fn save(&mut self) -> bool {
-        let Some(books) = &self.books else { return false };
-        let is_new = self.saved_at.replace(books.block()) != Some(books.block());
-        if is_new {
-            SNAPSHOT.put(&*self.store, books);
-        }
-        is_new
+    /// Whether the books are at another block than at the last call. A sync of the store makes them durable.
+    pub fn has_moved(&mut self) -> bool {
+        self.books.as_ref().is_some_and(|books| self.noticed_at.replace(books.block()) != Some(books.block()))
     }
 
     /// The block that the last reply added to the books, if it added one.
@@ -318,12 +317,17 @@ impl Follower {
     /// Our newest block has lost a reorg. The logs are about to be overwritten from here on, so the snapshot must
     /// not stay on the losing branch.
     fn step_back(&mut self) {
-        self.saved_at = None;
+        self.noticed_at = None;
+        self.counts.get_mut().clear();
         self.books = self.books.take().and_then(|mut books| books.disconnect_block().then_some(books));
-        match &self.books {
-            Some(books) => SNAPSHOT.put(&*self.store, books),
-            None => SNAPSHOT.remove(&*self.store),
-        }
+        self.stored.disconnected(self.books.as_ref());
+    }
+
+    /// How many coins at `address` are worth at least `least`. However often clients ask, they are counted once for each block.
+    pub fn count_from(&self, address: Address, least: Sats) -> usize {
+        let Some(books) = self.books() else { return 0 };
+        let count = || books.at(address).largest_first().take_while(|&(_, amount)| amount >= least).count();
+        *self.counts.borrow_mut().entry((address, least)).or_insert_with(count)
     }
 
     /// The newest baton that is buried.

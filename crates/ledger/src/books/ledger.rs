@@ -9,14 +9,17 @@
 //! sweeps, until they meet. If it were credited sooner, whoever controls a retired address could deposit there,
 //! withdraw from the live vault, take the deposit back, and repeat.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{BURIED_DEPTH, Chain, Credit, Genesis};
+use itertools::Itertools;
 use primitives::{BasaltHeight, Digest, Sats, codec};
 
+pub(super) use self::redo::Redo;
 use super::alarm::Alarm;
 use super::baton::{Baton, FIRST_PAYMENT};
 use super::coins::{Address, CONNECTOR, Claim, Coin, Coins, FeeOutput, GUARD_KEYS_BLOCKS, Holding};
@@ -29,6 +32,8 @@ use super::records::{Balance, PayoutRecord};
 use super::rescan::{self, Rescan};
 use super::settlement::{Input, Settlement};
 use crate::basalt::{BasaltBlock, BasaltTx};
+
+mod redo;
 
 /// How many blocks can be disconnected. After a deeper reorg the books are read again from the start.
 const UNDO_DEPTH: usize = 24;
@@ -246,6 +251,11 @@ impl Books {
         true
     }
 
+    /// How many coins and changes the books hold, if each block that they can disconnect counts for `block` more.
+    pub(super) fn size(&self, block: usize) -> usize {
+        self.coins.len() + self.undo.iter().map(|undo| block + undo.changes.len()).sum::<usize>()
+    }
+
     /// The height of the newest block connected.
     pub fn height(&self) -> BasaltHeight {
         self.summary.height
@@ -357,8 +367,12 @@ impl Books {
         }
         let logged =
             on_the_way.map(|Credit { deposit, account, amount, .. }| Claim { deposit, account, amount });
-        let waiting =
-            self.coins.iter().filter(|coin| is_guarded(coin)).flat_map(|coin| coin.claims.iter().copied());
+        let waiting = self
+            .coins
+            .special()
+            .values()
+            .filter(|coin| is_guarded(coin))
+            .flat_map(|coin| coin.claims.iter().copied());
         let fee = self.baton().prices.deposit_fee;
         let ahead = ahead.iter().map(|&claim| Claim { amount: claim.amount.saturating_sub(fee), ..claim });
         for claim in logged.chain(waiting).filter(|claim| !unburied.contains(&claim.deposit)).chain(ahead) {
@@ -382,16 +396,17 @@ impl Books {
         (self.secure_reserve(loss) + gifts).saturating_sub(lacking)
     }
 
-    /// The buried coins at `address` that will each add at least `least` to the reserve when they meet the baton, with that amount.
-    pub(crate) fn buried_gifts(&self, address: Address, least: Sats) -> Vec<(OutPoint, Sats)> {
+    /// The buried coins at `address` that will each add at least `least` to the reserve when they meet the baton, largest first.
+    pub(crate) fn buried_gifts(&self, address: Address, least: Sats) -> Vec<&Coin> {
         let holding = self.at(address);
         if !self.takes_gifts(address) || holding.surplus < least {
             return Vec::new();
         }
         let unburied = self.unburied_coins();
-        let large = holding.largest_first().take_while(|&(_, amount)| amount >= least);
-        let gifts = large.filter_map(|(outpoint, _)| Some((outpoint, self.coins.get(&outpoint)?.surplus)));
-        gifts.filter(|(outpoint, gift)| *gift >= least && !unburied.contains(outpoint)).collect()
+        let gifts =
+            self.coins.special().values().filter(|coin| coin.address == address && coin.surplus >= least);
+        let buried = gifts.filter(|coin| !unburied.contains(&coin.outpoint));
+        buried.sorted_by_key(|coin| Reverse(coin.amount)).collect()
     }
 
     /// Where the sweeps that are not buried have taken such gifts. A reorg would only put them back.
@@ -403,7 +418,8 @@ impl Books {
         let (mut gifts, mut arrived, mut short_of_home) = (Sats::ZERO, Sats::ZERO, Sats::ZERO);
         for (undo, income) in self.undo.iter().rev().zip(self.summary.limit.unburied_incomes()) {
             let spent = || undo.changes.iter().filter_map(Change::spent).filter(is_gift);
-            let made = undo.changes.iter().filter_map(|it| self.coins.get(it.made()?)).filter(is_gift);
+            let made =
+                undo.changes.iter().filter_map(|it| self.coins.special().get(it.made()?)).filter(is_gift);
             let moved = surplus_of(spent());
             gifts += surplus_of(spent().filter(|coin| !unburied.contains(&coin.outpoint)));
             arrived += moved.min(income);
@@ -616,8 +632,10 @@ struct BlockConnector<'a> {
 impl BlockConnector<'_> {
     /// Starts to follow the addresses of `rescan`, with the coins that it found there.
     fn adopt(&mut self, rescan: &Rescan) {
-        self.entries.deposits.extend(rescan.coins.iter().cloned());
-        rescan.coins.iter().for_each(|coin| self.make(coin.clone()));
+        for coin in rescan.coins.sorted() {
+            self.entries.deposits.push(coin.clone());
+            self.make(coin);
+        }
         rescan.addresses.iter().for_each(|it| self.books.addresses.push(it, rescan.addresses.has_lapsed(it)));
         self.entries.named.extend(rescan.addresses.iter());
         self.entries.thefts.extend(rescan.theft);

@@ -16,3 +16,4 @@ pub mod limit;
 pub mod records;
 pub mod rescan;
 pub mod settlement;
+mod stored;

@@ -60,15 +60,16 @@ impl Rescan {
 
     /// The deposits in the blocks read so far.
     pub fn claims(&self) -> Vec<Claim> {
-        self.coins.iter().flat_map(|coin| coin.claims.iter().copied()).collect()
+        self.coins.special().values().flat_map(|coin| coin.claims.iter().copied()).collect()
     }
 
     /// Passes over the blocks that cannot matter. `filter_at` gives the filters of the books' own branch.
     pub(crate) fn skip(&mut self, filter_at: impl Fn(BasaltHeight) -> Option<Filter>) {
+        let coins = self.coins.sorted();
         while let Some(filter) = self.wanted().and_then(&filter_at)
             && self.continues_with(filter.parent, filter.block)
             && !self.addresses.iter().any(|address| filter.may_pay(address))
-            && !self.coins.iter().any(|coin| filter.may_spend(coin.outpoint))
+            && !coins.iter().any(|coin| filter.may_spend(coin.outpoint))
         {
             (self.next, self.last_read) = (self.next.plus(1), Some(filter.block));
         }

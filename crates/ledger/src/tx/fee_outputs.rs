@@ -216,8 +216,7 @@ impl<'a> Planner<'a> {
         if !self.pays_for_dust() || !newest.is_some_and(|it| is_fresh(self.books, it) && !it.moves_dust) {
             return Vec::new();
         }
-        let amounts = holding.largest_first().map(|(_, amount)| amount);
-        let dust = amounts.skip_while(|&amount| amount > self.dust_limit(address));
+        let dust = holding.amounts_up_to(self.dust_limit(address));
         let in_sight = Vec::from_iter(dust.take(BATCHES_IN_SIGHT * batch_len(self.genesis)));
         self.divide(address, &in_sight, Sats::ZERO)
     }

@@ -4,11 +4,10 @@
 //! two chains, so every honest node builds the same bytes and a coordinator has no way to say "pay someone else", "skip this one"
 //! or "add that input". A payout always spends the mined baton, so nothing here reads the mempool.
 
-use std::cmp::Reverse;
-
 use bitcoin::{OutPoint, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Withdrawal;
+use itertools::Itertools;
 use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Sats, Seq, VBytes};
 use vault::{SignerSet, SpendPath, Tier, Vault};
 
@@ -341,15 +340,15 @@ impl<'a> Builder<'a> {
 
     /// Whether the reserve can pay for sweeping `missing` from the old addresses and for the inputs at home, by this payout's spend path.
     fn can_sweep(&self, missing: Sats) -> bool {
-        let old = self.view.books.holdings().filter(|&(address, _)| address != self.from.into());
-        let mut amounts =
-            Vec::from_iter(old.flat_map(|(_, it)| it.largest_first().map(|(_, amount)| amount)));
-        amounts.sort_unstable_by_key(|&amount| Reverse(amount));
+        let amounts = || {
+            let old = self.view.books.holdings().filter(|&(address, _)| address != self.from.into());
+            old.map(|(_, it)| it.amounts_up_to(Sats::MAX)).kmerge_by(|a, b| a > b)
+        };
         // A coin gets a fee output if it pays for its input by the key path, whichever path then sweeps it.
         let least_fee = self.terms.rate.fee_for(input_size(self.from, SpendPath::KeyPath));
-        let swept = coins_for(missing, amounts.iter().copied(), least_fee);
+        let swept = coins_for(missing, amounts(), least_fee);
         // Sweeps move whole batches, and what they bring beyond `missing` takes the place of the smallest coins at home.
-        let in_batches = amounts.iter().take((swept as usize).next_multiple_of(batch_len(self.view.genesis)));
+        let in_batches = amounts().take((swept as usize).next_multiple_of(batch_len(self.view.genesis)));
         let home = self.view.books.at(self.from.into());
         let from_home = (missing + home.value).saturating_sub(in_batches.sum());
         let gathered = coins_for(from_home, home.largest_first().map(|(_, amount)| amount), self.input_fee);

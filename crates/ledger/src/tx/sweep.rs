@@ -53,7 +53,7 @@ pub fn batches(view: &View, from: &Vault) -> Vec<Batch> {
     let (holding, len) = (view.books.at(from.into()), fee_outputs::batch_len(view.genesis));
     let newest = holding.fee_outputs.values().map(|(_, output)| output.height).max();
     let dust = Planner::as_posted(view.genesis, view.books).dust_limit(from.into());
-    let mut coins = top_ups::first(view.genesis, view.books, from.into()).into_iter().peekable();
+    let mut coins = top_ups::first(view.genesis, view.books, from.into()).peekable();
     let (mut batches, mut spare) = (Vec::new(), Vec::new());
     for (&outpoint, &(amount, output)) in &holding.fee_outputs {
         let to = output.made_for;

@@ -22,7 +22,8 @@ const COST_DIVISOR: u64 = 20;
 
 /// The top-ups at `address`, largest first, each with what it will add to the reserve.
 pub fn at(genesis: &Genesis, books: &Books, address: Address) -> Vec<(OutPoint, Sats)> {
-    books.buried_gifts(address, smallest(genesis, books))
+    let gifts = books.buried_gifts(address, smallest(genesis, books));
+    gifts.into_iter().map(|coin| (coin.outpoint, coin.surplus)).collect()
 }
 
 /// The top-ups whose sweep is mined and not buried. Only a recovery counts them, and nothing is spent against them.
@@ -65,11 +66,11 @@ fn total<'a>(top_ups: impl IntoIterator<Item = &'a (OutPoint, Sats)>) -> Sats {
 }
 
 /// The coins at `address` in the order in which sweeps take them: the top-ups, and then the others by size.
-pub fn first(genesis: &Genesis, books: &Books, address: Address) -> Vec<(OutPoint, Sats)> {
-    let top_ups = BTreeSet::from_iter(at(genesis, books, address).into_iter().map(|(coin, _)| coin));
-    let mut coins = Vec::from_iter(books.at(address).largest_first());
-    coins.sort_by_key(|(coin, _)| !top_ups.contains(coin));
-    coins
+pub fn first(genesis: &Genesis, books: &Books, address: Address) -> impl Iterator<Item = (OutPoint, Sats)> {
+    let top_ups = books.buried_gifts(address, smallest(genesis, books));
+    let taken = BTreeSet::from_iter(top_ups.iter().map(|coin| coin.outpoint));
+    let others = books.at(address).largest_first().filter(move |(coin, _)| !taken.contains(coin));
+    top_ups.into_iter().map(|coin| (coin.outpoint, coin.amount)).chain(others)
 }
 
 /// What a vault that is short may spend on fetching them. There is nothing unless they make it whole.

@@ -1,0 +1,61 @@
+//! The books on disk: a snapshot, and what each later block changed.
+//!
+//! The snapshot is written again once the changes outgrow it. Writing therefore costs in proportion to what changes, and a start reads
+//! about twice the books at most.
+
+use store::{Paged, SharedStore, Table};
+
+use super::ledger::{Books, Redo};
+
+const SNAPSHOT: Paged<Books> = Paged::new("books");
+/// By height. It has every block from the snapshot's next to the books' newest, and no other.
+const LATER: Table<u64, Redo> = Table::new("books/later");
+
+/// A block that changes no coin takes about as much room as this many changes.
+const EMPTY_BLOCK: usize = 16;
+
+pub(super) struct StoredBooks {
+    store: SharedStore,
+    /// The height and the size of each entry of [`LATER`], oldest first.
+    later: Vec<(u64, usize)>,
+}
+
+impl StoredBooks {
+    pub(super) fn open(store: SharedStore) -> (Self, Option<Books>) {
+        let (mut books, mut later) = (SNAPSHOT.get(&*store), Vec::new());
+        while let Some(books) = &mut books
+            && let Some(redo) = LATER.get(&*store, &(height(books) + 1))
+        {
+            later.push((height(books) + 1, EMPTY_BLOCK + redo.changes()));
+            redo.apply(books);
+        }
+        (Self { store, later }, books)
+    }
+
+    pub(super) fn connected(&mut self, books: &Books) {
+        let has_room = self.later.iter().map(|&(_, size)| size).sum::<usize>() < books.size(EMPTY_BLOCK);
+        let Some(redo) = Redo::of(books).filter(|_| has_room) else { return self.replace(Some(books)) };
+        LATER.put(&*self.store, &height(books), &redo);
+        self.later.push((height(books), EMPTY_BLOCK + redo.changes()));
+    }
+
+    /// There are no `books` if the reorg was too deep for them.
+    pub(super) fn disconnected(&mut self, books: Option<&Books>) {
+        match self.later.pop_if(|_| books.is_some()) {
+            Some((height, _)) => LATER.remove(&*self.store, &height),
+            None => self.replace(books),
+        }
+    }
+
+    pub(super) fn replace(&mut self, books: Option<&Books>) {
+        self.later.drain(..).for_each(|(height, _)| LATER.remove(&*self.store, &height));
+        match books {
+            Some(books) => SNAPSHOT.put(&*self.store, books),
+            None => SNAPSHOT.remove(&*self.store),
+        }
+    }
+}
+
+fn height(books: &Books) -> u64 {
+    books.height().0.into()
+}
