@@ -104,10 +104,11 @@ fn an_emergency_right_after_the_seating_pays_everyone_with_or_without_the_retire
     }
 }
 
-/// One fault, within some milliseconds of the seal that seats the new device.
-fn boundary(seed: u64) -> Result<(), String> {
+/// One fault, within some milliseconds of the seal that seats the new device. If machines are lost, it is always such a loss.
+fn boundary(seed: u64, loss: Loss) -> Result<(), String> {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
-    let federation = if rng.random() { FederationSize::FOUR } else { FederationSize::SEVEN };
+    let smallest = if loss == Loss::Machine { FederationSize::FIVE } else { FederationSize::FOUR };
+    let federation = if rng.random() { smallest } else { FederationSize::SEVEN };
     let emergency_delay_blocks = if rng.random() { 14 } else { 4_032 };
     let topology = Topology { federation, spare_devices: 2, emergency_delay_blocks, ..Topology::default() };
     let mut trial = Trial::new(topology, seed);
@@ -132,6 +133,7 @@ fn boundary(seed: u64) -> Result<(), String> {
     trial.cluster.run_for(Millis([0, 0, 2, 5, 30, 1_500][rng.random_range(0..6)]));
 
     let (kind, count) = (rng.random_range(0..7), rng.random_range(1..hosts.len()));
+    let kind = if loss == Loss::Machine { 5 } else { kind };
     let some = hosts.iter().copied().choose_multiple(&mut rng, count);
     let cluster = &mut trial.cluster;
     match kind {
@@ -143,7 +145,7 @@ fn boundary(seed: u64) -> Result<(), String> {
         5 => {
             let host = [HostId(seat), HostId(federation.devices as u8), some[0]][rng.random_range(0..3)];
             let empty = MemoryStore::shared();
-            cluster.swap_disk(host, if rng.random() { &backups[usize::from(host.0)] } else { &empty });
+            loss.strike(cluster, host, if rng.random() { &backups[usize::from(host.0)] } else { &empty });
             cluster.start(host);
         }
         _ => {
@@ -168,11 +170,21 @@ fn boundary(seed: u64) -> Result<(), String> {
     Ok(())
 }
 
+fn play_boundaries(seeds: u64, loss: Loss) {
+    let failures: Vec<_> = (0..seeds).into_par_iter().filter_map(|seed| boundary(seed, loss).err()).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
 #[test]
 #[ignore = "it takes minutes"]
 fn faults_at_the_seal_that_seats_a_device_cost_only_time() {
-    let failures: Vec<_> = (0..240).into_par_iter().filter_map(|seed| boundary(seed).err()).collect();
-    assert!(failures.is_empty(), "{failures:#?}");
+    play_boundaries(240, Loss::Disk);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn so_does_a_machine_that_is_lost_at_that_seal() {
+    play_boundaries(48, Loss::Machine);
 }
 
 #[test]
