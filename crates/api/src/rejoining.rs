@@ -15,7 +15,7 @@ pub struct Rejoining {
     /// Whether it has started without its anchor, and has yet to become warm.
     #[serde(default)]
     pub cold: bool,
-    /// Whether it hears too few warm devices to become warm by itself, or has waited for over a minute.
+    /// Whether it would wait for long, or for ever, unless an operator acts.
     #[serde(default)]
     pub needs_operator: bool,
     /// The seats of the devices that have not answered it, or that hold a seal which it lacks.

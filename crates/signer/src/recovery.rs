@@ -84,6 +84,9 @@ pub(crate) struct State {
     started_at: Millis,
     /// It is consulted only once the device is known to lack no pledge.
     pub(crate) rounds: Rounds,
+    /// The same by five witnesses, with the frontier that they have passed. It counts only if a payout makes the device warm, but those
+    /// witnesses may be gone by then.
+    pub(crate) rounds_by_five: (Rounds, Option<Frontier>),
 }
 
 /// Five of 15.
@@ -107,6 +110,7 @@ impl State {
             entropy,
             started_at: now,
             rounds: Rounds::default(),
+            rounds_by_five: Default::default(),
         }
     }
 
@@ -147,7 +151,8 @@ impl State {
 
     /// Takes every transition that is due, and returns the locks that the device must take on with it.
     pub(crate) fn advance(&mut self, chain: &Chain, own: Key) -> Vec<Arc<Lock>> {
-        let progress = |it: &Self| (it.recovery, it.record.frontier, it.rounds.passed_in_open_seal);
+        let progress =
+            |it: &Self| (it.recovery, it.record.frontier, it.rounds.passed_in_open_seal, it.rounds_by_five.1);
         let (before, federation) = (progress(self), chain.federation());
         if self.vouched.take_if(|newest| *newest <= chain.last_seal_number()).is_some() {
             self.record_mut().frontier.get_or_insert(Frontier::START);
@@ -176,6 +181,14 @@ impl State {
         {
             self.recovery = Recovery::Informed { stamp: None };
         }
+        if self.rounds_by_five.1.is_none() {
+            let witnesses = self.testimonies(chain, own);
+            self.rounds_by_five.1 = self.rounds_by_five.0.passed(
+                &witnesses,
+                meets_every_seal(federation),
+                chain.last_seal_number(),
+            );
+        }
         // A device pledges only once eight have stated the deadline. One of eight witnesses would then show it, so this one has no pledge.
         // Nor has it once its stamp is final, since every older block is then final or has lost.
         let has_no_pledge = !self.is_past_a_deadline(chain)
@@ -188,7 +201,7 @@ impl State {
             self.record_mut().frontier = Some(frontier);
             self.become_warm(own, "enough warm devices have told it what it may have signed");
         } else if self.is_stamp_paid_from(chain) && self.later_witnesses(chain, own).next().is_some() {
-            self.record_mut().frontier = None;
+            (self.rounds, self.record_mut().frontier) = std::mem::take(&mut self.rounds_by_five);
             self.become_warm(own, "Basalt has buried a payout that is younger than this process");
         }
     }
@@ -284,8 +297,12 @@ impl State {
             .map(|it| &it.testimony)
     }
 
+    fn testimonies(&self, chain: &Chain, own: Key) -> Vec<Testimony> {
+        self.witnesses(chain, own).map(|it| it.testimony.clone()).collect()
+    }
+
     fn passed_frontier(&mut self, chain: &Chain, own: Key, needed: usize) -> Option<Frontier> {
-        let witnesses = Vec::from_iter(self.witnesses(chain, own).map(|it| it.testimony.clone()));
+        let witnesses = self.testimonies(chain, own);
         self.rounds.passed(&witnesses, needed, chain.last_seal_number())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use chain::{Action, Chain, Request, Seal};
+use chain::{Action, BURIED_DEPTH, Chain, Request, Seal};
 use primitives::{BlockId, Digest, Key, Millis, SealNumber};
 
 use crate::frontier::Frontier;
@@ -18,7 +18,7 @@ use crate::testimony::Testimony;
 /// What an operator runs to confirm a disk.
 pub const CONFIRM_COMMAND: &str = "larkspur device confirm-disk";
 
-/// A device that is still cold by then may stay so for good: its round may lack a quorum, or its witnesses may lie or refuse to sign.
+/// A device that is still cold by then may stay so for good: its round may lack a quorum, or its witnesses may lie.
 const LONGEST_WAIT: Millis = Millis(60_000);
 
 /// What a node must know of its device between two steps. The default is that of a node which is no device.
@@ -60,7 +60,7 @@ pub struct Absence {
     pub is_cold: bool,
     /// Whether its disk has a record that its operator could confirm.
     pub has_record: bool,
-    /// Whether it has been cold for a while, and too few devices are left for it to get on by itself.
+    /// Whether it has waited for a while, and too few devices are left for it to get on by itself.
     pub needs_operator: bool,
     /// The seats of the devices that have not answered, that hold a seal or a Basalt block which this one lacks, or whose lock is unproved.
     pub unheard: Vec<u8>,
@@ -76,13 +76,16 @@ impl fmt::Display for Absence {
         }
         match (self.needs_operator, self.has_record) {
             (false, _) => {}
+            (true, _) if !self.is_cold => {
+                f.write_str("if this lasts, too few devices know those rounds, and it needs the override; ")?
+            }
             (true, true) => write!(
                 f,
                 "if its disk has not been restored or replaced since it was last warm, run `{CONFIRM_COMMAND}`; "
             )?,
             (true, false) => write!(
                 f,
-                "its disk has no record, so other operators must run `{CONFIRM_COMMAND}`, or if the network really is new, post \
+                "its disk has no record, so other operators must run `{CONFIRM_COMMAND}`, or else it needs the override; if the network really is new, post \
                  {{\"newest_seal\": 0}} to /v1/operator/rejoining; "
             )?,
         }
@@ -219,19 +222,36 @@ impl Signer {
             seats.filter(|(_, device)| holds(device)).map(|(seat, _)| seat).collect()
         };
         let warm = seats_where(&|device| {
-            *device != own && state.answers.of(device).is_some_and(|it| it.testimony.is_warm)
+            *device != own
+                && state
+                    .answers
+                    .of(device)
+                    .is_some_and(|it| it.testimony.is_warm && it.testimony.frontier.is_some())
         });
+        let is_payout_overdue = || {
+            let stamped = state.stamped_block(chain).and_then(|block| chain.header(block));
+            stamped.is_some_and(|it| state.basalt.height >= it.basalt_height.plus(4 * BURIED_DEPTH))
+        };
         let needs_operator_at = match wait {
             Wait::KeyInUse | Wait::Founders => Millis::MAX,
+            // It has become warm without a frontier, which matters only once there is a quorum again.
+            Wait::Rounds
+                if !is_cold && state.heard(chain, own).count() + 1 >= chain.federation().threshold() =>
+            {
+                state.old_words_expire_at() + LONGEST_WAIT
+            }
+            _ if !is_cold => Millis::MAX,
             _ if Vec::len(&warm) < state.witnesses_needed(chain) => state.old_words_expire_at(),
-            Wait::BuriedPayout if !has_record => Millis::MAX,
+            // A confirmation saves an hour. The override is not worth that, unless the payout never comes.
+            Wait::BuriedPayout if has_record || is_payout_overdue() => state.old_words_expire_at(),
+            Wait::BuriedPayout => Millis::MAX,
             _ => state.old_words_expire_at() + LONGEST_WAIT,
         };
         Some(Absence {
             wait,
             is_cold,
             has_record,
-            needs_operator: is_cold && now >= needs_operator_at,
+            needs_operator: now >= needs_operator_at,
             unheard: seats_where(&|device| {
                 *device != own && state.heard(chain, own).all(|(heard, _)| heard != device)
             }),

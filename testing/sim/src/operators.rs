@@ -19,7 +19,15 @@ const GIVEN_UP_AFTER: Millis = Millis(60_000);
 pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId) {
     let Some(replica) = cluster.replica(host) else { return };
     let Some(absence) = replica.absence().filter(|it| it.needs_operator) else { return };
-    if absence.has_record && !cluster.is_restored(host) {
+    let newest = cluster.newest_seal;
+    let can_confirm = absence.has_record && !cluster.is_restored(host);
+    // A restored disk asks for its operator at once, who gives the payout its time.
+    let is_overdue = absence.wait == Wait::BuriedPayout
+        && !can_confirm
+        && (!absence.has_record || cluster.time_up(host) >= GIVEN_UP_AFTER);
+    if !absence.is_cold || is_overdue {
+        cluster.call(host, |replica, _| replica.vouch_for_seal(newest));
+    } else if can_confirm {
         cluster.call(host, |replica, _| replica.confirm_disk());
     } else if let Wait::Witnesses { needed, .. } = absence.wait {
         let seat_of =
@@ -29,7 +37,6 @@ pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId) {
             .filter(|&host| !cluster.is_restored(host) && cluster.time_down(host) < GIVEN_UP_AFTER)
             .filter_map(seat_of);
         if kept.filter(|seat| !absence.new_disks.contains(seat)).count() < needed {
-            let newest = cluster.newest_seal;
             cluster.call(host, |replica, _| replica.vouch_for_seal(newest));
         }
     }

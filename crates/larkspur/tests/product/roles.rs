@@ -113,19 +113,22 @@ async fn the_metric_and_readyz_both_wait_for_the_deposit_addresses() {
     assert_eq!(seen, newest.len(), "it was ready before it had its addresses");
 }
 
-/// It needs the pledges of all three others. Basalt stays paused, so no later payout can be buried instead.
+/// It may have forgotten a pledge. Basalt stays paused, so no payout can be buried, and a seal needs all three others.
 #[tokio::test]
-async fn in_an_emergency_a_wiped_device_answers_but_fails_readyz_until_it_has_the_others_pledges() {
+async fn in_an_emergency_a_replaced_machine_fails_readyz_until_a_younger_block_is_final() {
     let mut network = Network::running().await;
     network.kill_between_seals(["device-3", "device-4"]).await;
     network.basalt().pause().await.unwrap();
     network.basalt().mine(EMERGENCY_DELAY).await.unwrap();
     std::fs::remove_dir_all(network.path("device-3")).unwrap();
+    network.configure("device-3", |it| {
+        (it.testing, it.faults.machine_memory) = (true, Some("new-machine".into()))
+    });
     network.start("device-3");
 
-    network.until("device-3", "it is in sync", |status| status.sync_state == SyncState::Ready).await;
     let url = format!("{}/readyz", network.operator_url("device-3"));
-    let is_verdict = |(code, reason): &(u16, String)| *code == 200 || reason.contains("counts as lost");
+    let is_verdict =
+        |(code, reason): &(u16, String)| *code == 200 || reason.contains("cold after a deadline");
     let verdict = async || Some(call(Method::GET, url.clone(), "").await).filter(is_verdict);
     assert_eq!(until("nothing else holds it up", verdict).await.0, 503, "it passed with a new disk");
 

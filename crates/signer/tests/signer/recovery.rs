@@ -178,6 +178,24 @@ fn or_once_a_payout_from_its_stamp_is_buried_but_it_votes_only_beyond_its_fronti
 }
 
 #[test]
+fn it_keeps_the_frontier_of_witnesses_that_are_gone_before_that_burial_and_asks_for_the_override_if_it_has_none()
+ {
+    for phase in [Phase::Precommit, Phase::Prevote] {
+        let (mut bench, blocks) = stamped();
+        bench.hear(1..=5, &bench.voter(0, phase));
+        bench.now += Millis(60_000);
+        bench.basalt.paid_from = Some(blocks[1]);
+        bench.chain.settle(blocks[1]).unwrap();
+        for (others, is_quorum) in [(9, false), (10, true)] {
+            assert!(!bench.hear(1..=others, &Testimony { frontier: None, ..bench.witness() }).is_cold);
+            let asks =
+                bench.signer.absence(&bench.chain, bench.now).map(|it| it.to_string().contains("override"));
+            assert_eq!(asks, (phase == Phase::Prevote).then_some(is_quorum));
+        }
+    }
+}
+
+#[test]
 fn a_founding_mark_counts_only_beside_a_quorum_and_while_neither_chain_shows_a_signature() {
     let founds = |others, spoil: fn(&mut Bench)| {
         let mut bench = Bench::cold();
