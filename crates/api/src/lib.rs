@@ -53,7 +53,7 @@ pub use money::{
 };
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use recovery::{AcceptLoss, Advance, Awaits, Recovery};
-pub use rejoining::{Rejoining, Vouch};
+pub use rejoining::{ConfirmDisk, Rejoining, Vouch};
 pub use requests::{
     Lookup, Outcome, Payment, RequestQuery, RequestStatus, State, Submitted, Waiting, WaitingCause,
     WithdrawalStatus,

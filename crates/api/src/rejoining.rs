@@ -37,3 +37,8 @@ pub struct Vouch {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub discard_record: bool,
 }
+
+/// An operator's word that a device's disk has not been restored or replaced since the device was last warm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ConfirmDisk {}

@@ -94,7 +94,11 @@ impl State {
 
     fn is_beyond_its_frontier(&self, number: SealNumber, round: u32) -> bool {
         let frontier = self.record.frontier.filter(|_| self.is_warm());
-        let frontier = frontier.or(self.rounds.passed_in_open_seal.filter(|it| it.number == number));
+        let in_open_seal = self
+            .rounds
+            .passed_in_open_seal
+            .filter(|it| it.number == number && (self.is_warm() || self.lacks_no_pledge));
+        let frontier = frontier.or(in_open_seal);
         frontier.is_some_and(|it| it.last_forgotten_round(number) < Some(round))
     }
 

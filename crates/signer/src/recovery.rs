@@ -82,11 +82,9 @@ pub(crate) struct State {
     /// Secret, and different at every start.
     pub(crate) entropy: [u8; 32],
     started_at: Millis,
-    /// It is consulted only once the device is known to lack no pledge.
     pub(crate) rounds: Rounds,
-    /// The same by five witnesses, with the frontier that they have passed. It counts only if a payout makes the device warm, but those
-    /// witnesses may be gone by then.
-    pub(crate) rounds_by_five: (Rounds, Option<Frontier>),
+    /// Whether eight witnesses have shown, while it was cold, that it has forgotten no pledge.
+    pub(crate) lacks_no_pledge: bool,
 }
 
 /// Five of 15.
@@ -110,7 +108,7 @@ impl State {
             entropy,
             started_at: now,
             rounds: Rounds::default(),
-            rounds_by_five: Default::default(),
+            lacks_no_pledge: false,
         }
     }
 
@@ -152,19 +150,22 @@ impl State {
     /// Takes every transition that is due, and returns the locks that the device must take on with it.
     pub(crate) fn advance(&mut self, chain: &Chain, own: Key) -> Vec<Arc<Lock>> {
         let progress =
-            |it: &Self| (it.recovery, it.record.frontier, it.rounds.passed_in_open_seal, it.rounds_by_five.1);
-        let (before, federation) = (progress(self), chain.federation());
+            |it: &Self| (it.recovery, it.record.frontier, it.rounds.passed_in_open_seal, it.rounds.passed);
+        let before = progress(self);
         if self.vouched.take_if(|newest| *newest <= chain.last_seal_number()).is_some() {
             self.record_mut().frontier.get_or_insert(Frontier::START);
             self.become_warm(own, "its operator has vouched for the newest seal");
-        } else if self.is_warm() {
-            if self.record.frontier.is_none()
-                && let Some(frontier) = self.passed_frontier(chain, own, meets_every_seal(federation))
-            {
-                self.record_mut().frontier = Some(frontier);
+        } else if self.is_warm() || !self.is_key_in_use(own) {
+            let witnesses = Vec::from_iter(self.witnesses(chain, own).map(|it| it.testimony.clone()));
+            self.rounds.hear(&witnesses, meets_every_seal(chain.federation()), chain.last_seal_number());
+            if !self.is_warm() {
+                self.advance_while_cold(chain, own);
+            } else if self.rounds.passed.is_some() {
+                self.record_mut().frontier = self.rounds.passed;
             }
-        } else if !self.is_key_in_use(own) {
-            self.advance_while_cold(chain, own);
+        } else {
+            // The other process goes on signing, so nothing that this one has learned still holds.
+            (self.rounds, self.lacks_no_pledge) = (Rounds::default(), false);
         }
         let has_moved = before != progress(self);
         self.heard(chain, own).filter(|_| has_moved).filter_map(|(_, it)| it.testimony.lock.clone()).collect()
@@ -181,27 +182,18 @@ impl State {
         {
             self.recovery = Recovery::Informed { stamp: None };
         }
-        if self.rounds_by_five.1.is_none() {
-            let witnesses = self.testimonies(chain, own);
-            self.rounds_by_five.1 = self.rounds_by_five.0.passed(
-                &witnesses,
-                meets_every_seal(federation),
-                chain.last_seal_number(),
-            );
-        }
         // A device pledges only once eight have stated the deadline. One of eight witnesses would then show it, so this one has no pledge.
         // Nor has it once its stamp is final, since every older block is then final or has lost.
         let has_no_pledge = !self.is_past_a_deadline(chain)
             || self.stamped_block(chain).is_some_and(|block| block.height <= chain.sealed().height);
-        let eight = self.witnesses_for_warmth(federation);
-        if has_no_pledge
-            && self.later_witnesses(chain, own).count() >= eight
-            && let Some(frontier) = self.passed_frontier(chain, own, eight)
-        {
+        let has_heard_enough = has_no_pledge
+            && self.later_witnesses(chain, own).count() >= self.witnesses_for_warmth(federation);
+        self.lacks_no_pledge |= has_heard_enough;
+        if has_heard_enough && let Some(frontier) = self.rounds.passed {
             self.record_mut().frontier = Some(frontier);
             self.become_warm(own, "enough warm devices have told it what it may have signed");
         } else if self.is_stamp_paid_from(chain) && self.later_witnesses(chain, own).next().is_some() {
-            (self.rounds, self.record_mut().frontier) = std::mem::take(&mut self.rounds_by_five);
+            self.record_mut().frontier = self.rounds.passed;
             self.become_warm(own, "Basalt has buried a payout that is younger than this process");
         }
     }
@@ -295,14 +287,5 @@ impl State {
         self.witnesses(chain, own)
             .filter(|it| it.asked_at >= self.old_words_expire_at())
             .map(|it| &it.testimony)
-    }
-
-    fn testimonies(&self, chain: &Chain, own: Key) -> Vec<Testimony> {
-        self.witnesses(chain, own).map(|it| it.testimony.clone()).collect()
-    }
-
-    fn passed_frontier(&mut self, chain: &Chain, own: Key, needed: usize) -> Option<Frontier> {
-        let witnesses = self.testimonies(chain, own);
-        self.rounds.passed(&witnesses, needed, chain.last_seal_number())
     }
 }

@@ -294,7 +294,7 @@ impl Signer {
             *state.record_mut() =
                 Record { writes: state.record.writes, ..Record::blank(state.record.network) };
             state.recovery = Recovery::Cold;
-            state.rounds = Rounds::default();
+            (state.rounds, state.lacks_no_pledge) = (Rounds::default(), false);
             state.signed.clear();
         });
     }

@@ -9,6 +9,8 @@ use crate::testimony::Testimony;
 #[derive(Default)]
 pub(crate) struct Rounds {
     nearest: Option<Frontier>,
+    /// That one, once it has been passed.
+    pub(crate) passed: Option<Frontier>,
     nearest_in_open_seal: Option<Frontier>,
     /// That one, once it has been passed. It says nothing of any later seal.
     ///
@@ -18,13 +20,11 @@ pub(crate) struct Rounds {
 }
 
 impl Rounds {
-    /// The nearest frontier that `needed` of the witnesses allow, once as many have passed it. `newest` is this device's last seal.
-    pub(crate) fn passed(
-        &mut self,
-        witnesses: &[Testimony],
-        needed: usize,
-        newest: SealNumber,
-    ) -> Option<Frontier> {
+    /// Finds the nearest frontiers that `needed` of the witnesses allow, and whether as many have passed them. `newest` is this device's last seal.
+    pub(crate) fn hear(&mut self, witnesses: &[Testimony], needed: usize, newest: SealNumber) {
+        if self.passed.is_some() {
+            return;
+        }
         let sure = || witnesses.iter().filter_map(|it| Some((it, it.frontier?)));
         let pass = |nearest: &mut Option<Frontier>, mut bounds: Vec<Frontier>| {
             bounds.sort();
@@ -41,6 +41,6 @@ impl Rounds {
             true => Frontier { number: bound.number.next(), round: Some(0) },
             false => bound,
         };
-        pass(&mut self.nearest, sure().map(furthest).collect())
+        self.passed = pass(&mut self.nearest, sure().map(furthest).collect());
     }
 }

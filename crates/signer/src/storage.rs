@@ -41,18 +41,21 @@ impl Storage {
             |it: &Record| it.network == network && it.identity.is_none_or(|it| keys.get(it.device).is_some());
         let on_disk = self.disk.read()?;
         let on_disk = (!on_disk.is_empty()).then(|| Record::decode(&on_disk)).transpose()?;
-        let on_disk = on_disk.filter(is_ours).unwrap_or(Record::blank(network));
-        // With another identity, the key may have been warm on another machine since this anchor was written.
+        let on_disk = on_disk.filter(is_ours);
+        let (is_disk_empty, on_disk) = (on_disk.is_none(), on_disk.unwrap_or(Record::blank(network)));
+        // With another identity, the key may have signed on another machine since this anchor was written.
         let anchored = Record::decode(&self.anchor.read()?).ok().filter(is_ours);
-        let Some(anchored) =
-            anchored.filter(|it| on_disk.identity.is_none() || on_disk.identity == it.identity)
-        else {
+        let Some(anchored) = anchored.filter(|it| is_disk_empty || on_disk.identity == it.identity) else {
             self.anchor.write(&[])?;
             return Ok((on_disk, false));
         };
-        let is_disk_current = on_disk.identity.is_some() && on_disk.writes >= anchored.writes;
+        let is_disk_current = !is_disk_empty && on_disk.writes >= anchored.writes;
         let mut record = if is_disk_current { on_disk } else { anchored };
-        self.save(&mut record, true)?;
+        // The anchor goes first here, so that no disk gets more than one write ahead of it, however many starts fail. This write then
+        // draws level with any such disk that is out of the machine.
+        record.writes += 1;
+        self.anchor.write(&record.encode())?;
+        self.disk.write(&record.encode())?;
         Ok((record, true))
     }
 

@@ -46,7 +46,7 @@ impl Client {
 
     /// Confirms that a cold device's disk is not old. It must be done [`as_operator`](Self::as_operator).
     pub async fn confirm_disk(&self) -> Result<crate::Rejoining> {
-        self.json(self.post("operator/confirm-disk")).await
+        self.json(self.post("operator/confirm-disk").json(&crate::ConfirmDisk {})).await
     }
 
     /// Lets a device rejoin without them. It must be done [`as_operator`](Self::as_operator).

@@ -126,6 +126,7 @@ async fn in_an_emergency_a_replaced_machine_fails_readyz_until_a_younger_block_i
     });
     network.start("device-3");
 
+    network.until("device-3", "it runs", |_| true).await;
     let url = format!("{}/readyz", network.operator_url("device-3"));
     let is_verdict =
         |(code, reason): &(u16, String)| *code == 200 || reason.contains("cold after a deadline");

@@ -3,5 +3,6 @@
 #![cfg(test)]
 
 mod bench;
+mod kills;
 mod record;
 mod recovery;

@@ -53,7 +53,7 @@ fn it_waits_for_the_end_of_the_open_round_and_takes_on_its_lock() {
     let lock = bench.lock(2);
     bench.outwait_old_words();
     bench.hear(1..=8, &bench.voter(2, Phase::Prevote));
-    bench.hear(1..=7, &bench.voter(3, Phase::Prevote));
+    bench.hear(1..=4, &bench.voter(3, Phase::Prevote));
     assert_eq!(bench.permits(Act::GiveWord), Err(Wait::Rounds));
 
     let standing =
@@ -77,12 +77,12 @@ fn it_waits_for_the_end_of_the_open_round_and_takes_on_its_lock() {
 }
 
 #[test]
-fn devices_that_claim_a_late_round_hold_it_up_only_until_eight_others_answer() {
+fn devices_that_claim_a_late_round_hold_it_up_only_until_five_others_answer() {
     let mut bench = Bench::cold();
     bench.outwait_old_words();
     bench.hear(1..=4, &bench.voter(u32::MAX, Phase::Prevote));
-    assert!(bench.hear(5..=11, &bench.witness()).is_cold);
-    bench.hear([12], &bench.witness());
+    assert!(bench.hear(5..=8, &bench.witness()).is_cold);
+    bench.hear([9], &bench.witness());
     assert_eq!(bench.permits(Act::Vote(SealNumber(1), 1)), Ok(()));
 }
 
@@ -99,9 +99,11 @@ fn the_seal_of_that_round_ends_the_wait_too() {
 fn beside_a_witness_that_may_be_a_seal_ahead_it_helps_to_decide_only_the_open_seal() {
     let mut bench = Bench::cold();
     bench.outwait_old_words();
-    bench.hear(1..=7, &bench.voter(0, Phase::Precommit));
+    bench.hear(1..=4, &bench.voter(0, Phase::Precommit));
     assert!(
-        bench.hear([8], &Testimony { may_be_a_seal_ahead: true, ..bench.voter(0, Phase::Precommit) }).is_cold
+        bench
+            .hear(5..=8, &Testimony { may_be_a_seal_ahead: true, ..bench.voter(0, Phase::Precommit) })
+            .is_cold
     );
     let may_vote = |(number, round)| bench.permits(Act::Vote(SealNumber(number), round)).is_ok();
     assert_eq!([(1, 1), (1, 2), (2, 2)].map(may_vote), [false, true, false]);
@@ -143,7 +145,7 @@ fn after_the_deadline_a_cold_device_states_its_height_and_signs_only_what_five_w
 /// After the deadline, five witnesses have spoken and the second block has the stamp.
 fn stamped() -> (Bench, Vec<primitives::BlockId>) {
     let mut bench = Bench::cold();
-    bench.hear(1..=5, &bench.witness());
+    bench.hear(1..=5, &bench.voter(0, Phase::Prevote));
     assert!(bench.signer.stamp(&bench.chain).is_none());
     bench.pass_deadline();
     bench.step();
