@@ -95,7 +95,12 @@ async fn start() -> (SocketAddr, Network) {
     let federation: Vec<_> =
         hosts[..2].iter().map(|(secret, p2p, _)| keys::peer_address(secret, *p2p)).collect();
     for (secret, p2p, api) in &hosts {
-        let p2p = P2p { listen: *p2p, bootstrap: federation.clone(), federation: federation.clone() };
+        let p2p = P2p {
+            listen: *p2p,
+            bootstrap: federation.clone(),
+            federation: federation.clone(),
+            ..P2p::default()
+        };
         let config = configure(&genesis, secret, p2p, *api, basalt);
         tokio::spawn(async {
             node::run(config, "unknown", std::future::pending()).await.expect("the node keeps running")

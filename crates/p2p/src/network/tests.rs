@@ -17,6 +17,8 @@ use crate::transport::handshake::NO_GENESIS;
 use crate::transport::limits::{LIMITS, LimitedSocket};
 use crate::{Expected, Identity, PeerAddress, StreamKind, multiaddr};
 
+mod anonymity;
+
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Node {
@@ -29,10 +31,14 @@ struct Node {
 
 impl Node {
     fn start(name: &str, bootstrap: &[&Self]) -> Self {
+        let bootstrap = bootstrap.iter().map(|node| node.address.clone()).collect();
+        Self::with(name, Config { bootstrap, ..Config::default() })
+    }
+
+    fn with(name: &str, config: Config) -> Self {
         let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let (secret, inbox) = (SecretKey::from_seed(name.as_bytes()), Inbox::default());
-        let bootstrap = bootstrap.iter().map(|node| node.address.clone()).collect();
-        let config = Config { listen, bootstrap, federation: Vec::new() };
+        let config = Config { listen, ..config };
         let (network, thread) =
             start(&secret, NO_GENESIS, &config, Faults::default(), inbox.clone()).unwrap();
         Self {

@@ -3,7 +3,7 @@
 //! As in Bitcoin Core's address manager, addresses are kept in buckets by their source, and a new one can only evict
 //! another from its own bucket. No source can therefore flush the book, however many addresses it invents.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
 use primitives::Backoff;
@@ -47,9 +47,15 @@ pub(super) struct AddressBook {
     /// The peers whose connections ended against our will, oldest first. They may be all that we know of the far side
     /// of a partition.
     lost: VecDeque<Identity>,
+    /// The peers whose addresses are never shared. They count as configured, with an address or without.
+    private: BTreeSet<Identity>,
 }
 
 impl AddressBook {
+    pub(super) fn keep_private(&mut self, peers: &[Identity]) {
+        self.private.extend(peers);
+    }
+
     /// Adds an address. Only a more trusted source can replace an entry. Without that exception, an attacker could hide
     /// a peer by being the first to give a false address for it.
     pub(super) fn learn(&mut self, address: PeerAddress, source: Source, rng: &mut impl Rng) {
@@ -76,7 +82,8 @@ impl AddressBook {
     }
 
     pub(super) fn source(&self, peer: &Identity) -> Option<Source> {
-        self.entries.get(peer).map(|entry| entry.source)
+        let private = self.private.contains(peer).then_some(Source::Configured);
+        self.entries.get(peer).map(|entry| entry.source).or(private)
     }
 
     /// The addresses that may be dialled now.
@@ -89,7 +96,8 @@ impl AddressBook {
     /// never shared, because a node must not make DNS lookups at a stranger's request.
     pub(super) fn sample(&self, count: usize, rng: &mut impl Rng) -> Vec<PeerAddress> {
         let sound = |entry: &&Entry| entry.failures == 0 && matches!(entry.address.host, Host::Ip(_));
-        let mut entries: Vec<_> = self.entries.values().filter(sound).collect();
+        let public = self.entries.values().filter(|entry| !self.private.contains(&entry.address.identity));
+        let mut entries: Vec<_> = public.filter(sound).collect();
         entries.shuffle(rng);
         let mut taken = BTreeMap::<Source, usize>::new();
         entries.sort_by_cached_key(|entry| *taken.entry(entry.source).and_modify(|n| *n += 1).or_default());

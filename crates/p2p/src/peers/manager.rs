@@ -58,6 +58,15 @@ enum PeerClass {
     Other,
 }
 
+/// From whom this node takes the addresses of further peers.
+#[derive(Clone, Copy)]
+enum Discovery {
+    Anyone,
+    /// A host could give an anonymous member an address that it gives nobody else, and see which identity dials it.
+    AnyoneButHosts,
+    Nobody,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
     AwaitingHello,
@@ -77,7 +86,9 @@ struct Peer {
 
 pub(crate) struct PeerManager {
     me: Identity,
+    /// It is 0 if this node does not listen.
     port: u16,
+    discovery: Discovery,
     book: AddressBook,
     groups: NetGroups,
     dialling: BTreeMap<Identity, Instant>,
@@ -101,9 +112,11 @@ impl PeerManager {
         for address in config.federation.iter().filter(|address| address.identity != me) {
             book.learn(address.clone(), Source::Federation, &mut rng);
         }
+        book.keep_private(&config.private);
         Self {
             me,
-            port: config.listen.port(),
+            port: if config.is_anonymous() { 0 } else { config.listen.port() },
+            discovery: Discovery::of(config),
             book,
             groups: NetGroups::new(&config.federation, rng.random()),
             dialling: BTreeMap::new(),
@@ -197,6 +210,7 @@ impl PeerManager {
                         matches!(address.host, Host::Ip(at) if ip.is_loopback() || !at.is_loopback());
                     routable && address.identity != self.me
                 };
+                let wanted = if self.discovery.heeds(self.class(&peer)) { ADDRESSES_SHARED } else { 0 };
                 let source = match self.class(&peer) {
                     PeerClass::Host => Source::FromHosts,
                     PeerClass::Configured => Source::FromConfigured(peer),
@@ -204,7 +218,7 @@ impl PeerManager {
                         Source::FromOtherPeer(self.groups.bucket(ip))
                     }
                 };
-                for address in addresses.into_iter().take(ADDRESSES_SHARED).filter(usable) {
+                for address in addresses.into_iter().take(wanted).filter(usable) {
                     self.book.learn(address, source, &mut self.rng);
                 }
                 if full { vec![PeerAction::Close(peer)] } else { self.relay_if_configured(peer) }
@@ -235,7 +249,13 @@ impl PeerManager {
         let evicted = if crowded { self.evict_for_inbound(ip) } else { None };
         let full = crowded && evicted.is_none();
         let addresses = self.book.sample(ADDRESSES_SHARED, &mut self.rng);
-        self.book.learn_from_inbound(address, Source::FromOtherPeer(self.groups.bucket(ip)), &mut self.rng);
+        if address.port != 0 {
+            self.book.learn_from_inbound(
+                address,
+                Source::FromOtherPeer(self.groups.bucket(ip)),
+                &mut self.rng,
+            );
+        }
         self.book.reached(&peer, false, now);
         if let Some(connection) = self.connections.get_mut(&peer) {
             connection.purpose = purpose;
@@ -407,6 +427,24 @@ impl PeerManager {
     }
 }
 
+impl Discovery {
+    fn of(config: &Config) -> Self {
+        match (config.hidden, config.proxy) {
+            (true, _) => Self::Nobody,
+            (false, Some(_)) => Self::AnyoneButHosts,
+            (false, None) => Self::Anyone,
+        }
+    }
+
+    fn heeds(self, class: PeerClass) -> bool {
+        match self {
+            Self::Anyone => true,
+            Self::AnyoneButHosts => class != PeerClass::Host,
+            Self::Nobody => false,
+        }
+    }
+}
+
 impl PeerClass {
     fn of(source: Option<Source>) -> Self {
         match source {
@@ -428,6 +466,8 @@ impl Peer {
     }
 }
 
+#[cfg(test)]
+mod anonymity_tests;
 #[cfg(test)]
 mod eclipse_tests;
 #[cfg(test)]

@@ -27,7 +27,8 @@ pub enum Frame {
 pub enum Control {
     /// The dialler's first message.
     Hello {
-        /// The port on which the dialler listens, at the IP address that it dialled from.
+        /// The port on which the dialler listens, at the IP address that it dialled from. It is 0 if the dialler does
+        /// not listen, and its address must then not be passed on.
         port: u16,
         /// Why it dialled.
         purpose: Purpose,

@@ -33,6 +33,8 @@ pub(crate) struct Peer {
     pub(crate) keys: Option<BTreeSet<Key>>,
     /// Its number in the federation, if it has proved the key of a device in office.
     pub(crate) device: Option<u8>,
+    /// Whether no key makes it a device to us. A device could otherwise show its key to every node, and see which answer as members.
+    pub(crate) has_no_seat: bool,
     /// See [`Event::Neighbour`](crate::Event::Neighbour).
     pub(crate) is_neighbour: bool,
     /// See [`Event::Listed`](crate::Event::Listed).
@@ -96,7 +98,8 @@ impl Peer {
     }
 
     pub(crate) fn take_seat(&mut self, federation: &Federation) {
-        self.device = self.keys.iter().flatten().find_map(|key| federation.index_of(key));
+        self.device =
+            self.keys.iter().flatten().find_map(|key| federation.index_of(key)).filter(|_| !self.has_no_seat);
     }
 
     /// Whether it says that it is a signer, and has proved some key.

@@ -295,7 +295,7 @@ fn wire(
     let regions = regions(scenario, sites.iter().map(|&(id, _)| id), keyring);
     let wiring = |(place, &(id, [api, p2p, operator])): (usize, &(NodeId, [Site; 3]))| {
         let bootstrap = managed::bootstrap(place, &founders, &producers);
-        let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
+        let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone(), ..P2p::default() };
         let basalt =
             Basalt { url: format!("{}/?client={place}", basalt.url.all()[0]).into(), ..basalt.clone() };
         let elections =
