@@ -14,8 +14,9 @@ use primitives::{BasaltHeight, Epoch, Key, Millis, Now, Sats};
 use store::{MemoryStore, Store};
 use vault::{AddressTerms, DepositAddress, RECLAIM_AFTER_BLOCKS};
 
-use crate::bench::{Bench, COIN, devices};
+use crate::bench::{Bench, COIN, devices, open_script};
 use crate::deposit_answers::{peer, statuses, steal, with_a_ripe_payment};
+use crate::deposits::spend_as_old_signers;
 use crate::forwarding::{LIMIT, mine, pay, pay_to, reclaim, shop, state};
 
 /// No forward can afford a payment with this limit.
@@ -351,6 +352,30 @@ fn dust_delays_no_larger_payments_sighting_and_an_offer_takes_no_more_work_the_m
         bench.stores[&shop()].bytes_got() - before
     };
     assert_eq!(work_beside(2_000), work_beside(600));
+}
+
+/// Whoever has a past set's keys can pay its addresses, and take the money back before blocks have recorded all the payments.
+#[test]
+fn hundreds_of_thefts_keep_out_neither_their_own_payments_nor_a_smaller_one() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let address = pay(&mut bench, 0, 1, 400_000, STINGY).address(&bench.vault(0));
+    let txid = bench.send(&vec![address.output(Sats(400_000)); 600]).txid;
+    bench.mine(1);
+    for coins in Vec::from_iter((0..600).map(|vout| bitcoin::OutPoint { txid, vout })).chunks(100) {
+        let loot =
+            bitcoin::TxOut { value: Sats(39_000_000).into(), script_pubkey: open_script(0).to_p2wsh() };
+        let mut theft = spend_as_old_signers(&bench, coins, vec![loot]);
+        theft.input.iter_mut().for_each(|it| it.witness = address.leaf_witness(&it.witness));
+        bench.ledger.submit(theft).unwrap();
+        bench.mine(1);
+    }
+    let smaller = pay(&mut bench, 0, 2, 100_000, STINGY);
+    mine(&mut bench, 1);
+
+    seal_offers(&mut bench, shop());
+
+    assert!(!statuses(&bench, &smaller)[0].is_provisional);
+    assert_eq!((offer(&mut bench, shop()), bench.nodes[&shop()].unsealed()), (Extension::default(), 0));
 }
 
 #[test]
