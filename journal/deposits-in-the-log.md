@@ -59,6 +59,34 @@ These are single runs of a test build on a busy machine, with four devices, thre
 - Our first draft had a new node skip the watches of expired sets. Late payments would then go unseen once every disk had been replaced. It now derives them too, newest first, up to about four million addresses.
 - A peer takes no word of a theft before it knows the payment, or a stranger could have every spend on Basalt stored. Four old thefts could then fill each offer for ever, ahead of their own payments. So a theft is offered only once its payment is in a block.
 
+## Checked independently
+
+The check was a reading of the chain's rules and of `cosign/src/deposits`, with one attack run on the custody bench. It did not cover the migration, and ran no real processes.
+
+**One attack worked.** An offer looks at the first 512 unrecorded sightings. A theft is newer than its payment and so stands ahead of it, but it was held back until that payment was in a block. With 512 such thefts, a node never again offered
+them, their payments, or any smaller payment. Someone with a past set's keys could do that with his own coins, and get them back. A theft now offers its payment in its own place.
+`hundreds_of_thefts_keep_out_neither_their_own_payments_nor_a_smaller_one` failed before that.
+
+Four bounds were weaker than the threat model said. We found these by reading and did not run them. The threat model now states them.
+
+| What a stranger or a miner can do | Why we left it |
+|---|---|
+| Buy a million addresses for each of five expired epochs, for 0.05 BTC. Nodes then drop everyone's older watches, paid ones too. | Such payments are not forwarded anyway, and a scan finds them. Refusing watches for past epochs would only make the attack take five days. |
+| Name many old epochs in false sightings of one account. A new or upgraded node derives each set before it answers for that account. | It works once for each epoch and node. |
+| Reveal large payments at a thousand old heights at once. They fill those 512 places and leave at four a block, so smaller new ones stay provisional for an hour. The payments may be long spent, so one coin can make many. | Forwards and credits do not wait for a sighting, although a feed learns the customer from it. |
+| Fill Basalt blocks with dust to deposit addresses. By the sizes of the rows, each of 23,000 outputs costs every node about 830 bytes. | It costs a whole block's fees. |
+
+We found no way to claim another's payment, or to make two nodes give different binding answers beyond the theft that is listed below.
+
+The tests that replaced the release's expected failures compare as follows.
+
+| Expected failure | Its replacement |
+|---|---|
+| A payment outlasts the loss of every disk. | It is stricter, since it wipes all nodes and not one. |
+| Seven devices are behind, and an eighth loses its disk. | It has the same faults. It protects only binding answers, as the design intends, so another node can still deny a provisional payment. |
+| Four devices help a node's peers to hide payments. | It has none. Hiding a binding payment now means hiding a seal, so it falls under the stated limit of roll calls, which four lying devices also reach. |
+| A stranger has sent 500,000 addresses. | It is as strict for one stranger. Against many, only a listed peer is protected, which is the stated limit. |
+
 ## What stays open
 
 - Strangers can take all free watches, and a buyer can raise the price of paid ones for one epoch.
