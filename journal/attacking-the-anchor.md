@@ -35,7 +35,7 @@ These guesses were wrong on reading. The voter does not drop the anchor's lock w
 
 ## Are the stories as strict as before?
 
-We made the signer trust any disk and ignore its anchor, and ran 126 stories. Of those, 83 failed. Of the other 43, five are expected failures, and 33 test that devices get back to work or touch no disk. The last five leave at most six devices together, so the size of a roll call protects them, as it did before.
+We made the signer trust any disk and ignore its anchor, and ran 126 stories. Of those, 83 failed. Of the other 43, four are expected failures, and 34 test that devices get back to work or touch no disk. The last five leave at most six devices together, so the size of a roll call protects them, as it did before.
 
 | Rule removed | Stories run | Stories that failed |
 |---|---|---|
