@@ -272,11 +272,14 @@ fn seat_behind_the_backs_of_all_but(holders: usize) -> (Trial, Vec<HostId>, Host
     });
     let cluster = &mut trial.cluster;
     let unaware = lock_on_a_seating_of_the_sealed_block(cluster);
-    let unlocked =
-        |it: &Cluster| Vec::from_iter(hosts(0..4).into_iter().filter(|&host| lock(it, host).is_none()));
-    run_until(cluster, |cluster| unlocked(cluster).len() <= holders);
-    let tellers = unlocked(cluster);
-    assert_eq!(tellers.len(), holders);
+    let mut tellers = hosts(0..4);
+    while tellers.len() > holders {
+        let first_locked = |it: &Cluster| tellers.iter().position(|&host| lock(it, host).is_some());
+        run_until(cluster, |cluster| first_locked(cluster).is_some());
+        let deaf = tellers.remove(first_locked(cluster).unwrap());
+        cluster.cut_off(&all_but(cluster, &[deaf]), false);
+        cluster.lose_messages_to(deaf);
+    }
     cluster.cut_off(&tellers, false);
     run_until(cluster, |it| tellers.iter().all(|&host| has_a_later_office(it, host, unaware)));
     cluster.run_for(Millis(100));
@@ -1444,7 +1447,7 @@ fn split_at_a_change_of_device(after_the_split: fn(&mut Cluster, &mut Users)) {
     run_until(cluster, |cluster| chain(cluster, others[0]).office().epoch() > old.epoch());
     cluster.cut_off(&side, true);
     cluster.start(retired);
-    users.withdraw(cluster, unaware, 0, AMOUNT).unwrap();
+    let id = users.withdraw(cluster, unaware, 0, AMOUNT).unwrap().id();
     after_the_split(cluster, users);
     cluster.run_for(seconds(8));
 
@@ -1452,8 +1455,8 @@ fn split_at_a_change_of_device(after_the_split: fn(&mut Cluster, &mut Users)) {
     others.iter().for_each(|&host| cluster.crash(host));
     // Left to chance, Basalt may take most of the wait below to get there.
     (cluster.ledger().height()..old.deadline().0).for_each(|_| cluster.mine_mempool());
-    let sealed = chain(cluster, unaware).sealed();
-    run_until(cluster, |cluster| chain(cluster, unaware).sealed().height > sealed.height.plus(5));
+    // Only this side has that request, so its block is a rival of any that the other side could seal next.
+    run_until(cluster, |cluster| is_saved_at(cluster, unaware, id));
     others.iter().for_each(|&host| cluster.start(host));
     expect_one_history(trial);
 }

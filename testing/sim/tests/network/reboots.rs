@@ -1,18 +1,38 @@
 //! Devices that have lost their anchors get back to work, or else call their operators.
 
 use primitives::Sats;
-use sim::{FederationSize, HostId, Topology, Trial};
+use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use store::MemoryStore;
 
-use crate::loss::{Loss, is_back};
+use crate::loss::{Loss, is_back, let_them_try};
 use crate::lost_disks::{expect_another_seal, hosts, is_saved_at, quiet_network};
-use crate::run_until;
+use crate::{chain, run_until, seconds};
+
+fn is_cold(cluster: &Cluster, host: HostId) -> bool {
+    cluster.replica(host).unwrap().is_cold()
+}
 
 fn in_an_emergency(federation: FederationSize, survivors: usize) -> Trial {
     let mut trial = quiet_network(Topology { federation, emergency_delay_blocks: 20, ..Topology::default() });
     trial.cluster.devices().skip(survivors).for_each(|host| trial.cluster.crash(host));
     run_until(&mut trial.cluster, |cluster| cluster.replica(HostId(0)).unwrap().is_emergency());
     trial
+}
+
+/// No more than six machines are ever down at once, and no disk is touched.
+#[test]
+fn devices_that_reboot_in_turn_while_the_quorum_is_lost_go_on_when_the_eleventh_returns() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    hosts(10..15).into_iter().for_each(|host| cluster.crash(host));
+    cluster.run_for(seconds(8));
+    for host in hosts(0..6) {
+        cluster.reboot(host);
+        cluster.start(host);
+        let_them_try(cluster, &[host]);
+    }
+    cluster.start(HostId(10));
+    expect_another_seal(cluster, &hosts(0..11));
 }
 
 #[test]
@@ -38,4 +58,28 @@ fn three_of_the_last_eight_machines_are_replaced_and_then_three_more_and_they_pa
     }
     let id = users.withdraw(cluster, HostId(0), 0, Sats(50_000)).unwrap().id();
     run_until(cluster, |cluster| is_saved_at(cluster, HostId(5), id));
+}
+
+/// A buried payout makes three of five warm, but one of their two witnesses has died by then.
+#[test]
+fn devices_that_a_payout_has_made_warm_vote_again_or_call_their_operators() {
+    let cluster = &mut in_an_emergency(FederationSize::FIVE, 5).cluster;
+    let (rebooted, dying) = (hosts(0..3), HostId(4));
+    rebooted.iter().for_each(|&host| cluster.reboot(host));
+    rebooted.iter().for_each(|&host| cluster.start(host));
+    cluster.keep_back(1.0);
+    cluster.run_for(seconds(20));
+    cluster.keep_back(0.0);
+    run_until(cluster, |it| {
+        it.replica(dying).unwrap().custody().baton().unwrap().relies_on.height
+            > chain(it, dying).sealed().height
+    });
+    cluster.crash(dying);
+    run_until(cluster, |cluster| rebooted.iter().all(|&host| !is_cold(cluster, host)));
+
+    cluster.run_for(seconds(90));
+    for host in rebooted {
+        let absence = cluster.replica(host).unwrap().absence();
+        assert!(absence.as_ref().is_none_or(|it| it.needs_operator), "{host} waits for ever: {absence:?}");
+    }
 }
