@@ -7,6 +7,7 @@ mod account_requests;
 mod address;
 mod blocks;
 mod client;
+mod customers;
 mod deposit_address;
 mod deposits;
 mod elections;
@@ -16,6 +17,7 @@ mod events;
 #[cfg(feature = "faults")]
 mod faults;
 mod federation;
+mod feed;
 mod money;
 mod paging;
 mod recovery;
@@ -35,7 +37,8 @@ pub use address::{NETWORK, Recipient, address_of, script_of};
 pub use blocks::{
     BehindQuery, BlockRef, BlockSummary, Credited, Recorded, Replacement, RequestKind, Transfer,
 };
-pub use client::{COOKIE_FILE, Client, ClientError, EventStream};
+pub use client::{COOKIE_FILE, Client, ClientError, EventStream, FeedStream};
+pub use customers::{AddressBatch, AddressBatchQuery, CustomerAddress, WatchPrice, WatchPriceQuery};
 pub use deposit_address::{
     DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery, usual_fee_limits,
 };
@@ -47,6 +50,7 @@ pub use events::{Cursor, Event};
 #[cfg(feature = "faults")]
 pub use faults::Fault;
 pub use federation::{Approval, ApprovedChange, DeviceChange, Federation, ProposedChange};
+pub use feed::{FeedCursor, FeedEntry, FeedEntryKind, FeedPage, FeedQuery};
 pub use money::{
     Account, AddressRole, AtRisk, Balance, Coin, Hold, HoldCause, Prices, Quote, QuoteQuery, Recycle,
     SafeToForget, VaultAddress, VaultSummary,

@@ -85,6 +85,10 @@ pub struct Keys {
     /// The owner keys of the rigs, in any order.
     #[serde(default)]
     pub rig_owners: Vec<PathBuf>,
+    /// The key of an account that buys a watch for any address of this node's clients whose free watch is crowded out.
+    // It lets those addresses outlast this disk during a flood; there is no speed to measure. It is off because it needs an account
+    // with money. Set it at a node that serves depositors. See journal/customer-numbers.md.
+    pub sponsor: Option<PathBuf>,
 }
 
 /// What to do with one of the genesis file's rigs.
@@ -129,6 +133,8 @@ pub struct Api {
     // disk and work on the node that signs. Turn it on, at any time, at a node that serves an exchange. See
     // journal/search-index.md.
     pub index: bool,
+    /// The most that `keys.sponsor` spends in a day of chain time.
+    pub sponsor_sats_per_day: u64,
 }
 
 /// The operator's port. It has no rate limit, so the public must not be able to reach it.
@@ -224,9 +230,9 @@ impl Config {
             return Err(ConfigProblem::FaultsWithoutTesting);
         }
         config.basalt.resolve(directory);
-        let Keys { identity, signing, rig_owners } = &mut config.keys;
+        let Keys { identity, signing, rig_owners, sponsor } = &mut config.keys;
         let fixed = [&mut config.genesis, &mut config.data_dir, identity];
-        for path in fixed.into_iter().chain(signing).chain(rig_owners) {
+        for path in fixed.into_iter().chain(signing).chain(rig_owners).chain(sponsor) {
             *path = directory.join(&*path);
         }
         #[cfg(feature = "faults")]
@@ -314,6 +320,7 @@ impl Default for Api {
             calls_per_second: CALLS_PER_SECOND,
             cors_origins: Vec::new(),
             index: false,
+            sponsor_sats_per_day: 1_000_000,
         }
     }
 }

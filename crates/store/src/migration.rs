@@ -1,9 +1,7 @@
 //! Changing whole tables, whose rows this build has no type for.
 
 use crate::Store;
-
-/// Rows read at a time.
-const PAGE: usize = 1_024;
+use crate::rows::rows_from;
 
 /// Replaces the value of each row of `table` with what `change` makes of its key and value, or removes the row.
 ///
@@ -13,21 +11,16 @@ pub fn rewrite_table(
     table: &'static str,
     mut change: impl FnMut(&[u8], Vec<u8>) -> Option<Vec<u8>>,
 ) {
-    let mut from = Vec::new();
-    loop {
-        let rows = store.scan(table, &from, PAGE);
-        let Some((last, _)) = rows.last() else { return };
-        from = [last, &[0][..]].concat();
-        for (key, value) in rows {
-            let value = change(&key, value);
-            store.put(table, key, value);
-        }
+    for (key, value) in rows_from(store, table, Vec::new()) {
+        let value = change(&key, value);
+        store.put(table, key, value);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rows::PAGE;
     use crate::{MemoryStore, Table};
 
     #[test]

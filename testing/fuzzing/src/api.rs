@@ -132,7 +132,12 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         testing: false,
         refuse_coordinators: Vec::new(),
         device_names: Default::default(),
-        keys: Keys { identity: key.clone(), signing: vec![key.clone()], rig_owners: vec![key] },
+        keys: Keys {
+            identity: key.clone(),
+            signing: vec![key.clone()],
+            rig_owners: vec![key],
+            sponsor: None,
+        },
         rigs: genesis.advertised.contains(&secret.key()).then_some(rig).into_iter().collect(),
         elections: Default::default(),
         p2p,

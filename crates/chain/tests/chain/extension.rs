@@ -59,9 +59,12 @@ fn a_new_network_has_the_extension_from_its_first_block_and_is_not_taken_for_an_
 #[test]
 fn a_body_that_announces_an_unknown_part_does_not_decode() {
     let mut bytes = borsh::to_vec(&Body::default()).unwrap();
+    let extension =
+        bytes.split_off(bytes.len() - borsh::object_length(&chain::Extension::default()).unwrap());
     assert_eq!(bytes.pop(), Some(2));
 
     for flags in [0, 2, 4, 6, 128] {
-        assert_eq!(borsh::from_slice::<Body>(&[&bytes[..], &[flags]].concat()).is_ok(), flags < 4);
+        let parts = if flags & 2 == 0 { &[] } else { &extension[..] };
+        assert_eq!(borsh::from_slice::<Body>(&[&bytes[..], &[flags], parts].concat()).is_ok(), flags < 4);
     }
 }

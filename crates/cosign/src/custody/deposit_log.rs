@@ -61,6 +61,7 @@ impl Custody {
     /// Does a bounded part of that work.
     pub(super) fn read_deposit_log(&mut self, cx: &mut Context) {
         let Self { log, tracker, vaults, follower, .. } = self;
+        log.feed.follow(cx.chain, &tracker.records);
         let Some(books) = follower.books() else { return };
         log.follow(cx.chain, books, tracker);
         vaults.iter().for_each(|vault| log.judge.sets.add(vault));

@@ -8,6 +8,7 @@ use ledger::sender::Sender;
 use primitives::{BasaltHeight, Height};
 use store::{SharedStore, Table};
 
+use super::feed::Feed;
 use super::hearsay::Teller;
 use super::judge::Judge;
 use super::sightings::{self, Subject};
@@ -28,12 +29,19 @@ pub(crate) struct DepositLog {
     read: Height,
     unsealed: UnsealedBlocks,
     pub(crate) judge: Judge,
+    pub(crate) feed: Feed,
 }
 
 impl DepositLog {
     pub(crate) fn open(store: SharedStore) -> Self {
         let read = READ.get(&*store, &()).unwrap_or_default();
-        Self { read, unsealed: UnsealedBlocks::default(), judge: Judge::open(store.clone()), store }
+        Self {
+            read,
+            unsealed: UnsealedBlocks::default(),
+            feed: Feed::open(store.clone()),
+            judge: Judge::open(store.clone()),
+            store,
+        }
     }
 
     /// Takes in the next sealed blocks.

@@ -41,6 +41,7 @@ pub fn migrate(store: &dyn Store) {
         Some(row)
     });
     rewrite_table(store, "deposits/open", |_, row| Some(with_no_customer(row, ANNOUNCEMENT_BYTES)));
+    records::note_all_shares(store);
     DROPPED.into_iter().for_each(|table| rewrite_table(store, table, |_, _| None));
 }
 

@@ -8,6 +8,7 @@
 pub(crate) mod announcement;
 mod coverage;
 mod evidence;
+pub(crate) mod feed;
 mod hearsay;
 pub(crate) mod index;
 mod judge;
@@ -17,6 +18,7 @@ pub(crate) mod migration;
 pub(crate) mod pool;
 pub(crate) mod records;
 mod sets;
+pub(crate) mod shares;
 mod sightings;
 pub(crate) mod spenders;
 pub(crate) mod tracker;

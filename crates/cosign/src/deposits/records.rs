@@ -13,10 +13,11 @@ use ledger::basalt::{BasaltBlock, BasaltTx};
 use ledger::books::coins::Coin;
 use ledger::books::ledger::{Books, Entries};
 use ledger::tx::deposit::Deposit;
-use primitives::{BasaltHeight, Key, Sats, codec};
+use primitives::{BasaltHeight, Height, Key, Sats, codec};
 use store::{SharedStore, Store, Table};
 
 use super::announcement::Announcement;
+use super::shares::Shares;
 
 /// The hash of each block. It is read for every payment, so it is kept apart from the list below, which grows with the block's payments.
 const HASHES: Table<u64, [u8; 32]> = Table::new("deposits/hashes");
@@ -170,6 +171,7 @@ impl Records {
     pub(super) fn add_payment(&self, payment: &Payment) {
         let deposit = payment.announcement.deposit;
         PAYMENTS.put(&*self.store, &output_key(deposit.outpoint), payment);
+        note_if_uncredited(&*self.store, deposit.account, deposit.outpoint);
         self.add_to_account(deposit.account, payment.mined.height, deposit.outpoint);
         if let Some(spending) = payment.spent {
             self.add_to_account(deposit.account, spending.mined.height, deposit.outpoint);
@@ -215,6 +217,7 @@ impl Records {
 
     fn add_arrival(&self, arrival: &Arrival) {
         ARRIVALS.put(&*self.store, &arrival.key(), arrival);
+        note_share(&*self.store, arrival);
         if let Some(account) = arrival.account {
             self.add_to_account(account, arrival.mined.height, arrival.deposit);
         }
@@ -244,8 +247,16 @@ impl Records {
 
     /// On any branch.
     pub(crate) fn arrivals(&self, outpoint: OutPoint, account: Key) -> Vec<Arrival> {
-        let rows = |limit| ARRIVALS.scan(&*self.store, &(output_key(outpoint), (account.0, [0; 32])), limit);
-        scan_while(rows, |it| it.deposit == outpoint && it.account == Some(account))
+        arrivals(&*self.store, outpoint, account)
+    }
+
+    pub(crate) fn shares(&self) -> Shares<'_> {
+        Shares(&*self.store)
+    }
+
+    /// The first sealed block that credited `account` for a deposit, as far as the feed has read.
+    pub(super) fn credited_in(&self, account: Key, deposit: OutPoint) -> Option<Height> {
+        credited_in(&*self.store, account, deposit)
     }
 
     pub(super) fn is_forward(&self, payment: &Payment, spending: Spending) -> bool {
@@ -291,6 +302,41 @@ impl Records {
 pub(super) fn is_forward(store: &dyn Store, payment: &Payment, spending: Spending) -> bool {
     let Deposit { outpoint, account, .. } = payment.announcement.deposit;
     ARRIVALS.get(store, &(output_key(outpoint), (account.0, spending.by.to_byte_array()))).is_some()
+}
+
+fn arrivals(store: &dyn Store, outpoint: OutPoint, account: Key) -> Vec<Arrival> {
+    let rows = |limit| ARRIVALS.scan(store, &(output_key(outpoint), (account.0, [0; 32])), limit);
+    scan_while(rows, |it| it.deposit == outpoint && it.account == Some(account))
+}
+
+fn credited_in(store: &dyn Store, account: Key, deposit: OutPoint) -> Option<Height> {
+    arrivals(store, deposit, account)
+        .iter()
+        .filter_map(|it| Shares(store).credited_in(account, it.output))
+        .min()
+}
+
+/// A node can learn of a payment, or read its block again, long after its credit was sealed.
+fn note_if_uncredited(store: &dyn Store, account: Key, deposit: OutPoint) {
+    if credited_in(store, account, deposit).is_none() {
+        Shares(store).add_uncredited(account, deposit);
+    }
+}
+
+fn note_share(store: &dyn Store, arrival: &Arrival) {
+    if let Some(account) = arrival.account.filter(|_| arrival.credited.is_ok()) {
+        Shares(store).add(account, arrival.deposit, arrival.output, arrival.ahead);
+        note_if_uncredited(store, account, arrival.deposit);
+    }
+}
+
+/// Release 0.1.0 kept no shares.
+pub(super) fn note_all_shares(store: &dyn Store) {
+    let rows = |table| store::rows_from(store, table, Vec::new()).map(|(_, row)| row);
+    rows(ARRIVALS.name()).flat_map(|row| borsh::from_slice(&row)).for_each(|it| note_share(store, &it));
+    for Payment { announcement, .. } in rows(PAYMENTS.name()).flat_map(|row| borsh::from_slice(&row)) {
+        note_if_uncredited(store, announcement.deposit.account, announcement.deposit.outpoint);
+    }
 }
 
 /// The greatest key below this one.

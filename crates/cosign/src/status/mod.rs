@@ -3,4 +3,5 @@
 pub(crate) mod addresses;
 pub(crate) mod deposits;
 pub(crate) mod diagnosis;
+pub(crate) mod feed;
 pub(crate) mod recycle;

@@ -41,7 +41,7 @@ pub(crate) fn with_a_ripe_payment() -> (Bench, Deposit) {
 
 /// Two payments of one account are forwarded together and saved. A deep reorg then replaces the first, and the rewind is sealed.
 /// It returns each with what it had brought its account.
-fn with_an_undone_forward() -> (Bench, [(Deposit, Sats); 2]) {
+pub(crate) fn with_an_undone_forward() -> (Bench, [(Deposit, Sats); 2]) {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let fork = bench.ledger.height();
     let first = pay(&mut bench, 0, 1, 400_000, LIMIT);

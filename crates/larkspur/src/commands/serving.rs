@@ -13,7 +13,7 @@ use super::scenario::Nodes;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// What to measure [default: everything].
+    /// What to measure [default: everything but `customers` and `burst`].
     parts: Vec<Part>,
     #[command(flatten)]
     program: Nodes,
@@ -35,6 +35,12 @@ pub(crate) struct Args {
     /// How many accounts open a stream.
     #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = value_parser!(u16).range(1..))]
     streams: u16,
+    /// How many customers an exchange has.
+    #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = value_parser!(u32).range(1..=3_000_000))]
+    customers: u32,
+    /// How many deposits they make at once.
+    #[arg(long, value_name = "N", default_value_t = 20_000, value_parser = value_parser!(u32).range(1..=200_000))]
+    deposits: u32,
     /// For how long each rate is measured.
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = value_parser!(u64).range(1..=3_600))]
     seconds: u64,
@@ -56,6 +62,10 @@ enum Part {
     Seals,
     /// What nodes spend when idle, with an eager reader at each, and with full mempools.
     Network,
+    /// An exchange's addresses for all its customers, under a paid watch.
+    Customers,
+    /// A burst of its customers' deposits, through two wipes of its node.
+    Burst,
 }
 
 impl From<Part> for serving::Part {
@@ -68,6 +78,8 @@ impl From<Part> for serving::Part {
             Part::Payroll => Self::Payroll,
             Part::Seals => Self::Seals,
             Part::Network => Self::Network,
+            Part::Customers => Self::Customers,
+            Part::Burst => Self::Burst,
         }
     }
 }
@@ -84,11 +96,15 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         cores: cores::set_aside(args.cores.into())?,
         connections: args.connections.into(),
         streams: args.streams.into(),
+        customers: args.customers,
+        deposits: args.deposits,
         duration: Duration::from_secs(args.seconds),
         derivation: Derivation::SHARED,
     };
     let runtime = tokio::runtime::Runtime::new()?;
-    for &part in if args.parts.is_empty() { Part::value_variants() } else { &args.parts } {
+    let usual =
+        Part::value_variants().iter().copied().filter(|it| !matches!(it, Part::Customers | Part::Burst));
+    for part in if args.parts.is_empty() { usual.collect() } else { args.parts } {
         let figures = runtime.block_on(serving::measure(part.into(), &trial));
         scratch.disable_cleanup(figures.is_err());
         for (name, value) in figures.with_context(|| format!("the logs are in {}", trial.dir.display()))? {

@@ -1,10 +1,12 @@
 //! One account that takes deposits for many customers.
 
-use api::{DepositAddress, DepositCause, DepositState};
-use primitives::Sats;
+use api::{DepositAddress, DepositCause, DepositState, FeedEntryKind, FeedQuery};
+use futures::StreamExt;
+use primitives::{Sats, SecretKey};
 use serde_json::from_value;
 
 use crate::deposits::{address, pay, reaches, with_basalt_paused};
+use crate::http::answer;
 use crate::network::{Network, RECIPIENT, until};
 
 const COIN: Sats = Sats(1_000_000);
@@ -81,4 +83,84 @@ async fn a_customers_address_that_was_derived_offline_is_found_by_its_number() {
         network.output(command).await.1.contains(&format!("of customer 42 at {forgotten}:0 is sent back"))
     };
     assert_eq!([scan("43-50").await, scan("42-50").await], [false, true]);
+}
+
+#[tokio::test]
+async fn addresses_that_the_wallet_derives_under_a_paid_watch_show_in_one_feed_at_every_node() {
+    let network = with_basalt_paused().await;
+    let ([first, second], account) =
+        (["device-2", "producer-3"].map(|it| network.client(it)), network.key("wallet"));
+    network.run(&["wallet", "watch", "1-3000", "--wait"]).await.unwrap();
+    let list = async |more: &[&str]| {
+        network.output(network.command(&[&["wallet", "addresses", "1-3000"], more].concat())).await
+    };
+    let listed = until("they are watched", async || {
+        Some(list(&[]).await).filter(|it| it.0 && !it.1.contains("warning"))
+    })
+    .await
+    .1;
+    let script_of = |list: &str, customer: &str| {
+        api::script_of(list.lines().find_map(|it| it.strip_prefix(customer)?.strip_prefix(',')).unwrap())
+            .unwrap()
+    };
+    let (one, last) = (script_of(&listed, "1"), script_of(&list(&["--without-node"]).await.1, "3000"));
+    let txid = pay(&network, &[(&one, COIN), (&last, COIN), (&last, Sats(400))]).await;
+    network.basalt().resume().await.unwrap();
+
+    let query = FeedQuery { limit: Some(1), ..FeedQuery::default() };
+    let page = until("one is saved", async || {
+        first.deposit_feed(account, query).await.ok().filter(|it| !it.items.is_empty())
+    })
+    .await;
+    let query = FeedQuery { cursor: Some(page.cursor), ..FeedQuery::default() };
+    let rest = until("both are", async || {
+        second.deposit_feed(account, query).await.ok().filter(|it| !it.items.is_empty())
+    })
+    .await;
+
+    let mut saved = Vec::from_iter(
+        page.items.iter().chain(&rest.items).map(|it| (it.vout, it.txid, it.customer, it.paid, it.kind)),
+    );
+    saved.sort_by_key(|it| it.0);
+    assert_eq!(
+        saved,
+        [(0, 1), (1, 3_000)].map(|(vout, it)| (vout, txid, Some(it), Some(COIN), FeedEntryKind::Saved))
+    );
+    let pending =
+        Vec::from_iter(rest.pending.into_iter().map(|it| (it.vout, it.customer, it.problem.unwrap().cause)));
+    assert_eq!(pending, [(2, Some(3_000), DepositCause::TooSmall)]);
+    let query = FeedQuery { cursor: Some("999999-0-0".parse().unwrap()), ..query };
+    let refusal = answer(async || first.deposit_feed(account, query).await).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(api::ErrorCode::Malformed));
+}
+
+#[tokio::test]
+async fn a_sponsor_buys_watches_that_are_crowded_out_and_no_new_disk_renews_its_budget() {
+    let mut network = with_basalt_paused().await;
+    let (node, sponsor) = (api::Client::new(network.operator_url("producer-3")), network.key("wallet"));
+    let price = node.genesis().await.unwrap().params.transfer_fee + Sats(1);
+    network.configure("producer-3", |config| {
+        (config.keys.sponsor, config.api.sponsor_sats_per_day) = (Some("wallet.key".into()), 4 * price.0 - 1);
+    });
+    let state = async || answer(async || node.account(sponsor).await).await.unwrap();
+    let before = state().await.latest.balance;
+
+    for round in 0..2 {
+        network.kill("producer-3");
+        std::fs::remove_dir_all(network.path("producer-3")).unwrap();
+        network.write("producer-3.log", "");
+        network.start("producer-3");
+        let is_spent = || network.read("producer-3.log").contains("today's budget");
+        let accounts = (0_u32..)
+            .take_while(|it| it % 64 > 0 || !is_spent())
+            .map(|it| SecretKey::from_seed(format!("{round}/{it}").as_bytes()).key());
+        let crowd = futures::stream::iter(accounts)
+            .for_each_concurrent(32, async |it| _ = address(&node, it, None).await);
+        tokio::time::timeout(crate::network::TIMEOUT, crowd).await.unwrap();
+
+        let after =
+            until("all are saved", async || Some(state().await).filter(|it| it.next_nonce == it.saved.nonce))
+                .await;
+        assert_eq!(after.saved.balance + price.saturating_mul(3), before);
+    }
 }

@@ -102,6 +102,10 @@ async fn a_deposit_to_an_address_from_before_is_credited_and_no_earlier_payment_
         let now = network.until(node, &format!("deposits/{}", text(&too_small)), |_| true).await;
         assert_eq!((&now[0]["state"], &now[0]["paid"]), (&json!("received"), &json!(600)), "{node}");
     }
+
+    let is_listed = |it: &Value| it["txid"] == credited["txid"] && it["paid"] == credited["paid"];
+    let feed = format!("accounts/{}/deposit-feed", text(&credited["account"]));
+    network.until("follower", &feed, |it| it["items"].as_array().unwrap().iter().any(is_listed)).await;
 }
 
 /// Only the stores of the release knew them. The follower starts with an empty disk.

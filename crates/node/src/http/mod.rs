@@ -16,12 +16,14 @@ mod monitor;
 mod monotonic_reads;
 mod parameters;
 mod routes;
+mod sponsor;
 mod stream_position;
 mod view;
 
 use std::sync::Arc;
 
 use axum::{Router, middleware};
+use primitives::{Sats, SecretKey};
 use store::SharedStore;
 use tokio::net::TcpListener;
 
@@ -31,6 +33,7 @@ pub use self::index::Index;
 use self::limits::ClientRateLimits;
 pub(crate) use self::listener::listen;
 use self::monitor::Monitor;
+use self::sponsor::Sponsor;
 use crate::{Handle, config};
 use p2p::connection_limiter::ConnectionLimiter;
 
@@ -50,11 +53,13 @@ pub(crate) async fn serve(
     operator_hosts: Vec<String>,
     cookie: Cookie,
     store: SharedStore,
+    sponsor: Option<SecretKey>,
 ) {
     let testing = node.testing;
     let rates = Arc::new(ClientRateLimits::new((!testing).then_some(config.calls_per_second)));
     let (index, monitor) = (config.index.then(|| Index::new(store)), Arc::new(Monitor::new(node.genesis())));
-    let app = App { port: Port::Public, index, monitor, genesis_json: Arc::default(), node };
+    let sponsor = sponsor.map(|secret| Sponsor::new(secret, Sats(config.sponsor_sats_per_day)));
+    let app = App { port: Port::Public, index, sponsor, monitor, genesis_json: Arc::default(), node };
     let public = cors::allow(router(app.clone(), cookie.clone(), rates.clone()), config.cors_origins);
 
     let node = Handle { calls: Handle::call_limit(), ..app.node.clone() };
@@ -66,6 +71,7 @@ pub(crate) async fn serve(
         listener::accept(listeners.operator, operator, ConnectionLimiter::new(limits::OPERATOR_LIMITS)),
         app.monitor.watch(&app.node),
         futures::future::OptionFuture::from(app.index.as_ref().map(|index| index.follow(&app.node))),
+        futures::future::OptionFuture::from(app.sponsor.clone().map(|sponsor| sponsor.run(&app.node))),
         rates.prune_idle()
     );
 }

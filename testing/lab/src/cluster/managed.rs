@@ -95,6 +95,7 @@ impl ManagedNode {
             identity: key_file("identity.key", vec![keyring.identity(id)])?.remove(0),
             signing: key_file(SIGNING_FILE, signing)?,
             rig_owners: key_file("rigs.key", owners)?,
+            sponsor: None,
         };
         let config = Config {
             genesis: PathBuf::from("..").join(GENESIS_FILE),

@@ -1,11 +1,14 @@
 //! A benchmark of how many users one node serves, and of what they cost the network. It checks every answer.
 //!
 //! Each [`Part`] starts a network of its own, so that none inherits another's mempool or peak memory. The clients use only
-//! what the first release has documented, unless they can do without, so they can measure any build.
+//! what the first release has documented, unless they can do without, so they can measure any build. Only the parts about an exchange need a
+//! newer one.
 
 mod answers;
+mod burst;
 mod connection;
 mod costs;
+mod customers;
 mod flood;
 mod reads;
 mod seals;
@@ -28,6 +31,8 @@ pub async fn measure(part: Part, trial: &Trial) -> anyhow::Result<Figures> {
         Part::Batches => submissions::measure(&mut stage, Some(api::MAX_PAGE)).await,
         Part::Payroll => submissions::measure_payroll(&mut stage).await,
         Part::Seals => seals::measure(&mut stage).await,
+        Part::Customers => customers::measure(&mut stage).await,
+        Part::Burst => burst::measure(&mut stage).await,
         Part::Network => costs::measure(&mut stage).await,
     }?;
     stage.end()

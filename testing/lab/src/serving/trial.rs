@@ -25,6 +25,10 @@ pub enum Part {
     Seals,
     /// What nodes spend when idle, with an eager reader at each, and with full mempools.
     Network,
+    /// An exchange's addresses for all its customers, under a paid watch.
+    Customers,
+    /// A burst of its customers' deposits, through two wipes of its node.
+    Burst,
 }
 
 impl Part {
@@ -33,7 +37,8 @@ impl Part {
         match self {
             Self::Reads | Self::Submissions | Self::Batches | Self::Network => 1,
             Self::Payroll => 10,
-            Self::Streams | Self::Seals => 25,
+            Self::Streams | Self::Seals | Self::Customers => 25,
+            Self::Burst => 50,
         }
     }
 
@@ -63,6 +68,10 @@ pub struct Trial {
     pub connections: usize,
     /// How many accounts open a stream.
     pub streams: usize,
+    /// How many customers an exchange has.
+    pub customers: u32,
+    /// How many deposits they make at once.
+    pub deposits: u32,
     /// How long each rate is measured.
     pub duration: Duration,
     /// How the nodes derive addresses.

@@ -32,6 +32,8 @@ pub(super) struct Consent {
 pub(super) enum Payee<'a> {
     Address(&'a Script),
     Account(Key),
+    /// It gets the price of a watch.
+    Reserve,
     /// A cancellation or an advertisement pays only its fee.
     Nobody,
 }
@@ -65,6 +67,7 @@ impl<'a> Payee<'a> {
         match self {
             Self::Address(script) => Some(api::address_of(script).unwrap_or_else(|| script.to_hex_string())),
             Self::Account(key) => Some(Bech32Key(key).to_string()),
+            Self::Reserve => Some("the network's reserve".into()),
             Self::Nobody => None,
         }
     }
@@ -97,7 +100,7 @@ impl<'a> Payee<'a> {
             Self::Account(key) if !key.is_valid() => {
                 Err(advise("nobody can hold that key", "Check the recipient's account."))
             }
-            Self::Account(_) => Ok(Sats(1)),
+            Self::Account(_) | Self::Reserve => Ok(Sats(1)),
             Self::Nobody => Ok(Sats::ZERO),
         }
     }

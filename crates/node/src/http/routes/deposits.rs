@@ -45,7 +45,13 @@ pub(super) async fn deposit_address(
     let (vault, terms, mut address) = chosen.await??;
     if !address.copied {
         quota.spend_on(ADDRESS_COST)?;
-        address.watched = app.mutate(move |replica, _| replica.watch_deposit_address(&vault, terms)).await?;
+        let sponsor = app.sponsor.clone();
+        let watched = app.mutate(move |replica, _| {
+            sponsor
+                .inspect(|it| it.note(chain::Watch::of(vault.epoch(), terms), replica.chain().tip().height));
+            replica.watch_deposit_address(&vault, terms)
+        });
+        address.watched = watched.await?;
     }
     Ok(Json(address))
 }
@@ -149,7 +155,7 @@ fn addresses_of(payments: &[(Vault, Announcement)]) -> BTreeMap<(Epoch, AddressT
     payments.iter().map(|(vault, it)| ((it.epoch, it.deposit.terms()), vault)).collect()
 }
 
-fn check_account(account: Key) -> Result<()> {
+pub(super) fn check_account(account: Key) -> Result<()> {
     if account.is_valid() { Ok(()) } else { Err(chain::RequestError::RecipientIsNoKey.into()) }
 }
 

@@ -1,11 +1,13 @@
 //! The routes. Each is declared once, and the OpenAPI document is made from those declarations.
 
 mod blocks;
+mod customers;
 mod dashboard;
 mod deposits;
 mod events;
 #[cfg(feature = "faults")]
 mod faults;
+mod feed;
 mod metrics;
 mod money;
 mod operator;
@@ -52,6 +54,8 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
         .routes(routes!(deposits::account_deposits))
         .routes(routes!(deposits::deposits))
         .routes(routes!(deposits::announce))
+        .routes(routes!(customers::deposit_addresses))
+        .routes(routes!(feed::deposit_feed))
         .routes(routes!(money::coins))
         .routes(routes!(signers::committees))
         .routes(routes!(signers::election))
@@ -73,6 +77,8 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
         .routes(routes!(money::account))
         .routes(routes!(deposits::deposit_address))
         .routes(routes!(deposits::deposit_memo))
+        .routes(routes!(customers::watch_price))
+        .routes(routes!(feed::deposit_feed_stream))
         .routes(routes!(money::quote))
         .routes(routes!(money::vault))
         .routes(routes!(signers::signers));

@@ -49,14 +49,16 @@ impl View<'_> {
             Some(_) => self.forwarding(query.epoch)?.pop(),
             None => self.or_hurry(self.custody.home()).cloned(),
         };
-        let suggested = self.custody.forward_fees(self.chain).and_then(|fees| {
-            let mut limits = api::usual_fee_limits();
-            limits.clone().find(|&limit| limit >= fees.suggested_limit).or(limits.next_back())
-        });
+        let suggested = || {
+            self.custody.forward_fees(self.chain).and_then(|fees| {
+                let mut limits = api::usual_fee_limits();
+                limits.clone().find(|&limit| limit >= fees.suggested_limit).or(limits.next_back())
+            })
+        };
         let DepositAddressQuery { max_fee, customer, .. } = query;
         let fixed = customer.filter(|&it| it != OWN_NUMBER).map(|_| CUSTOMER_FEE_LIMIT);
         let terms =
-            max_fee.or(fixed).or(suggested).map(|max_fee| AddressTerms { account, max_fee, customer });
+            max_fee.or(fixed).or_else(suggested).map(|max_fee| AddressTerms { account, max_fee, customer });
         vault.zip(terms).ok_or_else(HttpError::no_address)
     }
 
@@ -90,7 +92,7 @@ impl View<'_> {
     /// last one may still wait for their seal.
     ///
     /// The time counts from the tip's slot. After an outage that lies far back, and miners can still draw the tickets since then.
-    fn forwards_for_seconds(&self, epoch: Epoch) -> u64 {
+    pub(super) fn forwards_for_seconds(&self, epoch: Epoch) -> u64 {
         let seated = self.chain.offices().iter().rev().take_while(|office| office.epoch() > epoch).count();
         let waiting = usize::from(self.chain.voters().epoch() > self.chain.office().epoch());
         let epochs = (FORWARDING_SETS - 1).saturating_sub(seated + waiting + SPARE_EPOCHS);

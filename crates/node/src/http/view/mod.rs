@@ -2,11 +2,13 @@
 
 mod account_requests;
 mod blocks;
+mod customers;
 mod delay;
 mod deposit_address;
 mod deposit_delay;
 mod deposits;
 mod federation;
+mod feed;
 mod money;
 mod queue;
 mod recovery;

@@ -134,7 +134,7 @@ impl Wallet {
             let kind = match Payee::of(&payment.action) {
                 Payee::Address(script) => (script.len(), None),
                 Payee::Account(key) => (0, Some(key)),
-                Payee::Nobody => (0, None),
+                Payee::Reserve | Payee::Nobody => (0, None),
             };
             let (fee, market_fee, offer) = match prices.entry(kind) {
                 Entry::Occupied(known) => *known.get(),

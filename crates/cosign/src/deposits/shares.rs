@@ -1,0 +1,72 @@
+//! Which of an account's deposits share each credit, and which have no sealed credit yet.
+
+use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, Txid};
+use primitives::{Height, Key, Sats};
+use store::{Store, Table, TableKey};
+
+/// The deposits in each output to the vault, by what the account's earlier ones bring to it. That is the order of a forward's inputs.
+const SHARES: Table<(Part, (u64, Output)), ()> = Table::new("deposits/shares");
+/// The block that first credited an account for an output to the vault. After a deep reorg, another may do it again.
+const CREDITED_IN: Table<Part, Height> = Table::new("deposits/credited-in");
+/// On any branch of Basalt. A deposit that is reclaimed or stolen keeps its row, since a reorg can undo that.
+const UNCREDITED: Table<Part, ()> = Table::new("deposits/uncredited");
+
+type Output = ([u8; 32], [u8; 4]);
+/// An account's part of an output.
+type Part = ([u8; 32], Output);
+
+fn key_of(OutPoint { txid, vout }: OutPoint) -> Output {
+    (txid.to_byte_array(), vout.to_be_bytes())
+}
+
+fn output_at_end((key, _): (Vec<u8>, Vec<u8>)) -> Option<OutPoint> {
+    let (rest, vout) = key.split_last_chunk()?;
+    Some(OutPoint::new(Txid::from_byte_array(*rest.last_chunk()?), u32::from_be_bytes(*vout)))
+}
+
+pub(crate) struct Shares<'a>(pub(super) &'a dyn Store);
+
+impl<'a> Shares<'a> {
+    /// Notes a deposit for which no credit is sealed.
+    pub(super) fn add_uncredited(&self, account: Key, deposit: OutPoint) {
+        UNCREDITED.put(self.0, &(account.0, key_of(deposit)), &());
+    }
+
+    /// Notes a deposit that has reached the vault in `output`, behind others of the same account that bring `ahead`.
+    pub(super) fn add(&self, account: Key, deposit: OutPoint, output: OutPoint, ahead: Sats) {
+        SHARES.put(self.0, &((account.0, key_of(output)), (ahead.0, key_of(deposit))), &());
+    }
+
+    /// Notes a sealed credit, and returns whether it is the first for that output.
+    pub(super) fn credit(&self, account: Key, output: OutPoint, height: Height) -> bool {
+        if self.credited_in(account, output).is_some() {
+            return false;
+        }
+        CREDITED_IN.put(self.0, &(account.0, key_of(output)), &height);
+        self.of(account, output).for_each(|deposit| UNCREDITED.remove(self.0, &(account.0, key_of(deposit))));
+        true
+    }
+
+    pub(crate) fn credited_in(&self, account: Key, output: OutPoint) -> Option<Height> {
+        CREDITED_IN.get(self.0, &(account.0, key_of(output)))
+    }
+
+    /// The deposits of `account` that `output` has brought to the vault.
+    pub(crate) fn of(&self, account: Key, output: OutPoint) -> impl Iterator<Item = OutPoint> + use<'a> {
+        let part = (account.0, key_of(output)).to_key_bytes();
+        let rows = store::rows_from(self.0, SHARES.name(), part.clone());
+        rows.take_while(move |(key, _)| key.starts_with(&part)).filter_map(output_at_end)
+    }
+
+    /// An account's deposits that have no sealed credit, starting with `from`.
+    pub(crate) fn uncredited(
+        &self,
+        account: Key,
+        from: Option<OutPoint>,
+    ) -> impl Iterator<Item = OutPoint> + use<'a> {
+        let from = (account.0, from.map(key_of).unwrap_or_default()).to_key_bytes();
+        let rows = store::rows_from(self.0, UNCREDITED.name(), from);
+        rows.take_while(move |(key, _)| key.starts_with(&account.0)).filter_map(output_at_end)
+    }
+}

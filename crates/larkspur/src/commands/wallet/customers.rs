@@ -1,0 +1,146 @@
+//! The addresses of an account's customers, and buying a watch for them. They are derived here, so no node has a say in whose they are.
+
+use std::io::{self, BufWriter, Write};
+
+use api::{AddressBatch, AddressBatchQuery, CustomerAddress, WatchPrice, WatchPriceQuery};
+use chain::{Action, Watch};
+use primitives::{Bech32Key, Epoch, Key, Sats};
+use rayon::prelude::*;
+use vault::CUSTOMER_FEE_LIMIT;
+
+use super::address_book::{AddressBook, Entry};
+use super::deposit::{not_genuine, usual_limit};
+use super::order::{Options, Order};
+use super::span::{MAX_ADDRESSES, Span};
+use super::{Wallet, names, with_retries};
+use crate::amount::Amount;
+use crate::output::{advise, roughly};
+
+/// How many addresses are derived before any is printed.
+const AT_ONCE: u32 = 4_096;
+
+/// Some customers' addresses at one signer set.
+#[derive(clap::Args)]
+struct Customers {
+    /// Their numbers, such as 1-5000. Number 0 is the account's own.
+    #[arg(value_name = "FIRST-LAST")]
+    numbers: Span,
+    /// The signer set [default: the one that holds the vault].
+    #[arg(long, value_name = "N")]
+    epoch: Option<u32>,
+    /// The fee limit that their addresses state, rounded down to a power of two [default: 32768sat].
+    #[arg(long, value_name = "AMOUNT")]
+    max_fee: Option<Amount>,
+}
+
+impl Customers {
+    fn max_fee(&self) -> Result<Sats, api::Error> {
+        self.max_fee.map_or(Ok(CUSTOMER_FEE_LIMIT), usual_limit)
+    }
+}
+
+#[derive(clap::Args)]
+pub(super) struct WatchArgs {
+    #[command(flatten)]
+    of: Customers,
+    /// Pay for another account's customers.
+    #[arg(long = "for", value_name = "ACCOUNT", value_parser = names::account)]
+    owner: Option<Bech32Key>,
+    #[command(flatten)]
+    pub(super) options: Options,
+}
+
+#[derive(clap::Args)]
+pub(super) struct AddressesArgs {
+    #[command(flatten)]
+    of: Customers,
+    /// Ask no node, and use the signer set of the last address that is noted beside the key file.
+    // It serves a machine with no network; there is no gain to measure. It is off because that set may have stopped forwarding.
+    // Use it only with a fresh copy of that file. See journal/customer-numbers.md.
+    #[arg(long, conflicts_with = "epoch")]
+    pub(super) without_node: bool,
+}
+
+impl Wallet {
+    pub(super) async fn watch(&self, WatchArgs { of, owner, options }: WatchArgs) -> anyhow::Result<()> {
+        let (account, max_fee) = (owner.map_or(self.secret()?.key(), |it| it.0), of.max_fee()?);
+        let query = WatchPriceQuery { addresses: of.numbers.count(), epoch: of.epoch.map(Epoch) };
+        let WatchPrice { epoch, fee, .. } = with_retries(async || self.node.watch_price(query).await).await?;
+        eprintln!(
+            "  watching the addresses that `larkspur wallet addresses {} --epoch {}` lists",
+            of.numbers, epoch.0
+        );
+        let watch = Watch { epoch, account, max_fee, customers: Some(of.numbers.numbers().into()) };
+        self.send(Order::plain(Action::Watch { watch, fee }, options)).await
+    }
+
+    /// Prints one line for each customer: CSV for people, or JSON.
+    pub(super) async fn addresses(
+        &self,
+        AddressesArgs { of, without_node }: AddressesArgs,
+    ) -> anyhow::Result<()> {
+        if of.numbers.count() > MAX_ADDRESSES {
+            let problem = format!("one command derives at most {MAX_ADDRESSES} addresses");
+            return Err(advise(problem, "Give a shorter range.").into());
+        }
+        let (account, max_fee, book) = (self.owner()?, of.max_fee()?, AddressBook::new(&self.key_file));
+        let set = if without_node {
+            eprintln!(
+                "warning: without a node, nothing shows that these addresses are still forwarded, or watched."
+            );
+            book.read()?
+                .pop()
+                .ok_or_else(|| advise("this wallet has noted no deposit address", "Use a node."))?
+        } else {
+            self.checked_set(account, &of).await?
+        };
+        let addresses = set.addresses().ok_or_else(not_genuine)?;
+        book.add(&Entry { max_fee, customers: Some(of.numbers), ..set })?;
+
+        let mut out = BufWriter::new(io::stdout().lock());
+        if !self.output.json {
+            writeln!(out, "customer,address")?;
+        }
+        for first in of.numbers.numbers().step_by(AT_ONCE as usize) {
+            let numbers = (first..=first.saturating_add(AT_ONCE - 1).min(of.numbers.last)).into_par_iter();
+            let derive = |customer| CustomerAddress::derive(&addresses, account, max_fee, customer);
+            for it in numbers.map(derive).collect::<Vec<_>>() {
+                if self.output.json {
+                    writeln!(out, "{}", serde_json::to_string(&it)?)?;
+                } else {
+                    writeln!(out, "{},{}", it.customer, it.address)?;
+                }
+            }
+        }
+        Ok(out.flush()?)
+    }
+
+    /// What the node says that the addresses are derived from, once the set's own address has been found to follow from that.
+    async fn checked_set(&self, account: Key, of: &Customers) -> anyhow::Result<Entry> {
+        let (numbers @ Span { first, last }, max_fee) = (of.numbers, of.max_fee()?);
+        let query = AddressBatchQuery {
+            first,
+            last,
+            limit: Some(1),
+            epoch: of.epoch.map(Epoch),
+            max_fee: Some(max_fee),
+        };
+        let AddressBatch { epoch, good_for_seconds, watched, internal_key, merkle_root, .. } =
+            with_retries(async || self.node.deposit_addresses(account, query).await).await?;
+        let set = Entry { internal_key, merkle_root, max_fee, customers: None };
+        if set.vault() != Some(self.vault_of(query.epoch.unwrap_or(epoch)).await?) {
+            return Err(not_genuine().into());
+        }
+        eprintln!(
+            "These addresses belong to {epoch}, and are good for the next {}.",
+            roughly(good_for_seconds as f64)
+        );
+        if !watched {
+            eprintln!(
+                "warning: the node does not watch them all yet. Unless you have done so, run `larkspur wallet watch {numbers} --epoch {} --max-fee {}sat`.",
+                epoch.0, max_fee.0
+            );
+        }
+        Ok(set)
+    }
+}

@@ -1,0 +1,45 @@
+//! The deposit addresses of many customers at once, and the price of having them watched.
+
+use api::{
+    AddressBatch, AddressBatchQuery, CustomerAddress, ErrorCode, MAX_PAGE, WatchPrice, WatchPriceQuery,
+};
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use primitives::Bech32Key;
+
+use super::deposits::check_account;
+use crate::http::App;
+use crate::http::error::{HttpError, Result};
+use crate::http::limits::ClientQuota;
+
+/// The deposit addresses of up to 1,000 consecutive customers.
+///
+/// It only derives them. Nodes look for payments to them once a watch for those customers and that epoch has been bought.
+#[utoipa::path(get, path = "/accounts/{key}/deposit-addresses", tag = "deposits", params(("key" = String, Path), AddressBatchQuery), responses((status = OK, body = AddressBatch)))]
+pub(super) async fn deposit_addresses(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Path(Bech32Key(account)): Path<Bech32Key>,
+    Query(query): Query<AddressBatchQuery>,
+) -> Result<Json<AddressBatch>> {
+    check_account(account)?;
+    let (numbers, limit) = (query.first..=query.last, query.limit.unwrap_or(MAX_PAGE).clamp(1, MAX_PAGE));
+    if numbers.is_empty() {
+        return Err(HttpError::new(ErrorCode::Malformed, "`last` is below `first`"));
+    }
+    let (next, numbers) = (numbers.clone().nth(limit), numbers.take(limit));
+    quota.spend_on(numbers.clone().count())?;
+    let (set, batch) = app.read(move |view| view.empty_batch(account, query)).await??;
+    let derive = move |customer| CustomerAddress::derive(&set, account, batch.max_fee, customer);
+    let addresses = tokio::task::spawn_blocking(move || numbers.map(derive).collect());
+    Ok(Json(AddressBatch { addresses: addresses.await.map_err(|_| crate::Stopped)?, next, ..batch }))
+}
+
+/// What it costs to have every node watch so many addresses of one signer set.
+#[utoipa::path(get, path = "/watch-price", tag = "deposits", params(WatchPriceQuery), responses((status = OK, body = WatchPrice)))]
+pub(super) async fn watch_price(
+    State(app): State<App>,
+    Query(query): Query<WatchPriceQuery>,
+) -> Result<Json<WatchPrice>> {
+    app.read(move |view| view.watch_price(query)).await?.map(Json)
+}
