@@ -32,3 +32,5 @@ The outbox returned whichever version of a request offered the highest fee. With
 
 `crates/larkspur/tests/upgrade/wallets.rs` runs the same commands again on five wallets that the release wrote: with requests that are open, cancelled and recorded, and one whose request arrives after another machine has paid its reference.
 It then counts the payments in Basalt's blocks.
+
+We also ran the original fault on nine real nodes: 2,000 requests wait behind nonce 0, the node restarts, and a restored wallet pays one of their references. The node had forgotten the first try in all ten runs, and each paid once.

@@ -55,6 +55,10 @@ impl Process {
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
     }
 
+    pub(crate) fn has_ended(&mut self) -> bool {
+        self.0.try_wait().unwrap().is_some()
+    }
+
     pub(crate) async fn succeeds(&mut self) -> bool {
         until("a command ends", async || self.0.try_wait().unwrap()).await.success()
     }
@@ -65,6 +69,14 @@ impl Drop for Process {
         self.0.kill().ok();
         self.0.wait().ok();
     }
+}
+
+/// How soon a network's elections, deadlines and Basalt blocks come.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    pub(crate) epoch_blocks: u64,
+    pub(crate) emergency_delay: u32,
+    pub(crate) basalt_block_ms: u64,
 }
 
 pub(crate) struct Network {
@@ -89,6 +101,11 @@ impl Network {
 
     /// The files of a network, with only its Basalt running.
     pub(crate) async fn founded() -> Self {
+        Self::founded_at(Pace { epoch_blocks: 100, emergency_delay: EMERGENCY_DELAY, basalt_block_ms: 500 })
+            .await
+    }
+
+    pub(crate) async fn founded_at(pace: Pace) -> Self {
         let api_ports = NODES.map(|node| (node, free_port())).into();
         let mut network = Self {
             processes: BTreeMap::new(),
@@ -98,13 +115,13 @@ impl Network {
             api_ports,
             operator_ports: NODES.map(|node| (node, free_port())).into(),
         };
-        let keys = network.write_genesis().await;
+        let keys = network.write_genesis(pace).await;
         network.write_configs(&keys).await;
 
         let mut basalt: basalt::server::Config = toml::from_str(&network.read("basalt.toml")).unwrap();
         basalt.listen.set_port(network.basalt_port);
         basalt.p2p_listen = Some(network.basalt_p2p);
-        (basalt.credential, basalt.block_interval_ms) = (CREDENTIAL.into(), Some(500));
+        (basalt.credential, basalt.block_interval_ms) = (CREDENTIAL.into(), Some(pace.basalt_block_ms));
         network.write("basalt.toml", &toml::to_string(&basalt).unwrap());
         let process = Process::start(
             &mut network.command(&["basalt", "--config", "basalt.toml"]),
@@ -117,14 +134,18 @@ impl Network {
         network
     }
 
-    async fn write_genesis(&self) -> BTreeMap<&'static str, String> {
+    async fn write_genesis(
+        &self,
+        Pace { epoch_blocks, emergency_delay, .. }: Pace,
+    ) -> BTreeMap<&'static str, String> {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis().to_string();
         let mut plan = fs::read_to_string(repository("deploy/network.toml")).unwrap().replace("<now>", &now);
-        plan =
-            plan.replace("speed = 1 ", "speed = 200 ").replace("epoch_blocks = 2880", "epoch_blocks = 100");
+        plan = plan
+            .replace("speed = 1 ", "speed = 200 ")
+            .replace("epoch_blocks = 2880", &format!("epoch_blocks = {epoch_blocks}"));
         plan = plan
             .replace("<account>", self.run(&["wallet", "new"]).await.unwrap()["account"].as_str().unwrap());
-        plan = plan.replace("delay_blocks = 4032", &format!("delay_blocks = {EMERGENCY_DELAY}"));
+        plan = plan.replace("delay_blocks = 4032", &format!("delay_blocks = {emergency_delay}"));
         plan = plan.replace("delay_seconds = 604800", "delay_seconds = 300");
         // Four devices are the fewest that survive a loss, and networks that release 0.1.0 founded have these thresholds.
         plan = plan.replace(r#", "<device-5>""#, "").replace("threshold = 3", "threshold = 2");

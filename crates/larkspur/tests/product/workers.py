@@ -8,9 +8,6 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.error import HTTPError
 
-from embit import bech32
-from embit.ec import PrivateKey
-
 sys.path.insert(0, str(Path(__file__).parents[4] / "examples"))
 import exchange
 
@@ -44,8 +41,7 @@ proxy = ThreadingHTTPServer(("127.0.0.1", 0), Proxy)
 threading.Thread(target=proxy.serve_forever, daemon=True).start()
 exchange.NODE = f"http://127.0.0.1:{proxy.server_port}"
 
-_, _, words = bech32.bech32_decode(Path("wallet.key").read_text().split("#")[0].strip())
-secret = PrivateKey(bytes(bech32.convertbits(words, 5, 8, False)))
+secret = exchange.read_key("wallet.key")
 
 
 def pay(books):

@@ -14,7 +14,7 @@ pub(super) struct Line {
     pub(super) height: Height,
     pub(super) kind: EntryKind,
     pub(super) reference: Option<String>,
-    pub(super) customer: Option<u64>,
+    pub(super) customer: Option<u32>,
     /// What was paid in, or with a minus sign what the recipient got.
     pub(super) amount: i128,
     pub(super) fee: Sats,

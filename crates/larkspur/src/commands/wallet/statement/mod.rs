@@ -1,5 +1,6 @@
 //! An account's statement for a range of saved blocks, which adds up to the satoshi.
 
+mod deposits;
 mod line;
 mod print;
 mod range;
@@ -38,7 +39,9 @@ impl Wallet {
         let closing_balance =
             history.last().map_or(Some(opening_balance), |it| it.balance).unwrap_or_default();
 
-        let mut entries = Vec::from_iter(history.into_iter().map(|entry| Line::new(account, entry)));
+        let deposits = self.deposits_between(account, first_height, last_height).await?;
+        let mut entries =
+            Vec::from_iter(history.into_iter().flat_map(|entry| deposits.split(Line::new(account, entry))));
         let mut balance = i128::from(opening_balance.0);
         for line in &mut entries {
             balance += line.change();

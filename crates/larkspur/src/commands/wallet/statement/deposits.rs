@@ -1,0 +1,54 @@
+//! The customers' deposits behind a credit. The chain credits an account once for all its payments in one forward.
+
+use std::collections::BTreeMap;
+
+use api::{FeedCursor, FeedEntry, FeedQuery, MAX_PAGE};
+use bitcoin::OutPoint;
+use primitives::{Height, Key};
+
+use super::line::Line;
+use crate::commands::wallet::{Wallet, with_retries};
+
+/// By the crediting block and the output that paid the vault, and then by the depositor's own output.
+#[derive(Default)]
+pub(super) struct Deposits(BTreeMap<(Height, OutPoint), BTreeMap<OutPoint, FeedEntry>>);
+
+impl Wallet {
+    pub(super) async fn deposits_between(
+        &self,
+        account: Key,
+        first: Height,
+        last: Height,
+    ) -> anyhow::Result<Deposits> {
+        let (mut deposits, mut cursor) =
+            (Deposits::default(), Some(FeedCursor { height: first, ..FeedCursor::default() }));
+        while cursor.is_some() {
+            let query = FeedQuery { cursor, limit: Some(MAX_PAGE), ..FeedQuery::default() };
+            let page = with_retries(async || self.node.deposit_feed(account, query).await).await?;
+            // An entry that names the customer replaces an earlier one that could not.
+            for entry in page.items {
+                let of_credit = deposits.0.entry((entry.height, entry.vault_output)).or_default();
+                of_credit.insert(OutPoint::new(entry.txid, entry.vout), entry);
+            }
+            cursor = Some(page.cursor).filter(|it| page.more && it.height <= last);
+        }
+        Ok(deposits)
+    }
+}
+
+impl Deposits {
+    /// A line for each deposit of a credit. It stays whole if they do not add up to it, as when a deep reorg has had it made again.
+    pub(super) fn split(&self, credit: Line) -> Vec<Line> {
+        let deposits = credit.output.and_then(|output| self.0.get(&(credit.height, output)));
+        let lines = Vec::from_iter(deposits.into_iter().flatten().map(|(&output, it)| Line {
+            output: Some(output),
+            customer: it.customer,
+            amount: it.paid.unwrap_or(it.amount).0.into(),
+            fee: it.fee.unwrap_or_default(),
+            repaid: it.repaid,
+            ..credit.clone()
+        }));
+        let adds_up = !lines.is_empty() && lines.iter().map(Line::change).sum::<i128>() == credit.change();
+        if adds_up { lines } else { vec![credit] }
+    }
+}
