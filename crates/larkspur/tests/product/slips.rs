@@ -141,3 +141,14 @@ async fn a_node_that_cannot_find_an_announced_transaction_asks_for_the_output() 
     let sure = network.run(&["wallet", "announce", &format!("{txid}:250")]).await.unwrap_err();
     assert!(sure.code == ErrorCode::NotFound && sure.message.contains("no unspent payment"), "{sure:?}");
 }
+
+#[test]
+fn an_empty_key_file_is_not_taken_for_a_list_of_no_keys() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let run = std::process::Command::new(env!("CARGO_BIN_EXE_larkspur"))
+        .arg("pubkey")
+        .arg(file.path())
+        .output()
+        .unwrap();
+    assert!(!run.status.success() && String::from_utf8(run.stderr).unwrap().contains("holds no key"));
+}
