@@ -64,6 +64,10 @@ struct Metered {
 }
 
 impl Store for Metered {
+    fn snapshot(&self) -> store::SharedStore {
+        self.inner.snapshot()
+    }
+
     fn get(&self, table: &'static str, key: &[u8]) -> Option<Vec<u8>> {
         self.inner.get(table, key)
     }

@@ -99,16 +99,25 @@ impl Handle {
     pub(crate) async fn read<T: Send + 'static>(
         &self,
         priority: Priority,
-        mut read: Read<T>,
+        read: Read<T>,
+    ) -> Result<Answer<T>, Stopped> {
+        self.finish(priority, self.call_at(priority, |replica, now| read.advance(replica, now)).await?).await
+    }
+
+    /// The same, for a read that a [`call`](Self::call) has begun.
+    pub(crate) async fn finish<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        mut progress: Progress<T>,
     ) -> Result<Answer<T>, Stopped> {
         loop {
-            match self.call_at(priority, |replica, now| read.advance(replica, now)).await? {
+            match progress {
                 Progress::Done(answer) => return Ok(answer),
                 Progress::Waits(rest, awaited) => {
                     let mut confirmed = self.confirmed.subscribe();
                     let outcome = confirmed.wait_for(|&so_far| awaited.outcome(so_far).is_some());
                     _ = tokio::time::timeout(self.clock.until(awaited.until), outcome).await;
-                    read = rest;
+                    progress = self.call_at(priority, |replica, now| rest.advance(replica, now)).await?;
                 }
             }
         }

@@ -3,20 +3,21 @@
 //! No block holds a cancelled request, and its id does not reveal its account, nonce or reference. Without this list a
 //! node could not tell such an id from one that it has never seen.
 
-use std::collections::VecDeque;
-
+use imbl::Vector;
 use primitives::RequestId;
 
 use crate::types::Claim;
 
 const CAPACITY: usize = 10_000;
 
-#[derive(Default)]
-pub(super) struct Displaced(VecDeque<(RequestId, (RequestId, Claim))>);
+#[derive(Clone, Default)]
+pub(super) struct Displaced(Vector<(RequestId, (RequestId, Claim))>);
 
 impl Displaced {
     pub(super) fn push(&mut self, id: RequestId, cancellation: (RequestId, Claim)) {
-        self.0.truncate(CAPACITY - 1);
+        if self.0.len() == CAPACITY {
+            self.0.pop_back();
+        }
         self.0.push_front((id, cancellation));
     }
 

@@ -1,5 +1,7 @@
 //! One waiting request, and the two classes of requests, each with its own capacity.
 
+use std::sync::Arc;
+
 use primitives::{Height, Sats};
 
 use crate::types::{CheckedRequest, Place, Request};
@@ -17,8 +19,9 @@ pub(super) enum Class {
     Others,
 }
 
+#[derive(Clone)]
 pub(super) struct Entry {
-    pub(super) checked: CheckedRequest,
+    pub(super) checked: Arc<CheckedRequest>,
     pub(super) place: Place,
     /// What it was expected to take from its account when it arrived.
     pub(super) cost: Sats,

@@ -4,7 +4,6 @@
 //! reserves nothing against a named one that is ready, so it blocks none. Held requests do count against each other, so
 //! one balance backs at most twice what it can pay of named requests.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use primitives::{Key, Sats};
@@ -14,7 +13,7 @@ use crate::rules::Admission;
 use crate::state::Account;
 use crate::types::{Claim, Place, Request};
 
-pub(super) type Entries = BTreeMap<Place, Entry>;
+pub(super) type Entries = imbl::OrdMap<Place, Entry>;
 
 /// An account's requests with nonces, by nonce.
 pub(super) fn numbered(entries: &Entries, account: Key) -> impl Iterator<Item = &Entry> {
@@ -64,21 +63,25 @@ pub(super) fn offers_too_little(request: &Request, tip: Admission<'_>) -> bool {
 
 /// Works out which requests are held at a new tip, whose price and balances may differ from the last one's.
 pub(super) fn mark_held(entries: &mut Entries, tip: Admission<'_>) {
-    let mut with_named = Vec::new();
-    for entry in entries.values_mut() {
-        entry.is_held = offers_too_little(entry.request(), tip);
-        with_named.extend(entry.request().nonce().is_none().then_some(entry.place.0));
+    let is_wrong = |entry: &&Entry| entry.is_held != offers_too_little(entry.request(), tip);
+    for (place, is_held) in
+        Vec::from_iter(entries.values().filter(is_wrong).map(|it| (it.place, !it.is_held)))
+    {
+        _ = entries.entry(place).and_modify(|entry| entry.is_held = is_held);
     }
+    let with_named = entries.values().filter(|entry| entry.request().nonce().is_none());
+    let mut with_named = Vec::from_iter(with_named.map(|entry| entry.place.0));
     with_named.dedup();
     for key in with_named {
         let account = tip.state.account(&key);
         let mut left = account.balance.saturating_sub(ready(entries, key, account).map(|it| it.cost).sum());
-        let named = entries.range_mut(named_places(key)).map(|(_, entry)| entry);
-        let mut named = Vec::from_iter(named.filter(|entry| !entry.is_held));
+        let mut named = Vec::from_iter(named(entries, key).filter(|entry| !entry.is_held).cloned());
         named.sort_by_key(|entry| entry.arrival);
         for entry in named {
-            let after = tip.admit(entry.request(), left);
-            (entry.is_held, left) = (after.is_err(), after.unwrap_or(left));
+            match tip.admit(entry.request(), left) {
+                Ok(after) => left = after,
+                Err(_) => _ = entries.insert(entry.place, Entry { is_held: true, ..entry }),
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Seals are ordered by the epoch in office after them, and only then by number. With honest devices the numbers alone give that order.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use primitives::{Epoch, Height, SealNumber};
 use store::{Store, Table};
@@ -19,10 +20,11 @@ const OFFICES: Table<Epoch, Office> = Table::new("chain/offices");
 const CONFLICT: Table<(), Conflict> = Table::new("chain/conflict");
 
 /// The part of the log that is in memory. Older seals are read from the store.
+#[derive(Clone)]
 pub(crate) struct SealLog {
     last: Option<Seal>,
     /// By ascending epoch, beginning with the set of genesis.
-    offices: Vec<Office>,
+    offices: Arc<Vec<Office>>,
     summary: OfficeSummary,
     conflict: Option<Conflict>,
 }
@@ -34,7 +36,7 @@ impl SealLog {
         Self {
             last: SEALS.floor(store, &(Epoch(u32::MAX), SealNumber::MAX)),
             summary: OfficeSummary::of(offices.iter().map(Office::epoch)),
-            offices,
+            offices: offices.into(),
             conflict: CONFLICT.get(store, &()),
         }
     }
@@ -96,7 +98,8 @@ impl SealLog {
         if let Some(signers) = incoming {
             let office = Office { signers, basalt_height, seal: number, block, succeeds: Some(sitting) };
             OFFICES.put(store, &epoch, &office);
-            self.offices.insert(self.offices.partition_point(|it| it.epoch() < epoch), office);
+            let place = self.offices.partition_point(|it| it.epoch() < epoch);
+            Arc::make_mut(&mut self.offices).insert(place, office);
             self.summary = OfficeSummary::of(self.offices.iter().map(Office::epoch));
         }
         SEALS.put(store, &key_of(&seal), &seal);

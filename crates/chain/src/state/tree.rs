@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use primitives::{BasaltHeight, BlockHash, BlockId, Height, Slot};
 use vault::SignerSet;
@@ -19,6 +20,7 @@ pub(crate) const MAX_BLOCKS_PER_TICKET: usize = 4;
 /// How many are kept if the only ones to give up have been deep. A miner can have any number of branches take turns as the best.
 const MAX_WITH_DEEP_BLOCKS: usize = 2 * MAX_BLOCKS_PER_TICKET;
 
+#[derive(Clone)]
 pub(crate) struct TreeNode {
     pub(crate) header: Header,
     /// The newest election closed at this block.
@@ -36,9 +38,9 @@ pub(crate) type Rank = (Height, Reverse<Slot>, u64, BlockHash);
 
 pub(crate) struct BlockTree {
     root: BlockId,
-    nodes: BTreeMap<BlockId, TreeNode>,
+    nodes: Arc<BTreeMap<BlockId, TreeNode>>,
     /// The best chain above the root.
-    best: VecDeque<BlockHash>,
+    best: Arc<VecDeque<BlockHash>>,
     by_ticket: BTreeSet<(Ticket, BlockId)>,
     /// The parked blocks whose parents are not, each with the buried height at which its credits were last refused.
     waiting: BTreeMap<BlockId, Option<BasaltHeight>>,
@@ -49,8 +51,14 @@ const LEAST_HASH: BlockHash = BlockHash([0; 32]);
 impl BlockTree {
     pub(crate) fn new(root: TreeNode) -> Self {
         let id = root.header.id();
-        let nodes = BTreeMap::from([(id, root)]);
-        Self { root: id, nodes, best: VecDeque::new(), by_ticket: BTreeSet::new(), waiting: BTreeMap::new() }
+        let nodes = Arc::new(BTreeMap::from([(id, root)]));
+        Self { root: id, nodes, best: Arc::default(), by_ticket: BTreeSet::new(), waiting: BTreeMap::new() }
+    }
+
+    /// All that queries read.
+    pub(crate) fn snapshot(&self) -> Self {
+        let (by_ticket, waiting) = Default::default();
+        Self { root: self.root, nodes: self.nodes.clone(), best: self.best.clone(), by_ticket, waiting }
     }
 
     pub(crate) fn root(&self) -> BlockId {
@@ -172,7 +180,7 @@ impl BlockTree {
             self.waiting.insert(id, None);
         }
         self.by_ticket.insert((node.header.ticket(), id));
-        self.nodes.insert(id, node);
+        Arc::make_mut(&mut self.nodes).insert(id, node);
     }
 
     /// The blocks that are not parked, lowest first and without the root.
@@ -189,7 +197,7 @@ impl BlockTree {
         let subtree = self.subtree(id);
         for &id in &subtree {
             self.waiting.remove(&id);
-            self.nodes.entry(id).and_modify(|node| node.parked = true);
+            Arc::make_mut(&mut self.nodes).entry(id).and_modify(|node| node.parked = true);
         }
         self.waiting.insert(id, None);
         subtree
@@ -198,7 +206,7 @@ impl BlockTree {
     /// Unparks a waiting block. Its children wait in its place, and are returned.
     pub(crate) fn unpark(&mut self, id: BlockId) -> Vec<BlockId> {
         self.waiting.remove(&id);
-        self.nodes.entry(id).and_modify(|node| node.parked = false);
+        Arc::make_mut(&mut self.nodes).entry(id).and_modify(|node| node.parked = false);
         let level = self.level(id.height.next());
         let children: Vec<_> = level.filter(|(_, parent)| *parent == id.hash).map(|(id, _)| id).collect();
         self.waiting.extend(children.iter().map(|&child| (child, None)));
@@ -210,15 +218,16 @@ impl BlockTree {
         let new = self.lineage(deep).take_while(|&(id, node)| id != self.root && !node.was_deep);
         let new: Vec<_> = new.map(|(id, _)| id).collect();
         for &id in &new {
-            self.nodes.entry(id).and_modify(|node| node.was_deep = true);
+            Arc::make_mut(&mut self.nodes).entry(id).and_modify(|node| node.was_deep = true);
         }
         new
     }
 
     /// Replaces the best chain's top `leave` blocks with `enter`.
     pub(crate) fn reroute(&mut self, leave: usize, enter: &[BlockId]) {
-        self.best.truncate(self.best.len().saturating_sub(leave));
-        self.best.extend(enter.iter().map(|id| id.hash));
+        let kept = self.best.len().saturating_sub(leave);
+        Arc::make_mut(&mut self.best).truncate(kept);
+        Arc::make_mut(&mut self.best).extend(enter.iter().map(|id| id.hash));
     }
 
     /// Removes a block off the best chain and all its descendants, and returns them.
@@ -236,7 +245,7 @@ impl BlockTree {
             !self.best.is_empty(),
             "only a block of the best chain above the root can become the root"
         );
-        let Some(hash) = self.best.pop_front() else { return Vec::new() };
+        let Some(hash) = Arc::make_mut(&mut self.best).pop_front() else { return Vec::new() };
         self.remove(self.root);
         self.root = BlockId { height: self.root.height.next(), hash };
         let rivals = self.level(self.root.height).map(|(id, _)| id).filter(|&id| id != self.root);
@@ -244,7 +253,7 @@ impl BlockTree {
     }
 
     fn remove(&mut self, id: BlockId) {
-        if let Some(node) = self.nodes.remove(&id) {
+        if let Some(node) = Arc::make_mut(&mut self.nodes).remove(&id) {
             self.by_ticket.remove(&(node.header.ticket(), id));
             self.waiting.remove(&id);
         }

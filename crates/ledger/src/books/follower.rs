@@ -87,6 +87,13 @@ pub struct Follower {
     counts: RefCell<BTreeMap<(Address, Sats), usize>>,
 }
 
+impl PayoutRecord {
+    /// The mined payout of withdrawal `seq`, from the store of books whose baton has `paid` so many.
+    pub fn mined(store: &dyn store::Store, paid: Seq, seq: Seq) -> Option<Self> {
+        (seq < paid).then(|| PAYOUTS.floor(store, &seq.0))?
+    }
+}
+
 impl Follower {
     pub fn open(genesis: Arc<Genesis>, store: SharedStore) -> Self {
         let ((stored, books), winner) =
@@ -347,7 +354,7 @@ impl Follower {
 
     /// The mined payout that pays `seq`.
     pub fn payout_of(&self, seq: Seq) -> Option<PayoutRecord> {
-        (seq < self.books()?.baton().paid).then(|| PAYOUTS.floor(&*self.store, &seq.0))?
+        PayoutRecord::mined(&*self.store, self.books()?.baton().paid, seq)
     }
 
     /// Whether Basalt's best chain holds the newest credit of `chain`, and so every credit before it.

@@ -4,11 +4,11 @@ use std::cell::Cell;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::sync::Arc;
 
 use redb::{AccessGuard, Database, ReadOnlyTable, ReadableDatabase, TableDefinition, TableError};
 use store::StoreError;
 
-use super::Writes;
 use super::pages::CheckedFile;
 
 const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("entries");
@@ -17,32 +17,23 @@ const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("entries");
 const CACHE_BYTES: usize = 2 << 20;
 
 pub(super) type Entry = (Vec<u8>, Vec<u8>);
+/// New values by key, with `None` for a removal. A clone shares all its memory.
+pub(super) type Writes = imbl::OrdMap<Shared, Option<Shared>>;
+pub(super) type Shared = Arc<[u8]>;
 type View = ReadOnlyTable<&'static [u8], &'static [u8]>;
 type Bytes<'a> = AccessGuard<'a, &'static [u8]>;
 
 pub(super) struct Tree {
-    /// The table as of the last commit, if there has been one. It comes first so that it is dropped first.
-    view: Option<View>,
+    /// It comes first so that it is dropped first.
+    pub(super) committed: Committed,
     database: Database,
 }
 
-impl Tree {
-    pub(super) fn open(path: &Path) -> Result<Self, StoreError> {
-        let open =
-            || Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(CheckedFile::open(path)?);
-        guarded(|| {
-            let mut database = open()?;
-            // Each page of a copy that was made while the node ran is sound, but they are of different commits. Only redb's own
-            // checksums, which tie each page to its parent, show that. It reads the whole tree for them.
-            database.check_integrity()?;
-            let view = match database.begin_read()?.open_table(TABLE) {
-                Err(TableError::TableDoesNotExist(_)) => None,
-                view => Some(view?),
-            };
-            Ok(Self { view, database })
-        })
-    }
+/// The table as one commit left it, if there has been one. Its pages are not used again until every clone is dropped.
+#[derive(Clone, Default)]
+pub(super) struct Committed(Option<Arc<View>>);
 
+impl Committed {
     pub(super) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         self.read(|view| Ok(view.get(key)?.map(|value| value.value().into())))
     }
@@ -57,11 +48,33 @@ impl Tree {
         self.read(|view| Ok(view.range(..key)?.next_back().transpose()?.map(owned)))
     }
 
+    fn read<T: Default>(&self, read: impl FnOnce(&View) -> redb::Result<T>) -> Result<T, StoreError> {
+        self.0.as_ref().map_or(Ok(T::default()), |view| guarded(|| Ok(read(view)?)))
+    }
+}
+
+impl Tree {
+    pub(super) fn open(path: &Path) -> Result<Self, StoreError> {
+        let open =
+            || Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(CheckedFile::open(path)?);
+        guarded(|| {
+            let mut database = open()?;
+            // Each page of a copy that was made while the node ran is sound, but they are of different commits. Only redb's own
+            // checksums, which tie each page to its parent, show that. It reads the whole tree for them.
+            database.check_integrity()?;
+            let view = match database.begin_read()?.open_table(TABLE) {
+                Err(TableError::TableDoesNotExist(_)) => None,
+                view => Some(Arc::new(view?)),
+            };
+            Ok(Self { committed: Committed(view), database })
+        })
+    }
+
     /// Makes all of `writes` durable, or none.
     pub(super) fn commit(&mut self, writes: &Writes) -> Result<(), StoreError> {
         // An open view would keep the pages that this commit frees from being used again.
-        self.view = None;
-        self.view = guarded(|| {
+        self.committed = Committed::default();
+        self.committed = guarded(|| {
             let mut transaction = self.database.begin_write()?;
             // Without this, opening after a crash would read the pages of an unfinished commit too.
             transaction.set_quick_repair(true);
@@ -74,13 +87,9 @@ impl Tree {
             }
             drop(table);
             transaction.commit()?;
-            Ok(Some(self.database.begin_read()?.open_table(TABLE)?))
+            Ok(Committed(Some(Arc::new(self.database.begin_read()?.open_table(TABLE)?))))
         })?;
         Ok(())
-    }
-
-    fn read<T: Default>(&self, read: impl FnOnce(&View) -> redb::Result<T>) -> Result<T, StoreError> {
-        self.view.as_ref().map_or(Ok(T::default()), |view| guarded(|| Ok(read(view)?)))
     }
 }
 

@@ -16,6 +16,7 @@ mod monitor;
 mod monotonic_reads;
 mod parameters;
 mod routes;
+mod snapshots;
 mod sponsor;
 mod stream_position;
 mod view;
@@ -27,7 +28,7 @@ use primitives::{Sats, SecretKey};
 use store::SharedStore;
 use tokio::net::TcpListener;
 
-use self::app::{App, Port};
+use self::app::{App, Port, Shared};
 pub(crate) use self::cookie::Cookie;
 pub use self::index::Index;
 use self::limits::ClientRateLimits;
@@ -59,17 +60,27 @@ pub(crate) async fn serve(
     let rates = Arc::new(ClientRateLimits::new((!testing).then_some(config.calls_per_second)));
     let (index, monitor) = (config.index.then(|| Index::new(store)), Arc::new(Monitor::new(node.genesis())));
     let sponsor = sponsor.map(|secret| Sponsor::new(secret, Sats(config.sponsor_sats_per_day)));
-    let app = App { port: Port::Public, index, sponsor, monitor, genesis_json: Arc::default(), node };
+    let snapshots = Arc::new(snapshots::Snapshots::new(&node));
+    let app = App::new(Shared {
+        port: Port::Public,
+        index,
+        sponsor,
+        snapshots,
+        monitor,
+        genesis_json: Arc::default(),
+        node,
+    });
     let public = cors::allow(router(app.clone(), cookie.clone(), rates.clone()), config.cors_origins);
 
     let node = Handle { calls: Handle::call_limit(), ..app.node.clone() };
     let unlimited = Arc::new(ClientRateLimits::new(None));
-    let operator = router(App { port: Port::Operator, node, ..app.clone() }, cookie, unlimited)
-        .layer(middleware::from_fn_with_state(operator_hosts.into(), host::require));
+    let operator =
+        router(App::new(Shared { port: Port::Operator, node, ..Shared::clone(&app) }), cookie, unlimited)
+            .layer(middleware::from_fn_with_state(operator_hosts.into(), host::require));
     tokio::join!(
         listener::accept(listeners.public, public, ConnectionLimiter::new(limits::limits(testing))),
         listener::accept(listeners.operator, operator, ConnectionLimiter::new(limits::OPERATOR_LIMITS)),
-        app.monitor.watch(&app.node),
+        app.monitor.watch(&app.node, &app.snapshots),
         futures::future::OptionFuture::from(app.index.as_ref().map(|index| index.follow(&app.node))),
         futures::future::OptionFuture::from(app.sponsor.clone().map(|sponsor| sponsor.run(&app.node))),
         rates.prune_idle()

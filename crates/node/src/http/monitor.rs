@@ -3,15 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use api::{RoleKind, Sample, Status, SyncState};
+use api::{Sample, Status, SyncState};
 use chain::Genesis;
-use p2p::inbox::Priority;
 use primitives::Millis;
-use replica::{Answer, Read, Unready};
 use tokio::sync::watch;
 
 use super::error::Result;
-use super::view::View;
+use super::snapshots::Snapshots;
+use super::view::{View, for_the_public};
 use crate::Handle;
 use crate::timeouts;
 
@@ -44,29 +43,29 @@ impl Monitor {
         self.samples.borrow().iter().filter(|sample| sample.at_ms > after).copied().collect()
     }
 
-    pub(super) async fn watch(&self, node: &Handle) {
-        tokio::join!(self.watch_status(node), self.take_samples(node));
+    pub(super) async fn watch(&self, node: &Handle, snapshots: &Snapshots) {
+        tokio::join!(self.watch_status(node, snapshots), self.take_samples(node));
     }
 
-    async fn watch_status(&self, node: &Handle) {
+    async fn watch_status(&self, node: &Handle, snapshots: &Snapshots) {
         loop {
             tokio::time::sleep(timeouts::STATUS_POLL_INTERVAL).await;
             if self.status.receiver_count() == 0 {
                 self.status.send_replace(None);
-            } else if let Ok(Some(fresh)) = self.changed_status(node).await {
+            } else if let Ok(Some(fresh)) = self.changed_status(node, snapshots).await {
                 self.status.send_replace(Some(fresh));
             }
         }
     }
 
     /// The status, if it has changed. One that says `ready` lacks nothing that any node had said by its `now_ms`.
-    async fn changed_status(&self, node: &Handle) -> Result<Option<Status>> {
+    async fn changed_status(&self, node: &Handle, snapshots: &Snapshots) -> Result<Option<Status>> {
         let is_news = |fresh: &Status| {
             self.status.borrow().clone().is_none_or(|old| Status { now_ms: fresh.now_ms, ..old } != *fresh)
         };
         let mut fresh = for_the_public(read_status(node).await?);
         if fresh.sync_state == SyncState::Ready && is_news(&fresh) {
-            let current = for_the_public(current_status(node).await?);
+            let current = for_the_public(snapshots.status().await?);
             fresh = Status { now_ms: fresh.now_ms, ..current };
         }
         Ok(Some(fresh).filter(is_news))
@@ -96,29 +95,5 @@ impl Monitor {
 /// Reads the node's status, which is available whether or not the node is ready.
 pub(super) async fn read_status(node: &Handle) -> Result<Status> {
     let handle = node.clone();
-    Ok(node.call(move |replica, now| status_of(&handle, &View::new(replica, now))).await?)
-}
-
-/// The same, but it says `ready` only if it is current.
-pub(super) async fn current_status(node: &Handle) -> Result<Status> {
-    let handle = node.clone();
-    let read = Read::anyway(move |replica, now, _| status_of(&handle, &View::new(replica, now)));
-    let Answer { value: mut status, is_current } = node.read(Priority::Client, read).await?;
-    if !is_current && status.sync_state == SyncState::Ready {
-        (status.sync_state, status.reason) = (SyncState::CutOff, Some(Unready::NoWord.to_string()));
-    }
-    Ok(status)
-}
-
-fn status_of(node: &Handle, view: &View) -> Status {
-    view.status(node.identity(), &node.roles, node.traffic(), &node.basalt)
-}
-
-/// The status without what would give a member away. A producer and a follower hide their roles too, or a member would
-/// be known by its silence.
-pub(super) fn for_the_public(mut status: Status) -> Status {
-    if status.role.take_if(|role| role.kind != RoleKind::Device).is_some() {
-        status.costly_payouts.clear();
-    }
-    status
+    Ok(node.call(move |replica, now| View::new(replica, now).status_of(&handle)).await?)
 }

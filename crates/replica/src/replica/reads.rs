@@ -6,6 +6,7 @@
 use primitives::{BasaltHeight, Epoch, Height, Millis, Now};
 
 use super::Replica;
+use crate::sync::TipChecks;
 use crate::timeouts::ROLL_CALL_PATIENCE;
 use crate::{SyncState, Ticket};
 
@@ -88,7 +89,9 @@ pub struct Awaited {
 /// How far a replica's roll calls have come. A driver can show this to waiting reads, so that they need not ask the replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Confirmations {
+    begun: Ticket,
     ticket: Ticket,
+    tip_asked: u64,
     tip_passed: u64,
     tip_failed: u64,
 }
@@ -158,6 +161,13 @@ impl<T> Answer<Result<T, Unready>> {
 }
 
 impl Awaited {
+    /// Whether nothing has been asked for it yet. Until then, its read is as fresh for a client that comes later.
+    ///
+    /// That client could get a stale answer unless the driver shows `so_far` before it carries out the actions of a flush.
+    pub fn is_yet_to_begin(self, so_far: Confirmations) -> bool {
+        so_far.begun < self.ticket && (self.tip_check == 0 || so_far.tip_asked < self.tip_check)
+    }
+
     /// Whether it has succeeded, once that is known.
     pub fn outcome(self, so_far: Confirmations) -> Option<bool> {
         let has_passed = so_far.tip_passed >= self.tip_check;
@@ -187,8 +197,14 @@ impl Replica {
 
     /// How far its roll calls have come.
     pub fn confirmations(&self) -> Confirmations {
-        let (tip_passed, tip_failed) = (self.tip_checks.passed, self.tip_checks.failed);
-        Confirmations { ticket: self.confirmed(), tip_passed, tip_failed }
+        let TipChecks { asked: tip_asked, passed: tip_passed, failed: tip_failed, .. } = self.tip_checks;
+        Confirmations {
+            begun: self.roll_calls.begun(),
+            ticket: self.confirmed(),
+            tip_asked,
+            tip_passed,
+            tip_failed,
+        }
     }
 
     /// A node that is out of touch with the devices keeps no client waiting for them.

@@ -13,7 +13,7 @@ use crate::context::Context;
 #[derive(Default)]
 pub(crate) struct TipChecks {
     issued: u64,
-    asked: u64,
+    pub(crate) asked: u64,
     /// The heights that the server has named and the node has yet to reach, each with its newest check.
     ahead: BTreeMap<BasaltHeight, u64>,
     pub(crate) passed: u64,

@@ -9,7 +9,7 @@ use replica::Scope;
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
 use crate::http::limits::ClientQuota;
-use crate::http::view::View;
+use crate::http::view::Snapshot;
 
 /// The best chain's headers and request ids, by height from 1.
 #[utoipa::path(get, path = "/blocks", tag = "blocks", params(PageQuery, BehindQuery), responses((status = OK, body = Page<BlockSummary>)))]
@@ -49,15 +49,13 @@ pub(super) async fn raw_seals(
 }
 
 /// A list that ends too soon would deny a seal, so it takes a roll call unless the client has waived that.
-async fn read<T: Send + 'static>(
-    app: &App,
-    query: BehindQuery,
-    read: impl FnOnce(&View) -> T + Send + 'static,
-) -> Result<T> {
+async fn read<T>(app: &App, query: BehindQuery, read: impl FnOnce(&Snapshot) -> T) -> Result<T> {
     if query.even_if_behind == Some(true) {
-        app.peek(Scope::Larkspur, read).await
+        let snapshot = app.snapshots.recent().await?;
+        snapshot.check_sync(Scope::Larkspur)?;
+        snapshot.read(read)
     } else {
-        app.read_within(Scope::Larkspur, read).await
+        app.look(Scope::Larkspur, read).await
     }
 }
 

@@ -60,9 +60,7 @@ pub(super) async fn used_references(
     Json(References { references }): Json<References>,
 ) -> Result<Json<Vec<bool>>> {
     quota.spend_on(references.len())?;
-    app.read_within(replica::Scope::Larkspur, move |view| view.used_references(key, &references))
-        .await
-        .map(Json)
+    app.look(replica::Scope::Larkspur, move |view| view.used_references(key, &references)).await.map(Json)
 }
 
 /// Find saved requests and deposits by reference, recipient or Basalt transaction, newest first.

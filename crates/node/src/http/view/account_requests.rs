@@ -9,9 +9,9 @@ use api::{AccountRequest, Page, PageQuery, WaitingCause};
 use chain::{Action, Block, Reference, Request};
 use primitives::{Bech32Key, Height, Key, RequestId};
 
-use super::View;
 use super::queue::Queue;
 use super::search::kind_of;
+use super::{Snapshot, View};
 use crate::http::error::Result;
 use crate::http::index::{self, Index, Item};
 
@@ -20,14 +20,16 @@ const WAITING: u64 = 1 << 52;
 /// How many unsealed blocks a page may read. There are thousands in an emergency.
 const BLOCKS_PER_PAGE: u64 = 16;
 
-impl View<'_> {
+impl Snapshot {
     pub(in crate::http) fn used_references(&self, key: Key, references: &[Reference]) -> Vec<bool> {
         let waiting = BTreeSet::from_iter(self.chain.pending_of(key).filter_map(Request::reference_key));
         let is_used =
             |it: &Reference| waiting.contains(&it.key(key)) || self.chain.records_reference(key, it);
         references.iter().map(is_used).collect()
     }
+}
 
+impl View<'_> {
     /// Newest first. `index` is `None` if the saved ones are not wanted. If it is an error, only a page that starts among them fails.
     pub(in crate::http) fn account_requests(
         &self,

@@ -4,12 +4,12 @@ use api::{Page, PageQuery};
 use chain::{Block, Seal};
 use primitives::Height;
 
-use super::View;
+use super::Snapshot;
 
 /// A page ends early once its blocks hold this many requests, credits and orphans.
 const MAX_PAGE_ENTRIES: usize = 2_000;
 
-impl View<'_> {
+impl Snapshot {
     pub(in crate::http) fn sealed(&self) -> Height {
         self.chain.sealed().height
     }

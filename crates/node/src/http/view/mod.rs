@@ -1,6 +1,9 @@
-//! A read-only view of the replica at one instant, in the API's types. All of this runs on the replica's thread.
+//! The replica at one instant, in the API's types.
+//!
+//! A [`View`] shows all of it, on the replica's thread. A [`Snapshot`] holds what users ask most, and any thread can read it.
 
 mod account_requests;
+mod accounts;
 mod blocks;
 mod customers;
 mod delay;
@@ -14,14 +17,17 @@ mod queue;
 mod recovery;
 mod search;
 mod signers;
+mod snapshot;
 mod status;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use chain::{Chain, Genesis};
 use cosign::Custody;
 use primitives::{Key, Now};
-use replica::Replica;
+use replica::{Replica, Unready};
+pub(super) use snapshot::for_the_public;
 
 pub(super) struct View<'a> {
     replica: &'a Replica,
@@ -30,6 +36,14 @@ pub(super) struct View<'a> {
     custody: &'a Custody,
     live: &'a BTreeSet<Key>,
     now: Now,
+}
+
+pub(super) struct Snapshot {
+    chain: Arc<Chain>,
+    progress: queue::Progress,
+    pub(super) status: api::Status,
+    on_larkspur: Result<(), Unready>,
+    on_both_chains: Result<(), Unready>,
 }
 
 impl<'a> View<'a> {

@@ -1,73 +1,19 @@
-//! Accounts, prices and the books.
+//! The vault's books.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use api::{
-    Account, AddressRole, Balance, Coin, ErrorCode, Hold, HoldCause, Page, PageQuery, Prices, Quote,
-    VaultAddress, VaultSummary,
-};
-use bitcoin::hashes::Hash;
-use bitcoin::{Script, ScriptBuf, WPubkeyHash};
-use chain::{Obstacle, RequestError};
+use api::{AddressRole, Coin, ErrorCode, Page, PageQuery, VaultAddress, VaultSummary};
+use bitcoin::Script;
 use cosign::Address;
-use primitives::{Epoch, Key, Sats};
+use primitives::{Epoch, Sats};
 use replica::Unready;
 use vault::Vault;
 
 use super::View;
 use crate::http::error::HttpError;
 
-/// The dust limit of P2PKH, which is the highest.
-const ENOUGH_FOR_ANY_RECIPIENT: Sats = Sats(546);
-
-/// The maximum fee that a quote suggests, as a multiple of the fee.
-const ROOM_FOR_THE_PRICE: u64 = 2;
-
 impl View<'_> {
-    pub(super) fn prices(&self) -> Prices {
-        let (params, tariff) = (&self.genesis.params, self.chain.tariff());
-        Prices {
-            base_rate: tariff.price,
-            backlog: tariff.backlog,
-            rate: tariff.rate(params),
-            withdrawal_fee: self.withdrawal_fee(&ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros())),
-            transfer_fee: params.transfer_fee,
-            account_fee: params.account_fee,
-        }
-    }
-
-    fn withdrawal_fee(&self, script: &Script) -> Sats {
-        self.chain.tariff().withdrawal_fee(&self.genesis.params, script)
-    }
-
-    fn hold(&self, key: Key) -> Option<Hold> {
-        let (obstacle, request) = self.chain.hold_on(key)?;
-        let cause = match obstacle {
-            Obstacle::Gap(_) => HoldCause::MissingRequest,
-            Obstacle::Behind(_, RequestError::FeeTooLow { .. }) => HoldCause::FeeTooLow,
-            Obstacle::Behind(_, RequestError::InsufficientBalance { .. }) => HoldCause::InsufficientBalance,
-            _ => HoldCause::Other,
-        };
-        Some(Hold { nonce: self.chain.account(key).nonce, request, cause })
-    }
-
-    pub(in crate::http) fn account(&self, key: Key) -> Account {
-        let hold = self.hold(key);
-        let balance = |chain::Account { balance, nonce }| Balance { balance, nonce };
-        Account {
-            key,
-            latest: balance(self.chain.account(key)),
-            saved: balance(self.chain.sealed_account(key)),
-            advance: self.chain.advance(key),
-            advertised: self.chain.candidacy(key).is_some(),
-            next_nonce: self.chain.next_nonce(key),
-            available: self.chain.available(key),
-            held_up: hold.is_some(),
-            hold,
-        }
-    }
-
     /// The chain allows a withdrawal to the vault, but its sender would lose the money to the reserve. Any Taproot address could be
     /// the vault's until this node knows every office's address. If it may have missed an office, a roll call must show that it `is_current`.
     pub(in crate::http) fn check_recipient(
@@ -84,34 +30,6 @@ impl View<'_> {
         }
         let knows_all = self.custody.office_addresses(self.chain).len() == self.chain.offices().len();
         knows_all.then_some(()).ok_or_else(HttpError::no_address)
-    }
-
-    /// Only for a view that follows a roll call.
-    pub(in crate::http) fn quote(&self, amount: Sats, script: Option<ScriptBuf>) -> Result<Quote, HttpError> {
-        let minimum = script.as_deref().map_or(Some(ENOUGH_FOR_ANY_RECIPIENT), chain::dust_limit);
-        let minimum = minimum.ok_or(RequestError::NonStandardRecipient)?;
-        if amount < minimum {
-            return Err(RequestError::Dust { amount, least: minimum }.into());
-        }
-        script.as_deref().map_or(Ok(()), |script| self.check_recipient(script, true))?;
-        let largest = ScriptBuf::new().to_p2wsh();
-        let (counts, fee) = (self.counts(), self.withdrawal_fee(script.as_ref().unwrap_or(&largest)));
-        let (ahead, delay) = (counts.recorded.saturating_sub(counts.paid), self.delay(counts));
-        // The fee follows Larkspur's own headers, so a node that has lost Basalt can still quote that.
-        let expected_seconds =
-            (delay.is_none() && self.unready().is_none()).then(|| self.expected_seconds(0, ahead));
-        Ok(Quote {
-            amount,
-            fee,
-            max_fee: fee.saturating_mul(ROOM_FOR_THE_PRICE),
-            prices: self.prices(),
-            total: amount + fee,
-            minimum,
-            script,
-            ahead,
-            expected_seconds,
-            delay,
-        })
     }
 
     pub(in crate::http) fn vault(&self) -> Option<VaultSummary> {

@@ -1,11 +1,12 @@
 //! Where each request is. The queue is one order, so four counts decide the state of every withdrawal.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 
 use api::{
     Counts, Delay, DelayCause, Payment, RequestStatus, State, Waiting, WaitingCause, WithdrawalStatus,
 };
-use chain::{Ending, Obstacle, RequestError, SAVED_DEPTH, Withdrawal};
+use chain::{Chain, Genesis, Obstacle, RequestError, SAVED_DEPTH, Withdrawal};
 use cosign::{Baton, PayoutRecord};
 use primitives::{BasaltHeight, RequestId, Seq};
 
@@ -16,21 +17,28 @@ use crate::timeouts;
 /// A payment's output takes 31 to 43 vB. Only the expected time depends on this.
 const TYPICAL_PAYMENT_VBYTES: u64 = 35;
 
+/// All that the state of a withdrawal depends on, besides the chain and its store.
+#[derive(Clone)]
+pub(super) struct Progress {
+    pub(super) counts: Counts,
+    pub(super) delay: Option<Delay>,
+    is_unmined: bool,
+    basalt_height: Option<BasaltHeight>,
+    /// How many withdrawals the mined baton has paid.
+    mined: Seq,
+    pending: Option<PayoutRecord>,
+}
+
 /// What the answers about many requests have in common.
 pub(in crate::http) struct Queue<'a> {
-    view: &'a View<'a>,
+    chain: &'a Chain,
     pub(in crate::http) counts: Counts,
-    delay: Option<Delay>,
-    is_unmined: bool,
+    progress: Cow<'a, Progress>,
     /// Neighbours in the queue mostly share their payout.
     last_payout: RefCell<Option<PayoutRecord>>,
 }
 
 impl View<'_> {
-    pub(in crate::http) fn ending(&self, id: RequestId) -> Option<Ending> {
-        self.chain.ending(id)
-    }
-
     /// Basalt counts payments along the chain that the baton relies on. On the losing side of a split this node's
     /// own chain gives those numbers to other withdrawals, so they count only as far as the two are known to agree.
     ///
@@ -68,27 +76,36 @@ impl View<'_> {
     }
 
     pub(in crate::http) fn queue(&self) -> Queue<'_> {
+        Queue::new(self.chain, Cow::Owned(self.progress()))
+    }
+
+    pub(super) fn progress(&self) -> Progress {
         let counts = self.counts();
-        Queue {
-            view: self,
+        Progress {
             counts,
             delay: self.delay(counts),
             is_unmined: self.is_unmined(counts),
-            last_payout: RefCell::default(),
+            basalt_height: self.basalt_height(),
+            mined: self.custody.baton().map_or(Seq::ZERO, |baton| baton.paid),
+            pending: self.custody.pending(),
         }
-    }
-
-    /// Block arrivals on both chains are memoryless, so the time since the last block does not matter.
-    pub(super) fn expected_seconds(&self, depth: u64, ahead: u64) -> f64 {
-        let params = &self.genesis.params;
-        let payments_per_block = (params.max_cluster_size.0 / TYPICAL_PAYMENT_VBYTES).max(1);
-        let on_larkspur = SAVED_DEPTH.saturating_sub(depth) as f64 * params.block_seconds as f64;
-        let on_basalt = (1 + ahead / payments_per_block) as f64 * params.basalt_block_seconds as f64;
-        (on_larkspur + on_basalt) / f64::from(self.genesis.speed)
     }
 }
 
-impl Queue<'_> {
+/// Block arrivals on both chains are memoryless, so the time since the last block does not matter.
+pub(super) fn expected_seconds(genesis: &Genesis, depth: u64, ahead: u64) -> f64 {
+    let params = &genesis.params;
+    let payments_per_block = (params.max_cluster_size.0 / TYPICAL_PAYMENT_VBYTES).max(1);
+    let on_larkspur = SAVED_DEPTH.saturating_sub(depth) as f64 * params.block_seconds as f64;
+    let on_basalt = (1 + ahead / payments_per_block) as f64 * params.basalt_block_seconds as f64;
+    (on_larkspur + on_basalt) / f64::from(genesis.speed)
+}
+
+impl<'a> Queue<'a> {
+    pub(super) fn new(chain: &'a Chain, progress: Cow<'a, Progress>) -> Self {
+        Self { chain, counts: progress.counts, progress, last_payout: RefCell::default() }
+    }
+
     pub(in crate::http) fn request(&self, id: RequestId) -> Option<RequestStatus> {
         let plain = |state, height, depth| RequestStatus {
             id,
@@ -99,9 +116,9 @@ impl Queue<'_> {
             waiting: None,
             withdrawal: None,
         };
-        match self.view.chain.request_status(id)? {
+        match self.chain.request_status(id)? {
             chain::RequestStatus::Pending => Some(RequestStatus {
-                waiting: self.view.chain.obstacle(id).map(waiting),
+                waiting: self.chain.obstacle(id).map(waiting),
                 ..plain(State::Submitted, None, 0)
             }),
             chain::RequestStatus::Recorded { seq: Some(seq), .. } => self.withdrawals(seq, 1).pop(),
@@ -113,16 +130,17 @@ impl Queue<'_> {
     }
 
     pub(in crate::http) fn withdrawals(&self, from: Seq, limit: usize) -> Vec<RequestStatus> {
-        self.view.chain.withdrawals(from, limit).into_iter().map(|it| self.describe(it)).collect()
+        self.chain.withdrawals(from, limit).into_iter().map(|it| self.describe(it)).collect()
     }
 
     fn describe(
         &self,
         Withdrawal { seq, request, reference, account, script, amount, fee, height }: Withdrawal,
     ) -> RequestStatus {
-        let (state, depth) = (self.state(seq), self.view.chain.tip().height.next().since(height));
+        let (state, depth) = (self.state(seq), self.chain.tip().height.next().since(height));
         let ahead = seq.0.checked_sub(self.counts.paid);
-        let delay = self.delay.clone().filter(|delay| holds_up(delay, state, self.is_unmined));
+        let delay =
+            self.progress.delay.clone().filter(|delay| holds_up(delay, state, self.progress.is_unmined));
         let withdrawal = WithdrawalStatus {
             seq,
             account,
@@ -135,7 +153,7 @@ impl Queue<'_> {
             payment: (state >= State::Pending).then(|| self.payment(seq)).flatten(),
             expected_seconds: ahead
                 .filter(|_| delay.is_none())
-                .map(|ahead| self.view.expected_seconds(depth, ahead)),
+                .map(|ahead| expected_seconds(self.chain.genesis(), depth, ahead)),
             delay,
         };
         let is_saved = seq.0 < self.counts.saved;
@@ -159,10 +177,12 @@ impl Queue<'_> {
 
     pub(in crate::http) fn payment(&self, seq: Seq) -> Option<Payment> {
         let mut last = self.last_payout.borrow_mut();
-        *last =
-            last.take().filter(|it| it.payment(seq).is_some()).or_else(|| self.view.custody.payout_of(seq));
-        let payout = last.as_ref()?;
-        let (output, tip) = (payout.payment(seq)?, self.view.custody.basalt_height()?);
+        *last = last
+            .take()
+            .filter(|it| it.payment(seq).is_some())
+            .or_else(|| PayoutRecord::mined(self.chain.store(), self.progress.mined, seq));
+        let payout = last.as_ref().or(self.progress.pending.as_ref())?;
+        let (output, tip) = (payout.payment(seq)?, self.progress.basalt_height?);
         let confirmations = payout.mined_at.map_or(0, |height| tip.plus(1).0.saturating_sub(height.0));
         Some(Payment { txid: output.txid, vout: output.vout, basalt_height: payout.mined_at, confirmations })
     }

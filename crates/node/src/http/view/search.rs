@@ -5,13 +5,13 @@ use bitcoin::Txid;
 use chain::{Action, Request};
 use primitives::{Bech32Key, Height, Key, Millis, Sats, Seq};
 
-use super::View;
 use super::queue::Queue;
+use super::{Snapshot, View};
 use crate::http::charges::Charge;
 use crate::http::error::{HttpError, Result};
 use crate::http::index::{self, Index, Item, Term};
 
-impl View<'_> {
+impl Snapshot {
     /// It reads the chain's own tables, so it needs no index.
     pub(in crate::http) fn signed_request(&self, key: Key, query: RequestQuery) -> Result<Option<Request>> {
         match (query.reference, query.id, query.like, query.last_nonce) {
@@ -26,7 +26,9 @@ impl View<'_> {
             )),
         }
     }
+}
 
+impl View<'_> {
     /// Whether the index is complete, after one more step.
     pub(in crate::http) fn complete(&self, index: &Index) -> bool {
         index.step(self.chain, self.custody)

@@ -81,7 +81,7 @@ impl View<'_> {
             office: self.chain.office().epoch(),
             basalt_height: self.custody.basalt_height(),
             withdrawals,
-            prices: self.prices(),
+            prices: super::accounts::prices(self.chain),
             alarms: self.alarms(delay.as_ref()),
             election_rates: elections::of(self.chain),
             incoming_device: self.chain.incoming_device().map(|it| self.approved_change(it)),

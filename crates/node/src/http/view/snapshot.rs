@@ -1,0 +1,72 @@
+//! Taking a snapshot, and the rules for reading one.
+
+use std::borrow::Cow;
+
+use api::{RoleKind, Status, SyncState};
+use chain::Ending;
+use primitives::RequestId;
+use replica::{Scope, Unready};
+
+use super::queue::Queue;
+use super::{Snapshot, View};
+use crate::handle::{Handle, Stopped};
+use crate::http::error::Result;
+
+impl View<'_> {
+    pub(in crate::http) fn snapshot(&self, node: &Handle) -> Snapshot {
+        Snapshot {
+            chain: self.chain.snapshot(),
+            progress: self.progress(),
+            status: self.status_of(node),
+            on_larkspur: self.replica.check_sync(Scope::Larkspur, self.now),
+            on_both_chains: self.replica.check_sync(Scope::BothChains, self.now),
+        }
+    }
+
+    pub(in crate::http) fn status_of(&self, node: &Handle) -> Status {
+        self.status(node.identity(), &node.roles, node.traffic(), &node.basalt)
+    }
+}
+
+impl Snapshot {
+    /// What [the replica said](replica::Replica::check_sync) when this was taken.
+    pub(in crate::http) fn check_sync(&self, scope: Scope) -> std::result::Result<(), Unready> {
+        match scope {
+            Scope::Node => Ok(()),
+            Scope::Larkspur => self.on_larkspur.clone(),
+            Scope::BothChains => self.on_both_chains.clone(),
+        }
+    }
+
+    /// What `look` finds. A row that could not be read looks like a missing one, so nothing is given out after a failure.
+    pub(in crate::http) fn read<T>(&self, look: impl FnOnce(&Self) -> T) -> Result<T> {
+        let found = look(self);
+        self.chain.store().health().map_or(Err(Stopped.into()), |()| Ok(found))
+    }
+
+    /// The status, which says `ready` only if this snapshot `is_current`.
+    pub(in crate::http) fn status(&self, is_current: bool) -> Status {
+        let mut status = self.status.clone();
+        if !is_current && status.sync_state == SyncState::Ready {
+            (status.sync_state, status.reason) = (SyncState::CutOff, Some(Unready::NoWord.to_string()));
+        }
+        status
+    }
+
+    pub(in crate::http) fn queue(&self) -> Queue<'_> {
+        Queue::new(&self.chain, Cow::Borrowed(&self.progress))
+    }
+
+    pub(in crate::http) fn ending(&self, id: RequestId) -> Option<Ending> {
+        self.chain.ending(id)
+    }
+}
+
+/// The status without what would give a member away. A producer and a follower hide their roles too, or a member would
+/// be known by its silence.
+pub(in crate::http) fn for_the_public(mut status: Status) -> Status {
+    if status.role.take_if(|role| role.kind != RoleKind::Device).is_some() {
+        status.costly_payouts.clear();
+    }
+    status
+}
