@@ -1,4 +1,4 @@
-//! The limits on each client. Every answer costs time on the replica's thread, which signing needs too.
+//! The limits on each client.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -7,8 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use api::{ErrorCode, MAX_PAGE};
-use axum::extract::{ConnectInfo, Request, State};
-use axum::middleware::Next;
+use axum::extract::Request;
 use axum::response::Response;
 use p2p::connection_limiter::{Limits, subscriber};
 use primitives::RateLimiter;
@@ -122,17 +121,17 @@ impl ClientQuota {
     }
 }
 
-pub(super) async fn admit(
-    State(rates): State<Arc<ClientRateLimits>>,
-    ConnectInfo(client): ConnectInfo<SocketAddr>,
+pub(super) async fn admit<F: Future<Output = Result<Response>>>(
+    rates: &Arc<ClientRateLimits>,
     mut request: Request,
-    next: Next,
+    next: impl FnOnce(Request) -> F,
 ) -> Result<Response> {
-    let quota = ClientQuota { rates, client: subscriber(client.ip()) };
+    let client = request.extensions().get::<SocketAddr>().expect("the listener names the client");
+    let quota = ClientQuota { rates: rates.clone(), client: subscriber(client.ip()) };
     quota.spend(1)?;
     request.extensions_mut().insert(quota);
-    let answer = tokio::time::timeout(timeouts::HTTP_CALL, next.run(request)).await;
-    answer.map_err(|_| HttpError::new(ErrorCode::Busy, "the call took too long"))
+    let answer = tokio::time::timeout(timeouts::HTTP_CALL, next(request)).await;
+    answer.map_err(|_| HttpError::new(ErrorCode::Busy, "the call took too long"))?
 }
 
 /// What all clients of the public port may hold together.

@@ -5,7 +5,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 
-use axum::extract::ConnectInfo;
 use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -45,7 +44,7 @@ pub(super) async fn accept(listener: TcpListener, router: Router, limiter: Conne
 
 async fn serve(mut socket: TcpStream, client: SocketAddr, slot: Slot, router: Router) {
     _ = socket.set_nodelay(true);
-    let service = (Extension(ConnectInfo(client)), Extension(slot.connection().clone())).layer(router);
+    let service = (Extension(client), Extension(slot.connection().clone())).layer(router);
     let mut http = http1::Builder::new();
     // With vectored writes hyper holds on to an answer's own bytes, and so to their charge, instead of copying them.
     http.timer(TokioTimer::new())

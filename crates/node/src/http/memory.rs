@@ -5,7 +5,6 @@ use std::future::poll_fn;
 use std::sync::Arc;
 
 use api::ErrorCode;
-use axum::Extension;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::{Request, State};
 use axum::middleware::Next;
@@ -35,18 +34,21 @@ impl AsRef<[u8]> for Charged {
 }
 
 /// Reads the whole body before any route sees it, so that no route can be kept waiting by its client.
-pub(super) async fn charge(
-    Extension(connection): Extension<Connection>,
+pub(super) async fn charge<F: Future<Output = Result<Response>>>(
     request: Request,
-    next: Next,
+    next: impl FnOnce(Request) -> F,
 ) -> Result<Response> {
+    let connection: Connection =
+        request.extensions().get().cloned().expect("the listener names the connection");
     connection.touch();
-    let (head, body) = request.into_parts();
+    let (head, mut body) = request.into_parts();
     let mut charge = connection.charge(0);
-    let body = timeout(timeouts::HTTP_CLIENT, read(body, &connection, &mut charge)).await;
-    let body = body.map_err(|_| HttpError::new(ErrorCode::Busy, "the body took too long to arrive"))??;
+    if !body.is_end_stream() {
+        let whole = timeout(timeouts::HTTP_CLIENT, read(body, &connection, &mut charge)).await;
+        body = whole.map_err(|_| HttpError::new(ErrorCode::Busy, "the body took too long to arrive"))??;
+    }
 
-    let (head, answer) = next.run(Request::from_parts(head, body)).await.into_parts();
+    let (head, answer) = next(Request::from_parts(head, body)).await?.into_parts();
     drop(charge);
     // The event stream has no length. It charges for each page that it reads.
     if answer.size_hint().exact().is_none() {

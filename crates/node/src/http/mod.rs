@@ -19,11 +19,15 @@ mod routes;
 mod snapshots;
 mod sponsor;
 mod stream_position;
+mod threads;
 mod view;
 
 use std::sync::Arc;
 
-use axum::{Router, middleware};
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
 use primitives::{Sats, SecretKey};
 use store::SharedStore;
 use tokio::net::TcpListener;
@@ -35,12 +39,14 @@ use self::limits::ClientRateLimits;
 pub(crate) use self::listener::listen;
 use self::monitor::Monitor;
 use self::sponsor::Sponsor;
+pub(crate) use self::threads::Threads;
 use crate::{Handle, config};
 use p2p::connection_limiter::ConnectionLimiter;
 
 /// The node's two HTTP ports.
 pub(crate) struct Listeners {
-    pub(crate) public: TcpListener,
+    pub(crate) public: std::net::TcpListener,
+    pub(crate) public_threads: Threads,
     pub(crate) operator: TcpListener,
 }
 
@@ -63,6 +69,7 @@ pub(crate) async fn serve(
     let snapshots = Arc::new(snapshots::Snapshots::new(&node));
     let app = App::new(Shared {
         port: Port::Public,
+        rates,
         index,
         sponsor,
         snapshots,
@@ -70,30 +77,36 @@ pub(crate) async fn serve(
         genesis_json: Arc::default(),
         node,
     });
-    let public = cors::allow(router(app.clone(), cookie.clone(), rates.clone()), config.cors_origins);
+    let public = cors::allow(router(app.clone(), cookie.clone()), config.cors_origins);
 
     let node = Handle { calls: Handle::call_limit(), ..app.node.clone() };
-    let unlimited = Arc::new(ClientRateLimits::new(None));
+    let rates = Arc::new(ClientRateLimits::new(None));
     let operator =
-        router(App::new(Shared { port: Port::Operator, node, ..Shared::clone(&app) }), cookie, unlimited)
+        router(App::new(Shared { port: Port::Operator, rates, node, ..Shared::clone(&app) }), cookie)
             .layer(middleware::from_fn_with_state(operator_hosts.into(), host::require));
     tokio::join!(
-        listener::accept(listeners.public, public, ConnectionLimiter::new(limits::limits(testing))),
+        listeners.public_threads.run(async move {
+            let limiter = ConnectionLimiter::new(limits::limits(testing));
+            listener::accept(TcpListener::from_std(listeners.public)?, public, limiter).await;
+            std::io::Result::Ok(())
+        }),
         listener::accept(listeners.operator, operator, ConnectionLimiter::new(limits::OPERATOR_LIMITS)),
         app.monitor.watch(&app.node, &app.snapshots),
-        futures::future::OptionFuture::from(app.index.as_ref().map(|index| index.follow(&app.node))),
         futures::future::OptionFuture::from(app.sponsor.clone().map(|sponsor| sponsor.run(&app.node))),
-        rates.prune_idle()
+        futures::future::OptionFuture::from(app.index.as_ref().map(|index| index.follow(&app.node))),
+        app.rates.prune_idle()
     );
 }
 
-fn router(app: App, cookie: Cookie, rates: Arc<ClientRateLimits>) -> Router {
-    routes::all(app.port, app.node.testing)
-        .route_layer(middleware::from_fn_with_state(cookie, cookie::require))
-        .layer(middleware::from_fn_with_state(app.node.seen.subscribe(), monotonic_reads::enforce))
-        .layer(middleware::from_fn(memory::charge))
-        .layer(middleware::from_fn_with_state(rates, limits::admit))
-        .layer(middleware::map_response(error::into_json_error))
-        .layer(middleware::map_response_with_state(app.node.seen.subscribe(), monotonic_reads::show))
-        .with_state(app)
+fn router(app: App, cookie: Cookie) -> Router {
+    let routes = routes::all(app.port, app.node.testing);
+    let routes = routes.route_layer(middleware::from_fn_with_state(cookie, cookie::require));
+    routes.layer(middleware::from_fn_with_state(app.clone(), around_route)).with_state(app)
+}
+
+/// What every call goes through. It is one layer, since each layer allocates and clones all those inside it.
+async fn around_route(State(app): State<App>, request: Request, route: Next) -> Response {
+    let route = |request| monotonic_reads::enforce(&app.node.seen, request, route);
+    let answer = limits::admit(&app.rates, request, |request| memory::charge(request, route)).await;
+    monotonic_reads::show(&app.node.seen, error::into_json_error(answer.into_response()).await)
 }

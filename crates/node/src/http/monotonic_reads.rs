@@ -2,7 +2,7 @@
 //! already seen, and every response states the node's own heights.
 
 use api::{ErrorCode, SEEN_HEADER, Seen};
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::sync::watch;
@@ -13,16 +13,12 @@ use crate::timeouts;
 
 /// A node only moves forward, apart from Basalt's reorgs, so the answer reflects a state between the heights before the
 /// call and those after it.
-pub(super) async fn enforce(
-    State(mut ours): State<watch::Receiver<Seen>>,
-    request: Request,
-    next: Next,
-) -> Result<Response> {
+pub(super) async fn enforce(ours: &watch::Sender<Seen>, request: Request, next: Next) -> Result<Response> {
     if let Some(theirs) = request.headers().get(SEEN_HEADER) {
         let theirs = theirs.to_str().unwrap_or_default().parse();
         let theirs = theirs.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?;
         if !matches!(
-            timeout(timeouts::MONOTONIC_READ, ours.wait_for(|ours| ours.covers(theirs))).await,
+            timeout(timeouts::MONOTONIC_READ, ours.subscribe().wait_for(|ours| ours.covers(theirs))).await,
             Ok(Ok(_))
         ) {
             return Err(HttpError::new(
@@ -34,8 +30,8 @@ pub(super) async fn enforce(
     Ok(next.run(request).await)
 }
 
-/// It is the outermost layer, so that a refusal has the header too.
-pub(super) async fn show(State(ours): State<watch::Receiver<Seen>>, response: Response) -> Response {
+/// It comes last, so that a refusal has the header too.
+pub(super) fn show(ours: &watch::Sender<Seen>, response: Response) -> Response {
     let seen = ours.borrow().to_string();
     ([(SEEN_HEADER, seen)], response).into_response()
 }

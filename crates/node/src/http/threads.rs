@@ -1,0 +1,37 @@
+//! The threads of the public port. The node's own runtime makes the calls to Basalt, which must not wait behind clients.
+
+use std::num::NonZero;
+use std::{io, thread};
+
+use tokio::runtime::{Builder, Runtime};
+
+pub(crate) struct Threads(Option<Runtime>);
+
+impl Threads {
+    /// One for each core. A node that `signs` has only one, so that no flood can take the cores that its signing needs.
+    pub(crate) fn new(signs: bool) -> io::Result<Self> {
+        let count = if signs { 1 } else { thread::available_parallelism().map_or(1, NonZero::get) };
+        Ok(Self(Some(
+            Builder::new_multi_thread().worker_threads(count).thread_name("api").enable_all().build()?,
+        )))
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.0.as_ref().map_or(0, |runtime| runtime.metrics().num_workers())
+    }
+
+    /// Returns when `task` has ended, or has panicked.
+    pub(super) async fn run(self, task: impl Future<Output: Send> + Send + 'static) {
+        if let Some(runtime) = &self.0 {
+            _ = runtime.spawn(task).await;
+        }
+    }
+}
+
+/// It waits until the port is closed, since a node that starts over opens it again. Tokio allows that wait only outside a runtime.
+impl Drop for Threads {
+    fn drop(&mut self) {
+        let runtime = self.0.take();
+        _ = thread::spawn(|| drop(runtime)).join();
+    }
+}
