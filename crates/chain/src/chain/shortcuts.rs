@@ -5,8 +5,8 @@ use crate::mempool::Submitted;
 use crate::types::{CheckedRequest, RequestError, Seal};
 
 impl Chain {
-    /// [`submit`](Self::submit) for a new request that another thread has checked.
-    pub fn submit_checked(&mut self, request: CheckedRequest) -> Result<Submitted, RequestError> {
+    /// [`submit_checked`](Self::submit_checked) for a request that no block records.
+    pub fn submit_new(&mut self, request: CheckedRequest) -> Result<Submitted, RequestError> {
         let (mempool, tip) = self.mempool_at_tip();
         mempool.submit(request, tip)
     }

@@ -16,6 +16,7 @@ mod monitor;
 mod monotonic_reads;
 mod parameters;
 mod routes;
+mod signatures;
 mod snapshots;
 mod sponsor;
 mod stream_position;
@@ -38,6 +39,7 @@ pub use self::index::Index;
 use self::limits::ClientRateLimits;
 pub(crate) use self::listener::listen;
 use self::monitor::Monitor;
+use self::signatures::Checker;
 use self::sponsor::Sponsor;
 pub(crate) use self::threads::Threads;
 use crate::{Handle, config};
@@ -62,13 +64,14 @@ pub(crate) async fn serve(
     store: SharedStore,
     sponsor: Option<SecretKey>,
 ) {
-    let testing = node.testing;
+    let (testing, network) = (node.testing, node.genesis().hash());
     let rates = Arc::new(ClientRateLimits::new((!testing).then_some(config.calls_per_second)));
     let (index, monitor) = (config.index.then(|| Index::new(store)), Arc::new(Monitor::new(node.genesis())));
     let sponsor = sponsor.map(|secret| Sponsor::new(secret, Sats(config.sponsor_sats_per_day)));
     let snapshots = Arc::new(snapshots::Snapshots::new(&node));
     let app = App::new(Shared {
         port: Port::Public,
+        checker: Checker::new(network, listeners.public_threads.count()),
         rates,
         index,
         sponsor,
@@ -81,9 +84,17 @@ pub(crate) async fn serve(
 
     let node = Handle { calls: Handle::call_limit(), ..app.node.clone() };
     let rates = Arc::new(ClientRateLimits::new(None));
-    let operator =
-        router(App::new(Shared { port: Port::Operator, rates, node, ..Shared::clone(&app) }), cookie)
-            .layer(middleware::from_fn_with_state(operator_hosts.into(), host::require));
+    let operator = router(
+        App::new(Shared {
+            port: Port::Operator,
+            checker: Checker::new(network, 1),
+            rates,
+            node,
+            ..Shared::clone(&app)
+        }),
+        cookie,
+    )
+    .layer(middleware::from_fn_with_state(operator_hosts.into(), host::require));
     tokio::join!(
         listeners.public_threads.run(async move {
             let limiter = ConnectionLimiter::new(limits::limits(testing));

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use chain::{Place, Request, RequestError, Submitted};
+use chain::{CheckedRequest, Place, Request, RequestError, Submitted};
 use primitives::{Millis, Now};
 
 use crate::context::Context;
@@ -40,9 +40,10 @@ impl RequestRelay {
         &mut self,
         cx: &mut Context,
         rigs: &[Rig],
-        request: Request,
+        checked: CheckedRequest,
     ) -> Result<Submitted, RequestError> {
-        let error = match cx.chain.submit(request.clone()) {
+        let request = checked.request().clone();
+        let error = match cx.chain.submit_checked(checked) {
             Ok(submitted) => {
                 self.unsent.extend((submitted == Submitted::New).then_some(request));
                 return Ok(submitted);

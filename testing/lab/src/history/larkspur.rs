@@ -32,7 +32,7 @@ impl Signers {
 
     /// Builds a block from the mempool and Basalt's credits, and validates it, as a producer does.
     pub(super) fn mine(&self, chain: &mut Chain, planned: PlannedBlock, peg: &dyn Peg) -> anyhow::Result<()> {
-        planned.requests.into_iter().try_for_each(|request| chain.submit_checked(request).map(drop))?;
+        planned.requests.into_iter().try_for_each(|request| chain.submit_new(request).map(drop))?;
         let rig = planned.ticket.rig.0 as usize;
         let block =
             chain.build_block(planned.ticket, chain.genesis().advertised[rig], &self.owners[rig], peg)?;
