@@ -298,6 +298,19 @@ impl Records {
     }
 }
 
+/// Whether `store` has `block` at `height`, and no deposit of `account` has changed there or above, on any branch.
+pub fn has_no_deposit_since(
+    store: &dyn Store,
+    account: Key,
+    height: BasaltHeight,
+    block: Option<BlockHash>,
+) -> bool {
+    let newest = BY_ACCOUNT.floor(store, &(account.0, (u64::MAX, ([u8::MAX; 32], u64::MAX))));
+    let is_older =
+        |(owner, (position, _)): AccountKey| owner != account.0 || position >> ORDER_BITS < height.0.into();
+    newest.is_none_or(is_older) && HASHES.get(store, &height.0.into()) == block.map(BlockHash::to_byte_array)
+}
+
 /// Whether `spending` has brought `payment` to the vault.
 pub(super) fn is_forward(store: &dyn Store, payment: &Payment, spending: Spending) -> bool {
     let Deposit { outpoint, account, .. } = payment.announcement.deposit;

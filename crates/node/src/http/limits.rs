@@ -11,6 +11,7 @@ use axum::extract::Request;
 use axum::response::Response;
 use p2p::connection_limiter::{Limits, subscriber};
 use primitives::RateLimiter;
+use rustix::process::{Resource, getrlimit};
 
 use super::error::{HttpError, Result};
 use crate::timeouts;
@@ -22,16 +23,23 @@ pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
 
 /// The memory for all request bodies, responses and unsent events together.
 const MAX_MEMORY_BYTES: usize = 64 << 20;
-const MAX_CONNECTIONS: usize = 512;
+const MAX_CONNECTIONS: usize = 2048;
 /// A test cluster simulates thousands of clients from one address.
 const MAX_TEST_CONNECTIONS: usize = 4096;
+
+/// What the streams for single accounts may hold together, besides that.
+const STREAM_LIMITS: Limits = Limits { connections: 12_000, bytes: 32 << 20 };
+/// The file descriptors that are kept for peers, the operator, the store and Basalt.
+const OTHER_DESCRIPTORS: usize = 1_536;
 
 /// What all the connections to the operator's port may hold together.
 pub(super) const OPERATOR_LIMITS: Limits = Limits { connections: 64, bytes: 16 << 20 };
 
 /// By default Linux buffers several megabytes for each socket whose other end does not read. The kernel doubles this
 /// figure.
-pub(super) const SOCKET_BUFFER_BYTES: u32 = 128 << 10;
+pub(super) const SOCKET_BUFFER_BYTES: u32 = 32 << 10;
+/// The same for a stream for a single account, which mostly carries one status at a time.
+pub(super) const STREAM_SOCKET_BUFFER_BYTES: usize = 8 << 10;
 
 /// How many long responses may be under construction, and so not yet charged to a connection.
 pub(super) const LONG_ANSWERS_AT_ONCE: usize = 16;
@@ -140,6 +148,13 @@ pub(super) fn limits(testing: bool) -> Limits {
         connections: if testing { MAX_TEST_CONNECTIONS } else { MAX_CONNECTIONS },
         bytes: MAX_MEMORY_BYTES,
     }
+}
+
+/// Streams for single accounts get the file descriptors that are left.
+pub(super) fn stream_limits() -> Limits {
+    let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let left = descriptors.saturating_sub(OTHER_DESCRIPTORS + MAX_CONNECTIONS);
+    Limits { connections: STREAM_LIMITS.connections.min(left), ..STREAM_LIMITS }
 }
 
 #[cfg(test)]

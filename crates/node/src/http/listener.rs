@@ -1,21 +1,30 @@
 //! Accepts HTTP/1.1 connections, and ends those that stall or that the limiter evicts.
 
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::task::Poll;
 
-use axum::{Extension, Router};
+use axum::Router;
+use axum::body::HttpBody;
+use axum::http::{Request, Version};
+use axum::response::Response;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use p2p::connection_limiter::{ConnectionLimiter, Slot};
+use p2p::connection_limiter::{Connection, ConnectionLimiter, Slot};
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_io_timeout::TimeoutWriter;
-use tower_layer::Layer;
 
-use super::limits::{MAX_HEAD_BYTES, SOCKET_BUFFER_BYTES};
+use super::limits::{MAX_HEAD_BYTES, SOCKET_BUFFER_BYTES, STREAM_SOCKET_BUFFER_BYTES};
+use super::stream_writer;
 use crate::timeouts;
 
 const BACKLOG: u32 = 1024;
@@ -44,31 +53,82 @@ pub(super) async fn accept(listener: TcpListener, router: Router, limiter: Conne
 
 async fn serve(mut socket: TcpStream, client: SocketAddr, slot: Slot, router: Router) {
     _ = socket.set_nodelay(true);
-    let service = (Extension(client), Extension(slot.connection().clone())).layer(router);
+    let serving = serve_to_the_end(&mut socket, client, Arc::new(slot), router);
+    if let Ok(Err(Abandoned)) = tokio::time::timeout(timeouts::HTTP_CONNECTION_LIFETIME, serving).await {
+        // After an orderly close the kernel would go on holding what the client has not read.
+        _ = socket.set_zero_linger();
+    }
+}
+
+/// The connection was evicted, or its client has stopped reading.
+struct Abandoned;
+
+async fn serve_to_the_end(
+    socket: &mut TcpStream,
+    client: SocketAddr,
+    mut slot: Arc<Slot>,
+    router: Router,
+) -> Result<(), Abandoned> {
+    // It is boxed so that a stream's task does not keep its memory.
+    let calls = Box::pin(answer_calls(socket, client, slot.connection(), router));
+    let Some((version, mut stream)) = unless_evicted(&slot, calls).await?? else { return Ok(()) };
+    // A stream for a single account brings a place of its own.
+    if let Some(own) = stream.extensions_mut().remove() {
+        slot = own;
+        _ = SockRef::from(&*socket).set_send_buffer_size(STREAM_SOCKET_BUFFER_BYTES);
+        _ = SockRef::from(&*socket).set_recv_buffer_size(0);
+    }
+    unless_evicted(&slot, stream_writer::write(socket, version, stream)).await?.or(Err(Abandoned))
+}
+
+async fn unless_evicted<T>(slot: &Slot, task: impl Future<Output = T>) -> Result<T, Abandoned> {
+    tokio::select! {
+        biased;
+        _ = poll_fn(|context| slot.connection().poll_evicted(context)) => Err(Abandoned),
+        outcome = task => Ok(outcome),
+    }
+}
+
+/// Goes on until the connection ends, or until an answer is an event stream. It then returns that, unsent.
+async fn answer_calls(
+    socket: &mut TcpStream,
+    client: SocketAddr,
+    connection: &Connection,
+    router: Router,
+) -> Result<Option<(Version, Response)>, Abandoned> {
+    let (router, found) = (TowerToHyperService::new(router), &Mutex::new(None));
+    let service = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(client);
+        request.extensions_mut().insert(connection.clone());
+        let (version, answer) = (request.version(), router.call(request));
+        async move {
+            let answer = answer.await?;
+            if answer.body().size_hint().exact().is_some() {
+                return Ok::<_, Infallible>(answer);
+            }
+            *found.lock().unwrap_or_else(PoisonError::into_inner) = Some((version, answer));
+            std::future::pending().await
+        }
+    });
     let mut http = http1::Builder::new();
     // With vectored writes hyper holds on to an answer's own bytes, and so to their charge, instead of copying them.
     http.timer(TokioTimer::new())
         .header_read_timeout(timeouts::HTTP_CLIENT)
         .max_buf_size(MAX_HEAD_BYTES)
         .writev(true);
-
-    let abandoned = {
-        let mut stream = TimeoutWriter::new(&mut socket);
-        stream.set_timeout(Some(timeouts::HTTP_CLIENT));
-        let stream = pin!(stream);
-        tokio::select! {
-            biased;
-            _ = poll_fn(|context| slot.connection().poll_evicted(context)) => true,
-            ended = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(service)) => {
-                ended.is_err_and(|error| is_stalled_write(&error))
-            }
-            () = tokio::time::sleep(timeouts::HTTP_CONNECTION_LIFETIME) => false,
+    let mut stream = TimeoutWriter::new(socket);
+    stream.set_timeout(Some(timeouts::HTTP_CLIENT));
+    let stream = pin!(stream);
+    let mut calls = pin!(http.serve_connection(TokioIo::new(stream), service));
+    poll_fn(|context| match calls.as_mut().poll(context) {
+        Poll::Ready(Err(error)) if is_stalled_write(&error) => Poll::Ready(Err(Abandoned)),
+        Poll::Ready(_) => Poll::Ready(Ok(None)),
+        Poll::Pending => {
+            let stream = found.lock().unwrap_or_else(PoisonError::into_inner).take();
+            if stream.is_some() { Poll::Ready(Ok(stream)) } else { Poll::Pending }
         }
-    };
-    if abandoned {
-        // After an orderly close the kernel would go on holding what the client has not read.
-        _ = socket.set_zero_linger();
-    }
+    })
+    .await
 }
 
 fn is_stalled_write(error: &hyper::Error) -> bool {

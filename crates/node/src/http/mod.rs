@@ -14,12 +14,16 @@ mod listener;
 mod memory;
 mod monitor;
 mod monotonic_reads;
+mod owners;
 mod parameters;
+mod queue_feed;
 mod routes;
 mod signatures;
 mod snapshots;
 mod sponsor;
 mod stream_position;
+mod stream_writer;
+mod subscriber;
 mod threads;
 mod view;
 
@@ -71,6 +75,8 @@ pub(crate) async fn serve(
     let snapshots = Arc::new(snapshots::Snapshots::new(&node));
     let app = App::new(Shared {
         port: Port::Public,
+        streams: Some(ConnectionLimiter::new(limits::stream_limits())),
+        owners: Arc::default(),
         checker: Checker::new(network, listeners.public_threads.count()),
         rates,
         index,
@@ -87,6 +93,7 @@ pub(crate) async fn serve(
     let operator = router(
         App::new(Shared {
             port: Port::Operator,
+            streams: None,
             checker: Checker::new(network, 1),
             rates,
             node,

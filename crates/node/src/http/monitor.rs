@@ -1,9 +1,10 @@
 //! Polls the replica once for all clients, so that a thousand event streams cost it no more than one.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use api::{Sample, Status, SyncState};
+use api::{Event, Sample, Status, SyncState};
 use chain::Genesis;
 use primitives::Millis;
 use tokio::sync::watch;
@@ -17,8 +18,14 @@ use crate::timeouts;
 const SAMPLES_KEPT: usize = 360;
 const SAMPLES_PER_BASALT_BLOCK: u64 = 20;
 
+/// A status, and the data of its event. That is written once for all streams.
+pub(super) struct StatusEvent {
+    pub(super) status: Status,
+    pub(super) json: String,
+}
+
 pub(super) struct Monitor {
-    status: watch::Sender<Option<Status>>,
+    status: watch::Sender<Option<Arc<StatusEvent>>>,
     samples: watch::Sender<VecDeque<Sample>>,
     sample_gap: Duration,
 }
@@ -34,7 +41,7 @@ impl Monitor {
     }
 
     /// Wakes at each change of the status from now on.
-    pub(super) fn subscribe(&self) -> watch::Receiver<Option<Status>> {
+    pub(super) fn subscribe(&self) -> watch::Receiver<Option<Arc<StatusEvent>>> {
         self.status.subscribe()
     }
 
@@ -52,8 +59,10 @@ impl Monitor {
             tokio::time::sleep(timeouts::STATUS_POLL_INTERVAL).await;
             if self.status.receiver_count() == 0 {
                 self.status.send_replace(None);
-            } else if let Ok(Some(fresh)) = self.changed_status(node, snapshots).await {
-                self.status.send_replace(Some(fresh));
+            } else if let Ok(Some(status)) = self.changed_status(node, snapshots).await {
+                let json = serde_json::to_string(&Event::Status(status.clone().into()))
+                    .expect("an event has a JSON form");
+                self.status.send_replace(Some(Arc::new(StatusEvent { status, json })));
             }
         }
     }
@@ -61,7 +70,10 @@ impl Monitor {
     /// The status, if it has changed. One that says `ready` lacks nothing that any node had said by its `now_ms`.
     async fn changed_status(&self, node: &Handle, snapshots: &Snapshots) -> Result<Option<Status>> {
         let is_news = |fresh: &Status| {
-            self.status.borrow().clone().is_none_or(|old| Status { now_ms: fresh.now_ms, ..old } != *fresh)
+            self.status
+                .borrow()
+                .as_ref()
+                .is_none_or(|old| Status { now_ms: fresh.now_ms, ..old.status.clone() } != *fresh)
         };
         let mut fresh = for_the_public(read_status(node).await?);
         if fresh.sync_state == SyncState::Ready && is_news(&fresh) {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use api::{Counts, Cursor, Event, Payment, Status};
+use api::{Counts, Cursor, Event, Payment, Status, WithdrawalStatus};
 use bitcoin::Txid;
 use primitives::{BasaltHeight, Seq};
 
@@ -50,14 +50,23 @@ impl StreamPosition {
 
     /// Moves past an event that is being sent.
     pub(super) fn advance(&mut self, event: &Event) {
+        let (Event::Saved(request) | Event::Paid(request) | Event::Confirmed(request)) = event else {
+            return;
+        };
+        let Some(WithdrawalStatus { seq: Seq(seq), payment, .. }) = request.withdrawal else { return };
         match event {
-            Event::Status(_) | Event::Deposit(_) => {}
-            Event::Saved(_) => self.cursor.saved += 1,
-            Event::Confirmed(_) => self.cursor.confirmed = self.cursor.confirmed.map(|next| next + 1),
-            Event::Paid(request) => {
-                self.advance_past_payment(request.withdrawal.as_ref().and_then(|it| it.payment))
+            Event::Saved(_) => self.cursor.saved = seq + 1,
+            Event::Confirmed(_) => self.cursor.confirmed = Some(seq + 1),
+            _ => {
+                self.cursor.paid = seq;
+                self.advance_past_payment(payment);
             }
         }
+    }
+
+    /// Moves past withdrawals that the stream leaves out.
+    pub(super) fn skip_to(&mut self, cursor: Cursor) {
+        self.cursor = cursor;
     }
 
     fn advance_past_payment(&mut self, payment: Option<Payment>) {

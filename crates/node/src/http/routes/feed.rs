@@ -1,6 +1,8 @@
 //! The feed of an account's deposits, as a page and as a stream of pages.
 
-use api::{Deposit, ErrorCode, FeedPage, FeedQuery, SEEN_HEADER, Status};
+use std::sync::Arc;
+
+use api::{Deposit, ErrorCode, FeedPage, FeedQuery, SEEN_HEADER};
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::IntoResponse;
@@ -13,6 +15,7 @@ use tokio::sync::watch;
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
 use crate::http::limits::ClientQuota;
+use crate::http::monitor::StatusEvent;
 use crate::timeouts;
 
 /// What an entry or a pending deposit takes while it is sent, as a value and as JSON, rounded up.
@@ -70,7 +73,7 @@ fn size(page: &FeedPage, query: FeedQuery) -> usize {
 struct Subscriber {
     app: App,
     quota: ClientQuota,
-    statuses: watch::Receiver<Option<Status>>,
+    statuses: watch::Receiver<Option<Arc<StatusEvent>>>,
     account: Key,
     query: FeedQuery,
     sent: Sent,

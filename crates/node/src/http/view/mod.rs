@@ -42,6 +42,7 @@ pub(super) struct Snapshot {
     chain: Arc<Chain>,
     progress: queue::Progress,
     pub(super) status: api::Status,
+    has_read_deposits: bool,
     on_larkspur: Result<(), Unready>,
     on_both_chains: Result<(), Unready>,
 }

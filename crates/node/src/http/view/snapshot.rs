@@ -1,15 +1,17 @@
 //! Taking a snapshot, and the rules for reading one.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use api::{RoleKind, Status, SyncState};
 use chain::Ending;
-use primitives::RequestId;
+use primitives::{Key, RequestId, Seq};
 use replica::{Scope, Unready};
 
 use super::queue::Queue;
 use super::{Snapshot, View};
 use crate::handle::{Handle, Stopped};
+use crate::http::deposit_feed::Mark;
 use crate::http::error::Result;
 
 impl View<'_> {
@@ -18,6 +20,7 @@ impl View<'_> {
             chain: self.chain.snapshot(),
             progress: self.progress(),
             status: self.status_of(node),
+            has_read_deposits: self.replica.has_read_deposits(),
             on_larkspur: self.replica.check_sync(Scope::Larkspur, self.now),
             on_both_chains: self.replica.check_sync(Scope::BothChains, self.now),
         }
@@ -55,6 +58,17 @@ impl Snapshot {
 
     pub(in crate::http) fn queue(&self) -> Queue<'_> {
         Queue::new(&self.chain, Cow::Borrowed(&self.progress))
+    }
+
+    pub(in crate::http) fn accounts_of(&self, seqs: Range<u64>) -> impl Iterator<Item = Key> {
+        self.chain.withdrawals(Seq(seqs.start), seqs.count()).into_iter().map(|it| it.account)
+    }
+
+    /// Whether it is sure that no deposit of `account` has changed since `mark`.
+    pub(in crate::http) fn is_quiet_since(&self, account: Key, Mark { height, block }: Mark) -> bool {
+        self.has_read_deposits
+            && self.status.basalt_height >= Some(height)
+            && cosign::has_no_deposit_since(self.chain.store(), account, height, block)
     }
 
     pub(in crate::http) fn ending(&self, id: RequestId) -> Option<Ending> {

@@ -1,0 +1,47 @@
+//! Writes an event stream straight to its socket. Hyper would keep 16 KiB of buffers for each, which is more than all the rest takes.
+
+use std::io::{self, Write};
+
+use axum::http::Version;
+use axum::response::Response;
+use futures::StreamExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::timeouts;
+
+/// An empty comment, which keeps a proxy from closing a quiet stream.
+const KEEP_ALIVE: &[u8] = b":\n\n";
+
+/// Returns when the stream ends, or when the client hangs up or sends anything more.
+pub(super) async fn write(socket: &mut TcpStream, version: Version, stream: Response) -> io::Result<()> {
+    let is_chunked = version != Version::HTTP_10;
+    send(socket, &head(&stream, is_chunked)?).await?;
+    let (mut events, mut input) = (stream.into_body().into_data_stream(), [0]);
+    loop {
+        let next = tokio::select! {
+            next = timeout(timeouts::EVENT_STREAM_KEEP_ALIVE, events.next()) => next,
+            _ = socket.read(&mut input) => return Ok(()),
+        };
+        let Some(Ok(bytes)) = next.unwrap_or(Some(Ok(KEEP_ALIVE.into()))) else { return Ok(()) };
+        if is_chunked {
+            send(socket, &[format!("{:X}\r\n", bytes.len()).as_bytes(), &bytes, b"\r\n"].concat()).await?;
+        } else {
+            send(socket, &bytes).await?;
+        }
+    }
+}
+
+fn head(stream: &Response, is_chunked: bool) -> io::Result<Vec<u8>> {
+    let mut head = format!("HTTP/1.1 {}\r\nconnection: close\r\n", stream.status()).into_bytes();
+    for (name, value) in stream.headers() {
+        head.extend([name.as_ref(), &b": "[..], value.as_bytes(), b"\r\n"].concat());
+    }
+    write!(head, "{}\r\n", if is_chunked { "transfer-encoding: chunked\r\n" } else { "" })?;
+    Ok(head)
+}
+
+async fn send(socket: &mut TcpStream, bytes: &[u8]) -> io::Result<()> {
+    timeout(timeouts::HTTP_CLIENT, socket.write_all(bytes)).await?
+}
