@@ -13,6 +13,7 @@ mod route;
 mod seals;
 mod settlements;
 mod undone;
+mod unsent;
 
 pub(crate) use blocks::BlockRelay;
 pub(crate) use offers::OfferRelay;

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use chain::{CheckedRequest, Place, Request, RequestError, Submitted};
 use primitives::{Millis, Now};
 
+use super::unsent::Unsent;
 use crate::context::Context;
 use crate::timeouts::{REQUEST_BATCH_INTERVAL, REQUEST_REBROADCAST_INTERVAL};
 use crate::wire::{Direct, Gossip, MAX_REQUESTS};
@@ -20,8 +21,8 @@ const REBROADCAST_SIZE: usize = 1_000;
 /// All times here are steady times.
 #[derive(Debug, Default)]
 pub(crate) struct RequestRelay {
-    /// Requests in the mempool that gossip has not seen. The mempool's bound is theirs too.
-    unsent: Vec<Request>,
+    /// Requests in the mempool that gossip has not seen.
+    unsent: Unsent,
     send_at: Millis,
     /// The places that were taken in the mempool at the last rebroadcast.
     seen: BTreeSet<Place>,
@@ -94,7 +95,7 @@ impl RequestRelay {
         if now.steady >= self.send_at && !self.unsent.is_empty() {
             self.send_at = now.steady + REQUEST_BATCH_INTERVAL;
             let salt = cx.timestamp(now);
-            for batch in std::mem::take(&mut self.unsent).chunks(MAX_REQUESTS) {
+            for batch in self.unsent.take(now.steady).chunks(MAX_REQUESTS) {
                 cx.outbox.publish(&Gossip::Requests { salt, requests: batch.to_vec() });
             }
         }
