@@ -235,3 +235,33 @@ fn withdrawals_that_the_first_of_them_would_price_out_give_way() {
 
     assert_takes_a_burst(&net, &mut chain);
 }
+
+#[test]
+fn one_accounts_6000_withdrawals_take_seven_blocks_and_hold_no_other_back() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    (0..6_000).for_each(|nonce| _ = chain.submit(net.withdrawal(0, nonce, Sats(1_000))).unwrap());
+
+    for nonce in 0..7 {
+        let other = net.withdrawal(1, nonce, Sats(1_000));
+        chain.submit(other.clone()).unwrap();
+        assert!(last(&net.grow(&mut chain, [0])).body.requests.contains(&other));
+    }
+    assert_eq!(chain.account(account(0).key()).nonce, 6_000);
+}
+
+#[test]
+fn a_snapshot_goes_on_showing_a_request_as_it_was_while_blocks_record_it() {
+    let net = Network::default();
+    let (mut chain, request) = (net.chain(), net.withdrawal(0, 0, Sats(9_000)));
+    let unknown = chain.snapshot();
+    chain.submit(request.clone()).unwrap();
+    let waiting = chain.snapshot();
+    net.grow(&mut chain, [0]);
+    let (recorded, at_the_tip) = (chain.snapshot(), chain.request_status(request.id()));
+    net.grow(&mut chain, [0]);
+
+    let shown = [unknown, waiting, recorded]
+        .map(|it| (it.request_status(request.id()), it.account(request.account).nonce));
+    assert_eq!(shown, [(None, 0), (Some(chain::RequestStatus::Pending), 0), (at_the_tip, 1)]);
+}

@@ -118,3 +118,17 @@ async fn room_comes_once_the_evicted_have_closed_and_never_to_one_of_them() {
     drop(hoarder);
     assert!(room.await.is_ok() && evicted.wait_for_room().await.is_err());
 }
+
+#[test]
+fn a_large_table_too_evicts_only_from_the_network_that_has_the_most() {
+    let limiter = ConnectionLimiter::new(Limits { connections: 3_000, bytes: 0 });
+    let admit = |provider: u8, number: u16| {
+        limiter.admit(([10, provider, (number % 251) as u8, (number % 7) as u8], number).into())
+    };
+    let is_open = |slot: &&Slot| slot.connection().update(|entry| entry.counts()) == Some(true);
+
+    let honest = Vec::from_iter((0..1_400).map(|number| admit(1, number)));
+    let flood = Vec::from_iter((0..5_000).map(|number| admit(2, number)));
+
+    assert_eq!([&honest, &flood].map(|slots| slots.iter().filter(is_open).count()), [1_400, 1_600]);
+}

@@ -55,7 +55,8 @@ fn an_answer_from_a_block_that_came_during_the_call_is_given_only_if_the_devices
 
 #[test]
 fn there_is_no_second_roll_call_without_a_new_block_or_after_the_first_has_failed() {
-    let cluster = &mut busy_network(Topology::default()).cluster;
+    // A change of office would call for one too.
+    let cluster = &mut busy_network(Topology { epoch_blocks: 10_000, ..Topology::default() }).cluster;
     let (host, height) = (cluster.followers().next().unwrap(), hold_all_servers(cluster));
     let is_current_at_once = |cluster: &mut Cluster, read: Read<_>| {
         cluster.run_for(replica::ROLL_CALL_PATIENCE);
@@ -131,4 +132,21 @@ fn no_answer_lacks_what_an_earlier_one_had_while_hosts_lag_hang_and_are_cut_off(
         }
     }
     assert!(answered.iter().all(|&count| count > 20), "{answered:?}");
+}
+
+#[test]
+fn a_later_client_can_share_a_read_only_until_its_roll_call_has_begun() {
+    let cluster = &mut busy_network(Topology::default()).cluster;
+    let host = cluster.followers().next().unwrap();
+    let Some(Progress::Waits(_, awaited)) =
+        cluster.call(host, |replica, now| read_heights().advance(replica, now))
+    else {
+        panic!("{host} holds no roll call")
+    };
+    let so_far = |cluster: &Cluster| cluster.replica(host).unwrap().confirmations();
+    assert!(awaited.is_yet_to_begin(so_far(cluster)));
+
+    run_until(cluster, |it| !awaited.is_yet_to_begin(so_far(it)));
+
+    assert_eq!(awaited.outcome(so_far(cluster)), None, "a client could join after the devices had spoken");
 }
