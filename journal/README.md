@@ -3,63 +3,96 @@
 One file for each design decision: the problem, the options with their numbers, and what went wrong. An entry was written
 when its decision was made, so its figures belong to the code of that day. [docs/](../docs) says how things are now.
 
-**Custody**
+The index lists the [design decisions](#design-decisions) first, then [the testing](#finding-out-whether-it-works), and last [the bugs](#bugs).
+
+## Design decisions
+
+### Payouts and the vault
 
 - [exactly-once](exactly-once.md): the baton, and proposals that are recipes. Start here.
 - [vault-script](vault-script.md): the weighted script and its timelock.
 - [aggregate-keys](aggregate-keys.md): which quorums get a MuSig2 key, and a small tree against the full one.
+- [deriving-addresses](deriving-addresses.md): which addresses a node derives, when, and why a set is seated only once its address is derived.
 - [sessions](sessions.md): signing with those keys in two rounds, and payouts by them against payouts by the script.
 - [batching](batching.md): replacing the pending payout, against chaining a new one.
 - [coordination](coordination.md): one device goes first, and the others step in.
 - [signing-wait](signing-wait.md): each step from a block to its payout, timed.
 - [three-sites](three-sites.md): where the slowest signatures came from over long links, and blocks without witnesses.
 - [recycle](recycle.md): what moving 8,000 coins costs, and how to tell.
-- [stuck](stuck.md): paying again for a transaction that will never be mined.
-- [pins](pins.md): mining by chunks, and an allowance that grows with the blocks missed.
-- [fee-limit](fee-limit.md): fee outputs, one pending payout and a daily limit, in place of rules that signers had to remember.
-- [reserve-floor](reserve-floor.md): sharing the reserve between sweeps and payouts.
-- [deposits](deposits.md): a log that Basalt alone determines.
-- [recovery](recovery.md): going on after a deep reorg has undone credits.
-- [memo](memo.md): why a deposit's memo names amounts, and is backed by one output.
-- [forwards](forwards.md): an address for each account, and a connector that ends every withheld forward.
-- [rescan](rescan.md): why the books keep nothing for strangers, and read the last blocks again at a handover.
-- [prices](prices.md): fees that follow the market, and what a reorg of a price does.
 - [emergency](emergency.md): paying after the deadline, when nothing can be sealed.
 
-**The chains**
+### Fees
+
+- [fee-limit](fee-limit.md): fee outputs, one pending payout and a daily limit, in place of rules that signers had to remember.
+- [prices](prices.md): fees that follow the market, and what a reorg of a price does.
+- [request-fees](request-fees.md): what a request pays, floods that pay, and repricing.
+- [reserve-floor](reserve-floor.md): sharing the reserve between sweeps and payouts.
+- [stuck](stuck.md): paying again for a transaction that will never be mined.
+- [pins](pins.md): mining by chunks, and an allowance that grows with the blocks missed.
+- [dust](dust.md): how the reserve pays for sweeping coins that are worth less than their inputs.
+
+### Deposits
+
+- [deposits](deposits.md): a log that Basalt alone determines.
+- [memo](memo.md): why a deposit's memo names amounts, and is backed by one output.
+- [forwards](forwards.md): an address for each account, and a connector that ends every withheld forward.
+- [deposits-in-the-log](deposits-in-the-log.md): watches and sightings in blocks, in place of a second replication protocol.
+- [customer-numbers](customer-numbers.md): one account for a million customers.
+- [rescan](rescan.md): why the books keep nothing for strangers, and read the last blocks again at a handover.
+- [recovery](recovery.md): going on after a deep reorg has undone credits.
+
+### The chain
 
 - [seal](seal.md): agreeing on a block at depth 12.
 - [election](election.md): how the devices could steal the vault, the three locks against it, and why a slow election is now void by a rule of the chain.
 - [replacing-devices](replacing-devices.md): who approves a new device, and why signers and not blocks keep it to one seat at a time.
+- [references](references.md): each reference once, by a rule of the chain.
+- [upgrade](upgrade.md): changing the rules of a network that is running.
 - [lottery](lottery.md): what stands in for proof of work.
 - [storage](storage.md): the chain's state, in memory and on disk.
-- [basalt](basalt.md): keeping the simulated Bitcoin out of the measurement.
 
-**A node**
+### A node
 
+- [anchor](anchor.md): a device that cannot be misled by its disk.
 - [catching-up](catching-up.md): when a node may vote, sign and answer.
+- [freshness-in-the-replica](freshness-in-the-replica.md): one mechanism decides when a node may answer.
 - [gossip](gossip.md): peers, gossip and direct messages.
 - [surrounded](surrounded.md): producers keep peers that the federation does not control.
-- [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
-- [versions](versions.md): an upgrade must not look like a damaged disk or a forger.
-- [daemon](daemon.md): a signer's binary with no attack code in it, and a credential for every control.
-- [operators](operators.md): a port for health checks, a node's role, names for the devices, and what following the runbook found.
+- [connection-limits](connection-limits.md): one budget for each port, and eviction instead of refusal.
 - [capacity](capacity.md): floods, memory and the ceiling.
 - [overload](overload.md): more requests than a machine can check, and why seals go on.
+- [serving](serving.md): five times the users at one node.
+- [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
 - [history](history.md): what a long history costs, what only seemed to, and how we wrote a year of it.
+- [versions](versions.md): an upgrade must not look like a damaged disk or a forger.
+
+### Operators
+
+- [daemon](daemon.md): a signer's binary with no attack code in it, and a credential for every control.
+- [operators](operators.md): a port for health checks, a node's role, names for the devices, and what following the runbook found.
+- [bitcoin-core](bitcoin-core.md): what a node assumes about its server, and how it checks that.
+- [basalt-failover](basalt-failover.md): several Basalt servers for one node.
+- [genesis-units](genesis-units.md): refusing a genesis in the wrong units.
+- [naming-the-cause](naming-the-cause.md): saying why something waits.
+- [who-signs](who-signs.md): showing who signs, and how far a recycle is.
+
+### The API and the wallet
+
 - [api](api.md): answers that stay true.
-- [search-index](search-index.md): an optional index that never has to undo anything.
 - [final-answers](final-answers.md): when a request is dead, and signing again is safe.
 - [client-mistakes](client-mistakes.md): ways in which a careful client still paid twice, never, or to the vault.
-- [request-fees](request-fees.md): what a request pays, floods that pay, and repricing.
-- [connection-limits](connection-limits.md): one budget for each port, and eviction instead of refusal.
+- [search-index](search-index.md): an optional index that never has to undo anything.
+- [paying-by-name](paying-by-name.md): which of the clients' guards the rule on references replaced.
+- [paying-a-list](paying-a-list.md): lists, cold keys and statements.
+- [checks-on-spending](checks-on-spending.md): one check before every spend.
+- [errors-are-not-absence](errors-are-not-absence.md): a look that failed must not read as "there is none".
+- [pasted-input](pasted-input.md): input as people paste and save it.
 - [checksums](checksums.md): accounts and key files that a typo cannot turn into others.
 - [backup](backup.md): why the 24 words encode the key, and not a seed.
-- [dust](dust.md): how the reserve pays for sweeping coins that are worth less than their inputs.
-- [deriving-addresses](deriving-addresses.md): which addresses a node derives, when, and why a set is seated only once its address is derived.
 
-**Finding out whether it works**
+## Finding out whether it works
 
+- [basalt](basalt.md): keeping the simulated Bitcoin out of the measurement.
 - [lab](lab.md), [stories](stories.md) and [several-machines](several-machines.md): faults on real processes.
 - [checker](checker.md): a judge that shares no code with the system.
 - [oracle](oracle.md): one check of the promises for the lab and the simulation.
@@ -69,13 +102,20 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [baseline](baseline.md): the first version that did the whole job.
 - [long-runs](long-runs.md): the results of the longest test runs.
 - [promise-check](promise-check.md): every run of the outside check of the promises.
+- [attacking-the-anchor](attacking-the-anchor.md): an independent check of the rules for a device that restarts.
+- [an-exchanges-day](an-exchanges-day.md): an exchange's deposits and withdrawals, played under faults.
 - [where-the-fixes-meet](where-the-fixes-meet.md) and [tests-that-were-changed](tests-that-were-changed.md): independent reviews of the fixes together, and of each test that they changed.
 - [last-review](last-review.md): one more independent review of the emergency, renewals and fresh answers.
 - [left-to-check](left-to-check.md): what is suspected, and what has not been attacked or run.
-- [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since c5b4744 cost in availability, formats and speed.
-- [bugs](bugs.md): what tests, runs and reading found.
 
-**One file for each bug** that the reviews of c5b4744 reproduced, or that fixing those turned up. The README's [known issues](../README.md#known-issues) say which are still open.
+## Bugs
+
+The threat model's [open risks](../docs/security.md#open-risks) are the ones that remain.
+
+- [bugs](bugs.md): what tests, runs and reading found.
+- [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since c5b4744 cost in availability, formats and speed.
+
+### Reproduced by the reviews of c5b4744
 
 - [Bug 1](bug-01-stale-basalt-server.md): a node trusted a Basalt server that was behind.
 - [Bug 2](bug-02-empty-disks.md): devices with empty disks voted and vouched as if they had signed nothing.
@@ -137,6 +177,9 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [Bug 58](bug-58-restart-drops-announced-payment.md): a restart dropped an announced payment.
 - [Bug 59](bug-59-reclaim-without-devices.md): the 24 words could not reclaim while the devices were down.
 - [Bug 60](bug-60-dust-rides-on-late-deposits.md): late deposits made the reserve pay for dust beyond the dust budget.
+
+### Found while fixing those
+
 - [address-good-for-six-days](bug-address-good-for-six-days.md): an address was said to be good for six days, however fast blocks came.
 - [checker-early-after-deep-reorg](bug-checker-early-after-deep-reorg.md): the checker called payouts early after a deep reorg of Basalt.
 - [damaged-version-file](bug-damaged-version-file.md): damage to the store's version file kept a node down for good.

@@ -27,7 +27,7 @@ The store has a new table, `new_disk`, and goes to version 4.
 **Too short a chain.** Nobody in reach of the eight has the settled block, because the members among them have lost it or never had it. The eight then settle a block of another fork, and answer from that.
 They see the same messages and the same Basalt as if the other seven had died before the deadline, in which case they must pay and answer. No wait helps, since the cut can outlast any wait. So no rule can close this.
 
-While the servers are still stalled, the nodes can also deny the settlement. That is the known issue of [a server that lags](../README.md#known-issues).
+While the servers are still stalled, the nodes can also deny the settlement. That was a known issue of release 0.1.0.
 
 ## Tests
 

@@ -85,7 +85,7 @@ Neither `rolling_wipe` nor `undone_settlement` has been played on a build from b
 ## What broke
 
 **Promise 60, in `power_cut`.** After every device was killed, 11 came back with their disks, and waited for the other four. They went on, and paid, once five operators had followed the runbook. That wait is the price of the fixes for bugs 2 and 3,
-and is among the [known issues](../README.md#known-issues). The frozen promise says that 11 devices are enough, so every run with that act reports it as broken.
+and was among the known issues of release 0.1.0. The frozen promise says that 11 devices are enough, so every run with that act reports it as broken.
 
 With seed 3746 that wait also cost a set its term. Election 25 closed just before the devices were killed, and the 11 were still waiting when election 26 closed 26 s later. Set 26 took office as soon as the operators had acted.
 The judge calls promise 7 `undecided` for that, because enough devices were running and none of them was ready.
