@@ -1,0 +1,39 @@
+# A recycle whose work follows what changed
+
+## The problem
+
+With a million UTXOs, `sweep::batches` was 57% of a device's CPU, and a device peaked at about 650 MiB. Each sweep copied and sorted every UTXO to put a few top-ups first.
+Each read of `/v1/vault` counted them, and the books were written whole every eight Basalt blocks.
+
+## What changed
+
+1. **Sweeps read lazily.** The top-ups are chained before the set that is already sorted, so a sweep reads at most the 12,000 UTXOs that have a fee output. Gifts are looked for among the few
+   UTXOs that have a surplus, and a payout merges the old addresses' sets where it used to sort them.
+2. **An ordinary UTXO has one record,** in the set by size. It used to have a second of about 200 bytes, by outpoint. A table of 16 bytes for each now gives the amount under which to look. It is only a hint, so a collision costs one more lookup.
+3. **Each block stores its changes,** and the snapshot is written again only once those outgrow it. The snapshot's format is the released one, so nothing migrates. A restart no longer reads any block again.
+4. **The count of UTXOs worth sweeping is kept for a block,** and is not made at all for the baton's address.
+
+## Figures
+
+`cargo run --release -p ledger --example recycle -- N` builds every payout and sweep of one recycle and connects the blocks, with no signatures. The machine was fully loaded.
+The CPU seconds are from alternating runs, and include about 0.6 s for deriving two addresses.
+
+| UTXOs | CPU seconds before | After | Peak MiB before | After |
+|---|---|---|---|---|
+| 10,000 | 0.82, 0.84, 0.67 | 0.86, 0.86, 0.57 | 13 | 13 |
+| 100,000 | 1.69, 2.17, 2.08 | 1.24, 1.04, 1.16 | 78 | 53 |
+| 1,000,000 | one run, of 377 s on the clock | 6.64, 6.03, 7.38 | 580 | 332 |
+
+The run of 377 s had a low priority, so it overstates the old CPU time. Without the fixed part, the step from 100,000 to a million now costs about 12 times as much, against a target of 11. We suspect the cache.
+We have not measured a whole node, where signing adds far more work, in a straight line. We did not time the four changes apart; only the first touches the quadratic term.
+
+The peaks include the store, which this benchmark keeps in memory: up to 90 MB of snapshot, and as much again of changes. So they do not yet show whether a node with a million fits in 256 MiB.
+
+## Options that we did not build
+
+- **A row for each UTXO** would need no snapshot, but a million random keys are what a copy-on-write tree does worst, and released stores would need a migration.
+- **A tree that knows ranks** would count in logarithmic time. One walk for each block is a few milliseconds, which is not worth a new dependency in the books.
+
+## What was checked
+
+Whenever a custody test mines, the bench opens the books again from the store and compares them with those in memory. That covers the reorgs, lapsed sets and fetches of all its stories.
