@@ -21,6 +21,13 @@ and only the wallet asks for number 0. On a network of four devices, a plain add
 
 The wallet's address was forwarded at 200 sat/vB. Customers' addresses always state 32,768 sat, because a limit that followed the market would lead out of the watch that was paid for.
 
+## The rate was bounded, and the size was not
+
+Signers allow the higher charge only near their own estimate, and we took that for enough. An independent attack chose the spend path instead. By the script a lone forward takes about 2,000 vB, which at 50 sat/vB burns the whole thousandth of 1 BTC.
+
+Forbidding the script would strand large deposits whenever signers stall the sessions. Making it wait needs the deposit's age, and signers look no deposit up. So the input gets a relative lock time of six blocks, and Basalt checks the age.
+We chose six because a hostile device can take the connector for a block with a forward of its own. A joint forward has no such lock, since its sequences name the set. It is signed only during a halt.
+
 ## Deriving a million addresses
 
 Every node derives every watched address, and nearly all of that work is one multiple of the generator. We timed 30,000 random tweaks on one core of a busy AMD EPYC.

@@ -103,6 +103,10 @@ impl Pool {
         lacking.map(Vault::epoch).find(|&epoch| self.checked.values().any(|(it, _)| it.epoch == epoch))
     }
 
+    pub(crate) fn confirmations(&self, outpoint: &OutPoint) -> u32 {
+        self.checked.get(outpoint).map_or(0, |&(_, confirmations)| confirmations)
+    }
+
     /// The deposits of each set, oldest first.
     pub(crate) fn by_set(&self) -> BTreeMap<Epoch, Vec<Deposit>> {
         let mut oldest_first = Vec::from_iter(self.checked.values());

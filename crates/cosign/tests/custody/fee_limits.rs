@@ -89,6 +89,41 @@ fn a_hostile_coordinator_gets_no_more_of_the_higher_limit_than_the_top_of_the_ba
 }
 
 #[test]
+fn nor_can_it_charge_that_for_the_script_before_the_payment_has_six_confirmations() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.mute = devices(0..15);
+    bench.set_market(40);
+    let deposits = [pay(&mut bench, 0, 2, COIN, Sats(COIN)), pay_as_customer(&mut bench, 5 * COIN)];
+    mine(&mut bench, 1);
+
+    let locks = |spend_path, fee| {
+        let terms =
+            ForwardTerms { fee: Sats(fee), ..most_expensive_forward(&bench, 0, &deposits, spend_path) };
+        let forward = bench.signed_for(Terms::Forward(terms)).unwrap();
+        assert_eq!(forward.version, bitcoin::transaction::Version::TWO);
+        Vec::from_iter(forward.input.iter().map(|it| it.sequence.to_relative_lock_time()))
+    };
+    assert_eq!(locks(BY_SCRIPT, 60_000), [None, None, Some(bitcoin::relative::LockTime::from_height(6))]);
+    assert_eq!([locks(BY_SCRIPT, 2_000), locks(SpendPath::KeyPath, 15_000)], [[None; 3]; 2]);
+}
+
+#[test]
+fn where_only_the_script_can_be_signed_a_large_payment_waits_that_long_and_holds_up_no_other() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.stall_every_session();
+    bench.set_market(40);
+    let deposits = [pay(&mut bench, 0, 2, COIN, Sats(COIN)), pay_as_customer(&mut bench, 5 * COIN)];
+
+    for (blocks, are_forwarded) in [(6, [true, false]), (2, [true, true])] {
+        for _ in 0..blocks {
+            bench.mine(1);
+            bench.run(primitives::Millis(70_000));
+        }
+        assert_eq!(deposits.each_ref().map(|it| charged(&bench, it).is_some()), are_forwarded);
+    }
+}
+
+#[test]
 fn a_signer_without_an_estimate_allows_only_the_stated_limit() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     (bench.mute, bench.without_estimate) = (devices(0..15), devices(0..15));

@@ -14,7 +14,7 @@
 //! - It spends its set's connector, which the books follow. The set is not safe to forget until that is spent, and then no forward
 //!   that was ever signed is still valid.
 
-use bitcoin::{Amount, TxOut, VarInt};
+use bitcoin::{Amount, Sequence, TxOut, VarInt};
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Epoch, FeeRate, Key, Sats, VBytes, codec};
 use vault::{SpendPath, Tier, Vault};
@@ -27,6 +27,12 @@ use crate::view::chains::View;
 
 /// More deposits than a standard transaction can forward, even by the key path.
 pub const MAX_DEPOSITS: usize = 1_024;
+
+/// A forward by the script charges a deposit more than its address states only once it has this many confirmations.
+///
+/// The script is many times larger than the other spend paths, and the coordinator chooses. Without this head start for the honest ones,
+/// a hostile device could make every large deposit pay for it. A relative lock time has Basalt enforce it, so no signer looks a deposit up.
+pub const COSTLY_SCRIPT_AFTER_BLOCKS: u16 = 6;
 
 /// An address outlasts the market in which it was made. This pays for a lone forward by the key path at about 80 sat/vB.
 const LEAST_SUGGESTED_LIMIT: Sats = Sats(1 << 15);
@@ -87,7 +93,15 @@ pub(super) fn build_into(view: &View, to: &Vault, terms: &ForwardTerms) -> Resul
     let value = deposits.iter().map(|deposit| deposit.amount).sum::<Sats>().saturating_sub(*fee);
     let outputs = vec![to.output(value), to.output(CONNECTOR), memo(&credits)];
     let size = size(to, *spend_path, deposits.len());
-    Ok(Spend::forward(to, *spend_path, (connector, CONNECTOR), deposits, outputs, size))
+    let mut spend = Spend::forward(to, *spend_path, (connector, CONNECTOR), deposits, outputs, size);
+    if matches!(spend_path, SpendPath::Script { .. }) {
+        let inputs = spend.tx.input.iter_mut().skip(1).zip(deposits);
+        for (input, _) in inputs.filter(|(_, it)| charge > it.affordable_above_market()) {
+            input.sequence = Sequence::from_height(COSTLY_SCRIPT_AFTER_BLOCKS);
+        }
+        spend.txid = spend.tx.compute_txid();
+    }
+    Ok(spend)
 }
 
 /// What each of `deposits` pays: the fee for an account, and an equal share of the miner's `fee` and of one posted deposit fee.
