@@ -103,6 +103,11 @@ impl Federation {
         self.threshold.into()
     }
 
+    /// How many devices the others can do without.
+    pub fn most_faulty(&self) -> usize {
+        self.devices().len() - self.threshold()
+    }
+
     /// How many devices a spend needs after the deadline.
     pub fn emergency_threshold(&self) -> usize {
         self.emergency_threshold.into()

@@ -237,7 +237,7 @@ impl Entry {
 }
 
 impl Duty {
-    fn of(terms: &Terms) -> Self {
+    pub(super) fn of(terms: &Terms) -> Self {
         match terms {
             Terms::Payout(_) => Self::Payout,
             Terms::Sweep(terms) => Self::Sweep(terms.from),

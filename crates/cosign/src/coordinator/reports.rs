@@ -2,15 +2,17 @@
 //!
 //! Each node has its own estimates, and hears of a transaction some seconds after another has broadcast it. Without these reports a
 //! coordinator whose estimate is low would make payouts that are never mined, and every device would step in for a payout that is
-//! merely slow, or that it has not seen yet. They are hearsay, so no signer reads them. A false one raises bids by a quarter, or delays a takeover by under a minute.
+//! merely slow, or that it has not seen yet. They are hearsay, so no rule of the policy reads them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use ledger::basalt::Estimate;
 use ledger::timer::Timer;
 use ledger::view::chains::View;
 use ledger::view::mempool::MempoolView;
 use primitives::{FeeRate, Key, Seq};
 
+use super::estimates::Range;
 use crate::protocol::context::Context;
 use crate::protocol::message::{Message, Report, ReportedPayout};
 use crate::timeouts;
@@ -19,30 +21,32 @@ use crate::timeouts;
 pub(super) struct Reports {
     received: BTreeMap<Key, (Report, Timer)>,
     sent: Option<(Report, Timer)>,
+    doubted: BTreeMap<Key, Timer>,
     /// Our last payout that Basalt accepted.
     pub(super) own_payout: Option<ReportedPayout>,
 }
 
 impl Reports {
-    /// Returns whether it tells of a new payout.
+    /// Returns whether it tells of a new payout, and is believed.
     pub(super) fn receive(&mut self, cx: &Context, from: Key, report: Report) -> bool {
         if cx.chain.federation().index_of(&from).is_none() {
             return false;
         }
         let last =
             self.received.insert(from, (report, Timer::started(cx.now, timeouts::REPORT_EVERY.times(2))));
-        last.and_then(|(last, _)| last.payout) != report.payout && report.payout.is_some()
+        last.and_then(|(last, _)| last.payout) != report.payout
+            && report.payout.is_some()
+            && !self.is_doubted(cx, from)
     }
 
     pub(super) fn send(
         &mut self,
         cx: &mut Context,
         view: &View,
-        mempool: &MempoolView,
+        Estimate { urgent: urgent_rate, patient: patient_rate }: Estimate,
         own_key: Key,
         signing: Option<u16>,
     ) {
-        let (urgent_rate, patient_rate) = (mempool.market.urgent, mempool.market.patient);
         let report = Report { urgent_rate, patient_rate, signing, payout: self.own_payout };
         if self.sent.is_none_or(|(sent, repeat)| sent != report || !repeat.is_running(cx.now)) {
             self.sent = Some((report, Timer::started(cx.now, timeouts::REPORT_EVERY)));
@@ -51,38 +55,59 @@ impl Reports {
         }
     }
 
-    /// The same mempool, with the range of the devices' estimates, as far as it lies within a quarter of our own.
+    /// The same mempool, with the [range](Range) of the devices' estimates. Our own is moved into it.
     pub(super) fn added_to<'a>(&self, cx: &Context, mempool: &MempoolView<'a>) -> MempoolView<'a> {
-        let highest = |own: FeeRate, rate: fn(&Report) -> FeeRate| {
-            self.current(cx).map(rate).fold(own, FeeRate::max).min(own.scaled(5, 4))
-        };
-        let own = mempool.market.urgent;
+        let (own, faulty) = (mempool.market, cx.chain.federation().most_faulty());
+        let urgent = Range::of(own.urgent, self.current(cx).map(|(_, it)| it.urgent_rate), faulty);
+        let patient = Range::of(own.patient, self.current(cx).map(|(_, it)| it.patient_rate), faulty);
         MempoolView {
-            lowest_urgent: self
-                .current(cx)
-                .map(|it| it.urgent_rate)
-                .fold(own, FeeRate::min)
-                .max(own.scaled(4, 5)),
-            highest_urgent: highest(mempool.market.urgent, |it| it.urgent_rate),
-            highest_patient: highest(mempool.market.patient, |it| it.patient_rate),
+            market: Estimate { urgent: urgent.nearest(own.urgent), patient: patient.nearest(own.patient) },
+            lowest_urgent: urgent.lowest,
+            highest_urgent: urgent.highest,
+            highest_patient: patient.highest,
             ..*mempool
         }
     }
 
-    /// Whether a device says that, since the last block, Basalt has accepted a payout up to `paid` that pays at least `rate`.
-    pub(super) fn tell_of_payout(&self, cx: &Context, view: &View, paid: Option<Seq>, rate: FeeRate) -> bool {
-        let mut payouts = self.current(cx).filter_map(|report| report.payout);
-        payouts.any(|it| it.height == view.books.height() && Some(it.paid) >= paid && it.rate >= rate)
+    /// The devices that say that, since the last block, Basalt has accepted a payout up to `paid` that pays at least `rate`.
+    pub(super) fn tell_of_payout(
+        &self,
+        cx: &Context,
+        view: &View,
+        paid: Option<Seq>,
+        rate: FeeRate,
+    ) -> Vec<Key> {
+        let will_do =
+            |it: ReportedPayout| it.height == view.books.height() && Some(it.paid) >= paid && it.rate >= rate;
+        self.believed(cx).filter(|(_, it)| it.payout.is_some_and(will_do)).map(|(from, _)| from).collect()
     }
 
-    /// The size of the largest payout that a device says it is getting signed.
-    pub(super) fn inputs_being_signed(&self, cx: &Context) -> Option<u16> {
-        self.current(cx).filter_map(|report| report.signing).max()
+    /// The devices that say that they are getting a payout signed, and how many inputs it has.
+    pub(super) fn being_signed(&self, cx: &Context) -> BTreeMap<Key, u16> {
+        self.believed(cx).filter_map(|(from, it)| Some((from, it.signing?))).collect()
     }
 
-    fn current<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a Report> {
+    /// We waited for `devices`, and then got the payout to Basalt before them. What they say of their work is ignored for a while.
+    pub(super) fn doubt(&mut self, cx: &Context, devices: BTreeSet<Key>) {
+        self.doubted.retain(|_, doubt| doubt.is_running(cx.now));
+        for device in devices {
+            self.doubted
+                .entry(device)
+                .or_insert(Timer::started(cx.now, timeouts::left_out_for(cx.chain.genesis())));
+        }
+    }
+
+    fn is_doubted(&self, cx: &Context, device: Key) -> bool {
+        self.doubted.get(&device).is_some_and(|doubt| doubt.is_running(cx.now))
+    }
+
+    fn believed<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (Key, &'a Report)> {
+        self.current(cx).filter(|&(from, _)| !self.is_doubted(cx, from))
+    }
+
+    fn current<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (Key, &'a Report)> {
         let is_believed =
             |&(from, (_, timer)): &(&Key, &(_, Timer))| timer.is_running(cx.now) && cx.live.contains(from);
-        self.received.iter().filter(is_believed).map(|(_, (report, _))| report)
+        self.received.iter().filter(is_believed).map(|(&from, (report, _))| (from, report))
     }
 }

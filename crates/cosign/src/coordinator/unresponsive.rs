@@ -2,6 +2,7 @@
 //!
 //! The script asks everyone in the end, so a wrong guess here costs one more round or a few vB, and never a payment.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use ledger::timer::Timer;
@@ -9,13 +10,18 @@ use primitives::Key;
 use vault::{Seat, SpendPath, Tier, Vault};
 
 use crate::protocol::context::Context;
-
-/// A payout follows each Larkspur block, so ten signers that take turns to stall slow down one payout in twelve.
-const LEFT_OUT_FOR_BLOCKS: u64 = 120;
+use crate::timeouts;
 
 /// The signers that seemed to be there and did not deliver.
 #[derive(Default)]
-pub(super) struct Unresponsive(BTreeMap<Key, Timer>);
+pub(super) struct Unresponsive(BTreeMap<Key, Record>);
+
+/// The greater of two is the worse: it has more failures, or a later one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Record {
+    failures: u32,
+    left_out: Timer,
+}
 
 impl Unresponsive {
     /// Leaves `culprits` out for a while, unless there is no quorum without them. The fault is then more likely ours: we were paused or
@@ -26,16 +32,24 @@ impl Unresponsive {
         let has_quorum = |seats: Vec<Seat>| script(vault, tiers, &seats).is_some();
         if !culprits.is_empty() && has_quorum(live_seats(cx, vault, |key| !culprits.contains(key))) {
             tracing::info!(?culprits, "leaving out signers that held up a spend");
-            let genesis = cx.chain.genesis();
-            let length = genesis.real_time(genesis.params.block_seconds).times(LEFT_OUT_FOR_BLOCKS);
-            self.0.retain(|_, left_out| left_out.is_running(cx.now));
-            self.0.extend(culprits.iter().map(|&key| (key, Timer::started(cx.now, length))));
+            self.0.retain(|_, it| it.left_out.is_running(cx.now));
+            for &key in culprits {
+                let record = self.0.entry(key).or_default();
+                record.failures = record.failures.saturating_add(1);
+                record.left_out.start(cx.now, timeouts::left_out_for(cx.chain.genesis()));
+            }
         }
+    }
+
+    /// These signers have completed a session.
+    pub(super) fn clear(&mut self, signers: &[Key]) {
+        self.0.retain(|key, _| !signers.contains(key));
     }
 
     /// The cheapest spend path on the first of `tiers` that has a quorum without `absent`, and the script for the same signers.
     ///
-    /// Those who were left out are counted on again if there is no quorum without them.
+    /// If there is no quorum without those who were left out, as few as it takes are counted on again, those with the best records. One
+    /// honest signer that was late would otherwise bring every saboteur back.
     pub(super) fn spend_paths(
         &self,
         cx: &Context,
@@ -43,17 +57,21 @@ impl Unresponsive {
         tiers: &[Tier],
         absent: &[Key],
     ) -> Option<SpendPaths> {
-        let is_left_out = |key: &Key| self.0.get(key).is_some_and(|it| it.is_running(cx.now));
-        let spend_paths = |wanted: &dyn Fn(&Key) -> bool| {
-            let seats = live_seats(cx, vault, wanted);
-            let script = script(vault, tiers, &seats)?;
-            let cheapest =
-                (script.tier() == Tier::Normal).then(|| vault.cheapest_spend_path(seats)).flatten();
-            Some(SpendPaths { cheapest: cheapest.unwrap_or(script), script })
-        };
-        spend_paths(&|key| !absent.contains(key) && !is_left_out(key))
-            .or_else(|| spend_paths(&|key| !absent.contains(key)))
-            .or_else(|| spend_paths(&|_| true))
+        let mut left_out = Vec::from_iter(self.0.iter().filter(|(_, it)| it.left_out.is_running(cx.now)));
+        left_out.sort_by_key(|&(_, record)| Reverse(record));
+        let mut seats = live_seats(cx, vault, |key| !absent.contains(key));
+        if script(vault, tiers, &seats).is_none() {
+            seats = live_seats(cx, vault, |_| true);
+        }
+        for unwanted in left_out.into_iter().filter_map(|(key, _)| vault.signers().seat_of(key)) {
+            let rest = Vec::from_iter(seats.iter().copied().filter(|&seat| seat != unwanted));
+            if script(vault, tiers, &rest).is_some() {
+                seats = rest;
+            }
+        }
+        let script = script(vault, tiers, &seats)?;
+        let cheapest = (script.tier() == Tier::Normal).then(|| vault.cheapest_spend_path(seats)).flatten();
+        Some(SpendPaths { cheapest: cheapest.unwrap_or(script), script })
     }
 }
 

@@ -57,6 +57,18 @@ pub enum Attack {
     HogConnector,
     /// Forward at the lowest fee that Basalt relays.
     UnderpayForward,
+    /// Race the honest coordinator with a payout at the highest fee that devices see a need for.
+    Outbid,
+    /// The same, priced for the largest witness and sent with the smallest.
+    ShrinkWitness,
+    /// Pay a fair fee for the smallest witness, and pad that until Basalt will not mine the payout.
+    PadWitness,
+    /// Sweep a batch by aggregate keys, and burn its whole fee output.
+    BurnSweep,
+    /// Sweep a batch at the highest fee that devices see a need for, by the script or by the deepest leaf with aggregate keys.
+    BloatSweep,
+    /// Report false estimates, a huge payout that is being signed, and one that Basalt has accepted.
+    FalseReport,
 }
 
 impl Attack {
@@ -80,8 +92,8 @@ impl Attack {
     pub const DEPOSIT_THEFTS: [Self; 5] =
         [Self::Overcharge, Self::RaiseLimit, Self::BurnLimit, Self::Misname, Self::Redirect];
 
-    /// The attacks that pay the right people, but late or dearly. The policy can only bound them.
-    pub const WASTES: [Self; 9] = [
+    /// The attacks that pay the right people, but late or dearly. The policy only bounds them, and honest devices refuse most.
+    pub const WASTES: [Self; 15] = [
         Self::Pad,
         Self::Underpay,
         Self::Withhold,
@@ -91,6 +103,12 @@ impl Attack {
         Self::PadSweep,
         Self::HogConnector,
         Self::UnderpayForward,
+        Self::Outbid,
+        Self::ShrinkWitness,
+        Self::PadWitness,
+        Self::BurnSweep,
+        Self::BloatSweep,
+        Self::FalseReport,
     ];
 
     pub(super) fn is_theft(self) -> bool {
@@ -102,7 +120,10 @@ impl Attack {
     }
 
     pub(super) fn is_sweep(self) -> bool {
-        matches!(self, Self::ScriptSweep | Self::UnderpaySweep | Self::PadSweep)
+        matches!(
+            self,
+            Self::ScriptSweep | Self::UnderpaySweep | Self::PadSweep | Self::BurnSweep | Self::BloatSweep
+        )
     }
 }
 

@@ -117,7 +117,10 @@ impl Attempt {
         if let Some((_, session)) = &mut self.session {
             return session.finish().inspect(|_| self.is_over = true);
         }
-        let (leaf, pads) = (self.spend.leaf(), matches!(self.attack, Attack::PadSweep | Attack::Underpay));
+        let (leaf, pads) = (
+            self.spend.leaf(),
+            matches!(self.attack, Attack::PadSweep | Attack::Underpay | Attack::PadWitness),
+        );
         let quorum = (!self.is_over).then(|| leaf.smallest_quorum(self.by_seat.keys().copied()))??;
         if pads && now.since(*self.has_quorum_since.get_or_insert(now)) < STRAGGLERS {
             return None;

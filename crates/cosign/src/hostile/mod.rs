@@ -34,7 +34,7 @@ pub use self::theft::loot;
 use crate::coordinator::plan;
 use crate::custody::Custody;
 use crate::deposits::pool::Pool;
-use crate::protocol::message::{Message, Signatures};
+use crate::protocol::message::{Message, Report, Signatures};
 
 /// Thefts are tried whenever there are payments to tamper with, but not more often than this, and not less.
 const THEFTS_AT_MOST_EVERY: Millis = Millis(1_000);
@@ -64,6 +64,7 @@ pub struct Adversary {
     scores: BTreeMap<Attack, Score>,
     /// Since when a payout has been due.
     due_since: Option<Millis>,
+    reported: Option<Report>,
     wastes_tried: usize,
     forwards_tried: usize,
     after_forward: Timer,
@@ -85,6 +86,7 @@ impl Adversary {
             attempts: VecDeque::new(),
             scores: BTreeMap::new(),
             due_since: None,
+            reported: None,
             wastes_tried: 0,
             forwards_tried: 0,
             after_forward: Timer::default(),
@@ -170,11 +172,22 @@ impl Adversary {
             for attempt in self.scheme(&view, &mempool, now, dawdle).into_iter().chain(on_forward) {
                 self.start(attempt, now, &mut actions);
             }
+            actions.extend(self.report(&view, &mempool));
         }
         actions.extend(self.attempts.iter_mut().flat_map(|attempt| attempt.second_round(&self.gang)));
         let signed = self.attempts.iter_mut().filter_map(|attempt| attempt.finish(now));
         actions.extend(signed.map(Arc::new).map(AdversaryAction::Broadcast));
         actions
+    }
+
+    fn report(&mut self, view: &View, mempool: &MempoolView) -> Option<AdversaryAction> {
+        let (attack, devices) = (Attack::FalseReport, view.chain.federation().devices());
+        let from = self.keys.iter().map(SecretKey::key).find(|key| devices.contains(key))?;
+        let report = self.attacks.contains(&attack).then(|| waste::false_report(view, mempool))?;
+        (self.reported.replace(report) != Some(report)).then(|| {
+            self.scores.entry(attack).or_default().tried(attack);
+            AdversaryAction::Send { from, to: devices.to_vec(), message: Message::Report(report) }
+        })
     }
 
     fn attack_forward(
@@ -223,7 +236,11 @@ impl Adversary {
         let is_device = self.keys.iter().any(|key| view.chain.is_device_key(key.key()));
         if is_device && !self.after_waste.is_running(now) {
             let in_turn = wastes.iter().cycle().skip(self.wastes_tried % wastes.len().max(1));
-            let possible = in_turn.take(wastes.len()).filter(|&&attack| is_time || attack.is_sweep());
+            // Every payout that it wins is a service, so it races only in every other block.
+            let races = view.books.height().0.is_multiple_of(2);
+            let possible = in_turn.take(wastes.len()).filter(|&&attack| {
+                is_time || attack.is_sweep() || (is_due && attack == Attack::Outbid && races)
+            });
             if let Some(attempt) =
                 possible.copied().find_map(|attack| waste::attempt(view, mempool, attack, self.wastes_tried))
             {

@@ -1,7 +1,7 @@
 //! Notes who asked for the payouts that cost the reserve more than usual, or that blocks left out.
 //!
-//! A hostile device can cause both again and again, within the daily limit. No rule stops it, and no rule reads this. It tells an
-//! operator which coordinator to refuse.
+//! Five hostile devices can cause both again and again, within the daily limit. No rule reads this. It tells an operator which
+//! coordinator to refuse.
 
 use std::collections::{BTreeMap, VecDeque};
 

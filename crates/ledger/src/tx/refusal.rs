@@ -62,6 +62,8 @@ pub enum Refusal {
     Overdue,
     #[error("the signer's Basalt server has no fee estimate")]
     NoEstimate,
+    #[error("this device sees no need for its fee, or for so large a witness")]
+    Wasteful,
 }
 
 /// What a refusal means for the one who asked.
@@ -83,7 +85,7 @@ impl Refusal {
             NotReady | Busy | AheadOnBasalt | UnknownEpoch | NotSealed | OffParentsChain | AgainstLock => {
                 Outlook::NotYet
             }
-            FeeTooLow | FeeTooHigh | NoEstimate => Outlook::NotAtThisEstimate,
+            FeeTooLow | FeeTooHigh | NoEstimate | Wasteful => Outlook::NotAtThisEstimate,
             NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
             | ImpossibleWitness | UnknownNonces | NothingNew | Delayed(_) | BooksDoNotBalance | Unfunded
             | NoConnector | OverBudget | DifferentTransaction | Overdue => Outlook::Never,

@@ -1,0 +1,67 @@
+//! The range of the devices' fee estimates, without those that stand apart. Hostile devices could otherwise raise every bid by a quarter.
+
+use primitives::FeeRate;
+
+/// What one device makes of its own estimate and the others'.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Range {
+    pub(super) lowest: FeeRate,
+    pub(super) highest: FeeRate,
+}
+
+impl Range {
+    /// It lies within a quarter of `own`. Up to `faulty` of the `others` may be false.
+    ///
+    /// Without the `faulty` highest and lowest estimates, the rest lie between honest ones. An estimate counts if it is no further from
+    /// that rest than twice its width.
+    pub(super) fn of(own: FeeRate, others: impl Iterator<Item = FeeRate>, faulty: usize) -> Self {
+        let mut all = Vec::from_iter(others.chain([own]));
+        all.sort_unstable();
+        let middle = all.get(faulty..all.len().saturating_sub(faulty)).unwrap_or_default();
+        if let Some((&low, &high)) = middle.first().zip(middle.last()) {
+            let reach = high.saturating_sub(low).scaled(2, 1);
+            all.retain(|it| (low.saturating_sub(reach)..=high.saturating_add(reach)).contains(it));
+        }
+        let (least, most) = (own.scaled(4, 5), own.scaled(5, 4));
+        // If all others are far from us, they have yet to see that the market has jumped.
+        let highest = all.last().copied().filter(|&it| it >= least).map_or(own, |it| it.min(most));
+        let lowest = all.first().copied().filter(|&it| it <= most).map_or(own, |it| it.max(least));
+        Self { lowest, highest }
+    }
+
+    /// The rate within it that is nearest to `own`.
+    pub(super) fn nearest(self, own: FeeRate) -> FeeRate {
+        own.max(self.lowest).min(self.highest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn range(own: u64, others: &[&[u64]]) -> [u64; 2] {
+        let others = others.concat().into_iter().map(FeeRate::from_sat_per_kvb);
+        let Range { lowest, highest } = Range::of(FeeRate::from_sat_per_kvb(own), others, 4);
+        [lowest, highest].map(FeeRate::sat_per_kvb)
+    }
+
+    #[test]
+    fn four_liars_move_neither_end_while_the_others_agree() {
+        for lies in [[u64::MAX; 4], [0; 4], [101; 4], [0, 0, 125, 125]] {
+            assert_eq!(range(100, &[&[100; 10], &lies]), [100, 100]);
+        }
+    }
+
+    #[test]
+    fn estimates_that_are_spread_evenly_all_count() {
+        assert_eq!(range(100, &[&Vec::from_iter(93..107)]), [93, 106]);
+    }
+
+    #[test]
+    fn a_device_follows_the_others_by_a_quarter_and_no_further() {
+        assert_eq!(range(125, &[&[100; 10]]), [100, 100]);
+        assert_eq!(range(500, &[&[100; 10]]), [400, 500]);
+        assert_eq!(range(80, &[&[100; 10]]), [100, 100]);
+        assert_eq!(range(20, &[&[100; 10]]), [20, 25]);
+    }
+}

@@ -1,0 +1,58 @@
+//! The most that an honest coordinator could need to pay for a transaction, going by this device's mempool.
+//!
+//! Only the bid has a tolerance. One on the cost of a replacement would compound, since each replacement must beat the last.
+
+use ledger::basalt::{PendingPayout, PendingSweep};
+use ledger::tx::spend::Spend;
+use ledger::view::chains::View;
+use ledger::view::mempool::MempoolView;
+use primitives::{BlockId, FeeRate, Sats, VBytes};
+
+use super::bid;
+use super::plan::{self, Task};
+
+/// Two nodes may round the rate of one transaction differently.
+const ROUNDING: FeeRate = FeeRate::from_sat_per_kvb(2);
+/// Once recipients spend from a payout, its coordinator may know of this much more than we do, or of as much again.
+const UNSEEN_CHILDREN: VBytes = VBytes(500);
+
+/// For a payout that relies on `relies_on`: the bid, or the cost of replacing the pending one if that is worth doing now.
+pub(crate) fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend: &Spend) -> Sats {
+    let (params, size, highest) = (&view.genesis.params, spend.size, mempool.highest_urgent);
+    let mempool = &MempoolView { market: highest.into(), lowest_urgent: highest, ..*mempool };
+    let bid = bid::payout_rate(mempool, params).scaled(33, 32).fee_for(size);
+    let is_rescue = plan::is_underpaid(view, mempool);
+    let Some(pending) = mempool.pending.filter(|it| is_rescue || does_more(spend, it)) else { return bid };
+
+    let children = pending.with_descendants.fee.saturating_sub(pending.own.fee);
+    let unseen =
+        if pending.is_pinned() { children.max(highest.fee_for(UNSEEN_CHILDREN)) } else { Sats::ZERO };
+    let to_replace = bid::replacement_fee([(pending.chunk_rate, pending.with_descendants.fee)], size, params);
+    let task = Task { relies_on, refused: 0, ends_silence: false };
+    let most =
+        plan::highest_offer(view, mempool, size, plan::allowance(view, mempool, task, size, is_rescue));
+    (to_replace + unseen + ROUNDING.fee_for(size)).min(most).max(bid)
+}
+
+/// For a sweep or a forward: the bid, or the cost of replacing rivals that underpay or carry at most half as much.
+pub(crate) fn for_batch(view: &View, mempool: &MempoolView, spend: &Spend) -> Sats {
+    let (market, bid) = match spend.is_forward() {
+        true => (mempool.highest_urgent, bid::forward_rate(mempool)),
+        false => (mempool.highest_patient, bid::sweep_rate(mempool, Sats::MAX)),
+    };
+    let conflicts =
+        |it: &&PendingSweep| spend.tx.input.iter().any(|input| it.coins.contains(&input.previous_output));
+    let rivals = Vec::from_iter(mempool.snapshot.sweeps.iter().filter(conflicts));
+    let will_be_mined = rivals.iter().filter(|it| it.chunk_rate >= market);
+    let carried: usize = will_be_mined.map(|it| it.coins.len().saturating_sub(1)).sum();
+    let evicted = rivals.iter().filter(|_| 2 * carried < spend.tx.input.len());
+    let evicted = evicted.map(|it| (it.chunk_rate + ROUNDING, it.with_descendants.fee));
+    bid::replacement_fee(evicted, spend.size, &view.genesis.params)
+        .max(bid.scaled(17, 16).fee_for(spend.size))
+}
+
+/// Whether `spend` pays or funds more than `pending`, gathers twice as much, or hands the baton over.
+fn does_more(Spend { tx, .. }: &Spend, PendingPayout { tx: pending, .. }: &PendingPayout) -> bool {
+    let [to, before] = [&tx.output, &pending.outputs].map(|it| it.first().map(|baton| &baton.script_pubkey));
+    tx.output.len() > pending.outputs.len() || tx.input.len() > 2 * pending.inputs.len() || to != before
+}

@@ -1,0 +1,196 @@
+//! A device refuses a proposal that the policy allows, if no honest coordinator would need to make it.
+//!
+//! The policy must leave room for evicting a pin and for the script, and it cannot tell from the two chains when they are needed. A hostile
+//! coordinator would use that room after every block, for a payout that nobody can replace. So each device also judges by its mempool and
+//! its memory. That guards no money, and a device that forgets it all is only more lenient. Members need not do the same, since every
+//! quorum has more honest devices than it can do without.
+//!
+//! A device may be wrong, so it always gives way:
+//!
+//! - It accepts what more devices have asked for than can be hostile.
+//! - It accepts anything once two Basalt blocks have brought no progress on what it refused.
+//! - It judges nothing in a halt, after the address's deadline, or while it knows of no quorum itself.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bitcoin::{OutPoint, Txid};
+use ledger::basalt::{PackageStats, PendingPayout};
+use ledger::tx::proposal::Terms;
+use ledger::tx::refusal::{Refusal, require};
+use ledger::tx::spend::Spend;
+use ledger::view::chains::View;
+use ledger::view::mempool::MempoolView;
+use primitives::{BasaltHeight, FeeRate, Key, VBytes};
+use vault::{SpendPath, Tier};
+
+use super::answers::Duty;
+use super::unresponsive::{SpendPaths, Unresponsive};
+use super::{need, plan};
+use crate::protocol::context::Context;
+
+/// A block can come before anyone has had time to sign, so one is too few.
+const STALLED_BLOCKS: u32 = 2;
+/// A device may have needlessly large witnesses signed until their excess adds up to this, counting one input of each. That is one or two
+/// sweeps by the script, or three payouts with room for every member.
+const SPARE_WITNESS: VBytes = VBytes(800);
+const FORGIVEN_AFTER_BLOCKS: u32 = 144;
+/// More than a coordinator can have validated between two polls of the mempool.
+const MAX_SCRIPTS: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Thrift(BTreeMap<Duty, History>);
+
+/// What the devices have asked for one duty.
+#[derive(Default)]
+struct History {
+    began: BasaltHeight,
+    progress: Progress,
+    /// The height of the first refusal since the last progress.
+    refused_at: Option<BasaltHeight>,
+    devices: BTreeMap<Key, Conduct>,
+}
+
+/// The baton or the connector, or the number of UTXOs that are left to sweep.
+type Progress = (Option<OutPoint>, usize);
+
+#[derive(Default)]
+struct Conduct {
+    /// The highest fee rate that it has asked for since the last progress, granted or not.
+    highest_rate: FeeRate,
+    /// Its last payout, which its own mempool may show before ours does.
+    payout: Option<PendingPayout>,
+    /// Its last payouts by the script, with the sizes that their fees were set for.
+    scripts: VecDeque<(Txid, VBytes)>,
+    /// Whether one of those reached Basalt with a larger witness, which lowers its fee rate.
+    has_padded: bool,
+    excess_witness: VBytes,
+}
+
+impl Thrift {
+    /// Takes note of what Basalt has mined and accepted.
+    pub(super) fn update(&mut self, view: &View, mempool: &MempoolView) {
+        self.0.retain(|_, history| view.books.height() < history.began.plus(FORGIVEN_AFTER_BLOCKS));
+        for (&duty, history) in &mut self.0 {
+            history.follow(view, duty);
+            // A hostile device could otherwise ask in a quiet time, and pass that off as a stall.
+            history.refused_at.take_if(|_| match duty {
+                Duty::Payout => {
+                    mempool.pending.is_none() && !plan::is_due(view, mempool, view.chain.sealed())
+                }
+                Duty::Forward(_) => !mempool.has_deposits,
+                Duty::Sweep(_) => false,
+            });
+            let Some(pending) = mempool.pending else { continue };
+            for conduct in history.devices.values_mut() {
+                if conduct
+                    .scripts
+                    .iter()
+                    .any(|&(txid, size)| txid == pending.tx.txid && size < pending.own.size)
+                {
+                    (conduct.has_padded, conduct.excess_witness) =
+                        (true, conduct.excess_witness + SPARE_WITNESS);
+                    conduct.scripts.clear();
+                }
+            }
+        }
+    }
+
+    /// Whether to sign `spend`, which the policy has approved. `mempool` has the range of the devices' estimates.
+    pub(super) fn check(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        mempool: &MempoolView,
+        coordinator: Key,
+        terms: &Terms,
+        spend: &Spend,
+    ) -> Result<(), Refusal> {
+        let (tiers, height, duty) = (view.open_tiers(&spend.vault), view.books.height(), Duty::of(terms));
+        let can_judge = tiers == [Tier::Normal] && !view.is_halted && mempool.estimate.is_some();
+        let own = Unresponsive::default().spend_paths(cx, &spend.vault, tiers, &[]);
+        let Some(own) = own.filter(|_| can_judge) else { return Ok(()) };
+
+        let history = self.0.entry(duty).or_insert_with(|| History { began: height, ..History::default() });
+        history.follow(view, duty);
+        let rate = FeeRate::of(spend.fee, spend.size);
+        let conduct = history.devices.entry(coordinator).or_default();
+        conduct.highest_rate = conduct.highest_rate.max(rate);
+        let backed_rate = history.backed(view, |it| it.highest_rate);
+        let spare_witness = history.backed(view, |it| it.excess_witness) + SPARE_WITNESS;
+
+        let conduct = history.devices.entry(coordinator).or_default();
+        let excess = conduct.excess_of(duty, spend, own);
+        // Only a payout has outputs by which a stranger could pin it.
+        let underpays = duty == Duty::Payout && rate < mempool.lowest_urgent;
+        let overpays = rate > backed_rate && !conduct.may_need(view, mempool, terms, spend);
+        if overpays && duty != Duty::Payout {
+            cx.poller.refresh_with_sweeps(spend.tx.input.iter().map(|input| input.previous_output));
+        }
+        if underpays || overpays || (excess > VBytes::ZERO && conduct.excess_witness >= spare_witness) {
+            let since = *history.refused_at.get_or_insert(height);
+            require(height >= since.plus(STALLED_BLOCKS), Refusal::Wasteful)?;
+        }
+        conduct.grant(duty, spend, excess, height);
+        Ok(())
+    }
+}
+
+impl History {
+    fn follow(&mut self, view: &View, duty: Duty) {
+        let at = |epoch| view.vault_of(epoch).map(|vault| view.books.at(vault.into()));
+        let progress = match duty {
+            Duty::Payout => (Some(view.books.baton().outpoint), 0),
+            Duty::Forward(epoch) => (at(epoch).and_then(|it| it.connector), 0),
+            Duty::Sweep(epoch) => (None, at(epoch).map_or(0, |it| it.largest_first().len())),
+        };
+        if std::mem::replace(&mut self.progress, progress) != progress {
+            self.refused_at = None;
+            for conduct in self.devices.values_mut() {
+                let Conduct { has_padded, excess_witness, .. } = *conduct;
+                *conduct = Conduct { has_padded, excess_witness, ..Conduct::default() };
+            }
+        }
+    }
+
+    /// The highest `figure` that an honest device must have reached, because more have than can be hostile.
+    fn backed<T: Ord + Default>(&self, view: &View, figure: fn(&Conduct) -> T) -> T {
+        let federation = view.chain.federation();
+        let mut figures =
+            Vec::from_iter(federation.devices().iter().filter_map(|key| self.devices.get(key)).map(figure));
+        figures.sort_unstable();
+        figures.into_iter().nth_back(federation.most_faulty()).unwrap_or_default()
+    }
+}
+
+impl Conduct {
+    fn may_need(&self, view: &View, mempool: &MempoolView, terms: &Terms, spend: &Spend) -> bool {
+        let Terms::Payout(terms) = terms else { return spend.fee <= need::for_batch(view, mempool, spend) };
+        let is_needed_in = |mempool| spend.fee <= need::for_payout(view, &mempool, terms.relies_on, spend);
+        is_needed_in(*mempool) || is_needed_in(mempool.with(view.books, self.payout.as_ref()))
+    }
+
+    /// By how much each input of a spend by the script is larger than it would be if every signer that is there did its part.
+    ///
+    /// A payout cannot wait for a session that has stalled, so it may always take the script. Its room for more members does count, because
+    /// whoever leaves that room empty raises the fee rate.
+    fn excess_of(&self, duty: Duty, spend: &Spend, own: SpendPaths) -> VBytes {
+        let size = |spend_path| spend.vault.input_weight(spend_path).map_or(VBytes::ZERO, VBytes::from);
+        let needed = if duty == Duty::Payout && !self.has_padded { own.script } else { own.cheapest };
+        match spend.spend_path {
+            SpendPath::Script { .. } => size(spend.spend_path).saturating_sub(size(needed)),
+            _ => VBytes::ZERO,
+        }
+    }
+
+    fn grant(&mut self, duty: Duty, spend: &Spend, excess: VBytes, height: BasaltHeight) {
+        self.excess_witness += excess;
+        if duty == Duty::Payout {
+            let own = PackageStats { count: 1, size: spend.size, fee: spend.fee };
+            self.payout = Some(PendingPayout::alone(&spend.tx, own, height));
+            if matches!(spend.spend_path, SpendPath::Script { .. }) {
+                self.scripts.push_front((spend.txid, spend.size));
+                self.scripts.truncate(MAX_SCRIPTS);
+            }
+        }
+    }
+}

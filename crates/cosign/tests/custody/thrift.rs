@@ -1,0 +1,214 @@
+//! A hostile minority makes withdrawals neither late nor dear, and the devices' refusals shut no honest coordinator out.
+
+use chain::testing::{Network, device, producer};
+use chain::{Genesis, Params, SAVED_DEPTH};
+use cosign::hostile::Attack;
+use cosign::{ForwardTerms, Message, PayoutTerms, Refusal, SweepTerms, Terms};
+use primitives::{Millis, Sats};
+use store::MemoryStore;
+use vault::{SpendPath, Tier};
+
+use crate::bench::{Bench, COIN, TICK, devices, open_script};
+use crate::burning::BY_SCRIPT;
+use crate::forwarding::{mine, most_expensive_forward, pay};
+use crate::hostile::{POOLS, compromise};
+
+/// Six members with 40% of the weight.
+const HOSTILE_MEMBERS: [usize; 6] = [1, 3, 5, 7, 8, 10];
+/// How many seals come before each Basalt block.
+const GAPS: [usize; 8] = [8, 35, 3, 20, 52, 14, 6, 22];
+/// That is 2,500 an hour.
+const WITHDRAWALS_A_SEAL: usize = 21;
+/// That is 20 times the real speed.
+const SEAL_EVERY: Millis = Millis(1_500);
+
+#[derive(Debug)]
+struct Service {
+    first_block_percent: usize,
+    percent_of_market: u64,
+}
+
+/// Plays the peak load while the first four coordinators play `attacks`. If they `take_turns`, only one does so before each block.
+fn peak(gaps: &[usize], attacks: &[Attack], take_turns: bool) -> Service {
+    let mut bench = Bench::with_committee(&POOLS, &[10 * COIN; 5], COIN, Params::default());
+    bench.network = Network::with(Genesis { speed: 20, ..Genesis::clone(&bench.network.genesis) });
+    bench.chain = bench.network.chain();
+    bench.restart_all(|_| MemoryStore::shared());
+    compromise(&mut bench, HOSTILE_MEMBERS.map(producer), &[]);
+    let record = |bench: &mut Bench| {
+        (0..WITHDRAWALS_A_SEAL).for_each(|_| bench.request(open_script(0).to_p2wsh(), 50_000));
+        bench.grow(1);
+    };
+    (1..SAVED_DEPTH).for_each(|_| record(&mut bench));
+    let (mut saved, mut on_time, mut fees, mut vbytes) = (0, 0, 0, 0);
+    for (turn, &seals) in gaps.iter().enumerate() {
+        for number in 0..4 {
+            let is_idle = take_turns && number != turn % 4;
+            compromise(&mut bench, [device(number)], if is_idle { &[] } else { attacks });
+        }
+        for _ in 0..seals {
+            record(&mut bench);
+            bench.network.seal_deep(&mut bench.chain);
+            bench.run(SEAL_EVERY);
+        }
+        let pending = bench.ledger.mempool().entries().next().map(|it| (it.fee.to_sat(), it.vbytes));
+        bench.ledger.mine();
+        if let Some((fee, size)) = pending.filter(|_| bench.mempool_len() == 0) {
+            (fees, vbytes) = (fees + fee, vbytes + size);
+        }
+        bench.run(TICK);
+        on_time += bench.paid().len().saturating_sub(saved);
+        saved += seals * WITHDRAWALS_A_SEAL;
+    }
+    Service {
+        first_block_percent: 100 * on_time / saved,
+        percent_of_market: 100 * fees / (5 * vbytes).max(1),
+    }
+}
+
+/// What a swept UTXO takes in vB and costs in satoshis, while the first sweeper and three other devices play `attacks`.
+fn recycle(coins: usize, attacks: &[Attack]) -> (u64, u64) {
+    let mut bench = Bench::with_committee(&POOLS, &vec![COIN; coins], 10 * COIN, Params::default());
+    bench.elect();
+    bench.run(TICK);
+    compromise(
+        &mut bench,
+        [0, 1, 6, 14].map(device).into_iter().chain(HOSTILE_MEMBERS.map(producer)),
+        attacks,
+    );
+    bench.mine(1);
+    let left = bench.coins_at(0).len() as u64;
+    for _ in 0..120 {
+        bench.run(Millis(1_000));
+        let sweeps = || bench.ledger.mempool().entries().filter(|it| it.fee.to_sat() >= 5 * it.vbytes);
+        if sweeps().map(|it| it.tx.input.len() as u64).sum::<u64>() >= left {
+            let (vbytes, fees) =
+                sweeps().fold((0, 0), |sum, it| (sum.0 + it.vbytes, sum.1 + it.fee.to_sat()));
+            return (vbytes / left, fees / left);
+        }
+    }
+    panic!("the recycle never ends");
+}
+
+#[test]
+fn no_attack_of_four_coordinators_makes_withdrawals_late_or_dear() {
+    let alone = [Attack::Pad, Attack::Outbid, Attack::ShrinkWitness, Attack::FalseReport];
+    for attacks in alone.chunks(1).chain([&Attack::WASTES[..]]) {
+        let service = peak(&[8, 12, 6], attacks, false);
+        assert!(
+            service.first_block_percent >= 97 && service.percent_of_market <= 130,
+            "{attacks:?}: {service:?}"
+        );
+    }
+}
+
+/// What a device says when `coordinator` proposes `terms`, which are for the script.
+fn verdict(bench: &mut Bench, coordinator: usize, terms: Terms) -> Result<(), Refusal> {
+    let draft = cosign::testing::draft(bench.witness(), &bench.chain, terms).unwrap();
+    bench.post(device(coordinator).key(), &[device(7).key()], &Message::Proposal(draft.proposal));
+    bench.run(TICK);
+    bench.answers.pop().unwrap().1
+}
+
+#[test]
+fn a_device_gets_two_sweeps_by_the_script_while_aggregate_keys_would_do_and_burns_no_fee_output() {
+    let mut bench = Bench::with_committee(&POOLS, &[COIN; 20], COIN, Params::default());
+    bench.elect();
+    bench.run(TICK);
+    bench.mute = devices(0..15);
+    bench.mine(1);
+    let burning = bench.most_expensive_sweep(0, 0, BY_SCRIPT).unwrap();
+    let fair = SweepTerms {
+        fee: Sats(5 * bench.signed_for(Terms::Sweep(burning)).unwrap().vsize() as u64),
+        ..burning
+    };
+    let verdicts = [burning, fair, fair, fair].map(|terms| verdict(&mut bench, 0, Terms::Sweep(terms)));
+    assert_eq!(verdicts, [Err(Refusal::Wasteful), Ok(()), Ok(()), Err(Refusal::Wasteful)]);
+}
+
+#[test]
+fn the_same_goes_for_forwards_and_the_limits_of_their_deposits() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.mute = devices(0..15);
+    let deposit = pay(&mut bench, 0, 1, COIN, Sats(100_000));
+    mine(&mut bench, 1);
+    let burning = most_expensive_forward(&bench, 0, &[deposit], BY_SCRIPT);
+    let fair = ForwardTerms { fee: Sats(5_000), ..burning.clone() };
+    let verdicts =
+        [&burning, &fair, &fair, &fair].map(|terms| verdict(&mut bench, 0, Terms::Forward(terms.clone())));
+    assert_eq!(verdicts, [Err(Refusal::Wasteful), Ok(()), Ok(()), Err(Refusal::Wasteful)]);
+}
+
+/// A withdrawal is saved, and no coordinator is heard.
+fn unpaid() -> Bench {
+    let mut bench = Bench::with_committee(&POOLS, &[10 * COIN; 5], COIN, Params::default());
+    bench.mute = devices(0..15);
+    bench.save(&[50_000]);
+    bench
+}
+
+/// What a device says when `coordinator` asks for a payout with room for this many `members`.
+fn answer(bench: &mut Bench, coordinator: usize, members: u8, fee: u64) -> Result<(), Refusal> {
+    let spend_path = SpendPath::Script { tier: Tier::Normal, members };
+    let terms = Terms::Payout(PayoutTerms { spend_path, fee: Sats(fee), ..bench.payout_terms() });
+    verdict(bench, coordinator, terms)
+}
+
+#[test]
+fn a_needless_fee_is_signed_once_five_devices_have_asked_for_as_much_and_no_higher_one() {
+    let mut bench = unpaid();
+    for hostile in [0, 1, 2, 3, 0] {
+        assert_eq!(answer(&mut bench, hostile, 2, 20_000), Err(Refusal::Wasteful));
+    }
+    assert_eq!(answer(&mut bench, 4, 2, 8_000), Ok(()));
+    assert_eq!([8_100, 8_000].map(|fee| answer(&mut bench, 0, 2, fee)), [Err(Refusal::Wasteful), Ok(())]);
+}
+
+#[test]
+fn a_lone_coordinator_gets_its_fee_once_two_blocks_have_paid_nobody() {
+    let mut bench = unpaid();
+    for expected in [Err(Refusal::Wasteful), Err(Refusal::Wasteful), Ok(())] {
+        assert_eq!(answer(&mut bench, 0, 2, 20_000), expected);
+        bench.mine(1);
+    }
+}
+
+#[test]
+fn nothing_is_refused_as_wasteful_after_the_deadline() {
+    let params = Params { emergency_delay_blocks: 20, ..Params::default() };
+    let mut bench = Bench::with_committee(&POOLS, &[10 * COIN; 5], COIN, params);
+    bench.mine(20);
+    bench.mute = devices(0..15);
+    bench.save(&[50_000]);
+    assert_eq!(answer(&mut bench, 0, 2, 20_000), Ok(()));
+}
+
+#[test]
+fn each_device_gets_three_payouts_with_room_for_every_member_and_more_once_five_have_needed_them() {
+    let mut bench = unpaid();
+    let mut granted =
+        |coordinator| (0..5).take_while(|_| answer(&mut bench, coordinator, 19, 0).is_ok()).count();
+    assert_eq!([0, 1, 2, 3, 0].map(&mut granted), [3, 3, 3, 3, 0]);
+    assert_eq!([4, 0].map(&mut granted), [5, 3]);
+}
+
+#[test]
+#[ignore = "a measurement: run it with --ignored --nocapture"]
+fn measure_the_peak() {
+    use Attack::*;
+    let alone = [Pad, Underpay, Outbid, ShrinkWitness, PadWitness, FalseReport];
+    for attacks in alone.chunks(1).chain([&[][..], &Attack::WASTES]) {
+        println!("{attacks:?}: {:?}", peak(&GAPS, attacks, false));
+    }
+    for attack in [Pad, ShrinkWitness] {
+        println!("{attack:?} in turns: {:?}", peak(&GAPS, &[attack], true));
+    }
+}
+
+#[test]
+#[ignore = "a measurement: run it with --ignored --nocapture"]
+fn measure_a_recycle() {
+    for attacks in [&[][..], &[Attack::ScriptSweep], &[Attack::BloatSweep], &Attack::WASTES] {
+        println!("{attacks:?}: {:?}", recycle(2_000, attacks));
+    }
+}
