@@ -134,7 +134,13 @@ pub struct Api {
     // journal/search-index.md.
     pub index: bool,
     /// The most that `keys.sponsor` spends in a day of chain time.
+    #[serde(skip_serializing_if = "is_default_allowance")]
     pub sponsor_sats_per_day: u64,
+}
+
+/// The lab writes settings for release 0.1.0 too, which refuses any that it does not know.
+fn is_default_allowance(sats: &u64) -> bool {
+    *sats == Api::default().sponsor_sats_per_day
 }
 
 /// The operator's port. It has no rate limit, so the public must not be able to reach it.
