@@ -13,7 +13,7 @@ const SYNCS: usize = 2000;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let directory = tempfile::tempdir()?;
-    let store = DiskStore::open(directory.path())?;
+    let mut store = DiskStore::open(directory.path())?;
     println!("   entries  sync p50   sync p99   sync max   CPU a sync  written a sync  reopen after a crash");
     let mut entries = 0_u64;
     for size in [0, 100_000, 2_000_000] {
@@ -36,15 +36,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (cpu_us, kib) = ((after.0 - before.0) / 1000 / SYNCS, (after.1 - before.1) / 1024 / SYNCS);
         let (p50, p99, max) = (times[SYNCS / 2], times[SYNCS * 99 / 100], times[SYNCS - 1]);
 
-        let crashed = tempfile::tempdir()?;
-        for file in fs::read_dir(directory.path())? {
-            let file = file?;
-            let copy = crashed.path().join(file.file_name());
-            fs::copy(file.path(), &copy)?;
-            node::disk::sync::all(&fs::File::open(copy)?)?;
-        }
+        // Closing a store tidies nothing, so it leaves what a crash would.
+        drop(store);
         let started = Instant::now();
-        let _reopened = DiskStore::open(crashed.path())?;
+        store = DiskStore::open(directory.path())?;
         let reopen = started.elapsed();
         println!(
             "{size:>10} {p50:>9.2?} {p99:>10.2?} {max:>10.2?} {cpu_us:>9} µs {kib:>11} KiB {reopen:>21.2?}"

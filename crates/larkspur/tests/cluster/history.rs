@@ -1,5 +1,6 @@
 //! A short history is written, and real nodes go on from it.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use lab::cluster::Derivation;
@@ -19,7 +20,8 @@ async fn nodes_pay_on_from_a_written_history_and_an_empty_one_checks_all_of_it()
     assert!((2_800..3_150).contains(&written.withdrawals), "{written:?}");
     assert!(written.deposits >= 38 * u64::from(written.basalt_blocks - 8), "{written:?}");
 
-    let store = || fs::read(dir.path().join("node/store/tree.redb")).unwrap();
+    let files = || fs::read_dir(dir.path().join("node/store")).unwrap().map(|file| file.unwrap().path());
+    let store = || BTreeMap::from_iter(files().map(|file| (file.clone(), fs::read(file).unwrap())));
     let (before, binary) = (store(), env!("CARGO_BIN_EXE_larkspur").into());
     // It fails unless the vault is recycled, every withdrawal is paid, and the empty node reaches the newest seal.
     let trial = Trial { binary, blocks: 10, sync: true, derivation: Derivation::SHARED };

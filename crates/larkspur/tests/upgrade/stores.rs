@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use node::disk::{DataDir, DataDirError, DiskStore, STORE_VERSION};
+use node::disk::{DataDir, DataDirError, DiskStore, ReleasedStore, STORE_VERSION};
 use primitives::GenesisHash;
 use store::{Store, Table};
 
@@ -14,9 +14,19 @@ type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 
 /// The rows of the table with the version, of one that the migration changes, and of two that it must leave alone.
 fn rows(data: &Path) -> [Rows; 4] {
-    let store = DiskStore::open(&data.join("store")).unwrap();
-    ["node/genesis", "chain/deltas", "chain/blocks", "chain/references"]
-        .map(|table| store.scan(table, &[], usize::MAX))
+    tables(data, ["node/genesis", "chain/deltas", "chain/blocks", "chain/references"])
+}
+
+fn tables<const N: usize>(data: &Path, names: [&'static str; N]) -> [Rows; N] {
+    // A kill can fall between the two renames that end a conversion.
+    let directory =
+        ["store", "store.replaced"].iter().map(|it| data.join(it)).find(|it| it.exists()).unwrap();
+    if fs::read_to_string(directory.join("version")).unwrap() == "4\n" {
+        let store = ReleasedStore::open(&directory).unwrap();
+        return names.map(|table| store.table(table).unwrap());
+    }
+    let store = DiskStore::open(&directory).unwrap();
+    names.map(|table| store.scan(table, &[], usize::MAX))
 }
 
 fn genesis(network: &Released) -> GenesisHash {
@@ -61,14 +71,12 @@ async fn the_release_cannot_read_a_migrated_store_and_this_build_leaves_a_later_
     let (directory, old) = (DataDir::lock(&data).unwrap(), rows(&data));
     assert!(matches!(directory.open(GenesisHash([7; 32])), Err(DataDirError::OtherGenesis(_))));
     assert!(rows(&data) == old);
+    assert!(data.join("store/tree.redb").exists());
 
-    // This is the first row that the release reads, and it keeps a store that it finds unreadable.
-    let store = directory.open(genesis).unwrap();
-    assert_eq!(Table::<(), GenesisHash>::new("node/genesis").get(&store, &()), None);
-    assert!(matches!(store.health(), Err(store::StoreError::Unreadable(_))));
-    drop(store);
+    // The release leaves a store alone if neither file says 4.
+    drop(directory.open(genesis).unwrap());
     for file in ["store/version", "store/version.copy"] {
-        assert_eq!(fs::read_to_string(data.join(file)).unwrap(), "4\n");
+        assert_eq!(fs::read_to_string(data.join(file)).unwrap(), "5\n");
     }
 
     let (store, later) = (directory.open(genesis).unwrap(), STORE_VERSION + 1);
@@ -78,4 +86,78 @@ async fn the_release_cannot_read_a_migrated_store_and_this_build_leaves_a_later_
     let before = rows(&data);
     assert!(matches!(directory.open(genesis), Err(DataDirError::OtherVersion(found)) if found == later));
     assert!(rows(&data) == before);
+}
+
+fn votes_and_blocks(data: &Path) -> [Rows; 2] {
+    let found = tables(data, ["seal/record", "chain/blocks"]);
+    assert!(found.iter().all(|rows| !rows.is_empty()));
+    found
+}
+
+fn has_one_store(data: &Path) -> bool {
+    let names = fs::read_dir(data).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    names.filter(|name| name.starts_with("store")).eq(["store"])
+}
+
+#[tokio::test]
+async fn a_conversion_that_was_killed_before_between_or_after_its_renames_keeps_the_votes() {
+    let (network, other) = (Released::unpack().await, Released::unpack().await);
+    for (renames, data) in ["device-1/data", "device-2/data", "device-3/data"].into_iter().enumerate() {
+        let (data, migrated) = (network.path(data), other.path(data));
+        let before = votes_and_blocks(&data);
+        migrate(&migrated, genesis(&network));
+        fs::rename(migrated.join("store"), data.join("store.converted")).unwrap();
+        for (from, to) in
+            [("store", "store.replaced"), ("store.converted", "store")].into_iter().take(renames)
+        {
+            fs::rename(data.join(from), data.join(to)).unwrap();
+        }
+        // The copy is not yet whole, or the original is no longer so.
+        let lost = [Some("store.converted/manifest"), None, Some("store.replaced/log")][renames];
+        lost.into_iter().for_each(|file| fs::remove_file(data.join(file)).unwrap());
+
+        migrate(&data, genesis(&network));
+
+        assert!(votes_and_blocks(&data) == before && has_one_store(&data), "after {renames} renames");
+    }
+}
+
+#[tokio::test]
+async fn a_disk_that_fills_at_any_point_of_the_migration_loses_no_vote() {
+    let network = Released::unpack().await;
+    let data = network.path("device-1/data");
+    let before = votes_and_blocks(&data);
+    // The node stops once it has migrated its store, and before it moves the votes to their own file.
+    fs::create_dir(data.join("record")).unwrap();
+    let start = "trap '' XFSZ; ulimit -f $1; exec \"$0\" node --config device-1/node.toml";
+    for blocks in (0..20).map(|power| 1 << power) {
+        let mut node = std::process::Command::new("sh");
+        node.args(["-c", start, env!("CARGO_BIN_EXE_larkspur"), &format!("{blocks}")]);
+        let log = String::from_utf8(node.current_dir(network.path("")).output().unwrap().stderr).unwrap();
+
+        assert!(log.contains("the disk failed"), "{log}");
+        assert!(votes_and_blocks(&data) == before && has_one_store(&data), "with {blocks} blocks");
+    }
+    assert!(data.join("store/manifest").exists());
+}
+
+#[tokio::test]
+async fn damage_to_a_released_store_is_not_converted_into_a_sound_one() {
+    let network = Released::unpack().await;
+    let spoil: fn(&mut Vec<u8>) =
+        |bytes| bytes.iter_mut().skip(2 * 4096).step_by(512).for_each(|it| *it ^= 1);
+    let harms = [("tree.redb", spoil), ("log", |bytes| bytes[4096 + 20] ^= 1), ("log", Vec::clear)];
+    for (device, (file, harm)) in (1..).zip(harms) {
+        let data = network.path(&format!("device-{device}/data"));
+        let mut bytes = fs::read(data.join("store").join(file)).unwrap();
+        harm(&mut bytes);
+        fs::write(data.join("store").join(file), bytes).unwrap();
+
+        let opened = DataDir::lock(&data).unwrap().open(genesis(&network)).map(drop);
+
+        assert!(
+            matches!(opened, Err(DataDirError::Store(store::StoreError::Corrupt(_)))),
+            "{device}: {opened:?}"
+        );
+    }
 }

@@ -6,11 +6,19 @@ use std::path::{Path, PathBuf};
 
 use primitives::GenesisHash;
 use store::StoreError;
+use tracing::info;
 
-use super::{DiskStore, FILES_VERSION, schema, version};
+use super::folder::disk;
+use super::live::DiskStore;
+use super::released::{RELEASED_FILES, ReleasedStore};
+use super::schema;
+use super::version::{self, FILES_VERSION};
 
 pub(super) const STORE: &str = "store";
 const SET_ASIDE: &str = "store.corrupt";
+/// The two sides of a conversion, while they are not the store.
+const CONVERTED: &str = "store.converted";
+const REPLACED: &str = "store.replaced";
 
 /// A directory that no other node can use while this value lives.
 pub struct DataDir {
@@ -60,23 +68,21 @@ impl DataDir {
     /// Opens the store, which must be new or belong to this network, and migrates it if an earlier release wrote it.
     pub fn open(&self, genesis: GenesisHash) -> Result<DiskStore, DataDirError> {
         let directory = self.path.join(STORE);
+        self.end_conversion()?;
         if !directory.try_exists()? || fs::read_dir(&directory)?.next().is_none() {
             version::create(&directory)?;
         }
         match version::read(&directory)? {
             [Some(FILES_VERSION), Some(FILES_VERSION)] => {}
-            [Some(FILES_VERSION), _] | [_, Some(FILES_VERSION)] => {
+            [Some(RELEASED_FILES), Some(RELEASED_FILES)] => self.convert(genesis)?,
+            [Some(FILES_VERSION | RELEASED_FILES), _] | [_, Some(FILES_VERSION | RELEASED_FILES)] => {
                 return Err(StoreError::Corrupt("its two files with the format version differ".into()).into());
             }
             [Some(other), _] => return Err(DataDirError::OtherVersion(other)),
             [None, _] => return Err(DataDirError::NoVersion),
         }
         let store = DiskStore::open(&directory)?;
-        match schema::read(&store)? {
-            Some((other, _)) if other != genesis => return Err(DataDirError::OtherGenesis(other)),
-            Some((_, other)) if !schema::is_known(other) => return Err(DataDirError::OtherVersion(other)),
-            found => schema::raise(&store, genesis, found.map(|(_, version)| version))?,
-        }
+        schema::raise(&store, genesis, usable_version(schema::read(&store)?, genesis)?)?;
         // A file's contents are of no use after a power cut unless its name is durable too.
         for parent in [&directory, &self.path] {
             super::sync::all(&File::open(parent)?)?;
@@ -84,15 +90,59 @@ impl DataDir {
         Ok(store)
     }
 
+    /// Copies the release's files to segments beside them, and then swaps the two directories. Until then that release can still run.
+    fn convert(&self, genesis: GenesisHash) -> Result<(), DataDirError> {
+        let [store, converted, replaced] = [STORE, CONVERTED, REPLACED].map(|name| self.path.join(name));
+        info!("checking the whole store, in order to convert its files");
+        let released = ReleasedStore::open(&store)?;
+        usable_version(schema::read_released(&released)?, genesis)?;
+        info!(percent = 0, "converting the store");
+        let copied = version::write(&converted).map_err(disk).and_then(|()| released.copy_to(&converted));
+        drop(released);
+        if copied.is_ok() {
+            super::sync::all(&File::open(&self.path)?)?;
+            fs::rename(store, replaced)?;
+        }
+        self.end_conversion()?;
+        Ok(copied?)
+    }
+
+    /// Completes a conversion whose copy is whole, or clears away one that failed or was killed before that.
+    fn end_conversion(&self) -> io::Result<()> {
+        let [store, converted, replaced] = [STORE, CONVERTED, REPLACED].map(|name| self.path.join(name));
+        if replaced.try_exists()? {
+            if converted.try_exists()? && !store.try_exists()? {
+                fs::rename(&converted, store)?;
+            }
+            // The release kept a device's votes in its store, so the original goes only once the copy is sure to be found.
+            super::sync::all(&File::open(&self.path)?)?;
+        }
+        [replaced, converted].iter().try_for_each(|it| remove_if_present(it))
+    }
+
     /// Moves a corrupt store out of the way, and says where to. Only the newest one is kept.
     ///
     /// Nothing is salvaged from it. A signer's record lies beside it, and stays.
     pub fn set_aside(&self) -> io::Result<PathBuf> {
         let aside = self.path.join(SET_ASIDE);
-        if aside.try_exists()? {
-            fs::remove_dir_all(&aside)?;
-        }
+        remove_if_present(&aside)?;
         fs::rename(self.path.join(STORE), &aside)?;
         Ok(aside)
     }
+}
+
+/// The version of a store's rows, unless it is new.
+fn usable_version(
+    schema: Option<(GenesisHash, u32)>,
+    genesis: GenesisHash,
+) -> Result<Option<u32>, DataDirError> {
+    match schema {
+        Some((other, _)) if other != genesis => Err(DataDirError::OtherGenesis(other)),
+        Some((_, other)) if !schema::is_known(other) => Err(DataDirError::OtherVersion(other)),
+        found => Ok(found.map(|(_, version)| version)),
+    }
+}
+
+fn remove_if_present(directory: &Path) -> io::Result<()> {
+    if directory.try_exists()? { fs::remove_dir_all(directory) } else { Ok(()) }
 }

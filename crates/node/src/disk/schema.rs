@@ -1,15 +1,16 @@
 //! The row that says whose network a store is for and which format its rows have, and the migration that raises that format.
 
 use primitives::GenesisHash;
-use store::{Store, StoreError, Table};
+use store::{MemoryStore, Store, StoreError, Table};
 use tracing::info;
+
+use super::released::ReleasedStore;
 
 /// It covers every table's name, and the encoding of every key and value. A release that changes one of these raises it, and adds
 /// a migration. The `golden` crate records the names and the encodings.
 pub const STORE_VERSION: u32 = 5;
 
-/// The version of release 0.1.0, whose row holds the hash alone. That release cannot decode a longer row, so it stops at a migrated
-/// store and keeps it.
+/// The version of release 0.1.0, whose row holds the hash alone.
 const UNNUMBERED: u32 = 4;
 
 const SCHEMA: Table<(), (GenesisHash, u32)> = Table::new("node/genesis");
@@ -21,6 +22,13 @@ pub(super) fn read(store: &dyn Store) -> Result<Option<(GenesisHash, u32)>, Stor
         _ => SCHEMA.get(store, &()),
     };
     store.health().map(|()| schema)
+}
+
+/// The same for a store whose files have yet to be converted.
+pub(super) fn read_released(released: &ReleasedStore) -> Result<Option<(GenesisHash, u32)>, StoreError> {
+    let copy = MemoryStore::default();
+    released.table(SCHEMA.name())?.into_iter().for_each(|(key, row)| copy.put(SCHEMA.name(), key, Some(row)));
+    read(&copy)
 }
 
 /// Whether this build can read or migrate a store of that version.

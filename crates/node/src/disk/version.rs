@@ -9,7 +9,7 @@ use std::path::Path;
 
 /// It covers the names and the layout of the files. Never raise it in place: a crash between the two files looks like damage, for which
 /// a build sets the store aside.
-pub const FILES_VERSION: u32 = 4;
+pub const FILES_VERSION: u32 = 5;
 
 const FILES: [&str; 2] = ["version", "version.copy"];
 const MAX_FILE_BYTES: u64 = 32;
@@ -17,14 +17,19 @@ const MAX_FILE_BYTES: u64 = 32;
 /// Makes `store` an empty store of this version, in one step, so that no crash leaves a store without a version.
 pub(super) fn create(store: &Path) -> io::Result<()> {
     let temporary = store.with_extension("new");
-    fs::create_dir_all(&temporary)?;
+    write(&temporary)?;
+    fs::rename(temporary, store)
+}
+
+/// Creates `directory`, with the two files in it.
+pub(super) fn write(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
     for name in FILES {
-        let mut file = File::create(temporary.join(name))?;
+        let mut file = File::create(directory.join(name))?;
         writeln!(file, "{FILES_VERSION}")?;
         super::sync::all(&file)?;
     }
-    super::sync::all(&File::open(&temporary)?)?;
-    fs::rename(temporary, store)
+    super::sync::all(&File::open(directory)?)
 }
 
 /// Reads the version in each file, without writing anything. It is `None` if the file is missing or holds no number.

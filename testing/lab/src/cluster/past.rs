@@ -33,9 +33,8 @@ impl Past<'_> {
         copy_dir(&self.basalt_dir(), &basalt.dir.join(DATA_DIR))
     }
 
-    /// The nodes share one file, since a copy of a year for each would fill the disk. A `larkspurd` cannot share.
+    /// The nodes share the segments, since a copy of a year for each would fill the disk.
     pub(super) fn give_to_node(self, node: &Service) -> io::Result<()> {
-        let copy = if node.is_daemon() { copy_dir } else { node::disk::copy_on_write };
-        copy(&self.node_dir(), &node.dir.join(DATA_DIR))
+        node::disk::share(&self.node_dir(), &node.dir.join(DATA_DIR))
     }
 }

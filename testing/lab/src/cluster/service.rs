@@ -82,10 +82,6 @@ impl Service {
         self.elsewhere.is_none()
     }
 
-    pub(super) fn is_daemon(&self) -> bool {
-        self.program.subcommand.is_none()
-    }
-
     /// The same program, in the directory `name` beside this one's.
     pub(super) fn sibling(&self, name: &str) -> io::Result<Self> {
         Self::new(self.group.clone(), self.program.clone(), self.dir.with_file_name(name))

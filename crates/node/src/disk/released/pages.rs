@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-pub(super) const PAGE: usize = 4096;
+const PAGE: usize = 4096;
 const SUM: usize = 4;
 const GROUP_PAGES: u64 = (PAGE / SUM) as u64;
 
@@ -23,12 +23,9 @@ const HEADER: usize = SECTOR - SUM;
 #[derive(Debug)]
 pub(super) struct CheckedFile {
     file: File,
-    /// Has the pages that a test node has not written itself.
-    #[cfg(feature = "faults")]
-    original: Option<File>,
     /// The length that a power cut would leave.
     #[cfg(test)]
-    pub(super) synced_length: std::sync::atomic::AtomicU64,
+    synced_length: std::sync::atomic::AtomicU64,
 }
 
 /// Consecutive pages of one group.
@@ -54,8 +51,6 @@ impl CheckedFile {
     pub(super) fn open(path: &Path) -> io::Result<Self> {
         Ok(Self {
             file: File::options().read(true).write(true).create(true).truncate(false).open(path)?,
-            #[cfg(feature = "faults")]
-            original: super::shared::original_of(path),
             #[cfg(test)]
             synced_length: 0.into(),
         })
@@ -89,13 +84,7 @@ impl redb::StorageBackend for CheckedFile {
             out.copy_from_slice(&self.header()?[..out.len()]);
             return Ok(());
         }
-        for run in runs(offset, out.len())? {
-            let outcome = run.read(&self.file, out);
-            #[cfg(feature = "faults")]
-            let outcome = outcome.or_else(|error| run.read(self.original.as_ref().ok_or(error)?, out));
-            outcome?;
-        }
-        Ok(())
+        runs(offset, out.len())?.iter().try_for_each(|run| run.read(&self.file, out))
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
@@ -117,7 +106,7 @@ impl redb::StorageBackend for CheckedFile {
     fn sync_data(&self) -> io::Result<()> {
         #[cfg(test)]
         self.synced_length.store(self.len()?, std::sync::atomic::Ordering::Relaxed);
-        super::sync::data(&self.file)
+        crate::disk::sync::data(&self.file)
     }
 }
 
@@ -153,4 +142,22 @@ fn checksum(number: u64, page: &[u8]) -> [u8; SUM] {
 
 fn damaged(page: u64) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("a checksum fails at page {page}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use redb::StorageBackend;
+
+    use super::*;
+
+    /// redb writes a header that names the new length with no sync in between, and refuses a file that is shorter than its header says.
+    #[test]
+    fn a_new_length_of_the_tree_is_durable_before_anything_else_is_written() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = CheckedFile::open(&directory.path().join("tree.redb")).unwrap();
+
+        file.set_len(1 << 20).unwrap();
+
+        assert_eq!(file.synced_length.load(std::sync::atomic::Ordering::Relaxed), 1 << 20);
+    }
 }

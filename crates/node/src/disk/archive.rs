@@ -1,0 +1,204 @@
+//! The work that the store does on threads of its own: checkpoints, which turn frozen writes into a segment, and merges.
+//!
+//! The *manifest* lists the segments, and the place in the log up to which they hold its writes. Each piece of work writes a new
+//! segment and then replaces the manifest, so a crash leaves all of it or none.
+
+use std::collections::BTreeSet;
+use std::io::{self, Read};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::{fs, thread};
+
+use store::StoreError;
+
+use super::folder::{Failure, Folder, checked, disk, with_checksum};
+use super::layers::{Frozen, Layers, due_for_merge};
+use super::log::Place;
+use super::page::Cache;
+use super::segment::{self, Listing, Segment};
+use super::walk::Walk;
+
+pub(super) const MANIFEST: &str = "manifest";
+
+/// With more than this in memory for a checkpoint, the disk is not keeping up, and the writer waits.
+const FROZEN_BYTES: u64 = 3 << 20;
+
+type Manifest = (Place, Vec<Listing>);
+
+pub(super) struct Archive {
+    pub(super) folder: Folder,
+    pub(super) failure: Failure,
+    cache: Arc<Cache>,
+    /// Nobody waits for the disk while holding this.
+    state: Mutex<State>,
+    changed: Condvar,
+    /// Whoever changes the manifest holds this until the state agrees with it.
+    pub(super) manifest_turn: Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    layers: Arc<Layers>,
+    /// How far the segments reach, and how far the frozen writes do.
+    saved: Place,
+    frozen: Place,
+    has_checkpoint: bool,
+    /// The newest segment of each merge that is under way.
+    merging: BTreeSet<u64>,
+    threads: usize,
+}
+
+impl Archive {
+    /// A missing manifest reads as that of a new store. The log knows whether there should be one.
+    pub(super) fn open(directory: &Path) -> Result<Arc<Self>, StoreError> {
+        let (folder, cache) = (Folder::open(directory).map_err(disk)?, Arc::new(Cache::new()));
+        let mut bytes = Vec::new();
+        let (saved, listings) = match folder
+            .existing(MANIFEST)
+            .and_then(|mut file| file.read_to_end(&mut bytes))
+        {
+            Ok(_) => checked(&bytes).ok_or_else(|| StoreError::Corrupt("its manifest is damaged".into()))?.0,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Manifest::default(),
+            Err(error) => return Err(disk(error)),
+        };
+        let segments: Result<Vec<_>, _> =
+            listings.into_iter().map(|it| Segment::open(&folder, it, &cache)).collect();
+        let state = Mutex::new(State { layers: Layers::of(&segments?).into(), saved, ..State::default() });
+        let (failure, changed, manifest_turn) = Default::default();
+        Ok(Arc::new(Self { folder, failure, cache, state, changed, manifest_turn }))
+    }
+
+    /// Removes the segments that a crash left outside the manifest. Call it before any work begins.
+    pub(super) fn remove_unlisted(&self, directory: &Path) -> io::Result<()> {
+        let listed = BTreeSet::from_iter(self.layers().segments.iter().map(|it| it.listing.file_name()));
+        for file in fs::read_dir(directory)? {
+            let name = file?.file_name();
+            if let Some(name) =
+                name.to_str().filter(|it| it.ends_with(segment::EXTENSION) && !listed.contains(*it))
+            {
+                // A power cut could otherwise bring back an older manifest that lists it.
+                self.folder.sync()?;
+                self.folder.remove(name)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn layers(&self) -> Arc<Layers> {
+        self.state().layers.clone()
+    }
+
+    pub(super) fn saved(&self) -> Place {
+        self.state().saved
+    }
+
+    /// Takes over all the writes up to `place`, and starts a checkpoint for them.
+    pub(super) fn freeze(self: &Arc<Self>, writes: Frozen, place: Place) -> Result<(), StoreError> {
+        let mut state = self
+            .wait_until(|state| state.layers.frozen.iter().map(|it| it.bytes).sum::<u64>() <= FROZEN_BYTES)?;
+        Arc::make_mut(&mut state.layers).frozen.push(writes);
+        state.frozen = place;
+        self.start_work(&mut state)
+    }
+
+    pub(super) fn wait_until_saved(&self, place: Place) -> Result<(), StoreError> {
+        self.wait_until(|state| state.saved >= place).map(drop)
+    }
+
+    pub(super) fn wait_until_idle(&self) {
+        drop(self.changed.wait_while(self.state(), |state| state.threads > 0));
+    }
+
+    /// Starts any merge that scans have made worthwhile.
+    pub(super) fn tend(self: &Arc<Self>) -> Result<(), StoreError> {
+        self.start_work(&mut self.state())
+    }
+
+    /// Fills an empty store with `rows`, durably.
+    pub(super) fn import(&self, rows: Walk<'_>) -> Result<(), StoreError> {
+        self.replace(&Layers::default(), rows, None)
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn wait_until(&self, holds: impl Fn(&State) -> bool) -> Result<MutexGuard<'_, State>, StoreError> {
+        let state =
+            self.changed.wait_while(self.state(), |state| !holds(state) && self.failure.check().is_ok());
+        self.failure.check().map(|()| state.unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Each merge has a thread of its own, so that the small ones go on during one that takes minutes.
+    fn start_work(self: &Arc<Self>, state: &mut State) -> Result<(), StoreError> {
+        let Layers { segments, frozen } = &*state.layers.clone();
+        if !state.has_checkpoint && !frozen.is_empty() {
+            state.has_checkpoint = true;
+            let inputs = Layers { segments: Vec::new(), frozen: frozen.clone() };
+            self.spawn(inputs, Layers::of(segments), Some(state.frozen), state)?;
+        }
+        let free = segments.rsplit(|it| state.merging.contains(&it.listing.id)).next().unwrap_or_default();
+        // A merge needs room for a second copy, and must not take the last of it.
+        if let Some(count) =
+            due_for_merge(free, |bytes| self.folder.room().is_none_or(|room| bytes < room / 2))
+        {
+            let (older, inputs) = segments.split_at(segments.len() - count);
+            state.merging.extend(inputs.last().map(|it| it.listing.id));
+            self.spawn(Layers::of(inputs), Layers::of(older), None, state)?;
+        }
+        Ok(())
+    }
+
+    fn spawn(
+        self: &Arc<Self>,
+        inputs: Layers,
+        older: Layers,
+        reach: Option<Place>,
+        state: &mut State,
+    ) -> Result<(), StoreError> {
+        let archive = self.clone();
+        let work = move || {
+            let replace = AssertUnwindSafe(|| archive.replace(&inputs, inputs.flattened(&older), reach));
+            let crashed = |_| Err(StoreError::Unreadable("a thread of the store crashed".into()));
+            _ = archive.failure.attempt(|| catch_unwind(replace).unwrap_or_else(crashed));
+            // Closing a removed file can take long.
+            drop((inputs, older));
+            let mut state = archive.state();
+            _ = archive.failure.attempt(|| archive.start_work(&mut state));
+            state.threads -= 1;
+            archive.changed.notify_all();
+        };
+        thread::Builder::new().name("store".into()).spawn(work).map_err(disk)?;
+        state.threads += 1;
+        Ok(())
+    }
+
+    /// Puts one segment of `rows` in the place of `inputs`. For a checkpoint, `reach` is how far those go in the log.
+    fn replace(&self, inputs: &Layers, rows: Walk<'_>, reach: Option<Place>) -> Result<(), StoreError> {
+        let rows = Box::new(rows.map(|row| self.failure.check().and(row)));
+        let output = segment::write(&self.folder, rows)?;
+        let output = output.map(|listing| Segment::open(&self.folder, listing, &self.cache)).transpose()?;
+
+        let turn = self.manifest_turn.lock();
+        let (mut segments, saved) = (self.layers().segments.clone(), reach.unwrap_or(self.saved()));
+        let first =
+            inputs.segments.first().and_then(|first| segments.iter().position(|it| Arc::ptr_eq(it, first)));
+        let first = first.unwrap_or(segments.len());
+        segments.splice(first..first + inputs.segments.len(), output);
+        let manifest: Manifest = (saved, segments.iter().map(|it| it.listing).collect());
+        self.failure.attempt(|| self.folder.replace(MANIFEST, &with_checksum(&manifest)?).map_err(disk))?;
+
+        let mut state = self.state();
+        state.layers =
+            Arc::new(Layers { segments, frozen: state.layers.frozen[inputs.frozen.len()..].into() });
+        state.saved = saved;
+        match inputs.segments.last() {
+            Some(newest) => _ = state.merging.remove(&newest.listing.id),
+            None => state.has_checkpoint = false,
+        }
+        drop((state, turn));
+        self.changed.notify_all();
+        inputs.segments.iter().try_for_each(|it| self.folder.remove(&it.listing.file_name())).map_err(disk)
+    }
+}

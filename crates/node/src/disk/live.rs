@@ -1,0 +1,189 @@
+//! The store that a node writes to. Its caller waits for the disk only in a sync, and then once.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::mem::take;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use store::{PendingSync, SharedStore, Store, StoreError};
+
+use super::archive::Archive;
+use super::folder::disk;
+use super::layers::Frozen;
+use super::log::{self, LOG, Log, Place};
+use super::rows::{Entry, Rows};
+use super::walk::{Shared, Writes, full_key};
+
+/// A node that is catching up writes this much several times in a second, and a node that is in sync hardly ever.
+pub(super) const BACKLOG_BYTES: usize = 2 << 20;
+
+/// A checkpoint begins when the log holds this much. The rest of the log takes the writes that come meanwhile.
+const CHECKPOINT_BYTES: u64 = log::CAPACITY / 4;
+
+/// A [`Store`] in one directory.
+pub struct DiskStore {
+    pub(super) archive: Arc<Archive>,
+    newest: Arc<Mutex<Newest>>,
+    own_syncs: Syncer,
+    pending_syncs: Arc<Syncer>,
+}
+
+/// What has been written since the last checkpoint began.
+struct Newest {
+    overlay: Writes,
+    /// The keys in the overlay whose newest value is not in the log yet.
+    unlogged: BTreeSet<Shared>,
+    /// How much was written under those keys.
+    unlogged_bytes: usize,
+    log: Log,
+    /// Where the overlay begins in the log.
+    start: Place,
+    /// The end of the log's last gap.
+    gap: Place,
+}
+
+/// Waits for the disk without holding up the store. Linux reports a failed write once to each open file, so two threads that
+/// may sync at once have one each.
+struct Syncer {
+    archive: Arc<Archive>,
+    newest: Arc<Mutex<Newest>>,
+    log: Mutex<File>,
+}
+
+impl DiskStore {
+    /// Opens the store in `directory`, or starts an empty one there.
+    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        let archive = Archive::open(directory)?;
+        let (log, writes) = Log::open(&archive.folder, archive.saved())?;
+        archive.remove_unlisted(directory).map_err(disk)?;
+        let start = log.end;
+        let syncer = |newest: &Arc<_>| {
+            let log = archive.folder.writable(LOG).map_err(disk)?.into();
+            Ok(Syncer { archive: archive.clone(), newest: Arc::clone(newest), log })
+        };
+        let (overlay, unlogged, unlogged_bytes) = Default::default();
+        let newest =
+            Arc::new(Mutex::new(Newest { overlay, unlogged, unlogged_bytes, log, start, gap: start }));
+        let store =
+            Self { own_syncs: syncer(&newest)?, pending_syncs: syncer(&newest)?.into(), newest, archive };
+        store.archive.freeze(Frozen { writes, bytes: 0 }, start)?;
+        store.archive.wait_until_saved(start)?;
+        lock(&store.newest).log.mark_durable(start)?;
+        Ok(store)
+    }
+
+    /// Puts the newest writes in the log, and returns its end. A backlog goes straight to a segment, so that it is written once.
+    fn append(&self) -> Result<Place, StoreError> {
+        self.append_and_freeze_from(CHECKPOINT_BYTES)
+    }
+
+    pub(super) fn append_and_freeze_from(&self, least_bytes: u64) -> Result<Place, StoreError> {
+        self.archive.failure.attempt(|| {
+            let Newest { overlay, unlogged, unlogged_bytes, log, start, gap } = &mut *lock(&self.newest);
+            let (unlogged, unlogged_bytes) = (take(unlogged), take(unlogged_bytes));
+            let writes = || Vec::from_iter(unlogged.iter().filter_map(|key| overlay.get_key_value(key)));
+            let is_logged = unlogged.is_empty()
+                || (unlogged_bytes <= BACKLOG_BYTES && log.append(&writes(), self.archive.saved())?);
+            let mut bytes = log.end.position - start.position;
+            if !is_logged {
+                (*gap, bytes) = (log.leave_gap(), bytes + unlogged_bytes as u64);
+            }
+            if !is_logged || bytes >= least_bytes {
+                self.archive.freeze(Frozen { writes: overlay.clone(), bytes }, log.end)?;
+                (*overlay, *start) = (Writes::new(), log.end);
+            }
+            Ok(log.end)
+        })
+    }
+
+    fn rows(&self) -> Rows {
+        let newest = lock(&self.newest);
+        Rows {
+            layers: self.archive.layers(),
+            overlay: newest.overlay.clone(),
+            failure: self.archive.failure.clone(),
+        }
+    }
+}
+
+impl Syncer {
+    /// It syncs all that the log holds by now, so that those who wait in line share one sync.
+    fn sync_to(&self, place: Place) -> Result<(), StoreError> {
+        let file = lock(&self.log);
+        self.archive.failure.attempt(|| {
+            let (end, gap) = match &*lock(&self.newest) {
+                Newest { log, .. } if log.durable >= place => return Ok(()),
+                Newest { log, gap, .. } => (log.end, *gap),
+            };
+            super::sync::data(&file).map_err(disk)?;
+            self.archive.wait_until_saved(gap)?;
+            lock(&self.newest).log.mark_durable(end)
+        })
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Store for DiskStore {
+    fn get(&self, table: &'static str, key: &[u8]) -> Option<Vec<u8>> {
+        self.rows().get(table, key)
+    }
+
+    fn scan(&self, table: &'static str, from: &[u8], limit: usize) -> Vec<Entry> {
+        self.rows().scan(table, from, limit)
+    }
+
+    fn floor(&self, table: &'static str, key: &[u8]) -> Option<Entry> {
+        self.rows().floor(table, key)
+    }
+
+    fn snapshot(&self) -> SharedStore {
+        Arc::new(self.rows())
+    }
+
+    fn put(&self, table: &'static str, key: Vec<u8>, value: Option<Vec<u8>>) {
+        let (mut newest, full_key) = (lock(&self.newest), Shared::from(full_key(table, &key)));
+        newest.unlogged_bytes += full_key.len() + value.as_ref().map_or(0, Vec::len);
+        newest.unlogged.insert(full_key.clone());
+        newest.overlay.insert(full_key, value.map(Shared::from));
+    }
+
+    fn sync(&self) -> Result<(), StoreError> {
+        self.own_syncs.sync_to(self.append()?)
+    }
+
+    fn start_sync(&self) -> Result<Option<PendingSync>, StoreError> {
+        let (end, syncer) = (self.append()?, self.pending_syncs.clone());
+        let is_durable = lock(&self.newest).log.durable >= end;
+        Ok(if is_durable { None } else { Some(Box::new(move || syncer.sync_to(end))) })
+    }
+
+    fn write_out(&self) -> Result<(), StoreError> {
+        self.append()?;
+        self.archive.failure.attempt(|| self.archive.tend())
+    }
+
+    fn has_backlog(&self) -> bool {
+        lock(&self.newest).unlogged_bytes > BACKLOG_BYTES
+    }
+
+    fn fail(&self, error: StoreError) {
+        self.archive.failure.latch(error);
+    }
+
+    fn health(&self) -> Result<(), StoreError> {
+        self.archive.failure.check()
+    }
+}
+
+/// The store's threads give up their work, and none touches the directory afterwards.
+impl Drop for DiskStore {
+    fn drop(&mut self) {
+        self.fail(StoreError::Disk("the store is closed".into()));
+        self.archive.wait_until_idle();
+        drop(lock(&self.pending_syncs.log));
+    }
+}

@@ -1,0 +1,102 @@
+//! The release's one redb table, with its failures sorted by what the operator must do.
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::{io, iter};
+
+use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTableMetadata, TableDefinition, TableError};
+use store::StoreError;
+
+use super::pages::CheckedFile;
+use crate::disk::walk::{Row, Span, Walk};
+
+const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("entries");
+
+/// redb's default is a gibibyte. The operating system's cache serves as well, and is shared.
+const CACHE_BYTES: usize = 2 << 20;
+
+type View = ReadOnlyTable<&'static [u8], &'static [u8]>;
+
+pub(super) struct Tree {
+    /// The table, if there has been a commit. It comes first so that it is dropped first.
+    view: Option<View>,
+    _database: Database,
+}
+
+impl Tree {
+    pub(super) fn open(path: &Path) -> Result<Self, StoreError> {
+        let open =
+            || Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(CheckedFile::open(path)?);
+        guarded(|| {
+            let mut database = open()?;
+            // Each page of a copy that was made while the node ran is sound, but they are of different commits. Only redb's own
+            // checksums, which tie each page to its parent, show that. It reads the whole tree for them.
+            database.check_integrity()?;
+            let view = match database.begin_read()?.open_table(TABLE) {
+                Err(TableError::TableDoesNotExist(_)) => None,
+                view => Some(view?),
+            };
+            Ok(Self { view, _database: database })
+        })
+    }
+
+    pub(super) fn len(&self) -> Result<u64, StoreError> {
+        self.read(View::len)
+    }
+
+    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.read(|view| Ok(view.get(key)?.map(|value| value.value().into())))
+    }
+
+    pub(super) fn walk_up<'a>(&'a self, span: Span<'a>) -> Walk<'a> {
+        let mut range = match self.read(|view| view.range(span.from..).map(Some)) {
+            Ok(range) => range.into_iter().flatten(),
+            Err(error) => return Box::new(iter::once(Err(error))),
+        };
+        let mut step = move || {
+            let row: Option<Row> = range
+                .next()
+                .transpose()?
+                .map(|(key, value)| (key.value().into(), Some(value.value().into())));
+            Ok(row.filter(|(key, _)| span.is_in_table(key)))
+        };
+        Box::new(iter::from_fn(move || guarded(&mut step).transpose()))
+    }
+
+    fn read<T: Default>(&self, read: impl FnOnce(&View) -> redb::Result<T>) -> Result<T, StoreError> {
+        self.view.as_ref().map_or(Ok(T::default()), |view| guarded(|| Ok(read(view)?)))
+    }
+}
+
+thread_local! {
+    static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a panic on this thread would be the database's way of reporting a damaged file, from which the node recovers.
+pub fn is_in_database() -> bool {
+    IS_GUARDED.get()
+}
+
+/// redb panics on some files that it cannot make sense of, such as one that was cut short.
+fn guarded<T>(call: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, StoreError> {
+    use io::ErrorKind::{InvalidData, UnexpectedEof};
+    use redb::Error::{Corrupted, Io, PreviousIo, ValueTooLarge};
+
+    let was_guarded = IS_GUARDED.replace(true);
+    let outcome = catch_unwind(AssertUnwindSafe(call));
+    IS_GUARDED.set(was_guarded);
+    let Ok(result) = outcome else {
+        return Err(StoreError::Corrupt("the database could not make sense of its file".into()));
+    };
+    result.map_err(|error| match error {
+        Io(cause) if matches!(cause.kind(), InvalidData | UnexpectedEof) => {
+            StoreError::Corrupt(cause.to_string())
+        }
+        Io(cause) => StoreError::Disk(cause.to_string()),
+        PreviousIo | ValueTooLarge(_) => StoreError::Disk(error.to_string()),
+        Corrupted(_) => StoreError::Corrupt(error.to_string()),
+        // One example is a file format that is older than this version of redb.
+        _ => StoreError::Unreadable(error.to_string()),
+    })
+}
