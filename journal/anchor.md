@@ -39,7 +39,7 @@ The anchor has one fixed path. With a setting for it, a key that was started in 
 - **We asked eight witnesses for the frontier.** Each cold start moves that device's own frontier one round on, and without a quorum no such round ends. With five dead, the third device to reboot stayed cold. Five witnesses meet every polka, so they suffice.
 - **A device looked for its frontier only after the payout was buried.** If its witnesses had rebooted by then, all could end up warm, voting nil for ever, and asking for no operator. In the first 700 seeds with reboots, 17 did not finish, and none broke safety.
   We read seven. Four had this cause, and in three, devices that refused to sign kept the payout from coming. The frontier is now sought from the start, and every wait that can last asks for the operator.
-- **Writing the disk first at a start was unsafe.** An independent attack killed the signer between any two writes. Failed starts ran a disk's counter ahead of the anchor's, and that disk later overruled newer votes. A start now writes the anchor first.
+- **Writing the disk first at a start was unsafe.** [An independent attack](attacking-the-anchor.md) killed the signer between any two writes. Failed starts ran a disk's counter ahead of the anchor's, and that disk later overruled newer votes. A start now writes the anchor first.
   The same attack found that the anchor won over a record that a cold device had written elsewhere, and that a word could count for a moment after its lease.
 - **Our first model had one round,** in which a device that has rejoined never votes. Removing the rule about the deadline then broke nothing. It does once the seal may come of a later round.
 - **We expected the bound to be tight for a denied seal.** At 4 and 3 of 5, one liar and one restore do not deny a seal, although they do set one against a payout.

@@ -94,6 +94,21 @@ fn a_device_does_nothing_until_it_is_back_at_what_it_has_stated() {
 }
 
 #[test]
+fn a_warm_device_waits_for_its_peers_and_a_word_that_says_nothing_new_waits_for_no_disk() {
+    let bench = Bench::warm();
+    let storage = Storage::in_stores(bench.disk.clone(), bench.anchor.clone());
+    let signer = Signer::open(bench.network.id(), vec![device(0)], storage, [9; 32], Millis::ZERO).unwrap();
+    for is_caught_up in [false, true] {
+        assert_eq!(
+            signer.follow(&bench.chain, bench.basalt, is_caught_up, Millis::ZERO).is_absent,
+            !is_caught_up
+        );
+    }
+    signer.word(&bench.chain, crate::bench::CHALLENGE, None, Assurance::Full).unwrap();
+    assert!(!signer.must_commit());
+}
+
+#[test]
 fn its_own_mark_proves_a_settlement() {
     let mut bench = Bench::warm();
     let blocks = bench.network.grow(&mut bench.chain, [0; 13]);

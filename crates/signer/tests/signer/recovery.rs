@@ -264,3 +264,17 @@ fn until_its_handover_is_buried_a_new_device_is_no_witness_and_among_four_it_vot
         assert_eq!(new.permits(&bench.chain, Act::Vote(SealNumber(99), 0)).err(), wait);
     }
 }
+
+#[test]
+fn among_four_devices_only_an_unused_key_can_do_without_one_of_the_others() {
+    for is_unused in [false, true] {
+        let mut bench =
+            Bench::on(Network::new(&Setup { federation: federation(4, 3, 2), ..Setup::default() }));
+        bench.seal();
+        bench.outwait_old_words();
+        if is_unused {
+            bench.signer.allow_founding();
+        }
+        assert_eq!(bench.hear(1..=2, &bench.witness()).is_cold, !is_unused);
+    }
+}
