@@ -30,7 +30,7 @@ Each bug's file states its own cost. This page adds them up. Nothing was tuned.
 
 ## Formats
 
-The store and the peer protocol are at version 4, and the chain and the wallet's outbox at version 3, so this build needs a new network. [The changelog](../CHANGELOG.md#formats-that-the-fixes-changed) has the details.
+The store and the peer protocol are at version 4, and the chain and the wallet's outbox at version 3, so this build needs a new network. The changelog has the details.
 
 ## Speed
 
