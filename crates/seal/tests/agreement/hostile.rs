@@ -2,6 +2,7 @@
 
 use seal::Message;
 
+use crate::fixture::Fixture;
 use crate::network::{DELAY, Network};
 
 fn leader(network: &Network) -> u8 {
@@ -66,4 +67,22 @@ fn a_leader_whose_statement_is_sealed_only_in_a_later_round_loses_the_lead() {
     network.clear_rule();
     network.seal_a_block();
     assert_ne!(leader(&network), 0);
+}
+
+#[test]
+fn a_leader_that_has_just_failed_is_not_waited_for_when_its_turn_comes_again() {
+    let mut network = Network::new(Fixture::new(4, 3), 0);
+    let silent_until = |round| {
+        move |_, _, message: &Message| {
+            (!matches!(message, Message::Proposal(it) if it.round < round)).then_some(0)
+        }
+    };
+    network.set_rule(silent_until(1));
+    network.seal_a_block();
+    network.run_for(1_000);
+
+    // Round 3 is device 0's, and would take 1,000 ms.
+    network.set_rule(silent_until(4));
+    let (seal, took) = network.seal_a_block();
+    assert_eq!((seal.round, took), (4, 400 + 600 + 800 + 12 * DELAY));
 }

@@ -424,10 +424,10 @@ fn a_leader_that_let_its_round_fail_is_not_handed_the_lead_back_by_an_accomplice
     harness.chain.add_seal(Seal { statement, round: 1, commit, attestations }).unwrap();
 
     // Now device 1 stays silent. They could go on like this, and make every seal wait for their timeouts.
-    harness.give((0..11).map(|by| Message::Vote(vote(by, (FIRST.next(), 0, Phase::Precommit), None))));
+    let nil = (0..11).map(|by| Message::Vote(vote(by, (FIRST.next(), 0, Phase::Precommit), None)));
     let candidate = harness.candidate(&harness.main[1], 1);
     let proposal = Proposal::sign(network, (0, &device(0)), 1, candidate, None);
-    assert_eq!(harness.answer([Message::Proposal(proposal.into())]), [(1, Phase::Prevote, None)]);
+    assert_eq!(harness.answer(nil.chain([Message::Proposal(proposal.into())])), [(1, Phase::Prevote, None)]);
 }
 
 #[test]
