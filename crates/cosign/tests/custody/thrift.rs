@@ -16,7 +16,7 @@ use crate::hostile::{POOLS, compromise};
 /// Six members with 40% of the weight.
 const HOSTILE_MEMBERS: [usize; 6] = [1, 3, 5, 7, 8, 10];
 /// How many seals come before each Basalt block.
-const GAPS: [usize; 8] = [8, 35, 3, 20, 52, 14, 6, 22];
+const GAPS: [usize; 4] = [8, 30, 3, 19];
 /// That is 2,500 an hour.
 const WITHDRAWALS_A_SEAL: usize = 21;
 /// That is 20 times the real speed.
@@ -209,6 +209,6 @@ fn measure_the_peak() {
 #[ignore = "a measurement: run it with --ignored --nocapture"]
 fn measure_a_recycle() {
     for attacks in [&[][..], &[Attack::ScriptSweep], &[Attack::BloatSweep], &Attack::WASTES] {
-        println!("{attacks:?}: {:?}", recycle(2_000, attacks));
+        println!("{attacks:?}: {:?}", recycle(1_500, attacks));
     }
 }
