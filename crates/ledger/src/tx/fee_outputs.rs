@@ -18,8 +18,8 @@ use crate::books::coins::{Address, FeeOutput, Holding};
 use crate::books::fetches::{unmarked_at_least, unmarked_at_most};
 use crate::books::ledger::Books;
 
-/// The most in one payout. They move about 12,000 coins.
-const MAX_FEE_OUTPUTS: u64 = 128;
+/// The most in one payout. They take a sixth of it, and move about 36,000 coins. Each further round leaves up to two blocks unused.
+const MAX_FEE_OUTPUTS: u64 = 384;
 /// The budget is shared among at most this many batches of an address, so that the first payout leaves some for the next.
 const BATCHES_IN_SIGHT: usize = 512;
 /// One place in this many is left empty in each batch, for the deposits that are mined in the same block as the fee outputs.
