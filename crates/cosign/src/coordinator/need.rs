@@ -7,6 +7,7 @@ use ledger::tx::spend::Spend;
 use ledger::view::chains::View;
 use ledger::view::mempool::MempoolView;
 use primitives::{BlockId, FeeRate, Sats, VBytes};
+use vault::SpendPath;
 
 use super::bid;
 use super::plan::{self, Task};
@@ -27,11 +28,17 @@ pub(crate) fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId,
     let children = pending.with_descendants.fee.saturating_sub(pending.own.fee);
     let unseen =
         if pending.is_pinned() { children.max(highest.fee_for(UNSEEN_CHILDREN)) } else { Sats::ZERO };
-    let to_replace = bid::replacement_fee([(pending.chunk_rate, pending.with_descendants.fee)], size, params);
+    // If aggregate keys would make it smaller than the pending one, the script pays the same fee at a lower rate.
+    let is_by_script = matches!(spend.spend_path, SpendPath::Script { .. });
+    let unshrunk =
+        if is_by_script { size } else { size.max(VBytes(pending.own.size.0.saturating_mul(15) / 16)) };
+    let to_replace =
+        bid::replacement_fee([(pending.chunk_rate, pending.with_descendants.fee)], unshrunk, params);
+    let to_replace = (FeeRate::of(to_replace, unshrunk) + ROUNDING).fee_for(size);
     let task = Task { relies_on, refused: 0, ends_silence: false };
     let most =
         plan::highest_offer(view, mempool, size, plan::allowance(view, mempool, task, size, is_rescue));
-    (to_replace + unseen + ROUNDING.fee_for(size)).min(most).max(bid)
+    (to_replace + unseen).min(most).max(bid)
 }
 
 /// For a sweep or a forward: the bid, or the cost of replacing rivals that underpay or carry at most half as much.

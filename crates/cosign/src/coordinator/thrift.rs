@@ -55,8 +55,8 @@ type Progress = (Option<OutPoint>, usize);
 
 #[derive(Default)]
 struct Conduct {
-    /// The highest fee rate that it has asked for since the last progress, granted or not.
-    highest_rate: FeeRate,
+    /// The highest fee rate that it has asked for since the last progress, granted or not, for each baton, connector or fee output.
+    highest_rates: BTreeMap<OutPoint, FeeRate>,
     /// Its last payout, which its own mempool may show before ours does.
     payout: Option<PendingPayout>,
     /// Its last payouts by the script, with the sizes that their fees were set for.
@@ -113,9 +113,12 @@ impl Thrift {
         let history = self.0.entry(duty).or_insert_with(|| History { began: height, ..History::default() });
         history.follow(view, duty);
         let rate = FeeRate::of(spend.fee, spend.size);
-        let conduct = history.devices.entry(coordinator).or_default();
-        conduct.highest_rate = conduct.highest_rate.max(rate);
-        let backed_rate = history.backed(view, |it| it.highest_rate);
+        let contested = spend.tx.input.first().map_or(OutPoint::null(), |input| input.previous_output);
+        let highest =
+            history.devices.entry(coordinator).or_default().highest_rates.entry(contested).or_default();
+        *highest = rate.max(*highest);
+        let backed_rate =
+            history.backed(view, |it| it.highest_rates.get(&contested).copied().unwrap_or_default());
         let spare_witness = history.backed(view, |it| it.excess_witness) + SPARE_WITNESS;
 
         let conduct = history.devices.entry(coordinator).or_default();
@@ -153,7 +156,7 @@ impl History {
     }
 
     /// The highest `figure` that an honest device must have reached, because more have than can be hostile.
-    fn backed<T: Ord + Default>(&self, view: &View, figure: fn(&Conduct) -> T) -> T {
+    fn backed<T: Ord + Default>(&self, view: &View, figure: impl Fn(&Conduct) -> T) -> T {
         let federation = view.chain.federation();
         let mut figures =
             Vec::from_iter(federation.devices().iter().filter_map(|key| self.devices.get(key)).map(figure));

@@ -102,21 +102,32 @@ fn no_attack_of_four_coordinators_makes_withdrawals_late_or_dear() {
     }
 }
 
-/// What a device says when `coordinator` proposes `terms`, which are for the script.
+/// What a device says when `coordinator` proposes `terms`.
 fn verdict(bench: &mut Bench, coordinator: usize, terms: Terms) -> Result<(), Refusal> {
     let draft = cosign::testing::draft(bench.witness(), &bench.chain, terms).unwrap();
-    bench.post(device(coordinator).key(), &[device(7).key()], &Message::Proposal(draft.proposal));
+    let (from, judge) = (device(coordinator).key(), device(7).key());
+    let message = match draft.proposal.terms.spend_path() {
+        SpendPath::Script { .. } => Message::Proposal(draft.proposal),
+        _ => Message::SessionProposal(bench.second_round(from, judge, &draft.proposal)),
+    };
+    bench.post(from, &[judge], &message);
     bench.run(TICK);
     bench.answers.pop().unwrap().1
 }
 
-#[test]
-fn a_device_gets_two_sweeps_by_the_script_while_aggregate_keys_would_do_and_burns_no_fee_output() {
-    let mut bench = Bench::with_committee(&POOLS, &[COIN; 20], COIN, Params::default());
+/// The handover is mined, and no coordinator is heard.
+fn unswept(coins: usize) -> Bench {
+    let mut bench = Bench::with_committee(&POOLS, &vec![COIN; coins], COIN, Params::default());
     bench.elect();
     bench.run(TICK);
     bench.mute = devices(0..15);
     bench.mine(1);
+    bench
+}
+
+#[test]
+fn a_device_gets_two_sweeps_by_the_script_while_aggregate_keys_would_do_and_burns_no_fee_output() {
+    let mut bench = unswept(20);
     let burning = bench.most_expensive_sweep(0, 0, BY_SCRIPT).unwrap();
     let fair = SweepTerms {
         fee: Sats(5 * bench.signed_for(Terms::Sweep(burning)).unwrap().vsize() as u64),
@@ -162,6 +173,30 @@ fn a_needless_fee_is_signed_once_five_devices_have_asked_for_as_much_and_no_high
     }
     assert_eq!(answer(&mut bench, 4, 2, 8_000), Ok(()));
     assert_eq!([8_100, 8_000].map(|fee| answer(&mut bench, 0, 2, fee)), [Err(Refusal::Wasteful), Ok(())]);
+}
+
+#[test]
+fn what_five_devices_have_asked_for_one_sweep_is_not_granted_for_another() {
+    let mut bench = unswept(200);
+    let [first, second] =
+        [0, 1].map(|batch| bench.most_expensive_sweep(0, batch, SpendPath::KeyPath).unwrap());
+    let verdicts = [0, 1, 2, 3, 4].map(|coordinator| verdict(&mut bench, coordinator, Terms::Sweep(first)));
+    assert_eq!(verdicts[3..], [Err(Refusal::Wasteful), Ok(())]);
+    let second = SweepTerms { fee: Sats(second.fee.0 / 2), ..second };
+    assert_eq!(verdict(&mut bench, 0, Terms::Sweep(second)), Err(Refusal::Wasteful));
+}
+
+#[test]
+fn the_fee_of_a_payout_by_the_script_is_no_reason_to_triple_the_rate_of_one_by_the_key_path() {
+    let mut bench = unpaid();
+    let by_script = bench
+        .signed_for(Terms::Payout(PayoutTerms { spend_path: BY_SCRIPT, ..bench.payout_terms() }))
+        .unwrap();
+    let fee = Sats(5 * by_script.vsize() as u64 + 100);
+    bench.ledger.submit(by_script).unwrap();
+    bench.save(&[50_000]);
+    let smaller = Terms::Payout(PayoutTerms { fee, ..bench.payout_terms() });
+    assert_eq!(verdict(&mut bench, 0, smaller), Err(Refusal::Wasteful));
 }
 
 #[test]
