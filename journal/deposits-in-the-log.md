@@ -84,8 +84,13 @@ The tests that replaced the release's expected failures compare as follows.
 |---|---|
 | A payment outlasts the loss of every disk. | It is stricter, since it wipes all nodes and not one. |
 | Seven devices are behind, and an eighth loses its disk. | It has the same faults. It protects only binding answers, as the design intends, so another node can still deny a provisional payment. |
-| Four devices help a node's peers to hide payments. | It has none. Hiding a binding payment now means hiding a seal, so it falls under the stated limit of roll calls, which four lying devices also reach. |
+| Four devices help a node's peers to hide payments. | It had none, so we wrote `nor_is_it_if_four_devices_help_the_nodes_peers_to_hide_it`. As before, four words name what the node has, and four name what no peer gives it. It fails if four words are made to suffice. Four liars together with four devices that missed the seal remain the stated limit of roll calls. |
 | A stranger has sent 500,000 addresses. | It is as strict for one stranger. Against many, only a listed peer is protected, which is the stated limit. |
+
+Two stories of recovery failed after this change, and both had rested on the timing of their seed. One made its reorg twelve Basalt blocks after 150 deposits, when only 39 credits were sealed. The other expected a forward in the block after its payment.
+That block came after 0.5 s, while the only node that watched the address was still deriving a new vault. The forward followed 0.6 s later. Each story now waits for its condition, and asserts what it did before.
+
+The second also showed a weakness of the simulation's checker, which we left. `Trial::finish` looks for work before the checker has read what happened during a bare `run_until`, so it can overlook a deposit to a set that it has not seen.
 
 ## What stays open
 

@@ -264,3 +264,41 @@ fn nor_is_it_denied_if_seven_devices_are_behind_and_an_eighth_loses_its_disk() {
 
     assert_is_not_denied(cluster, txid);
 }
+
+/// Eight devices are in the node's reach. Four name the old seal that it has, and four name the one with the sighting, which no peer hands over.
+#[test]
+fn nor_is_it_if_four_devices_help_the_nodes_peers_to_hide_it() {
+    let cluster = &mut started(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
+    let (victim, txid) = (cluster.followers().next().unwrap(), pay_unwatched(cluster, 1));
+    let (shop, absent) = (cluster.producers().next().unwrap(), Vec::from_iter(cluster.devices().skip(8)));
+    let stale = Vec::from_iter(cluster.devices().take(4).chain([victim]));
+    let answers = |cluster: &mut Cluster| {
+        let question = cluster.call(victim, |it, now| it.call_roll(now)).unwrap();
+        cluster.run_for(replica::ROLL_CALL_PATIENCE);
+        let node = cluster.replica(victim).unwrap();
+        node.confirmed() >= question && (node.may_list_outputs(txid) || node.may_list_deposits(owner()))
+    };
+    cluster.connect_to_all(victim);
+    assert!(answers(cluster));
+
+    cluster.cut_off(&stale, true);
+    announce(cluster, shop, OutPoint::new(txid, 0));
+    run_until(cluster, |it| binding(it, shop, txid) == 1);
+    cluster.producers().for_each(|producer| cluster.crash(producer));
+    run_until(cluster, |it| {
+        it.devices()
+            .skip(4)
+            .all(|device| binding(it, device, txid) == 1 && it.replica(device).unwrap().lock().is_none())
+    });
+    absent.iter().for_each(|&device| cluster.crash(device));
+    cluster.hosts().filter(|it| !absent.contains(it)).for_each(|host| cluster.hold_back_seals(host));
+    cluster.heal();
+
+    for _ in 0..20 {
+        assert!(!answers(cluster), "it would deny the payment");
+    }
+    assert!(stale.iter().all(|&host| binding(cluster, host, txid) == 0), "nothing was hidden");
+    absent.iter().for_each(|&device| cluster.start(device));
+    run_until(cluster, |it| it.is_ready(victim) && binding(it, victim, txid) == 1);
+    assert!(answers(cluster));
+}
