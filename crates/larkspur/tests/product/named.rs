@@ -65,6 +65,34 @@ async fn a_cancelled_reference_stays_cancelled_on_every_machine_even_if_no_node_
     assert_eq!(withdrawals_made(&network).await, 0);
 }
 
+#[tokio::test]
+async fn cancelling_a_reference_stops_every_signature_although_the_node_has_one_with_a_nonce() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    withdraw(&network, "rent", &["--nonce", "0", "--max-fee", "1sat"]).await.unwrap();
+    let cancel = ["wallet", "cancel", "--reference", "rent", "--wait"];
+    network.run(&cancel).await.unwrap();
+
+    assert!(withdraw(&network, "rent", &["--key", "restored.key"]).await.unwrap_err().cancelled);
+    network.run(&cancel).await.expect("it can be repeated");
+    withdraw(&network, "next", &["--nonce", "1", "--wait"]).await.unwrap();
+    assert_eq!(withdrawals_made(&network).await, 1);
+}
+
+#[tokio::test]
+async fn cancelling_a_nonce_is_no_success_if_another_signature_has_paid_its_reference() {
+    let mut network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let forgotten = withdraw(&network, "rent", &["--nonce", "0", "--max-fee", "1sat"]).await.unwrap();
+    NODES.into_iter().for_each(|node| network.kill(node));
+    NODES.into_iter().for_each(|node| network.start(node));
+    let paid = withdraw(&network, "rent", &["--key", "restored.key", "--wait"]).await.unwrap();
+
+    let refusal = network.run(&["wallet", "cancel", id_of(&forgotten), "--wait"]).await.unwrap_err();
+    assert!(refusal.message.contains(id_of(&paid)), "{refusal}");
+    withdraw(&network, "next", &["--nonce", "1", "--wait"]).await.unwrap();
+}
+
 async fn run_python(network: &Network, case: &str) {
     let mut python = network.program(repository(".venv/bin/python"));
     python.arg("-B").arg(repository("crates/larkspur/tests/product/retries.py"));
