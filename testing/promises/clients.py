@@ -53,7 +53,8 @@ class Crowd:
         self.small = Key(f"{seed} small")
         self.forgetful = Key(f"{seed} forgetful")
         self.balances = [(key, 500 * BTC) for key in self.workers] + [(key, BTC) for key in self.guests + self.wallets]
-        self.balances.append((self.forgetful, 10 * BTC))
+        self.exchange = Key(f"{seed} exchange")
+        self.balances += [(self.forgetful, 10 * BTC), (self.exchange, BTC)]
         # The newest requests that a node has called saved, each with the time of that.
         self.saved = collections.deque(maxlen=3000)
         # By the name of a client, the requests that it waits for, and the cursor of its stream.
@@ -62,12 +63,12 @@ class Crowd:
         # The txids of the payments that should stay at their deposit addresses.
         self.unforwarded = []
 
-    def start(self, cluster):
+    def start(self, cluster, others):
         self.cluster = cluster
         self.small.save(cluster.out / "small.key")
         kinds = [Worker] * WORKERS + [Watcher] * 4 + [Reader, Depositor, DepositFollower, WalletUser, ReferenceUser, Listener, Listener]
         kinds += [PatientWatcher, PatientWatcher, RestoredUser, DepositWatcher] + [PaymentWatcher] * 4 + [ForgetfulWorker]
-        for index, kind in enumerate(kinds):
+        for index, kind in enumerate(kinds + others):
             threading.Thread(target=kind(self, index).guard, daemon=True).start()
 
     def sign(self, key, nonce, script=None, amount=0, to=None, max_fee=100_000, reference=None, forged=False, last_height=None):

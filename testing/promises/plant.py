@@ -189,14 +189,46 @@ def an_unsealed_withdrawal_is_called_twelve_deep(record):
     next(status for _, _, status, saved in record.told if status and not saved)["depth"] = 12
 
 
+def feed_entries(record):
+    """Every copy of one entry of the feed, each with the list that holds it."""
+    told = [(call.reply["items"], entry) for call in record.replies(".*/deposit-feed.*") for entry in call.reply["items"]]
+    cursor = next(entry["cursor"] for _, entry in told if entry["kind"] == "saved")
+    return [(items, entry) for items, entry in told if entry["cursor"] == cursor]
+
+
+@caught_by("customer_addresses")
+def a_customer_is_given_the_address_of_another(record):
+    given = [call.reply["addresses"][0] for call in record.replies(".*/deposit-addresses.*")]
+    given[0]["script"] = next(each["script"] for each in given if each["customer"] != given[0]["customer"])
+
+
+@caught_by("feed_exact")
+def every_node_names_the_wrong_customer(record):
+    for _, entry in feed_entries(record):
+        entry["customer"] += 1
+
+
+@caught_by("feed_complete")
+def every_node_leaves_a_deposit_out_of_the_feed(record):
+    for items, entry in feed_entries(record):
+        items.remove(entry)
+
+
+@caught_by("feeds_agree")
+def one_node_skips_an_entry_of_the_feed(record):
+    call = copy.deepcopy(next(call for call in record.replies(".*/deposit-feed.*") if call.reply["items"]))
+    del call.reply["items"][0]
+    record.lines["call"].append(call)
+
+
 def forget_sets(record, epochs):
     for call in record.replies("/committees.*"):
         call.reply["items"] = [each for each in call.reply["items"] if each["epoch"] not in epochs]
 
 
 def unseat(record, dead_devices, late=0, early=0):
-    """The first set that was elected never takes office. Devices are dead during its term, but for some seconds at either end."""
-    epoch = min(record.elections.sets.keys() - {0})
+    """The first set that got the baton never takes office. Devices are dead during its term, but for some seconds at either end."""
+    epoch = record.epoch_of[list(record.vault.held)[1]]
     start, end = _term(record, epoch)
     devices = [record.names[key] for key in record.elections.sets[0].devices[:dead_devices]]
     forget_sets(record, [epoch])

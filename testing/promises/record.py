@@ -56,6 +56,8 @@ class Record:
         self.scripts = {each["epoch"]: each["script"] for each in self.told_sets()}
         self.epoch_of = {script: epoch for epoch, script in self.scripts.items()}
         self.offers = {call.reply["script"]: SimpleNamespace(**call.reply) for call in self.replies(".*/deposit-address")}
+        batches = [call.reply for call in self.replies(".*/deposit-addresses.*")]
+        self.offers |= {each["script"]: SimpleNamespace(**batch, **each) for batch in batches for each in batch["addresses"]}
         self.ledger = Ledger(self.genesis, self.params, self.blocks)
         self.elections = Elections(self.genesis, self.params, self.blocks)
         self.vault = Vault(self.basalt, self.epoch_of, self.scripts[0])

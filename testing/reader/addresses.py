@@ -90,8 +90,9 @@ class SignerSet:
         return 41 + (1 + seats + 64 * signatures + 3 + len(self.normal.script) + 1 + len(self.control_block(self.normal))) / 4
 
 
-def reclaim_leaf(account: bytes, max_fee: int) -> bytes:
-    return push(le(max_fee, 8)) + op.DROP + number(RECLAIM_BLOCKS) + op.CHECKSEQUENCEVERIFY + op.DROP + push(account) + op.CHECKSIG
+def reclaim_leaf(account: bytes, max_fee: int, customer: int | None = None) -> bytes:
+    front = b"" if customer is None else push(le(customer, 4)) + op.DROP
+    return front + push(le(max_fee, 8)) + op.DROP + number(RECLAIM_BLOCKS) + op.CHECKSEQUENCEVERIFY + op.DROP + push(account) + op.CHECKSIG
 
 
 def deposit_script(internal_key: bytes, merkle_root: bytes, reclaim: bytes) -> bytes:

@@ -4,6 +4,7 @@ import json
 import time
 
 from cluster import bearer, fetch
+from exchange import Bookkeeper, Cashier
 from stage import until
 
 from .theft import try_thefts
@@ -15,7 +16,7 @@ def begin(stage):
     cluster.fault("start", [cluster.basalt, *cluster.nodes])
     stage.unready(cluster.nodes, 120)
     cluster.pay(*[(50_000, stage.office()["script"])] * 300)
-    stage.crowd.start(cluster)
+    stage.crowd.start(cluster, [Cashier, Bookkeeper])
     for port, token, expected in ((node.operator, "wrong", 401), (node.api, node.cookie(), 404)):
         for route, body in (("approval", None), ("vote", {"keep": 1}), ("recovery", {"most": 1}), ("rejoining", {"newest_seal": 0})):
             status, reply, _ = fetch(port, "/v1/operator/" + route, body, bearer(token), timeout=5)
