@@ -254,3 +254,25 @@ The same plant with five devices dead for the whole term passes. `every_boundary
 
 The rule was then checked independently. The old one did ask for what no network could do, and the five faults are caught. But the new one counted the quorum as gone until all nodes were ready, and that time is up to the nodes.
 It passed a planted record in which the devices were started again one second into the term. Such a record is now `undecided`, and only a term with no quorum from end to end passes. The records of seeds 3712, 3713, 3715 and 3717 still do.
+
+## What the judges took on trust
+
+A planted holder that never had the baton passed the oracle and this judge, because both renewed whichever set a header named. Both also believed a handover's `lapsed` flag. All three judges now derive the holder of every block from Basalt, and the flag from who took office.
+Our first rule for the flag was too strict: hostile devices can hide a seating from the signers of a handover, who then rightly call that set lapsed. The oracle allows that only if some node really was passed over.
+
+`every_boundary` never judged the newest set, and excused any skip in an outage, even if payouts were signed meanwhile. `no_false_halt` excused `credit_undone` for ever after one deep reorg, and now does so only until all nodes are ready again. The record also notes when other work starves the disk.
+
+Of 56 faults planted in the record of seed 9301, 52 were caught at once. The other four hit an epoch that the run had really broken, so the count of complaints did not rise. Planted in an epoch that got the baton, three are caught.
+The fourth gets its complaint too, but also excuses the real one, so `plant.py` still calls it missed. Plant faults only in a record that passes.
+
+## Reboots
+
+With the anchor, no old act made a device cold, so those acts passed without testing recovery. Seven new acts reboot machines. Operators speak only in the three that leave fewer than eight devices warm, since a calm that confirmed any device which asked would hide a recovery that hangs.
+For the same reason `power_cut` lost its fallback to the override, and each calm now waits until every device is warm. `cold_devices_wait` checks the other side: no rebooted quorum goes on unasked.
+
+| Seed | Acts | Result |
+|---|---|---|
+| 9301 | `rolling_reboot`, `power_cut`, `cold_power_cut`, `cold_blackout`, `restored_quorum`, `new_machines`, `cold_emergency` | There were 105 reboots and 13,319 payments. Promises 7 and 101 broke before the first fault, when the baton skipped a set whose address took 25 s to derive. Other work had 59% of the cores. No other promise broke. |
+| 9302 | `upgrade` | [The same two broke](upgrade.md#the-first-full-size-upgrade), and no other. |
+| 9303 | A whole run | It was stopped before any node had started, for want of cores. |
+| 9304 | `restored_machines`, `total_amnesia` | None broke. It was the first run with an exchange, whose customers pay their own addresses and whose bookkeeper reads each page of the feed at another node. |

@@ -65,3 +65,19 @@ In the other runs a peer had already sent the queue back. The client then found 
 
 In the simulation, half of all payments now have a reference, and users sign them again at other nodes, by name or under new nonces. Seeds 0 to 47 passed.
 A run of the promise check through a split, kills and wipes recorded 41 named requests and 24 duplicates, and found no wrong refusal among 2,303. It caught each of five faults that we planted against the new rules.
+
+## Attacked independently
+
+The rules were read by someone who did not write them, with four aims: to pay a reference twice, to revive an expired request, to flood on one balance, and to get a false final error. That covered the chain, reorgs, the mempool, the routes, released wallet files, lists and cold keys.
+The chain's rule held. The wallet's cancellation broke in two ways, and each has a test that failed.
+
+- **`cancel --reference` cancelled only a nonce,** if the node held the request under one. It said that the request would never be paid, and another machine then paid the reference. An exchange that had refunded its customer would have paid twice.
+  The command now frees that nonce and also makes a named cancellation, whose outcome it reports. One cancellation with both the nonce and the reference would cost 100 sat less, but it could wait behind a gap, and no node would call the request cancelled.
+- **`cancel ID` succeeded although another signature had already paid the reference.** It still frees the nonce, and now fails with the id of that other request.
+
+The guide had the same gap. It let a client refund after any cancellation, or after `expired`, although a request with a nonce never expires.
+
+Two smaller things were found by reading, and left.
+
+- A version with a higher fee and an earlier last height displaces one that lasts longer, in the mempool and among kept requests. When it expires, the node has neither. Nothing was saved, and only the owner can sign the two.
+- Funded requests whose last height is the next block are gossiped, and those that the block has no room for cost nothing. The sender pays for a full block each time, so 25 messages at most cost the fee of one.

@@ -127,3 +127,12 @@ With that check, the first 24 seeds pass, and so do 36 later ones, of which 18 p
 They now [go on as soon as a node awaits its operator](promise-check.md#what-broke), and no longer wait 30 s to be asked for a top-up (68fd34a4). An independent tester checked that by reading, and found it as strict.
 The outcome of the old wait was never judged, and the runbook has no such wait. A node awaits its operator only when its figures are complete and it needs no top-up, so a top-up that is needed is still paid and judged.
 The halt is shorter, so fewer answers are asked for during it. `deep_reorg` still has its long halt.
+
+## References, the upgrade and the anchor
+
+These were checked independently, by reading. The tests that 4948fd1c, 6d458458, c4e1e3ac, 2c046e81, d0323b9e, cfd7af00, 37c81255 and da9aa2f9 changed are as strict, for the rules as they now stand. Three commits need a word.
+
+- **db5a0d85** checks as much as before, but gives references to the users of every seed. A seed that once showed a bug keeps its faults, and no longer replays that very run.
+- **dc6cabe0** is stricter. One story now has its operators confirm their disks, which is the accepted cost of the anchor.
+- **674f3f17 was not as strict.** After seeds had failed, the simulation's operators began to use the override for any warm device that asks, and for one that has waited a minute for a buried payout. They always know the newest seal.
+  A recovery that hangs and asks for its operator therefore passes those seeds. The fixed stories that pay with no operator are unchanged.

@@ -48,3 +48,12 @@ CI cannot count on the repository's history, so it does not build the release. I
 only recorded. Their clocks were set to 2025, so that no block is ever from the future.
 
 The full-size upgrade is an act of the promise check, which already had the load, the record and the judge. A script of its own would have had to judge exactly-once again.
+
+## The first full-size upgrade
+
+Seed 9302 upgraded 41 nodes to ded9627b under the peak load, with 2,783 withdrawals saved and 7,656 UTXOs left to sweep. Each node was killed once while it migrated, and two devices and a tenth of the hashrate stayed behind through a recycle.
+
+**Payments paused for 22.8 s,** from the first stop until a new withdrawal was signed for. Of that, 17.3 s came after the last start. It includes the 8 s that a cold device waits and twelve blocks at 100× speed, and the script confirmed eight disks at once. At real speed those blocks take six minutes.
+
+All 9,470 withdrawals were paid once and in order, the deposit to an address from before was credited, and the audit passed. Promise 7 broke: while the run was ending, four elections seated nobody, and their addresses took 36 to 204 s to derive, in epochs of 24 s.
+Other work had 71% of the run's twelve cores in the seconds when none was idle, and the new nodes were a debug build. We did not play it again, so a run on a quiet machine is still owed.
