@@ -69,3 +69,20 @@ during which the node watches the address itself. The day's spending is counted 
 
 An address cannot last, because it would have to trust old keys for ever. So a late payment is reclaimed after 1,008 blocks, straight into the same customer's present address. Our first draft shared the rule of `reclaim`, which fails if any payment
 is left behind. An exchange always has payments on their way in, so it would have failed on every run. `redeposit` passes over those.
+
+## What we measured
+
+These are release builds of ee605a00 on 32 cores of an AMD EPYC, with 15 devices, six producers and the exchange's node, which had four of those cores.
+
+| `larkspur bench serving customers`, two runs at speed 25 | Result | Target |
+|---|---|---|
+| From buying the watch until 1,000,000 addresses are fetched, and every node watches them | 46 and 58 s | 120 s |
+| Peak memory of the exchange's node | 77 and 75 MiB | 256 MiB |
+| Single calls a second | 12,837 and 11,594 | 2,500 |
+
+Of that time, 12 to 14 s is the wait for the seal, which takes six minutes at real speed. The exchange's node used 48 to 57 s of CPU, because it derives each address twice: once for its index, and once for the batch.
+
+In one run of `larkspur bench serving burst`, at speed 50, 20,000 deposits were paid in one block, and the exchange's node was wiped twice. Each was credited once to its customer, within 35 Basalt blocks, and none was unattributed first.
+Another node refused none of a stranger's 3,307 lookups, and the slowest took 2.5 s. Seals were never more than 14 blocks behind the tip.
+
+A debug build on eight cores, which it shared with a load of about 150, also credited all 20,000 rightly. It took 65 blocks and refused 9 of 4,711 lookups, one of them for 34 s. We put that down to the starved machine, but did not trace it.
