@@ -22,7 +22,7 @@ pub(crate) struct Admission<'a> {
 impl Admission<'_> {
     /// What a request pays into the reserve.
     pub(crate) fn fee(&self, request: &Request) -> Sats {
-        self.tariff.fee(&self.genesis.params, &request.action, |to| self.state.accounts.contains_key(to))
+        self.tariff.fee(&self.genesis.params, &request.action, |to| self.state.accounts.get(to).is_some())
     }
 
     /// The form in which a block would record a waiting request.

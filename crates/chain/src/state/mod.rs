@@ -1,5 +1,6 @@
 //! What a node holds: the state at one block, the tree of unsealed blocks, the seals, and the tables on disk.
 
+mod accounts;
 pub(crate) mod advances;
 mod references;
 mod seal_log;
@@ -7,10 +8,12 @@ mod snapshot;
 pub(crate) mod tables;
 mod tree;
 
+pub use accounts::Account;
+pub(crate) use accounts::Accounts;
 pub use advances::UndoneCredit;
 pub(crate) use references::UsedReferences;
 pub(crate) use seal_log::SealLog;
-pub use snapshot::{Account, Candidacy};
+pub use snapshot::Candidacy;
 pub(crate) use snapshot::{Change, Delta, ExtensionDelta, State};
 pub use tables::migrate;
 pub(crate) use tree::{BlockTree, TreeNode};
