@@ -6,10 +6,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chain::{
-    Added, Block, BlockError, Chain, Genesis, NotYet, OpenError, Place, Relation, Seal, SealError, Update,
+    Added, Block, BlockError, Chain, Genesis, NotYet, OpenError, Place, Prechecked, Relation, Seal,
+    SealError, Update,
 };
 use cosign::Custody;
-use primitives::{BlockId, Now};
+use primitives::{BlockId, Now, Slot};
 use seal::PreferredPolka;
 use signer::Signer;
 use store::SharedStore;
@@ -99,13 +100,24 @@ impl Context {
     /// Adds a block to the chain, and returns whether it was new.
     pub(crate) fn add_block(&mut self, block: Block, now: Now) -> Result<bool, BlockError> {
         let slot = block.header.slot;
-        match self.chain.add_block(block, now, self.custody.peg())? {
-            Added::Known => return Ok(false),
+        self.chain.add_block(block, now, self.custody.peg()).map(|added| self.report_added(added, slot))
+    }
+
+    pub(crate) fn add_prechecked(&mut self, checked: Prechecked, now: Now) -> Result<bool, BlockError> {
+        let slot = checked.block().header.slot;
+        self.chain
+            .add_prechecked(checked, now, self.custody.peg())
+            .map(|added| self.report_added(added, slot))
+    }
+
+    fn report_added(&mut self, added: Added, slot: Slot) -> bool {
+        match added {
+            Added::Known => return false,
             Added::Parked => {}
             Added::Accepted(update) => self.report_update(update),
         }
         self.outbox.report(Report::BlockSeen(slot));
-        Ok(true)
+        true
     }
 
     /// Adds a block that no peer has yet, and sends it to everyone.

@@ -7,6 +7,7 @@
 mod basalt_tip;
 mod download;
 mod heartbeat;
+mod pipeline;
 mod protection;
 mod quorum;
 mod roll_call;
@@ -16,6 +17,7 @@ mod tracker;
 pub(crate) use basalt_tip::TipChecks;
 pub(crate) use download::Downloader;
 pub(crate) use heartbeat::{Heartbeat, LocalStatus, match_claims, record_status};
+pub use pipeline::Spawn;
 pub(crate) use roll_call::RollCalls;
 pub use roll_call::Ticket;
 #[cfg(test)]

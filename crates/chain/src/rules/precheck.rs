@@ -1,0 +1,36 @@
+//! The checks of a block that need no state. They are most of its cost, and any thread can make them ahead of time.
+
+use std::sync::Arc;
+
+use super::lottery::Lottery;
+use super::validate::WonBlock;
+use crate::types::{Block, CheckedRequest, Genesis, InvalidBlock};
+
+/// Checks the signatures in one network's blocks.
+pub struct Prechecker {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) lottery: Lottery,
+}
+
+/// A block whose ticket and signature are good, with those of its first requests that have been checked.
+pub struct Prechecked {
+    pub(crate) won: WonBlock,
+    pub(crate) requests: Vec<CheckedRequest>,
+}
+
+impl Prechecker {
+    /// It stops at a bad request and leaves that to the chain, so that the verdict is the same as without this step.
+    pub fn check(&self, block: Block) -> Result<Prechecked, InvalidBlock> {
+        let won = WonBlock::new(block, &self.genesis, &self.lottery)?;
+        let requests =
+            won.block().body.requests.iter().map_while(|it| it.clone().check(self.lottery.network()).ok());
+        Ok(Prechecked { requests: requests.collect(), won })
+    }
+}
+
+impl Prechecked {
+    /// The block itself.
+    pub fn block(&self) -> &Block {
+        self.won.block()
+    }
+}
