@@ -122,6 +122,28 @@ async fn a_conversion_that_was_killed_before_between_or_after_its_renames_keeps_
     }
 }
 
+/// The release takes a missing store for a new node's, and makes one in the directory `store.new`.
+#[tokio::test]
+async fn the_release_cannot_start_an_empty_store_between_the_renames() {
+    let network = Released::unpack().await;
+    let data = network.path("device-1/data");
+    let before = votes_and_blocks(&data);
+    // A link to nowhere looks absent, and stops the conversion at its first rename.
+    std::os::unix::fs::symlink("nowhere", data.join("store.replaced")).unwrap();
+    assert!(DataDir::lock(&data).unwrap().open(genesis(&network)).is_err());
+    fs::remove_file(data.join("store.replaced")).unwrap();
+    fs::rename(data.join("store"), data.join("store.replaced")).unwrap();
+
+    assert!(fs::create_dir_all(data.join("store.new")).is_err());
+    // Nor does a store that is put there by hand cost the two that hold the votes.
+    fs::create_dir_all(data.join("store/other")).unwrap();
+    assert!(DataDir::lock(&data).unwrap().open(genesis(&network)).is_err());
+    fs::remove_dir(data.join("store/other")).unwrap();
+
+    migrate(&data, genesis(&network));
+    assert!(votes_and_blocks(&data) == before && has_one_store(&data));
+}
+
 #[tokio::test]
 async fn a_disk_that_fills_at_any_point_of_the_migration_loses_no_vote() {
     let network = Released::unpack().await;
@@ -160,4 +182,46 @@ async fn damage_to_a_released_store_is_not_converted_into_a_sound_one() {
             "{device}: {opened:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn one_flipped_bit_in_a_released_store_is_refused_or_changes_no_row() {
+    let network = Released::unpack().await;
+    let store = network.path("device-1/data/store");
+    let sound = ["tree.redb", "log"].map(|name| (store.join(name), fs::read(store.join(name)).unwrap()));
+    let read = || -> Result<Vec<Rows>, _> {
+        let store = ReleasedStore::open(&store)?;
+        ["seal/record", "chain/blocks", "chain/references"].iter().map(|it| store.table(it)).collect()
+    };
+    let expected = read().unwrap();
+    for (file, bytes) in &sound {
+        let in_use = Vec::from_iter((0..bytes.len()).filter(|&at| !matches!(bytes[at], 0 | 0xff)));
+        let mut refused = 0;
+        for &at in in_use.iter().step_by(in_use.len() / 100) {
+            let mut damaged = bytes.clone();
+            damaged[at] ^= 1 << (at % 8);
+            sound.iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+            fs::write(file, damaged).unwrap();
+
+            let found = read().map(|rows| rows == expected);
+
+            assert!(
+                matches!(found, Ok(true) | Err(store::StoreError::Corrupt(_))),
+                "{file:?}, {at}: {found:?}"
+            );
+            refused += u32::from(found.is_err());
+        }
+        assert!(refused > 0, "no flip hit anything in {file:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_released_log_without_its_tree_is_not_converted_into_an_empty_store() {
+    let network = Released::unpack().await;
+    let data = network.path("device-1/data");
+    fs::remove_file(data.join("store/tree.redb")).unwrap();
+
+    let opened = DataDir::lock(&data).unwrap().open(genesis(&network)).map(drop);
+
+    assert!(matches!(opened, Err(DataDirError::Store(store::StoreError::Corrupt(_)))), "{opened:?}");
 }

@@ -19,6 +19,9 @@ const SET_ASIDE: &str = "store.corrupt";
 /// The two sides of a conversion, while they are not the store.
 const CONVERTED: &str = "store.converted";
 const REPLACED: &str = "store.replaced";
+/// Between the two renames there is no store, so the release would start an empty one, and its device would forget its votes. It does
+/// that in a directory of this name, so a file of this name stops it.
+const BARRIER: &str = "store.new";
 
 /// A directory that no other node can use while this value lives.
 pub struct DataDir {
@@ -99,6 +102,7 @@ impl DataDir {
         info!(percent = 0, "converting the store");
         let copied = version::write(&converted).map_err(disk).and_then(|()| released.copy_to(&converted));
         drop(released);
+        let copied = copied.and_then(|()| fs::write(self.path.join(BARRIER), []).map_err(disk));
         if copied.is_ok() {
             super::sync::all(&File::open(&self.path)?)?;
             fs::rename(store, replaced)?;
@@ -111,11 +115,15 @@ impl DataDir {
     fn end_conversion(&self) -> io::Result<()> {
         let [store, converted, replaced] = [STORE, CONVERTED, REPLACED].map(|name| self.path.join(name));
         if replaced.try_exists()? {
-            if converted.try_exists()? && !store.try_exists()? {
+            if converted.try_exists()? {
+                // If someone has put another store there meanwhile, this fails and all three stay.
                 fs::rename(&converted, store)?;
             }
             // The release kept a device's votes in its store, so the original goes only once the copy is sure to be found.
             super::sync::all(&File::open(&self.path)?)?;
+        }
+        if self.path.join(BARRIER).is_file() {
+            fs::remove_file(self.path.join(BARRIER))?;
         }
         [replaced, converted].iter().try_for_each(|it| remove_if_present(it))
     }
