@@ -12,9 +12,7 @@ const BLOCKS_WATCHED: u64 = 20;
 
 /// A node that is not ready names no delay at all, which proves nothing.
 pub(crate) fn is_well(status: &Status) -> bool {
-    // That alarm names a hostile device, and lasts until it is replaced.
-    let is_quiet = status.alarms.iter().all(|it| it.name == "conflicting_votes");
-    status.sync_state == SyncState::Ready && status.delay.is_none() && is_quiet
+    status.sync_state == SyncState::Ready && status.delay.is_none() && status.alarms.is_empty()
 }
 
 impl Stage {
