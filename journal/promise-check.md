@@ -276,3 +276,5 @@ For the same reason `power_cut` lost its fallback to the override, and each calm
 | 9302 | `upgrade` | [The same two broke](upgrade.md#the-first-full-size-upgrade), and no other. |
 | 9303 | A whole run | It was stopped before any node had started, for want of cores. |
 | 9304 | `restored_machines`, `total_amnesia` | None broke. It was the first run with an exchange, whose customers pay their own addresses and whose bookkeeper reads each page of the feed at another node. |
+
+All 60 faults of `plant.py` are caught in the record of seed 9304.

@@ -136,3 +136,10 @@ These were checked independently, by reading. The tests that 4948fd1c, 6d458458,
 - **dc6cabe0** is stricter. One story now has its operators confirm their disks, which is the accepted cost of the anchor.
 - **674f3f17 was not as strict.** After seeds had failed, the simulation's operators began to use the override for any warm device that asks, and for one that has waited a minute for a buried payout. They always know the newest seal.
   A recovery that hangs and asks for its operator therefore passes those seeds. The fixed stories that pay with no operator are unchanged.
+
+Of [the anchor's table](anchor.md#the-tests-that-changed), these were read too.
+
+- **The cluster's `is_well` was too loose, and is as it was again.** It excused `conflicting_votes`, although no story that uses it has a hostile device.
+- **The four deleted tests** went with their mechanisms, and the reversed one now demands that no seal is lost. `split_at_a_change_of_device` waits for a settlement that is certain to be a rival, which is stricter.
+- **The four clock tests** check safety as before, but give the next seal 90 s in place of 60. The anchor does not force that.
+- **Seeds with refusing devices restore no machines.** The new rule forces that for progress, but those seeds no longer check safety with both faults.
