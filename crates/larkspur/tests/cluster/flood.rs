@@ -12,11 +12,6 @@ use crate::stage::{Play, Stage};
 async fn a_full_pool_of_transfers_keeps_neither_withdrawals_nor_a_producers_advertisement_out_of_the_next_block()
  {
     let mut stage = Stage::open(Play { federation: FederationSize { n: 4, m: 3 }, ..Play::default() }).await;
-    // Each device makes a stamp at its start, which would take a place in the pool and in the block that is counted below.
-    for key in (0..4).map(|number| stage.cluster().keyring().device(number).key()) {
-        let is_stamped = async || stage.witness().account(key).await.ok().filter(|it| it.saved.nonce > 0);
-        stage.until("a device's stamp is saved", is_stamped).await;
-    }
     stage.stop_mining().await;
     let (network, keyring) = (stage.cluster().genesis().hash(), stage.cluster().keyring());
     let (miner, flooder) = (NodeId::Producer(0), keyring.bystander());
