@@ -3,6 +3,7 @@
 //! Only the bid has a tolerance. One on the cost of a replacement would compound, since each replacement must beat the last.
 
 use ledger::basalt::{PendingPayout, PendingSweep};
+use ledger::policy::fees;
 use ledger::tx::spend::Spend;
 use ledger::view::chains::View;
 use ledger::view::mempool::MempoolView;
@@ -56,6 +57,17 @@ pub(crate) fn for_batch(view: &View, mempool: &MempoolView, spend: &Spend) -> Sa
     let evicted = evicted.map(|it| (it.chunk_rate + ROUNDING, it.with_descendants.fee));
     bid::replacement_fee(evicted, spend.size, &view.genesis.params)
         .max(bid.scaled(17, 16).fee_for(spend.size))
+}
+
+/// Whether the smallest witness would lift this replacement's fee rate out of the band. No later one could then beat it for long.
+pub(super) fn may_leave_band(view: &View, mempool: &MempoolView, spend: &Spend) -> bool {
+    let SpendPath::Script { members, .. } = spend.spend_path else { return false };
+    let [priced, least] =
+        [members.into(), spend.leaf().fewest_members()].map(|it| VBytes::from(spend.leaf().input_weight(it)));
+    let unused = VBytes(priced.saturating_sub(least).0.saturating_mul(spend.tx.input.len() as u64));
+    let top = fees::top_of_band(view, mempool.highest_urgent);
+    let will_be_mined = mempool.pending.is_some() && !plan::is_underpaid(view, mempool);
+    will_be_mined && spend.fee > top.fee_for(spend.size.saturating_sub(unused))
 }
 
 /// Whether `spend` pays or funds more than `pending`, gathers twice as much, or hands the baton over.

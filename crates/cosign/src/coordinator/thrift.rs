@@ -2,12 +2,12 @@
 //!
 //! The policy must leave room for evicting a pin and for the script, and it cannot tell from the two chains when they are needed. A hostile
 //! coordinator would use that room after every block, for a payout that nobody can replace. So each device also judges by its mempool and
-//! its memory. That guards no money, and a device that forgets it all is only more lenient. Members need not do the same, since every
+//! its memory. That guards no money, so it is safe for a restart to forget it all. Members need not do the same, since every
 //! quorum has more honest devices than it can do without.
 //!
 //! A device may be wrong, so it always gives way:
 //!
-//! - It accepts what more devices have asked for than can be hostile.
+//! - It accepts a high fee that more devices have asked for than can be hostile.
 //! - It accepts anything once two Basalt blocks have brought no progress on what it refused.
 //! - It judges nothing in a halt, after the address's deadline, or while it knows of no quorum itself.
 
@@ -20,7 +20,7 @@ use ledger::tx::refusal::{Refusal, require};
 use ledger::tx::spend::Spend;
 use ledger::view::chains::View;
 use ledger::view::mempool::MempoolView;
-use primitives::{BasaltHeight, FeeRate, Key, VBytes};
+use primitives::{BasaltHeight, FeeRate, Key, Sats, VBytes};
 use vault::{SpendPath, Tier};
 
 use super::answers::Duty;
@@ -55,8 +55,8 @@ type Progress = (Option<OutPoint>, usize);
 
 #[derive(Default)]
 struct Conduct {
-    /// The highest fee rate that it has asked for since the last progress, granted or not, for each baton, connector or fee output.
-    highest_rates: BTreeMap<OutPoint, FeeRate>,
+    /// The most that it has asked for since the last progress, granted or not, for each baton, connector or fee output.
+    most: BTreeMap<OutPoint, Ask>,
     /// Its last payout, which its own mempool may show before ours does.
     payout: Option<PendingPayout>,
     /// Its last payouts by the script, with the sizes that their fees were set for.
@@ -64,6 +64,14 @@ struct Conduct {
     /// Whether one of those reached Basalt with a larger witness, which lowers its fee rate.
     has_padded: bool,
     excess_witness: VBytes,
+}
+
+/// Both figures count, since a small payout can need a high rate and a large one a high fee.
+#[derive(Clone, Copy, Default)]
+struct Ask {
+    rate: FeeRate,
+    /// What the fee has beyond the market's.
+    surplus: Sats,
 }
 
 impl Thrift {
@@ -114,22 +122,27 @@ impl Thrift {
         history.follow(view, duty);
         let rate = FeeRate::of(spend.fee, spend.size);
         let contested = spend.tx.input.first().map_or(OutPoint::null(), |input| input.previous_output);
-        let highest =
-            history.devices.entry(coordinator).or_default().highest_rates.entry(contested).or_default();
-        *highest = rate.max(*highest);
-        let backed_rate =
-            history.backed(view, |it| it.highest_rates.get(&contested).copied().unwrap_or_default());
+        let surplus = spend.fee.saturating_sub(mempool.highest_urgent.fee_for(spend.size));
+        let most = history.devices.entry(coordinator).or_default().most.entry(contested).or_default();
+        *most = Ask { rate: rate.max(most.rate), surplus: surplus.max(most.surplus) };
+        let most = |it: &Conduct| it.most.get(&contested).copied().unwrap_or_default();
+        let is_backed = rate <= history.backed(view, |it| most(it).rate)
+            && surplus <= history.backed(view, |it| most(it).surplus);
         let spare_witness = history.backed(view, |it| it.excess_witness) + SPARE_WITNESS;
 
         let conduct = history.devices.entry(coordinator).or_default();
         let excess = conduct.excess_of(duty, spend, own);
         // Only a payout has outputs by which a stranger could pin it.
         let underpays = duty == Duty::Payout && rate < mempool.lowest_urgent;
-        let overpays = rate > backed_rate && !conduct.may_need(view, mempool, terms, spend);
+        let overpays = !is_backed && !conduct.may_need(view, mempool, terms, spend);
         if overpays && duty != Duty::Payout {
             cx.poller.refresh_with_sweeps(spend.tx.input.iter().map(|input| input.previous_output));
         }
-        if underpays || overpays || (excess > VBytes::ZERO && conduct.excess_witness >= spare_witness) {
+        let may_inflate = duty == Duty::Payout && need::may_leave_band(view, mempool, spend);
+        if underpays
+            || overpays
+            || (excess > VBytes::ZERO && (may_inflate || conduct.excess_witness >= spare_witness))
+        {
             let since = *history.refused_at.get_or_insert(height);
             require(height >= since.plus(STALLED_BLOCKS), Refusal::Wasteful)?;
         }

@@ -102,6 +102,12 @@ fn no_attack_of_four_coordinators_makes_withdrawals_late_or_dear() {
     }
 }
 
+#[test]
+fn shrunk_witnesses_do_not_add_up_to_a_rate_above_the_band() {
+    let service = peak(&[4], &[Attack::ShrinkWitness], true);
+    assert!(service.first_block_percent == 100 && service.percent_of_market <= 145, "{service:?}");
+}
+
 /// What a device says when `coordinator` proposes `terms`.
 fn verdict(bench: &mut Bench, coordinator: usize, terms: Terms) -> Result<(), Refusal> {
     let draft = cosign::testing::draft(bench.witness(), &bench.chain, terms).unwrap();
@@ -173,6 +179,14 @@ fn a_needless_fee_is_signed_once_five_devices_have_asked_for_as_much_and_no_high
     }
     assert_eq!(answer(&mut bench, 4, 2, 8_000), Ok(()));
     assert_eq!([8_100, 8_000].map(|fee| answer(&mut bench, 0, 2, fee)), [Err(Refusal::Wasteful), Ok(())]);
+}
+
+#[test]
+fn the_rate_that_five_devices_asked_for_a_small_payout_is_not_granted_for_a_large_one() {
+    let mut bench = unpaid();
+    assert_eq!([0, 1, 2, 3, 4].map(|coordinator| answer(&mut bench, coordinator, 2, 8_000))[4], Ok(()));
+    bench.save(&[50_000; 40]);
+    assert_eq!([18_000, 16_000].map(|fee| answer(&mut bench, 0, 2, fee)), [Err(Refusal::Wasteful), Ok(())]);
 }
 
 #[test]
