@@ -54,8 +54,19 @@ Two blocks without progress lift every refusal, for the case that fewer than fiv
 Two more follow from reading the code, and we did not measure them alone. A coordinator that lost a race used to add a margin to its next fee, and double it each time, so a hostile device could raise fees just by being first.
 And with a bare honest quorum, one honest signer that was late brought every saboteur back into the sessions. Now only as many come back as the quorum needs, those with the fewest failures first.
 
+## On real processes
+
+We played 1.5 hours of `hostile-hour` at 20 times real speed, with 3,000 UTXOs and four producer processes, on eight cores that other work overloaded. The run was stopped before its report, so we have only Basalt's acceptance log.
+The 12 payouts after the attack began paid 1.18 times the market, and no `Pad` or `ScriptSweep` was accepted. The bench had missed one thing. Before the first of those blocks, roomy witnesses that were sent half empty lifted the rate to 8.4 sat/vB, above the band.
+No replacement then came for 12 s. Devices now refuse that room once it could leave the band, so the 1.50 above is from before that rule.
+
+One run of `hard-hours` before these changes had the ideal payer's p99 of 3, and a mean 0.18 over the ideal's. Basalt's own reorg caused 0.16 of that. Its recycle of 25,867 UTXOs took 14 blocks, where block space allowed 9.
+A payout made at most 128 fee outputs, whose sweeps fill 3.3 blocks, and the next round began about five blocks after the last. A payout now makes 384. Funding the next round while the last is still being mined would
+close the remaining gaps, but it changes which fee output moves which batch, and we did not build it.
+
 ## Wrong guesses
 
+- An independent attack showed that backing a rate is not enough. The rate that evicts a child from a small payout burns far more on a large one, so the fee beyond the market's must be backed too.
 - We expected the fee to be the only lever. Reports that say "I am signing 2,048 inputs" cost nearly as much time, and the old adversary never sent any.
 - The first version granted a rate that five devices had asked for to every sweep of the address. An attacker can make honest devices need a high rate for one sweep, by underpaying with a large witness. It is now granted for that fee output alone.
 - It also let the fee of a payout by the script justify a replacement by the key path, at three times the rate.
@@ -65,6 +76,7 @@ And with a bare honest quorum, one honest signer that was late brought every sab
 ## What is left
 
 - A device can pad the witness of a fair payout and pin it, which costs five blocks. That works once a day for each device.
+- At a light load, a hostile device can alternate between the script and the key path, and gain a fifteenth each time up to the top of the band.
 - A hostile device can ask for the deepest leaf with aggregate keys. Signers cannot tell that from a coordinator that avoids saboteurs.
 - A payout may always take the script, since it cannot wait for a stalled session. For a handover or a whale, a hostile device can so take part of one block's room.
 - While recipients spend from the pending payout, devices allow for children that they have not seen. A hostile device can use that to climb to the top of the band.
