@@ -43,7 +43,8 @@ replacement by the key path. At 7f58ec30, 45 of 402 withdrawals then made the bl
 By reading, its tolerance of 1/16 still compounds under a light load, if a device alternates between the script and the key path. The highest honest offer bounds that.
 
 **A rate that was needed for a small payout.** Four devices ask for a high rate, and are refused. One honest coordinator then asks to evict a child of 2,000 vB from a small payout, at 6.5 times the market.
-Five have now asked, so a hostile device gets that rate for a payout of 5,779 vB, which is 188,878 sat. Only the policy bounds this. The test fails at c273c3ad.
+Five have now asked, so a hostile device gets that rate for a payout of 5,779 vB, which is 188,878 sat. Only the policy bounded this, and the test fails at c273c3ad.
+Since f6003632, five devices must also have asked for as much over the market in satoshis. We read that fix and found no way round it. If the queue grows between the five requests, an honest coordinator may have to ask again.
 
 We found no way to shut out an honest coordinator for good. Nothing is refused after a deadline, so the emergency path is not affected. Thrift only adds refusals after the policy, so the guarantees about fees stand.
 Two smaller things differ from the description. Five devices' asking does not lift a refusal for underpaying. And a restart can make a device stricter, since it forgets who has asked and for how long nothing has moved.
