@@ -143,3 +143,7 @@ Of [the anchor's table](anchor.md#the-tests-that-changed), these were read too.
 - **The four deleted tests** went with their mechanisms, and the reversed one now demands that no seal is lost. `split_at_a_change_of_device` waits for a settlement that is certain to be a rival, which is stricter.
 - **The four clock tests** check safety as before, but give the next seal 90 s in place of 60. The anchor does not force that.
 - **Seeds with refusing devices restore no machines.** The new rule forces that for progress, but those seeds no longer check safety with both faults.
+
+## A liar that had not yet connected
+
+Two tests in `emergency_answers.rs` start a device that lies about a payout. A node believes such a lie only from a connected device, and the tests gave it 500 ms to connect. The simulator dials at random, and it now took 503 ms in one test and 801 ms in the other, so a node ignored the first lie. They now wait until each misled node has the liar's key and status. No assertion changed.

@@ -339,6 +339,16 @@ fn nor_do_seven_that_return_and_one_with_an_old_disk_while_the_others_are_in_rea
     expect_no_denial_within_reach(cluster, saved);
 }
 
+/// Starts `liar`, and waits until each of `others` has its key and its status. Before that they ignore what it shows.
+fn start_and_meet(cluster: &mut Cluster, liar: HostId, others: &[HostId]) {
+    let knows_it = |cluster: &Cluster, host| {
+        let mut peers = cluster.replica(host).unwrap().peers();
+        peers.any(|peer| peer.id == liar.peer() && peer.tip.is_some() && !peer.keys.is_empty())
+    };
+    cluster.start(liar);
+    run_until(cluster, |cluster| others.iter().all(|&host| knows_it(cluster, host)));
+}
+
 /// The liar says that a block is final, shows a payout for it that was never mined, and does so again for each later block.
 #[test]
 fn a_device_with_payouts_that_it_kept_back_silences_the_others_only_once_although_nobody_withdraws() {
@@ -355,8 +365,7 @@ fn a_device_with_payouts_that_it_kept_back_silences_the_others_only_once_althoug
         let (block, custody) = (chain(cluster, SHARED).tip(), cluster.replica(SHARED).unwrap().custody());
         let payout = cosign::testing::withheld_payout(block, custody.home().unwrap(), &secrets);
         cluster.claim_final(liar, block);
-        cluster.start(liar);
-        cluster.run_for(Millis(500));
+        start_and_meet(cluster, liar, &honest);
         honest.into_iter().for_each(|host| cluster.show_settlement_from(liar, host, payout.clone()));
         cluster.crash(liar);
     };
@@ -384,8 +393,7 @@ fn nor_does_it_silence_them_for_good_by_showing_one_to_only_one_of_the_last_eigh
         let (block, custody) = (chain(cluster, misled).tip(), cluster.replica(misled).unwrap().custody());
         let payout = cosign::testing::withheld_payout(block, custody.home().unwrap(), &secrets);
         cluster.claim_final(liar, block);
-        cluster.start(liar);
-        cluster.run_for(Millis(500));
+        start_and_meet(cluster, liar, &[misled]);
         cluster.show_settlement_from(liar, misled, payout);
         cluster.crash(liar);
         assert!(!answers(cluster, SHARED));
