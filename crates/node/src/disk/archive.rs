@@ -50,7 +50,7 @@ struct State {
 }
 
 impl Archive {
-    /// A missing manifest reads as that of a new store. The log knows whether there should be one.
+    /// With no manifest and no segment it takes the store for a new one. The log knows whether that is so.
     pub(super) fn open(directory: &Path) -> Result<Arc<Self>, StoreError> {
         let (folder, cache) = (Folder::open(directory).map_err(disk)?, Arc::new(Cache::new()));
         let mut bytes = Vec::new();
@@ -59,7 +59,12 @@ impl Archive {
             .and_then(|mut file| file.read_to_end(&mut bytes))
         {
             Ok(_) => checked(&bytes).ok_or_else(|| StoreError::Corrupt("its manifest is damaged".into()))?.0,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Manifest::default(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                if holds_rows(directory).map_err(disk)? {
+                    return Err(StoreError::Corrupt("its manifest is missing".into()));
+                }
+                Manifest::default()
+            }
             Err(error) => return Err(disk(error)),
         };
         let segments: Result<Vec<_>, _> =
@@ -201,4 +206,14 @@ impl Archive {
         self.changed.notify_all();
         inputs.segments.iter().try_for_each(|it| self.folder.remove(&it.listing.file_name())).map_err(disk)
     }
+}
+
+/// A crash in a store's first checkpoint can leave an empty segment.
+fn holds_rows(directory: &Path) -> io::Result<bool> {
+    fs::read_dir(directory)?.try_fold(false, |found, file| {
+        let file = file?;
+        Ok(found
+            || (file.file_name().to_string_lossy().ends_with(segment::EXTENSION)
+                && file.metadata()?.len() > 0))
+    })
 }

@@ -100,3 +100,50 @@ fn guarded<T>(call: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, StoreE
         _ => StoreError::Unreadable(error.to_string()),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// In a copy that is made while the release runs, a page that was freed and used again can be from a later commit than its parent.
+    #[test]
+    fn a_sound_page_from_a_later_commit_is_refused_or_harmless() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, copy] = ["tree", "copy"].map(|name| directory.path().join(name));
+        let database = Database::builder().create_with_backend(CheckedFile::open(&path).unwrap()).unwrap();
+        let commit = |step: usize| {
+            let mut transaction = database.begin_write().unwrap();
+            transaction.set_quick_repair(true);
+            let mut table = transaction.open_table(TABLE).unwrap();
+            for key in (0..3000_u32).step_by(step) {
+                table.insert(&key.to_be_bytes()[..], &[step as u8; 16][..]).unwrap();
+            }
+            drop(table);
+            transaction.commit().unwrap();
+            fs::read(&path).unwrap()
+        };
+        let read = |bytes: &[u8]| {
+            fs::write(&copy, bytes).unwrap();
+            Tree::open(&copy)?.walk_up(Span::ALL).collect::<Result<Vec<Row>, _>>()
+        };
+        let [_, earlier, _, _, later] = [1, 130, 150, 170, 190].map(commit);
+        let (expected, mut refused) = (read(&earlier).unwrap(), 0);
+        // The file begins with the checksums of 1,024 pages, of which the first is the header.
+        for page in 1..(earlier.len().min(later.len()) / 4096 - 1).min(1024) {
+            let (bytes, sum) = ((page + 1) * 4096..(page + 2) * 4096, page * 4..(page + 1) * 4);
+            if earlier[bytes.clone()] != later[bytes.clone()] {
+                let mut mixed = earlier.clone();
+                [bytes, sum].into_iter().for_each(|part| mixed[part.clone()].copy_from_slice(&later[part]));
+                let outcome = read(&mixed).map(|rows| rows == expected);
+                assert!(
+                    matches!(outcome, Ok(true) | Err(StoreError::Corrupt(_))),
+                    "page {page}: {outcome:?}"
+                );
+                refused += u32::from(outcome.is_err());
+            }
+        }
+        assert!(refused > 0);
+    }
+}
