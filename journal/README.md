@@ -4,6 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 when its decision was made, so its figures belong to the code of that day. [docs/](../docs) says how things are now.
 
 The index lists the [design decisions](#design-decisions) first, then [the testing](#finding-out-whether-it-works), and last [the bugs](#bugs).
+[prototypes/](prototypes) has the code of designs that lost and of staged attacks, as patches.
 
 ## Design decisions
 
@@ -16,9 +17,11 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [sessions](sessions.md): signing with those keys in two rounds, and payouts by them against payouts by the script.
 - [batching](batching.md): replacing the pending payout, against chaining a new one.
 - [coordination](coordination.md): one device goes first, and the others step in.
+- [hostile-hour](hostile-hour.md): making the next block beside a hostile minority.
 - [signing-wait](signing-wait.md): each step from a block to its payout, timed.
 - [three-sites](three-sites.md): where the slowest signatures came from over long links, and blocks without witnesses.
 - [recycle](recycle.md): what moving 8,000 coins costs, and how to tell.
+- [recycle-follows-changes](recycle-follows-changes.md): a recycle whose work follows what changed.
 - [emergency](emergency.md): paying after the deadline, when nothing can be sealed.
 
 ### Fees
@@ -58,11 +61,13 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [freshness-in-the-replica](freshness-in-the-replica.md): one mechanism decides when a node may answer.
 - [gossip](gossip.md): peers, gossip and direct messages.
 - [surrounded](surrounded.md): producers keep peers that the federation does not control.
+- [anonymous-members](anonymous-members.md): members that keep their addresses from the devices.
 - [connection-limits](connection-limits.md): one budget for each port, and eviction instead of refusal.
 - [capacity](capacity.md): floods, memory and the ceiling.
 - [overload](overload.md): more requests than a machine can check, and why seals go on.
 - [serving](serving.md): five times the users at one node.
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
+- [segments](segments.md): a store for five years, in sorted files that never change.
 - [history](history.md): what a long history costs, what only seemed to, and how we wrote a year of it.
 - [versions](versions.md): an upgrade must not look like a damaged disk or a forger.
 
@@ -99,10 +104,12 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [simulation](simulation.md), [model](model.md) and [fuzzing](fuzzing.md): the rare orderings and the odd inputs.
 - [mutants](mutants.md): what the tests missed when the rules were broken on purpose.
 - [hostile-parties](hostile-parties.md): attacks that can succeed.
+- [ideal-payer](ideal-payer.md): judging a run against the best that its blocks allowed.
 - [baseline](baseline.md): the first version that did the whole job.
 - [long-runs](long-runs.md): the results of the longest test runs.
 - [promise-check](promise-check.md): every run of the outside check of the promises.
 - [attacking-the-anchor](attacking-the-anchor.md): an independent check of the rules for a device that restarts.
+- [attacking-the-segments-and-thrift](attacking-the-segments-and-thrift.md): an independent check of the store, and of the devices' refusal of waste.
 - [an-exchanges-day](an-exchanges-day.md): an exchange's deposits and withdrawals, played under faults.
 - [where-the-fixes-meet](where-the-fixes-meet.md) and [tests-that-were-changed](tests-that-were-changed.md): independent reviews of the fixes together, and of each test that they changed.
 - [last-review](last-review.md): one more independent review of the emergency, renewals and fresh answers.
@@ -113,6 +120,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 The threat model's [open risks](../docs/security.md#open-risks) are the ones that remain.
 
 - [bugs](bugs.md): what tests, runs and reading found.
+- [seed-2004753](seed-2004753.md): a handover that no longer fits in a transaction.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since c5b4744 cost in availability, formats and speed.
 
 ### Reproduced by the reviews of c5b4744
