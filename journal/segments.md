@@ -63,6 +63,29 @@ The mempool reads its senders and payees at every block, so 32,768 accounts are 
 Signatures were half of an empty node's samples. Other threads now check a batch four blocks at a time, while the replica executes those that are ready. It waits for them in order, so the verdicts are those of one thread, and the simulation needs none.
 We did not skip the signatures of old requests. That would need a new rule of trust, and with four cores the thread that executes is the limit anyway.
 
+## Real nodes
+
+A node without keys served a history that the release wrote, and an empty one caught up from it. Both shared four cores of a busy machine with Basalt, with their files in memory. The builds alternated.
+No device ran, so a restart is timed to its first answer and not until it is ready.
+
+| | 10 days, 4e7d5a0f | 10 days, b301f932 | 100 days, 4e7d5a0f | 100 days, b301f932 |
+|---|---|---|---|---|
+| The store, MB | 284 | 115, 113 | 3,576 | 1,259 |
+| Conversion, s | | 2.9 | | 31 |
+| A restart, s | 0.66 to 0.84 | 0.14 to 0.23 | 4.9 to 5.9 | 0.26, 0.37 |
+| Until the empty node has the chain, s | 24.6, 23.9 | 15.1, 11.8 | not run | 111 |
+| Until its books have every payment, s | 25.7, 26.0 | 20.7, 19.0 | not run | stopped at 200, with 82% |
+| Written by then, MB | 3,569, 3,601 | 377, 394 | not run | 4,488 |
+| Its peak memory, MiB | 55 | 55 | not run | 67 |
+
+The sizes at ten days are the empty node's, and those at 100 the server's. We had aimed at 1.1 GB, at writing four times the store, and at a catch-up ten times as fast, and missed all three.
+
+We had expected the signatures to be the whole limit. But the books used to keep up while the chain was slow, and now they finish long after it, on the same thread. In that phase reading pages led the profile,
+most likely because a lookup by a random key visits each segment. A Bloom filter for each segment and a larger cache are the next things to try, and then a thread for the books.
+
+At this load, five years would take about 75 minutes by a straight line through these two sizes, and at 100,000 withdrawals a day several hours. **A new signer would not be ready within an hour.**
+We have not completed a run of the hard hour on a slow disk, nor measured the accounts' change or the pipeline alone.
+
 ## What is left
 
 - A vote still waits for two syncs in a row: the store's, if it has new writes, and then the record's. The order matters, since a power cut could otherwise leave every device locked on a block that nobody has.
