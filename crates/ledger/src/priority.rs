@@ -1,6 +1,6 @@
 //! The order in which work gets the processor.
 
-/// What a [`Job`](crate::Job) is for. Jobs should not queue behind those of another priority.
+/// What a job is for. Jobs should not queue behind those of another priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     /// A withdrawal is waiting for it.

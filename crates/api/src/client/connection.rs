@@ -64,7 +64,7 @@ impl Client {
     }
 
     /// The same client, which from now on accepts no answer that is older than an earlier one. A node that is behind
-    /// answers [`NotReady`](ErrorCode::NotReady) instead. Clones, and clients made by [`at`](Self::at), share what they
+    /// answers [`NotReady`](crate::ErrorCode::NotReady) instead. Clones, and clients made by [`at`](Self::at), share what they
     /// have seen.
     pub fn with_monotonic_reads(self) -> Self {
         Self { seen: Some(self.seen.unwrap_or_default()), ..self }

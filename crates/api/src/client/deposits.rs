@@ -27,7 +27,7 @@ impl Client {
         self.json(self.post("deposits").json(&payment)).await
     }
 
-    /// Where the deposits of a Basalt transaction are. If the node knows none, the error is [`NotFound`](ErrorCode::NotFound).
+    /// Where the deposits of a Basalt transaction are. If the node knows none, the error is [`NotFound`](crate::ErrorCode::NotFound).
     pub async fn deposits(&self, txid: Txid) -> Result<Vec<Deposit>> {
         self.json(self.get(&format!("deposits/{txid}"))).await
     }

@@ -10,7 +10,7 @@ use crate::{
 };
 
 impl Client {
-    /// Submits a signed request. Submitting it again is harmless. Unless an error [is final](ClientError::is_final),
+    /// Submits a signed request. Submitting it again is harmless. Unless an error [is final](crate::ClientError::is_final),
     /// the request may still be recorded.
     pub async fn submit(&self, request: &chain::Request) -> Result<Submitted> {
         self.json(self.post("requests").json(request)).await

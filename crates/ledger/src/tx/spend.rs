@@ -26,7 +26,7 @@ pub struct Spend {
     pub vault: Vault,
     pub spend_path: SpendPath,
     pub tx: Transaction,
-    /// What proposals and answers call it. That is its txid, unless it is [shared](Self::shared_with).
+    /// What proposals and answers call it. That is its txid, unless it is shared with another set.
     pub txid: Txid,
     /// Its size once it is signed as `spend_path` says, unless it is shared.
     pub size: VBytes,

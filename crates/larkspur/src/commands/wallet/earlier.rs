@@ -161,7 +161,7 @@ impl Wallet {
         Ok(())
     }
 
-    /// The account's newest request with these [terms](Action::terms), up to a nonce.
+    /// The account's newest request with these [terms](chain::Action::terms), up to a nonce.
     async fn newest_like(
         &self,
         account: Key,
