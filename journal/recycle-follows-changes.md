@@ -7,7 +7,7 @@ Each read of `/v1/vault` counted them, and the books were written whole every ei
 
 ## What changed
 
-1. **Sweeps read lazily.** The top-ups are chained before the set that is already sorted, so a sweep reads at most the 12,000 UTXOs that have a fee output. Gifts are looked for among the few
+1. **Sweeps read lazily.** The top-ups are chained before the set that is already sorted, so a sweep reads only the UTXOs that have a fee output. Gifts are looked for among the few
    UTXOs that have a surplus, and a payout merges the old addresses' sets where it used to sort them.
 2. **An ordinary UTXO has one record,** in the set by size. It used to have a second of about 200 bytes, by outpoint. A table of 16 bytes for each now gives the amount under which to look. It is only a hint, so a collision costs one more lookup.
 3. **Each block stores its changes,** and the snapshot is written again only once those outgrow it. The snapshot's format is the released one, so nothing migrates. A restart no longer reads any block again.
@@ -15,7 +15,7 @@ Each read of `/v1/vault` counted them, and the books were written whole every ei
 
 ## Figures
 
-`cargo run --release -p ledger --example recycle -- N` builds every payout and sweep of one recycle and connects the blocks, with no signatures. The machine was fully loaded.
+`cargo run --release -p ledger --example recycle -- N` builds every payout and sweep of one recycle and connects the blocks, with no signatures. The machine was fully loaded, and a payout then made at most 128 fee outputs.
 The CPU seconds are from alternating runs, and include about 0.6 s for deriving two addresses.
 
 | UTXOs | CPU seconds before | After | Peak MiB before | After |

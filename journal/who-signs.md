@@ -14,3 +14,8 @@ The page took the largest count of coins in the node's recent samples as the tot
 
 Counting in the books would give every node the same figure, but would change a stored format that guards money for the sake of a progress bar. Each node keeps one row of its own instead: the count when it first saw the recycle, the furthest point since, and the height at which nothing worth sweeping was left.
 A node that was down at the handover therefore shows a smaller total. Coins that arrive after the end are listed apart, and do not open the recycle again.
+
+## A correction
+
+The row was first counted only while the node was at Basalt's tip, so a node that caught up afterwards showed "0 of 0" where the others showed "1 of 1". The cluster test that compares a returning node's first answer
+with the others' found that. The row is now counted from the books at every block that they connect. Only a reorg that one node saw and another did not can still make their figures differ.

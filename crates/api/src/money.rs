@@ -163,7 +163,7 @@ pub struct VaultSummary {
     pub recycle: Option<Recycle>,
 }
 
-/// The progress of a recycle, from when this node first saw it. It never goes back.
+/// The progress of a recycle, from its handover on. It never goes back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Recycle {
     /// How many UTXOs were worth sweeping at first.

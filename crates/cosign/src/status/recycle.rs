@@ -1,16 +1,15 @@
 //! How far the newest recycle has come. No rule reads it.
 //!
 //! What is left to sweep can grow, through a late deposit, a lower price or a reorg. So the furthest point is kept, and on disk.
+//! It is counted from the books at every block, so a node that catches up later gets the same figures.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{BasaltHeight, Epoch};
 use store::Table;
 
-use super::addresses::AddressStatus;
-
 pub(crate) const RECYCLE: Table<(), Recycle> = Table::new("recycle");
 
-/// The progress of a recycle, from when this node first saw it. It never goes back.
+/// The progress of a recycle, from its handover on. It never goes back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Recycle {
     /// The set that got the baton.
@@ -23,26 +22,22 @@ pub struct Recycle {
     pub done_at: Option<BasaltHeight>,
     /// How many coins lay at old addresses at first, dust included.
     with_dust: usize,
-    pub(crate) counted_at: BasaltHeight,
 }
 
 impl Recycle {
-    /// What follows `before` once the vault is as `addresses` say at `height`, with the baton at the set `to`.
+    /// What follows `before` at `height`, with the baton at the set `to` and `coins` still worth sweeping.
     pub(crate) fn after(
         before: Option<Self>,
         to: Epoch,
         height: BasaltHeight,
-        addresses: &[AddressStatus],
+        coins: usize,
+        with_dust: usize,
     ) -> Self {
-        let old = addresses.iter().filter(|it| it.epoch < to);
-        let (coins, with_dust) =
-            (old.clone().map(|it| it.worth_sweeping).sum(), old.map(|it| it.to_sweep).sum());
-        let first = Self { to, coins, swept: 0, done_at: None, with_dust, counted_at: height };
+        let first = Self { to, coins, swept: 0, done_at: None, with_dust };
         let before = before.filter(|it| it.to == to).unwrap_or(first);
         Self {
             swept: before.with_dust.saturating_sub(with_dust).max(before.swept).min(before.coins),
             done_at: before.done_at.or((coins == 0).then_some(height)),
-            counted_at: height,
             ..before
         }
     }

@@ -590,7 +590,7 @@ impl Books {
         self.coins.contains(coin)
     }
 
-    pub(crate) fn holdings(&self) -> impl Iterator<Item = (Address, &Holding)> {
+    pub fn holdings(&self) -> impl Iterator<Item = (Address, &Holding)> {
         self.coins.holdings()
     }
 
