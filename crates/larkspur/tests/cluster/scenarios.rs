@@ -140,7 +140,10 @@ fn faults_follow_the_lead_from_device_to_device_among_the_nodes_of_another_binar
     assert_eq!(struck[..2], ["device:0", "device:0"]);
     assert_ne!(struck[2], "device:0");
     // Four devices, three producers and one restart, but not Basalt.
-    assert_eq!(fs::read_to_string(other.with_extension("calls")).unwrap(), "node\n".repeat(8));
+    assert_eq!(
+        fs::read_to_string(other.with_extension("calls")).unwrap(),
+        format!("--version\n{}", "node\n".repeat(8))
+    );
 }
 
 #[test]

@@ -74,7 +74,8 @@ async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from
             .replace("{epoch}", "0");
         let listed = methods["get"]["parameters"].as_array().into_iter().flatten();
         let names = listed.filter_map(|parameter| parameter["name"].as_str());
-        let needed = names.filter(|name| ["amount", "first", "last", "limit", "reference"].contains(name));
+        let needed = names
+            .filter(|name| ["addresses", "amount", "first", "last", "limit", "reference"].contains(name));
         let query = Vec::from_iter(needed.map(|name| format!("{name}=1"))).join("&");
         match get(&format!("{path}?{query}")).await {
             (200, _) => answered.push(route.as_str()),

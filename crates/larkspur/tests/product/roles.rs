@@ -80,6 +80,10 @@ async fn a_signer_with_the_wrong_key_is_not_ready_but_a_follower_and_an_expected
 async fn a_device_that_also_holds_a_members_key_is_not_ready() {
     let mut network = Network::founded().await;
     network.configure("device-4", |config| config.keys.signing.push("producer-3.key".into()));
+    // On one machine, the second node with that key would not even start.
+    network.configure("producer-3", |it| {
+        (it.testing, it.faults.machine_memory) = (true, Some("elsewhere".into()))
+    });
     NODES.into_iter().for_each(|node| network.start(node));
 
     assert_eq!(readiness(&network, "device-4", "run them on separate nodes").await, (503, RoleKind::Device));
