@@ -135,7 +135,6 @@ pub(crate) struct Faults {
     /// The hosts that have lost their memory, or their honesty, and not yet recovered.
     unsound: Vec<HostId>,
     has_reboots: bool,
-    has_refusers: bool,
     pub(crate) count: usize,
 }
 
@@ -161,7 +160,6 @@ impl Faults {
             backups,
             unsound: Vec::new(),
             has_reboots: false,
-            has_refusers: false,
             count: 0,
         }
     }
@@ -183,20 +181,20 @@ impl Faults {
 
     /// Adds the faults that erase anchors, and lets the faults of old disks meet a deadline.
     pub(crate) fn allow_reboots(&mut self) {
-        self.kinds.extend([(Kind::Reboot, 8), (Kind::PowerCut, 3)]);
-        // A restored machine signs only what its witnesses have, so it counts against the same allowance as a device that refuses.
-        self.kinds.extend((!self.has_refusers).then_some((Kind::Restore, 8)));
+        self.kinds.extend([(Kind::Reboot, 8), (Kind::PowerCut, 3), (Kind::Restore, 8)]);
         self.has_reboots = true;
     }
 
     /// As many devices as the emergency leaf can do without refuse to sign, for good. Those that are hostile throughout are among them.
-    pub(crate) fn add_refusers(&mut self, cluster: &mut Cluster) {
+    pub(crate) fn add_refusers(&mut self, cluster: &mut Cluster) -> Vec<HostId> {
         let FederationSize { devices, emergency_threshold, .. } = cluster.topology().federation;
         let hostile = &self.permanent.adversaries;
         let honest = cluster.devices().filter(|host| !hostile.contains(host));
-        let others = honest.choose_multiple(&mut self.rng, devices - emergency_threshold - hostile.len());
-        others.iter().chain(hostile).for_each(|&host| cluster.refuse_to_sign(host));
-        self.has_refusers = true;
+        let mut refusers =
+            honest.choose_multiple(&mut self.rng, devices - emergency_threshold - hostile.len());
+        refusers.extend(hostile);
+        refusers.iter().for_each(|&host| cluster.refuse_to_sign(host));
+        refusers
     }
 
     /// Causes and ends the faults that are due.

@@ -3,7 +3,8 @@
 use chain::BURIED_DEPTH;
 use cosign::Awaits;
 use primitives::{Millis, Sats};
-use replica::Wait;
+use replica::{Absence, Replica, Wait};
+use vault::Federation;
 
 use crate::{Cluster, HostId, Users};
 
@@ -15,30 +16,57 @@ const GIVEN_UP_AFTER: Millis = Millis(60_000);
 
 /// If `host` is a cold device that asks for it, its operator confirms the disk, but never falsely.
 ///
-/// The override is the last resort, for when the disks that can be confirmed are too few to tell the others what they have signed.
-pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId) {
+/// The override would hide a recovery that hangs, so it is used only where the rules leave the device no other way.
+pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId, refusers: &[HostId]) {
     let Some(replica) = cluster.replica(host) else { return };
     let Some(absence) = replica.absence().filter(|it| it.needs_operator) else { return };
-    let newest = cluster.newest_seal;
-    let can_confirm = absence.has_record && !cluster.is_restored(host);
-    // A restored disk asks for its operator at once, who gives the payout its time.
-    let is_overdue = absence.wait == Wait::BuriedPayout
-        && !can_confirm
-        && (!absence.has_record || cluster.time_up(host) >= GIVEN_UP_AFTER);
-    if !absence.is_cold || is_overdue {
-        cluster.call(host, |replica, _| replica.vouch_for_seal(newest));
-    } else if can_confirm {
+    if absence.is_cold && absence.has_record && !cluster.is_restored(host) {
         cluster.call(host, |replica, _| replica.confirm_disk());
-    } else if let Wait::Witnesses { needed, .. } = absence.wait {
-        let seat_of =
-            |host| cluster.keys(host).iter().find_map(|key| replica.chain().federation().index_of(key));
-        let kept = cluster
-            .devices()
-            .filter(|&host| !cluster.is_restored(host) && cluster.time_down(host) < GIVEN_UP_AFTER)
-            .filter_map(seat_of);
-        if kept.filter(|seat| !absence.new_disks.contains(seat)).count() < needed {
-            cluster.call(host, |replica, _| replica.vouch_for_seal(newest));
+        return;
+    }
+    // A restored disk asks for its operator at once, who gives the payout its time.
+    let is_early =
+        absence.wait == Wait::BuriedPayout && absence.has_record && cluster.time_up(host) < GIVEN_UP_AFTER;
+    if !is_early && has_no_other_way(cluster, replica.chain().federation(), &absence, refusers) {
+        let newest = cluster.newest_seal;
+        tracing::info!(at = cluster.now().0, host = host.0, ?absence, "override");
+        cluster.call(host, |replica, _| replica.vouch_for_seal(newest));
+    }
+}
+
+/// Whether too few devices have kept their records to end this absence, even once all of those are back and confirmed.
+fn has_no_other_way(
+    cluster: &Cluster,
+    federation: &Federation,
+    absence: &Absence,
+    refusers: &[HostId],
+) -> bool {
+    let kept = Vec::from_iter(cluster.devices().filter(|&host| {
+        let seat = cluster.keys(host).iter().find_map(|key| federation.index_of(key));
+        seat.is_some_and(|seat| !absence.new_disks.contains(&seat))
+            && !cluster.is_restored(host)
+            && cluster.time_down(host) < GIVEN_UP_AFTER
+    }));
+    let honest = Vec::from_iter(kept.iter().copied().filter(|&host| !cluster.is_hostile(host)));
+    let running = || honest.iter().filter_map(|&host| cluster.replica(host));
+    let meets_every_seal = cluster.topology().federation.spare() + 1;
+    match absence.wait {
+        Wait::Witnesses { needed, .. } => kept.len() < needed,
+        // A seal ends this wait too, unless a pledge stops it. A cold device signs only a payout that enough witnesses have signed.
+        Wait::BuriedPayout => {
+            let can_seal = honest.len() >= federation.threshold()
+                && running().all(|it| {
+                    it.custody().must_agree(it.chain()).iter().all(|&block| it.chain().on_best_chain(block))
+                });
+            !can_seal && honest.iter().filter(|host| !refusers.contains(host)).count() < meets_every_seal
         }
+        // Only a witness that knows its own frontier can show another device one.
+        Wait::Rounds if !absence.is_cold => {
+            let unsure =
+                running().filter_map(Replica::absence).filter(|it| !it.is_cold && it.wait == Wait::Rounds);
+            honest.len() - unsure.count() < meets_every_seal
+        }
+        _ => false,
     }
 }
 

@@ -578,6 +578,7 @@ async fn a_payment_to_an_address_that_is_still_good_is_forwarded_after_its_node_
     let mut network = with_basalt_paused().await;
     let (node, basalt, account) = (network.client("producer-3"), network.basalt(), network.key("wallet"));
     let to = address(&node, account, None).await;
+    assert!(to.watched);
     until_copied(&node, &to, to.max_fee).await;
     network.kill("producer-3");
     fs::remove_dir_all(network.path("producer-3")).unwrap();

@@ -1827,8 +1827,6 @@ fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
         members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.3)), None));
     }
     cluster.keep_back(0.0);
-    // A node is slow to believe a jump of its clock.
-    cluster.run_for(seconds(30));
     run_until(cluster, |cluster| chain(cluster, old).last_seal_number() > seal);
 }
 

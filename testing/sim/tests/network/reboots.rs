@@ -1,6 +1,7 @@
 //! Devices that have lost their anchors get back to work, or else call their operators.
 
 use primitives::Sats;
+use replica::Wait;
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use store::MemoryStore;
 
@@ -82,4 +83,21 @@ fn devices_that_a_payout_has_made_warm_vote_again_or_call_their_operators() {
         let absence = cluster.replica(host).unwrap().absence();
         assert!(absence.as_ref().is_none_or(|it| it.needs_operator), "{host} waits for ever: {absence:?}");
     }
+}
+
+/// Otherwise a recovery that hangs would pass the random seeds.
+#[test]
+fn the_simulated_operators_override_no_device_whose_witnesses_could_sign_its_payout() {
+    let (mut trial, replaced) = (in_an_emergency(FederationSize::FIVE, 3), HostId(0));
+    trial.has_reboots = true;
+    trial.cluster.keep_back(1.0);
+    Loss::Machine.strike(&mut trial.cluster, replaced, &MemoryStore::default());
+    trial.cluster.start(replaced);
+
+    trial.watch_for(seconds(90)).unwrap();
+
+    let absence = trial.cluster.replica(replaced).unwrap().absence().expect("it was overridden");
+    assert_eq!((absence.wait, absence.needs_operator), (Wait::BuriedPayout, true));
+    trial.cluster.keep_back(0.0);
+    run_until(&mut trial.cluster, |cluster| !is_cold(cluster, replaced));
 }
