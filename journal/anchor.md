@@ -67,7 +67,7 @@ Where a test waited for a restored device to be back, and the rules now forbid t
 | `a_device_that_has_lost_its_disk_…`, `four_devices_that_have_lost_…`, `empty_devices_do_not_take_…`, `old_disks_from_before_the_first_seal_…`, `ten_old_disks_…`, `during_a_recovery_an_old_disk_…`, `after_the_deadline_one_of_the_last_eight_…`, `after_the_deadline_seals_go_on_…`, `even_if_the_fourth_…`, `nor_of_one_that_is_kept_back_…` | | Both |
 | `two_devices_that_have_lost_…`, `seven_empty_…`, `seven_old_…`, `four_empty_…_after_the_deadline`, `one_liar_…`, both `two_liars_…`, `…takes_on_the_lock_…`, the three on a precommit on its way after the deadline, the other two of `restore_a_signer_of_an_emergency_payout` | | Machine |
 | The three of `rejoin_with_clocks_behind`, four of `restore_a_signer_behind_a_stalled_server`, `a_payout_from_before_its_start_…`, `a_handover_from_before_its_start_…`, `a_wiped_device_seals_nothing_against_…` | The device rejoined first. | Machine, and it only tries to. |
-| The four of `restore_a_signer_with_its_clock_behind` | A seal followed within 60 s. | The same as the row above, and that wait begins 30 s later. Believing the clock's jump took 45 s of it, so it had passed by luck. |
+| The four of `restore_a_signer_with_its_clock_behind` | A seal followed within 60 s. | The same as the row above. For a while they had 30 s more, which [proved needless](tests-that-were-changed.md#three-allowances-taken-back). |
 | `three_liars_…` (machine), `four_liars_…` (disk), `the_old_disks_of_all_its_signers_…`, `four_old_disks_…`, `nor_if_every_device_that_has_seen_…` (both) | Expected to fail | They pass. A seal at the told height counts as undone only if it is on another branch. |
 | `the_empty_disks_of_all_its_signers_…` | Device 14 named the new disks. | Machine, and device 0 does, since 14 is warm. |
 | `four_empty_disks_rejoin_…` | Four rejoined beside four dead. | Eleven disks do, or three machines. |

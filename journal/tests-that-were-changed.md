@@ -144,6 +144,58 @@ Of [the anchor's table](anchor.md#the-tests-that-changed), these were read too.
 - **The four clock tests** check safety as before, but give the next seal 90 s in place of 60. The anchor does not force that.
 - **Seeds with refusing devices restore no machines.** The new rule forces that for progress, but those seeds no longer check safety with both faults.
 
+The last two, and the operators' override, have since been [taken back](#three-allowances-taken-back).
+
 ## A liar that had not yet connected
 
 Two tests in `emergency_answers.rs` start a device that lies about a payout. A node believes such a lie only from a connected device, and the tests gave it 500 ms to connect. The simulator dials at random, and it now took 503 ms in one test and 801 ms in the other, so a node ignored the first lie. They now wait until each misled node has the liar's key and status. No assertion changed.
+
+## Three allowances taken back
+
+**The four clock tests have 60 s again.** Two get their seal within 15 s. The other two get it within 51 s, because their clocks jump 52 s ahead and a node believes that only at double speed.
+The 30 s in `restored_founders_…` were there before the anchor, and stay.
+
+**The simulation's operators use the override only where the rules leave no other way.** A device counts as kept if it has a seat and a record, is not restored, and has not been down for a minute. The numbers are for 15 devices.
+
+| The device waits for | It is overridden only if | Why the rule forces that |
+|---|---|---|
+| Witnesses | Fewer devices are kept than it needs. This is unchanged. | No confirmation can supply them. |
+| A buried payout | Fewer than five kept devices are honest and willing to sign, and no seal can come either: fewer than eleven are kept and honest, or one of those is bound to a block off its best chain. | A cold device signs only a payout that five witnesses have signed. |
+| The end of its rounds, although it is warm | Fewer than five kept and honest devices know their own frontiers. | Only those can show it one. |
+
+We first considered allowing the override whenever any host is hostile or refuses. That would still have excused a hang beside one hostile producer, and any warm device that asks, so we did not run it.
+`the_simulated_operators_override_no_device_whose_witnesses_could_sign_its_payout` keeps a payout back for 90 s, and fails if any overdue payout is overridden.
+
+**Seeds with refusing devices restore machines too.** Refusers can keep a restored machine's payout from coming, which is the second row above. So the fault is played, and all the work must still get done.
+
+| Runs | Passed | Runs with an override for witnesses | For a payout | For rounds |
+|---|---|---|---|---|
+| The 16 seeds from 2000100 to 2000699 that had failed before 674f3f17 | 16 | 2 | 2 | 0 |
+| Seeds 2010000 to 2010039 | 40 | 3 | 0 | 0 |
+| Only the network with refusers, in every twentieth seed from 2000002 to 2000782 | 40 | 1 | 3 | 0 |
+
+Machines were restored in 26 of the last 40. Every override for a payout came in a network with refusers and restored machines, and the first row's two are among the last row's three.
+The code has changed since those 16 seeds failed, so they no longer replay the same runs. The larger campaigns from before this change had the lenient operators, and were not played again.
+
+## Thrift, deposits in the log and the last restagings
+
+These were checked independently, by reading.
+
+| Change | Verdict |
+|---|---|
+| Two stories in `recovery.rs` (86eca80d) | As strict. Each waits, with a limit, for the state that it meant to start from, and asserts what it did. The first now also demands that every deposit was credited before the reorg. |
+| The liar that connects first (6f7d1a20) | Stricter, since every lie is now heard. |
+| `pins.rs` (b3453fb9) | As strict. Devices now refuse the plain underpayment, which a new test asserts, so the old tests pad the witness and make the devices forget. Their bounds stand. Rescues are counted by transaction; a run showed that two coordinators ask for each of the two. |
+| `stalling.rs` (b3453fb9) | As strict. It has five attackers in place of one, and the same bounds. `thrift.rs` shows that a lone one is refused. |
+| The simulation's `hostile.rs` (b3453fb9) | Stricter. The 3 s now cover the whole wait, and padding must be refused. |
+| `one_device.rs` and the seal's `hostile.rs` (a083b68a) | As strict. The nil vote now comes before the proposal, so the test reads the answers to both steps, and still allows only that vote. The new test gives the exact time. |
+| `there_is_no_second_roll_call_…` in `reads.rs` (213f924b) | As strict. It only keeps out a change of office, which rightly calls for a second roll call. |
+| `a_payment_to_an_address_that_is_still_good_…` (a4663b13) | **Looser than its rule forced, and tightened.** An address is now copied only by a seal, so the test must wait for that. But it had also stopped asserting that the address is watched at once. |
+| `nor_does_it_leave_out_one_output_…` (a4663b13) | **Its assertion is stricter, and its staging weaker.** The node now judges a sighting by the same call with which it follows Basalt, so the old proxy cannot hold up only that. The test takes the very first answer, which a wrong node could pass by luck. The custody bench's `only_the_account_and_the_transaction_of_an_unjudged_sighting_…` holds that state for certain, but not through HTTP. We left it so. |
+| The other deposit tests in a4663b13 | As strict for the new rule, under which an answer binds only once it is not provisional. An announcement now outlasts its node only once it is sealed, which is a weaker promise and says so. The test of every route stopped following its stream past the seal. Reading that showed a fault in the product: a stream sent no event when a payment ceased to be provisional. |
+| 274f90cd | As strict. It adds tests, and the one on a body's flags now supplies the bytes that a flag announces. |
+| `bad_disk.rs` (31d2893d, 4cc9996a) | As strict, once the second commit wrote the spoilt record back. It compares all of the record but the count that every start raises. |
+| `flood.rs` (4efec872) | As strict. It drops a wait for stamps that are no longer made. |
+| `http.rs` (ac607162, 28de3352) | As strict. New routes get their required parameters, and must then say `not_ready`. |
+| The twins in `members.rs` (28de3352) | Stricter. The twin must first be kept out. After the override both copies run, and every old assertion stands. |
+| `scenarios.rs`, `roles.rs` and the replica's forgery (28de3352) | As strict. The first lists one more call exactly, and the second puts a key's two holders on two machines. The third fills the pool to its new limit, and would fail if the pool had room. |
