@@ -85,3 +85,22 @@ Each miss has had one measured attempt and no profile, so the causes below are i
 - On busy shared cores the release served 1,600 reads a second, at 173 µs of CPU time each. Only that time was near the truth.
 - The release could not be run on its own history. This build's Basalt makes another block 0, and refuses that history's chain.
 - The device to fail is the one that sends most. Some runs had no read slower than 110 ms, so in those we probably chose the wrong one.
+
+## The independent check
+
+Shared reads and skipped rounds were checked independently against promises 68 to 70, by reading alone. We found no answer that is older than its question, and no event that a stream loses.
+
+| Suspicion | Why it fails |
+|---|---|
+| A client joins a roll call whose challenge has left. | The driver shows that the roll call has begun before it carries out any action of that flush. The same holds for a check of Basalt's tip. |
+| A device signs its own word during the flush, so that word can be older than a joiner's question. | It can, but whatever the device signs after it leaves only when joining has closed. No earlier answer can rest on that. |
+| A client joins a read that needs no roll call. | Such a read is never current, so the client gets a refusal, or a status that does not say `ready`. |
+| A snapshot shows what a crash would lose. | It is returned by a call, whose answer waits for a sync that starts after the snapshot was taken. |
+| A skipped round hides a deposit that the node learns of late. | A skip reads the same index as a round and does not move the mark, so the next round finds the row. |
+| A skipped round hides a seal or a reorg. | No round is skipped while a reported deposit is not final, or once the marked block is replaced or above the tip. |
+
+Three small differences remain. None was reproduced.
+
+- A full round is retried while the account has a sighting that is not judged yet, but a skip is not. That deposit's event can therefore wait for the next block or seal.
+- A joiner shares the first reader's deadline, so a node that cannot begin a roll call may refuse it sooner.
+- A joiner gets no check of Basalt's tip before the snapshot if the emergency began after the first reader came. That check matters only where two emergency quorums can be disjoint, which 8 of 15 cannot.
