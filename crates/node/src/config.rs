@@ -172,6 +172,9 @@ pub struct Faults {
     /// How many milliseconds longer each sync of the disk takes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_sync_ms: Option<u32>,
+    /// How many milliseconds of chain time each use of a signing key takes, one at a time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub device_operation_ms: Option<u32>,
     /// How far the node's wall clock is ahead, or behind if negative.
     pub clock_offset_ms: i64,
     /// Whether the node is hostile.

@@ -14,6 +14,7 @@ mod driver;
 mod elections;
 mod error;
 mod handle;
+mod hardware;
 mod http;
 pub mod keys;
 mod record;

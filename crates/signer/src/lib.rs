@@ -7,6 +7,7 @@
 //!
 //! | Module | What it holds |
 //! |---|---|
+//! | `meter` | How often the keys are used, and how long that takes. |
 //! | `keys`, `nonces` | The secrets. |
 //! | `votes`, `word` | What devices sign for each other and for roll calls. |
 //! | `sign_state`, `pledges`, `marks`, `frontier`, `record` | What a device must not forget. |
@@ -19,6 +20,7 @@
 mod frontier;
 mod keys;
 mod marks;
+mod meter;
 mod nonces;
 mod permit;
 mod pledges;
@@ -41,6 +43,7 @@ mod word;
 
 pub use frontier::Frontier;
 pub use marks::Marks;
+pub use meter::{Hardware, Purpose};
 pub use nonces::{MAX_SESSION_INPUTS, Nonces, NoncesId, PartialSignatures, SecretNonces};
 pub use permit::{Act, Wait};
 pub use record::MAX_RECORD_BYTES;

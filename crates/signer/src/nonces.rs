@@ -10,6 +10,8 @@ use ledger::tx::spend::Spend;
 use primitives::{Digest, Key, SecretKey, codec};
 use vault::musig::{AggregateNonce, NonceSource, PartialSignature, PublicNonce, SecretNonce};
 
+use crate::meter::{Meter, Purpose};
+
 /// More inputs than a standard transaction has, even by the key path.
 pub const MAX_SESSION_INPUTS: usize = 2_048;
 
@@ -46,9 +48,13 @@ pub struct SecretNonces {
 impl SecretNonces {
     /// Makes `count` of them, and their public halves.
     pub fn new(source: &mut NonceSource, key: &SecretKey, count: usize) -> (Self, Nonces) {
-        let (nonces, public): (_, Vec<_>) = (0..count).map(|_| source.nonce(key, None)).unzip();
+        Self::of(key.key(), (0..count).map(|_| source.nonce(key, None)))
+    }
+
+    pub(crate) fn of(key: Key, pairs: impl Iterator<Item = (SecretNonce, PublicNonce)>) -> (Self, Nonces) {
+        let (nonces, public): (_, Vec<_>) = pairs.unzip();
         let public = Nonces(public);
-        (Self { key: key.key(), id: public.id(), nonces }, public)
+        (Self { key, id: public.id(), nonces }, public)
     }
 
     /// Whose they are.
@@ -68,13 +74,19 @@ impl SecretNonces {
 
     /// Signs every input of `spend`. The leaf, the aggregate key, its tweak and the sighashes all come from `spend`, which the
     /// signer built. Only `sums` is the coordinator's, and MuSig2 is safe whatever they are.
-    pub(crate) fn sign(self, spend: &Spend, sums: &[AggregateNonce]) -> Option<PartialSignatures> {
+    pub(crate) fn sign(
+        self,
+        spend: &Spend,
+        sums: &[AggregateNonce],
+        meter: &Meter,
+        purpose: Purpose,
+    ) -> Option<PartialSignatures> {
         let expanded = spend.expand()?;
         let seat = spend.vault.signers().seat_of(&self.key)?;
         let inputs = self.nonces.into_iter().zip(expanded.sighashes.iter().zip(sums)).enumerate();
         let signed = inputs.map(|(input, (nonce, (sighash, sum)))| {
             let group = expanded.input(input).groups().iter().find(|group| group.seats.contains(&seat))?;
-            nonce.sign(&group.key, sighash, sum).ok()
+            meter.operate(purpose, || nonce.sign(&group.key, sighash, sum)).ok()
         });
         signed.collect::<Option<_>>().map(PartialSignatures)
     }

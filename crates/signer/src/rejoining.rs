@@ -7,6 +7,7 @@ use primitives::{BlockId, Digest, Key, Millis, SealNumber};
 
 use crate::frontier::Frontier;
 use crate::marks::Marks;
+use crate::meter::Purpose;
 use crate::permit::{Act, Wait};
 use crate::record::Record;
 use crate::recovery::{Basalt, LEASE, Recovery};
@@ -202,8 +203,10 @@ impl Signer {
             return None;
         }
         let run = u64::from_le_bytes(*Digest::of("signer/stamp", &state.entropy).0.first_chunk()?);
-        let stamp =
-            Request::sign(chain.network(), secret, chain.account(secret.key()).nonce, Action::Stamp { run });
+        let sign = || {
+            Request::sign(chain.network(), secret, chain.account(secret.key()).nonce, Action::Stamp { run })
+        };
+        let stamp = self.meter.operate(Purpose::Request, sign);
         state.recovery = Recovery::Informed { stamp: Some(stamp.id()) };
         Some(stamp)
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use chain::{Attestation, Chain, DeviceProposal, Request, Statement};
 use primitives::{BlockId, Digest, Epoch, GenesisHash, Key, SealNumber, Signature};
 
+use crate::meter::Purpose;
 use crate::permit::Act;
 use crate::signer::Signer;
 use crate::word::{Assurance, Word};
@@ -22,27 +23,40 @@ impl Signer {
         peer: [u8; 32],
     ) -> impl Iterator<Item = (Key, Signature)> {
         let digest = presence_digest(network, peer);
-        self.keys.0.iter().map(move |secret| (secret.key(), secret.sign(&digest)))
+        self.keys
+            .0
+            .iter()
+            .map(move |secret| (secret.key(), self.meter.operate(Purpose::Presence, || secret.sign(&digest))))
     }
 
     /// A member's attestation of `block`.
     pub fn attest(&self, chain: &Chain, member: Key, block: BlockId) -> Option<Attestation> {
-        Some(Attestation::sign(chain.network(), self.keys.get(member)?, block, chain.last_seal_number()))
+        let (secret, number) = (self.keys.get(member)?, chain.last_seal_number());
+        Some(self.meter.operate(Purpose::Vote, || Attestation::sign(chain.network(), secret, block, number)))
     }
 
     /// The request that lets blocks earn weight for `key`.
     pub fn advertise(&self, chain: &Chain, key: Key) -> Option<Request> {
-        Some(Request::advertise(chain.network(), self.keys.get(key)?, chain.account(key).nonce, None))
+        let (secret, nonce) = (self.keys.get(key)?, chain.account(key).nonce);
+        Some(
+            self.meter.operate(Purpose::Request, || Request::advertise(chain.network(), secret, nonce, None)),
+        )
     }
 
     /// A member's vote to drop the elections before `keep`.
     pub fn vote_to_keep(&self, chain: &Chain, voter: Key, keep: Epoch) -> Option<Request> {
-        chain.sign_vote(self.keys.get(voter)?, keep)
+        chain.sign_vote(self.keys.get(voter)?, keep).inspect(|_| self.meter_request())
     }
 
     /// An approval of `proposal` by each key that can give one, and has none on the chain.
     pub fn approve_device(&self, chain: &Chain, proposal: DeviceProposal) -> Vec<Request> {
-        self.keys.0.iter().filter_map(|secret| chain.sign_approval(secret, proposal).ok()).collect()
+        let approvals = self.keys.0.iter().filter_map(|secret| chain.sign_approval(secret, proposal).ok());
+        approvals.inspect(|_| self.meter_request()).collect()
+    }
+
+    /// The chain decides whether these requests are signed at all, so each is charged afterwards.
+    fn meter_request(&self) {
+        self.meter.operate(Purpose::Request, || ());
     }
 
     /// A device's word on `challenge`, with as much assurance as it is permitted, up to `most`. An unused key stays unused.
@@ -83,7 +97,8 @@ impl Signer {
             basalt,
             signature: Signature([0; 64]),
         };
-        Some(Word { signature: secret.sign(&unsigned.digest(chain.network(), challenge)), ..unsigned })
+        let digest = unsigned.digest(chain.network(), challenge);
+        Some(Word { signature: self.meter.operate(Purpose::RollCall, || secret.sign(&digest)), ..unsigned })
     }
 
     /// Takes the words of one roll call that is still open. If an emergency quorum of them is past the deadline, the device may [pledge](Act::Pledge).

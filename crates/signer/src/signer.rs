@@ -1,5 +1,6 @@
 //! The handle through which a node reaches its keys, and the one commit of its record.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use chain::Chain;
@@ -8,6 +9,7 @@ use store::StoreError;
 use vault::Federation;
 
 use crate::keys::Keys;
+use crate::meter::{Hardware, Meter, Purpose};
 use crate::permit::{Act, Wait};
 use crate::recovery::State;
 use crate::storage::Storage;
@@ -16,6 +18,7 @@ use crate::storage::Storage;
 #[derive(Clone)]
 pub struct Signer {
     pub(crate) keys: Keys,
+    pub(crate) meter: Meter,
     shared: Arc<Mutex<Shared>>,
 }
 
@@ -47,6 +50,7 @@ impl Signer {
     pub(crate) fn new(keys: Keys, state: State, storage: Storage) -> Self {
         Self {
             keys,
+            meter: Meter::default(),
             shared: Arc::new(Mutex::new(Shared {
                 state,
                 storage,
@@ -54,6 +58,23 @@ impl Signer {
                 commits_at_once: false,
             })),
         }
+    }
+
+    /// The same signer, with each use of a key timed by `hardware`.
+    #[must_use]
+    pub fn on(mut self, hardware: Option<Arc<dyn Hardware>>) -> Self {
+        self.meter.hardware = hardware;
+        self
+    }
+
+    /// How often its keys have been used since the start.
+    pub fn operations(&self) -> BTreeMap<Purpose, u64> {
+        self.meter.readings().counts.clone()
+    }
+
+    /// How long a nonce or a signature has lately taken. It is rounded down, so it is zero for keys in software.
+    pub fn operation_time(&self) -> Millis {
+        self.meter.readings().median
     }
 
     /// The public keys.

@@ -12,6 +12,7 @@ use primitives::{BlockId, Key, SecretKey, Signature};
 use vault::musig::{AggregateNonce, NonceSource};
 
 use crate::keys::Keys;
+use crate::meter::{Meter, Purpose};
 use crate::nonces::{Nonces, NoncesId, PartialSignatures, SecretNonces};
 use crate::permit::Act;
 use crate::signer::Signer;
@@ -30,6 +31,7 @@ impl Permitted {
 /// Making nonces.
 #[derive(Debug)]
 pub struct NonceWork {
+    meter: Meter,
     keys: Keys,
     signers: Vec<Key>,
     count: usize,
@@ -38,13 +40,17 @@ pub struct NonceWork {
 /// Signing a transaction by the script, with each key that has a seat at its address.
 #[derive(Debug)]
 pub struct ScriptWork {
+    meter: Meter,
+    purpose: Purpose,
     keys: Keys,
-    spend: Spend,
+    spend: Box<Spend>,
 }
 
 /// Signing a transaction with aggregated keys.
 #[derive(Debug)]
 pub struct SessionWork {
+    meter: Meter,
+    purpose: Purpose,
     spend: Box<Spend>,
     nonces: Vec<SecretNonces>,
     sums: Vec<AggregateNonce>,
@@ -90,22 +96,28 @@ impl Signer {
 
     /// `count` nonces for each of `signers` that is ours. They commit to nothing.
     pub fn make_nonces(&self, signers: Vec<Key>, count: usize) -> NonceWork {
-        NonceWork { keys: self.keys.clone(), signers, count }
+        NonceWork { meter: self.meter.clone(), keys: self.keys.clone(), signers, count }
     }
 
     /// Signs by the script.
-    pub fn sign_by_script(&self, Permitted(approved): Permitted) -> ScriptWork {
-        ScriptWork { keys: self.keys.clone(), spend: approved.into_spend() }
+    pub fn sign_by_script(&self, Permitted(approved): Permitted, purpose: Purpose) -> ScriptWork {
+        ScriptWork {
+            meter: self.meter.clone(),
+            purpose,
+            keys: self.keys.clone(),
+            spend: approved.into_spend().into(),
+        }
     }
 
     /// Uses up `nonces`. `sums` are the coordinator's, one for each input.
     pub fn sign_in_session(
         &self,
         Permitted(approved): Permitted,
+        purpose: Purpose,
         nonces: Vec<SecretNonces>,
         sums: Vec<AggregateNonce>,
     ) -> SessionWork {
-        SessionWork { spend: approved.into_spend().into(), nonces, sums }
+        SessionWork { meter: self.meter.clone(), purpose, spend: approved.into_spend().into(), nonces, sums }
     }
 }
 
@@ -114,7 +126,8 @@ impl NonceWork {
     pub fn run(self, fresh: [u8; 32]) -> Vec<(SecretNonces, Nonces)> {
         let mut source = NonceSource::new(fresh);
         let wanted = self.keys.0.iter().filter(|secret| self.signers.contains(&secret.key()));
-        wanted.map(|secret| SecretNonces::new(&mut source, secret, self.count)).collect()
+        let mut nonce = |secret| self.meter.operate(Purpose::Nonce, || source.nonce(secret, None));
+        wanted.map(|secret| SecretNonces::of(secret.key(), (0..self.count).map(|_| nonce(secret)))).collect()
     }
 }
 
@@ -133,7 +146,12 @@ impl ScriptWork {
     pub fn run(self) -> Vec<(Key, Vec<Signature>)> {
         let sighashes = self.spend.sighashes();
         self.seated()
-            .map(|secret| (secret.key(), sighashes.iter().map(|it| secret.sign(it)).collect()))
+            .map(|secret| {
+                (
+                    secret.key(),
+                    sighashes.iter().map(|it| self.meter.operate(self.purpose, || secret.sign(it))).collect(),
+                )
+            })
             .collect()
     }
 
@@ -155,8 +173,13 @@ impl SessionWork {
 
     /// Each signer's partial signatures, and the nonces that they have used up.
     pub fn run(self) -> Vec<(Key, NoncesId, PartialSignatures)> {
-        let sign =
-            |secret: SecretNonces| Some((secret.key(), secret.id(), secret.sign(&self.spend, &self.sums)?));
+        let sign = |secret: SecretNonces| {
+            Some((
+                secret.key(),
+                secret.id(),
+                secret.sign(&self.spend, &self.sums, &self.meter, self.purpose)?,
+            ))
+        };
         self.nonces.into_iter().filter_map(sign).collect()
     }
 }

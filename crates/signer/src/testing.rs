@@ -6,6 +6,7 @@ use store::{MemoryStore, SharedStore, StoreError};
 use vault::musig::AggregateNonce;
 
 use crate::keys::Keys;
+use crate::meter::{Meter, Purpose};
 use crate::nonces::{PartialSignatures, SecretNonces};
 use crate::record::Record;
 use crate::recovery::State;
@@ -68,6 +69,6 @@ impl From<Vec<SecretKey>> for Signer {
 impl SecretNonces {
     /// Signs what no policy has approved.
     pub fn sign_unapproved(self, spend: &Spend, sums: &[AggregateNonce]) -> Option<PartialSignatures> {
-        self.sign(spend, sums)
+        self.sign(spend, sums, &Meter::default(), Purpose::Payout)
     }
 }

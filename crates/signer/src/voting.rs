@@ -5,6 +5,7 @@ use std::sync::Arc;
 use chain::{Chain, Relation};
 use primitives::StatementId;
 
+use crate::meter::Purpose;
 use crate::permit::Act;
 use crate::sign_state::{SignState, next_decision};
 use crate::signer::Signer;
@@ -38,7 +39,8 @@ impl Signer {
         let device = self.keys.device(chain.federation())?;
         self.change_votes(chain, |votes| {
             votes.may_propose(round).then_some(())?;
-            votes.proposal = Some(Arc::new(Proposal::sign(chain.network(), device, round, candidate, polka)));
+            let sign = || Proposal::sign(chain.network(), device, round, candidate, polka);
+            votes.proposal = Some(Arc::new(self.meter.operate(Purpose::Vote, sign)));
             votes.proposal.clone()
         })
     }
@@ -58,7 +60,8 @@ impl Signer {
         let statement = statement.filter(|_| is_permitted);
         self.change_votes(chain, |votes| {
             votes.may_vote(round, phase).then_some(())?;
-            let vote = Vote::sign(chain.network(), device, (votes.number, round, phase), statement);
+            let sign = || Vote::sign(chain.network(), device, (votes.number, round, phase), statement);
+            let vote = self.meter.operate(Purpose::Vote, sign);
             match phase {
                 Phase::Prevote => votes.prevote = Some(vote),
                 Phase::Precommit => votes.precommit = Some(vote),

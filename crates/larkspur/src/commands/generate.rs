@@ -74,6 +74,9 @@ pub(super) struct Size {
     /// Each sync of a node's disk takes this many real milliseconds longer.
     #[arg(long, value_name = "MS", default_value_t = 0)]
     disk_sync_ms: u32,
+    /// Each nonce and each signature by a device's key takes this many milliseconds of chain time.
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    device_operation_ms: u32,
     /// Deals the nodes over this many regions.
     #[arg(long, value_name = "COUNT", requires = "round_trip_ms")]
     regions: Option<NonZeroUsize>,
@@ -184,6 +187,7 @@ impl Size {
             .map(|(count, round_trip_ms)| Regions { count, round_trip_ms });
         generated.scenario.machines = Machines {
             disk_sync_ms: self.disk_sync_ms,
+            device_operation_ms: self.device_operation_ms,
             regions: regions.or(generated.scenario.machines.regions),
         };
         generated.scenario.validate().context("these settings make no scenario")?;

@@ -294,6 +294,8 @@ fn wire(
     let device_names: BTreeMap<_, _> = (0..federation.len()).filter_map(name).collect();
     let regions = regions(scenario, sites.iter().map(|&(id, _)| id), keyring);
     let wiring = |(place, &(id, [api, p2p, operator])): (usize, &(NodeId, [Site; 3]))| {
+        let device_operation_ms = Some(scenario.machines.device_operation_ms)
+            .filter(|&millis| millis > 0 && matches!(id, NodeId::Device(_)));
         let bootstrap = managed::bootstrap(place, &founders, &producers);
         let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone(), ..P2p::default() };
         let basalt =
@@ -313,7 +315,7 @@ fn wire(
                 basalt,
                 elections,
                 testing,
-                faults: Faults { region: regions.get(&id).cloned(), ..faults.clone() },
+                faults: Faults { region: regions.get(&id).cloned(), device_operation_ms, ..faults.clone() },
             },
         )
     };

@@ -78,6 +78,8 @@ pub struct Metrics {
     pub bytes_sent: u64,
     /// Bytes received from peers.
     pub bytes_received: u64,
+    /// How often it has used its signing keys since it last started, by purpose.
+    pub key_operations: BTreeMap<String, u64>,
     /// Its memory and CPU.
     pub usage: Usage,
 }

@@ -32,6 +32,9 @@ pub(crate) fn parse(text: &str) -> Metrics {
             "p2p_received_bytes_total" => metrics.bytes_received = value,
             "peak_memory_bytes" => metrics.usage.peak_kib = value / 1024,
             "cpu_seconds_total" => metrics.usage.cpu = Duration::try_from_secs_f64(exact).unwrap_or_default(),
+            _ if let Some(purpose) = purpose(name) => {
+                _ = metrics.key_operations.insert(purpose.into(), value)
+            }
             _ => metrics.block_delays.extend(bucket(name).map(|seconds| (seconds * 1000.0, value))),
         }
     }
@@ -40,4 +43,8 @@ pub(crate) fn parse(text: &str) -> Metrics {
 
 fn bucket(name: &str) -> Option<f64> {
     name.strip_prefix("block_delay_seconds_bucket{le=\"")?.strip_suffix("\"}")?.parse().ok()
+}
+
+fn purpose(name: &str) -> Option<&str> {
+    name.strip_prefix("key_operations_total{purpose=\"")?.strip_suffix("\"}")
 }

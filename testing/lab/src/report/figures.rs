@@ -10,6 +10,7 @@ use super::{
     AddressDeposits, Lateness, NetworkFigures, Percentiles, Recycle, RecycleCpu, Reserve, RoleUsage, Term,
     costs,
 };
+use crate::cluster::NodeId;
 use crate::evidence::{Analysis, Availability, Evidence, Recovery, WithdrawalOutcome};
 use oracle::{Election, Spend, VaultHistory};
 use primitives::{BasaltHeight, Sats};
@@ -84,6 +85,8 @@ pub struct Figures {
     pub service: Availability,
     /// How well blocks travelled.
     pub network: NetworkFigures,
+    /// For each purpose, the most times that one device has used its key since it last started.
+    pub device_operations: BTreeMap<String, u64>,
     /// What each kind of process cost.
     pub roles: Vec<RoleUsage>,
 }
@@ -198,9 +201,19 @@ impl Figures {
             payouts: payouts().count(),
             service: evidence.notes.service,
             network: NetworkFigures::of(evidence.metrics.values()),
+            device_operations: device_operations(evidence),
             roles: usage_by_role(evidence, &roles),
         }
     }
+}
+
+fn device_operations(evidence: &Evidence) -> BTreeMap<String, u64> {
+    let mut most = BTreeMap::<String, u64>::new();
+    let devices = evidence.metrics.iter().filter(|(node, _)| matches!(node, NodeId::Device(_)));
+    for (purpose, &count) in devices.flat_map(|(_, metrics)| &metrics.key_operations) {
+        most.entry(purpose.clone()).and_modify(|it| *it = count.max(*it)).or_insert(count);
+    }
+    most
 }
 
 fn most_payments_in_a_block(history: &VaultHistory) -> usize {

@@ -70,7 +70,11 @@ impl Scenario {
                 eager_recipients: file.eager_recipients.unwrap_or_default(),
                 daily_fee_limit: file.daily_fee_limit,
             },
-            machines: Machines { disk_sync_ms: file.disk_sync_ms.unwrap_or_default(), regions: file.regions },
+            machines: Machines {
+                disk_sync_ms: file.disk_sync_ms.unwrap_or_default(),
+                device_operation_ms: file.device_operation_ms.unwrap_or_default(),
+                regions: file.regions,
+            },
             events: file.events.into_iter().flat_map(|entry| entry.0).collect(),
         };
         // The file's own events are validated before the traffic comes between them, so that an error names its entry.
@@ -105,6 +109,7 @@ struct File {
     eager_recipients: Option<f64>,
     daily_fee_limit: Option<Sats>,
     disk_sync_ms: Option<u32>,
+    device_operation_ms: Option<u32>,
     regions: Option<Regions>,
     traffic: Option<Background>,
     events: Vec<Entry>,

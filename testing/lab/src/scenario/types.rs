@@ -73,6 +73,8 @@ pub struct FeeMarket {
 pub struct Machines {
     /// Each sync of a node's disk takes this many real milliseconds longer.
     pub disk_sync_ms: u32,
+    /// Each nonce and each signature by a device's key takes this many milliseconds of chain time, one at a time.
+    pub device_operation_ms: u32,
     /// Where the machines are, if not all in one place.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub regions: Option<Regions>,
@@ -90,7 +92,10 @@ pub struct Regions {
 impl Machines {
     /// The first field with which a node has to play along, as `larkspurd` cannot.
     pub fn needs_fault_controls(self) -> Option<&'static str> {
-        (self.disk_sync_ms > 0).then_some("disk_sync_ms").or(self.regions.map(|_| "regions"))
+        (self.disk_sync_ms > 0)
+            .then_some("disk_sync_ms")
+            .or((self.device_operation_ms > 0).then_some("device_operation_ms"))
+            .or(self.regions.map(|_| "regions"))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod basalt;
 mod host;
+mod module;
 mod network;
 mod replay;
 
@@ -86,6 +87,8 @@ enum Scheduled {
     Arrive(Packet),
     /// An answer comes back to one run of a host.
     Return(Caller, Event),
+    /// A step has had its signatures from the host's key, and its actions can leave.
+    Unblock(Caller, Vec<Action>),
     AskBasalt(Caller, cosign::basalt::Request),
     /// Basalt gives up waiting for a block, on behalf of the poll with this number.
     EndPoll(u64),
@@ -210,7 +213,10 @@ impl Cluster {
             Scheduled::Return(Caller { host, run }, event) if self.host(host).run == run => {
                 self.tell(host, event)
             }
-            Scheduled::Return(..) => {}
+            Scheduled::Unblock(Caller { host, run }, actions) if self.host(host).run == run => {
+                self.unblock(host, actions)
+            }
+            Scheduled::Return(..) | Scheduled::Unblock(..) => {}
             Scheduled::AskBasalt(caller, request) => self.ask_basalt(caller, request),
             Scheduled::EndPoll(number) => self.end_poll(number),
             Scheduled::MineBasalt => self.mine_basalt(),
@@ -254,6 +260,7 @@ impl Cluster {
                 if !self.nonces.approves(&done) {
                     self.incidents.push(Incident::ReusedNonce(host));
                 }
+                let delay = self.book_key(host).map_or(delay, |wait| wait + Millis(1));
                 self.plan(delay, Scheduled::Return(caller, Event::Done(done)));
             }
             Action::Report(report) => self.handle_report(host, report),

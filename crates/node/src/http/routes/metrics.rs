@@ -1,5 +1,6 @@
 //! Prometheus metrics, read afresh at each scrape. `deploy/alerts.yml` says which deserve an alert.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 
 use api::{Election, ElectionRate, ErrorCode, Layer, Sample, Signer, Signers, Status, VaultSummary};
@@ -7,12 +8,12 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use p2p::Traffic;
-use primitives::{Bech32Key, Sats};
-use prometheus_client::metrics::counter::ConstCounter;
+use primitives::{Bech32Key, Millis, Sats};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use replica::Scope;
+use replica::{Purpose, Scope};
 
 use super::status::why_not_ready;
 use crate::Usage;
@@ -38,6 +39,8 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
         "This node's watches and sightings that no sealed block holds yet",
         app.node.call(|replica, _| replica.custody().unsealed()).await? as f64,
     );
+    let (operations, time) = app.node.call(|it, _| (it.key_operations(), it.key_operation_time())).await?;
+    metrics.keys(operations, time);
     metrics.role(&status);
     metrics.traffic(app.node.traffic());
     Usage::of(std::process::id()).inspect(|&usage| metrics.usage(usage));
@@ -105,6 +108,15 @@ impl Metrics {
             seats
                 .map(|it| ([it.number.to_string(), it.name.clone().unwrap_or_default()], it.weight.0.into())),
         );
+    }
+
+    fn keys(&mut self, operations: BTreeMap<Purpose, u64>, time: Millis) {
+        let family = Family::<[(&str, String); 1], Counter>::default();
+        for (purpose, count) in operations {
+            family.get_or_create(&[("purpose", purpose.to_string())]).inc_by(count);
+        }
+        self.0.register("key_operations", "Nonces and signatures made with the signing keys", family);
+        self.gauge("key_operation_seconds", "How long one of them has lately taken", time.0 as f64 / 1e3);
     }
 
     fn usage(&mut self, usage: Usage) {
