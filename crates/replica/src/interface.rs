@@ -53,7 +53,7 @@ pub struct Config {
     pub rigs: Vec<Rig>,
     /// How long elections must have been void before this node votes to lower the usual rate. `None` turns that off.
     pub self_vote_seconds: Option<u64>,
-    /// It must be secret, and differ at every start. It tells this run's answers from old ones.
+    /// It must be secret, and differ at every start. It tells this run's answers from old ones, and a device's hot keys follow from it.
     pub entropy: [u8; 32],
 }
 

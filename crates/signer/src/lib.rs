@@ -8,7 +8,7 @@
 //! | Module | What it holds |
 //! |---|---|
 //! | `meter` | How often the keys are used, and how long that takes. |
-//! | `keys`, `nonces` | The secrets. |
+//! | `keys`, `hot_key`, `nonces` | The secrets. |
 //! | `votes`, `word` | What devices sign for each other and for roll calls. |
 //! | `sign_state`, `pledges`, `marks`, `frontier`, `record` | What a device must not forget. |
 //! | `storage` | The record's two copies, on the disk and in the anchor, and which of them counts. |
@@ -18,6 +18,7 @@
 //! | `voting`, `spending`, `requests`, `rejoining`, `released` | The requests that it takes. |
 
 mod frontier;
+mod hot_key;
 mod keys;
 mod marks;
 mod meter;
@@ -42,6 +43,7 @@ mod voting;
 mod word;
 
 pub use frontier::Frontier;
+pub use hot_key::Certificate;
 pub use marks::Marks;
 pub use meter::{Hardware, Purpose};
 pub use nonces::{MAX_SESSION_INPUTS, Nonces, NoncesId, PartialSignatures, SecretNonces};

@@ -18,8 +18,8 @@ const SAMPLES: usize = 16;
 pub enum Purpose {
     /// Proving to peers that this process holds it.
     Presence,
-    /// A word in a roll call.
-    RollCall,
+    /// Certifying the hot key that signs its words in roll calls.
+    Certificate,
     /// A proposal, a vote or an attestation.
     Vote,
     /// A request on Larkspur, such as a stamp.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use chain::{Attestation, Chain, DeviceProposal, Request, Statement};
 use primitives::{BlockId, Digest, Epoch, GenesisHash, Key, SealNumber, Signature};
 
+use crate::hot_key::{HotKey, Term};
 use crate::meter::Purpose;
 use crate::permit::Act;
 use crate::signer::Signer;
@@ -86,6 +87,11 @@ impl Signer {
         let sealed = chain.sealed().height;
         // In an emergency that seal may never come, so a settlement ends the wait for it, as it does for any other lock.
         let seating = lock.filter(|it| it.changes_office() && chain.settled_height() < Some(it.block.height));
+        let term = Term::new(chain.network(), secret.key(), chain.office().epoch(), basalt);
+        let shared = &mut *self.lock();
+        shared.hot_key.take_if(|it| it.term != term);
+        let certify = || HotKey::new(secret, term, shared.state.entropy);
+        let hot_key = shared.hot_key.get_or_insert_with(|| self.meter.operate(Purpose::Certificate, certify));
         let unsigned = Word {
             device,
             assurance,
@@ -95,26 +101,42 @@ impl Signer {
             height: lock.map_or(sealed, |it| it.block.height.max(sealed)),
             seating: seating.map_or(SealNumber::ZERO, |it| it.number),
             basalt,
+            certificate: hot_key.certificate,
             signature: Signature([0; 64]),
         };
-        let digest = unsigned.digest(chain.network(), challenge);
-        Some(Word { signature: self.meter.operate(Purpose::RollCall, || secret.sign(&digest)), ..unsigned })
+        Some(Word {
+            signature: hot_key.secret.sign(&unsigned.digest(chain.network(), challenge)),
+            ..unsigned
+        })
+    }
+
+    /// Whether `word` is signed for `challenge`, by a hot key that its device in office has certified for what it states.
+    pub fn is_genuine(&self, chain: &Chain, challenge: Digest, word: &Word) -> bool {
+        let Some(term) = word.term(chain) else { return false };
+        let certified = &mut self.lock().certified;
+        if certified.get(&word.device) != Some(&(term, word.certificate)) {
+            if !word.certificate.is_for(term) {
+                return false;
+            }
+            certified.insert(word.device, (term, word.certificate));
+        }
+        word.certificate.key.verify(&word.digest(chain.network(), challenge), &word.signature)
     }
 
     /// Takes the words of one roll call that is still open. If an emergency quorum of them is past the deadline, the device may [pledge](Act::Pledge).
     pub fn hear_words(&self, chain: &Chain, challenge: Digest, words: &[Word]) {
-        let (state, deadline) = (&mut self.lock().state, chain.office().signers.deadline());
+        let (agreed, deadline) = (self.lock().state.agreed_height, chain.office().signers.deadline());
         let (late, needed) = (
             || words.iter().filter(|word| word.basalt >= deadline),
             chain.federation().emergency_threshold(),
         );
         let signers = || {
             BTreeSet::from_iter(
-                late().filter(|word| word.is_signed(chain, challenge)).map(|word| word.device),
+                late().filter(|word| self.is_genuine(chain, challenge, word)).map(|word| word.device),
             )
         };
-        if state.agreed_height < deadline && late().count() >= needed && signers().len() >= needed {
-            state.agreed_height = deadline;
+        if agreed < deadline && late().count() >= needed && signers().len() >= needed {
+            self.lock().state.agreed_height = deadline;
         }
     }
 }

@@ -8,6 +8,7 @@ use primitives::{GenesisHash, Key, Millis, SecretKey};
 use store::StoreError;
 use vault::Federation;
 
+use crate::hot_key::{Certificate, HotKey, Term};
 use crate::keys::Keys;
 use crate::meter::{Hardware, Meter, Purpose};
 use crate::permit::{Act, Wait};
@@ -25,6 +26,9 @@ pub struct Signer {
 pub(crate) struct Shared {
     pub(crate) state: State,
     storage: Storage,
+    pub(crate) hot_key: Option<HotKey>,
+    /// The last certificate of each seat that was found valid. Every word repeats it.
+    pub(crate) certified: BTreeMap<u8, (Term, Certificate)>,
     /// Whether a signature, or a step of the recovery, rests on a change that is not written yet.
     must_commit: bool,
     /// Tests of other crates have no driver that would commit.
@@ -54,6 +58,8 @@ impl Signer {
             shared: Arc::new(Mutex::new(Shared {
                 state,
                 storage,
+                hot_key: None,
+                certified: BTreeMap::new(),
                 must_commit: false,
                 commits_at_once: false,
             })),

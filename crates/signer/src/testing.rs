@@ -1,10 +1,11 @@
 //! Signers for tests of other crates, and what a compromised node can do with its own.
 
 use ledger::tx::spend::Spend;
-use primitives::{BasaltHeight, GenesisHash, Millis, SecretKey};
+use primitives::{BasaltHeight, Digest, GenesisHash, Millis, SecretKey};
 use store::{MemoryStore, SharedStore, StoreError};
 use vault::musig::AggregateNonce;
 
+use crate::hot_key::{HotKey, Term};
 use crate::keys::Keys;
 use crate::meter::{Meter, Purpose};
 use crate::nonces::{PartialSignatures, SecretNonces};
@@ -12,6 +13,7 @@ use crate::record::Record;
 use crate::recovery::State;
 use crate::signer::Signer;
 use crate::storage::{Medium, Storage, TABLE};
+use crate::word::Word;
 
 /// A row that is as durable as the test makes its store.
 struct Unsynced(SharedStore);
@@ -53,6 +55,11 @@ impl Signer {
         self.bind(|state| state.record_mut().pledges = borsh::from_slice(encoded).expect("they are pledges"));
     }
 
+    /// What a thief of its memory gets, if its own key is in hardware.
+    pub fn leak_hot_key(&self) -> Option<SecretKey> {
+        self.lock().hot_key.as_ref().map(|it| it.secret.clone())
+    }
+
     /// What a thief gets.
     pub fn leak(&self) -> &[SecretKey] {
         &self.keys.0
@@ -70,5 +77,15 @@ impl SecretNonces {
     /// Signs what no policy has approved.
     pub fn sign_unapproved(self, spend: &Spend, sums: &[AggregateNonce]) -> Option<PartialSignatures> {
         self.sign(spend, sums, &Meter::default(), Purpose::Payout)
+    }
+}
+
+impl Word {
+    /// The same word as `device` would sign it, true or not.
+    #[must_use]
+    pub fn signed_by(self, device: &SecretKey, network: GenesisHash, challenge: Digest) -> Self {
+        let term = Term::new(network, device.key(), self.office, self.basalt);
+        let HotKey { secret, certificate, .. } = HotKey::new(device, term, [0; 32]);
+        Self { certificate, signature: secret.sign(&self.digest(network, challenge)), ..self }
     }
 }

@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Chain;
 use primitives::{BasaltHeight, Digest, Epoch, GenesisHash, Height, SealNumber, Signature};
 
+use crate::hot_key::{Certificate, Term};
+
 /// A device's signed word that, when it saw a challenge, it had no later seal and no precommit open above `height`, and had read
 /// Basalt up to `basalt`.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -24,7 +26,9 @@ pub struct Word {
     pub seating: SealNumber,
     /// How far it has read Basalt.
     pub basalt: BasaltHeight,
-    /// By the device's key.
+    /// The device's hot key, certified for this `office` and for the day of this `basalt`.
+    pub certificate: Certificate,
+    /// By that hot key.
     pub signature: Signature,
 }
 
@@ -49,9 +53,9 @@ impl Word {
         )
     }
 
-    /// Whether that device in office has signed it for `challenge`.
-    pub fn is_signed(&self, chain: &Chain, challenge: Digest) -> bool {
-        let key = chain.federation().devices().get(usize::from(self.device));
-        key.is_some_and(|key| key.verify(&self.digest(chain.network(), challenge), &self.signature))
+    /// What its certificate must be for, if the federation in office has such a device.
+    pub(crate) fn term(&self, chain: &Chain) -> Option<Term> {
+        let device = *chain.federation().devices().get(usize::from(self.device))?;
+        Some(Term::new(chain.network(), device, self.office, self.basalt))
     }
 }

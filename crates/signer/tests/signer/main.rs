@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod bench;
+mod hot_keys;
 mod kills;
 mod record;
 mod recovery;
