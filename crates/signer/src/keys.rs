@@ -9,7 +9,30 @@ use vault::Federation;
 #[derive(Clone)]
 pub(crate) struct Keys(pub(crate) Arc<[SecretKey]>);
 
+/// Some of them.
+#[derive(Debug)]
+pub(crate) struct Selection {
+    keys: Keys,
+    places: Vec<usize>,
+}
+
+impl Selection {
+    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = &SecretKey> {
+        self.places.iter().map(|&place| &self.keys.0[place])
+    }
+
+    /// Whose turn it is after `done` operations, if one key after another does `each`.
+    pub(crate) fn next(&self, done: usize, each: usize) -> Option<&SecretKey> {
+        self.iter().nth(done.checked_div(each)?)
+    }
+}
+
 impl Keys {
+    pub(crate) fn select(&self, is_wanted: impl Fn(&Key) -> bool) -> Selection {
+        let wanted = self.0.iter().enumerate().filter(|(_, secret)| is_wanted(&secret.key()));
+        Selection { keys: self.clone(), places: wanted.map(|(place, _)| place).collect() }
+    }
+
     pub(crate) fn get(&self, key: Key) -> Option<&SecretKey> {
         self.0.iter().find(|secret| secret.key() == key)
     }

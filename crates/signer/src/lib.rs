@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `meter` | How often the keys are used, and how long that takes. |
 //! | `keys`, `hot_key`, `nonces` | The secrets. |
+//! | `work` | Nonces and signatures for Basalt, one operation at a time. |
 //! | `votes`, `word` | What devices sign for each other and for roll calls. |
 //! | `sign_state`, `pledges`, `marks`, `frontier`, `record` | What a device must not forget. |
 //! | `storage` | The record's two copies, on the disk and in the anchor, and which of them counts. |
@@ -41,6 +42,7 @@ mod testing;
 mod votes;
 mod voting;
 mod word;
+mod work;
 
 pub use frontier::Frontier;
 pub use hot_key::Certificate;
@@ -54,9 +56,10 @@ pub use rejoining::{Absence, CONFIRM_COMMAND, Lost, Standing, Unconfirmable};
 pub use requests::presence_digest;
 pub use sign_state::{Decision, SignState};
 pub use signer::Signer;
-pub use spending::{NonceWork, Permitted, ScriptWork, SessionWork};
+pub use spending::Permitted;
 pub use storage::{Medium, Storage};
 pub use testimony::Testimony;
 pub use votes::{Candidate, Forged, Lock, Phase, Polka, Proposal, Vote};
 pub use voting::Choice;
 pub use word::{Assurance, Word};
+pub use work::{NonceWork, ScriptWork, SessionWork};

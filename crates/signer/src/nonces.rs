@@ -6,11 +6,9 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::tx::spend::Spend;
+use ledger::tx::spend::{Expanded, Spend};
 use primitives::{Digest, Key, SecretKey, codec};
 use vault::musig::{AggregateNonce, NonceSource, PartialSignature, PublicNonce, SecretNonce};
-
-use crate::meter::{Meter, Purpose};
 
 /// More inputs than a standard transaction has, even by the key path.
 pub const MAX_SESSION_INPUTS: usize = 2_048;
@@ -72,23 +70,41 @@ impl SecretNonces {
         self.nonces.len()
     }
 
-    /// Signs every input of `spend`. The leaf, the aggregate key, its tweak and the sighashes all come from `spend`, which the
+    /// Sets them aside for a transaction with this many inputs.
+    pub(crate) fn commit_to(mut self, inputs: usize) -> NoncesInUse {
+        self.nonces.truncate(inputs);
+        NoncesInUse { key: self.key, id: self.id, left: self.nonces.into_iter(), signed: Vec::new() }
+    }
+}
+
+/// One key's way through the inputs of one transaction.
+#[derive(Debug)]
+pub(crate) struct NoncesInUse {
+    pub(crate) key: Key,
+    pub(crate) id: NoncesId,
+    left: std::vec::IntoIter<SecretNonce>,
+    signed: Vec<Option<PartialSignature>>,
+}
+
+impl NoncesInUse {
+    pub(crate) fn left(&self) -> usize {
+        self.left.len()
+    }
+
+    /// Signs the next input of `spend`. The leaf, the aggregate key, its tweak and the sighashes all come from `spend`, which the
     /// signer built. Only `sums` is the coordinator's, and MuSig2 is safe whatever they are.
-    pub(crate) fn sign(
-        self,
-        spend: &Spend,
-        sums: &[AggregateNonce],
-        meter: &Meter,
-        purpose: Purpose,
-    ) -> Option<PartialSignatures> {
-        let expanded = spend.expand()?;
-        let seat = spend.vault.signers().seat_of(&self.key)?;
-        let inputs = self.nonces.into_iter().zip(expanded.sighashes.iter().zip(sums)).enumerate();
-        let signed = inputs.map(|(input, (nonce, (sighash, sum)))| {
+    pub(crate) fn sign_next(&mut self, spend: &Spend, expanded: Option<&Expanded>, sums: &[AggregateNonce]) {
+        let input = self.signed.len();
+        let sign = |nonce: SecretNonce| {
+            let (expanded, seat) = (expanded?, spend.vault.signers().seat_of(&self.key)?);
             let group = expanded.input(input).groups().iter().find(|group| group.seats.contains(&seat))?;
-            meter.operate(purpose, || nonce.sign(&group.key, sighash, sum)).ok()
-        });
-        signed.collect::<Option<_>>().map(PartialSignatures)
+            nonce.sign(&group.key, expanded.sighashes.get(input)?, sums.get(input)?).ok()
+        };
+        self.signed.extend(self.left.next().map(sign));
+    }
+
+    pub(crate) fn into_signatures(self) -> Option<PartialSignatures> {
+        self.signed.into_iter().collect::<Option<_>>().map(PartialSignatures)
     }
 }
 

@@ -7,7 +7,6 @@ use vault::musig::AggregateNonce;
 
 use crate::hot_key::{HotKey, Term};
 use crate::keys::Keys;
-use crate::meter::{Meter, Purpose};
 use crate::nonces::{PartialSignatures, SecretNonces};
 use crate::record::Record;
 use crate::recovery::State;
@@ -76,7 +75,9 @@ impl From<Vec<SecretKey>> for Signer {
 impl SecretNonces {
     /// Signs what no policy has approved.
     pub fn sign_unapproved(self, spend: &Spend, sums: &[AggregateNonce]) -> Option<PartialSignatures> {
-        self.sign(spend, sums, &Meter::default(), Purpose::Payout)
+        let (expanded, mut nonces) = (spend.expand()?, self.commit_to(spend.tx.input.len().min(sums.len())));
+        (0..nonces.left()).for_each(|_| nonces.sign_next(spend, Some(&expanded), sums));
+        nonces.into_signatures()
     }
 }
 

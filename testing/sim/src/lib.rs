@@ -41,7 +41,7 @@ pub use operators::Operators;
 pub use rigging::{Rigging, Tactic};
 pub use run::{
     FIRST_SEED_WITH_REBOOTS, Failure, Summary, Trial, lose_deposits, refuse_to_sign,
-    reorganize_in_an_emergency, run,
+    reorganize_in_an_emergency, run, slow_the_devices,
 };
 pub use topology::{FederationSize, Topology};
 pub use users::Users;

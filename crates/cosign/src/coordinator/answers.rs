@@ -61,6 +61,8 @@ pub struct LastAnswer {
 
 #[derive(Default)]
 pub(super) struct Answers {
+    /// How long a signer may need for each signature, before it counts as silent.
+    pub(super) operation: Millis,
     /// The newest first.
     proposals: VecDeque<Proposed>,
     entries: BTreeMap<(Duty, Key), Entry>,
@@ -90,7 +92,7 @@ struct Entry {
     response: Option<Response>,
     /// When it was last asked or heard.
     at: Millis,
-    /// When it was first asked since it was last heard.
+    /// When it was first asked since it was last heard, plus the time that a slow key needs for that.
     awaited_since: Option<Millis>,
     /// The first and the last of its refusals in a row.
     refusals: Option<(Millis, Millis)>,
@@ -101,12 +103,13 @@ struct Entry {
 
 impl Answers {
     pub(super) fn sent(&mut self, now: Millis, to: &[Key], message: &Message) {
-        let (Proposal { txid, terms, .. }, nonces) = match message {
-            Message::Proposal(proposal) => (proposal, Vec::new()),
-            Message::SessionProposal(it) => (&it.proposal, it.nonces.clone()),
+        let (Proposal { txid, terms, .. }, nonces, inputs) = match message {
+            Message::Proposal(proposal) => (proposal, Vec::new(), 0),
+            Message::SessionProposal(it) => (&it.proposal, it.nonces.clone(), it.sums.len()),
             _ => return,
         };
-        let duty = Duty::of(terms);
+        let (duty, due) =
+            (Duty::of(terms), now + timeouts::for_keys(self.operation, terms.priority(), inputs));
         let earlier =
             self.proposals.iter().position(|it| it.txid == *txid).and_then(|it| self.proposals.remove(it));
         let mut signed = BTreeMap::from_iter(to.iter().map(|&key| (key, false)));
@@ -121,7 +124,7 @@ impl Answers {
             if !entry.is_recent(now) {
                 *entry = Entry { response: entry.response, ..Entry::default() };
             }
-            (entry.at, entry.awaited_since) = (now, entry.awaited_since.or(Some(now)));
+            (entry.at, entry.awaited_since) = (now, entry.awaited_since.or(Some(due)));
             let withheld = entry.response(now).filter(|_| entry.withholds(now));
             if let (false, Some(response)) =
                 (std::mem::replace(&mut entry.is_logged, withheld.is_some()), withheld)

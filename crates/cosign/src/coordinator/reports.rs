@@ -10,7 +10,7 @@ use ledger::basalt::Estimate;
 use ledger::timer::Timer;
 use ledger::view::chains::View;
 use ledger::view::mempool::MempoolView;
-use primitives::{FeeRate, Key, Seq};
+use primitives::{FeeRate, Key, Millis, Seq};
 
 use super::estimates::Range;
 use crate::protocol::context::Context;
@@ -24,6 +24,10 @@ pub(super) struct Reports {
     doubted: BTreeMap<Key, Timer>,
     /// Our last payout that Basalt accepted.
     pub(super) own_payout: Option<ReportedPayout>,
+    /// How long our key takes for a nonce or a signature.
+    pub(super) own_operation: Millis,
+    /// The same for the slowest other device of the quickest quorum. Only devices that could refuse a spend can raise it.
+    pub(super) quorums_operation: Millis,
 }
 
 impl Reports {
@@ -34,6 +38,10 @@ impl Reports {
         }
         let last =
             self.received.insert(from, (report, Timer::started(cx.now, timeouts::REPORT_EVERY.times(2))));
+        let mut times = Vec::from_iter(self.current(cx).map(|(_, it)| it.operation));
+        times.sort_unstable();
+        let needed = times.get(cx.chain.federation().threshold().saturating_sub(2));
+        self.quorums_operation = needed.map_or(Millis::ZERO, |&it| it.min(timeouts::SLOWEST_OPERATION));
         last.and_then(|(last, _)| last.payout) != report.payout
             && report.payout.is_some()
             && !self.is_doubted(cx, from)
@@ -47,7 +55,13 @@ impl Reports {
         own_key: Key,
         signing: Option<u16>,
     ) {
-        let report = Report { urgent_rate, patient_rate, signing, payout: self.own_payout };
+        let report = Report {
+            urgent_rate,
+            patient_rate,
+            signing,
+            payout: self.own_payout,
+            operation: self.own_operation,
+        };
         if self.sent.is_none_or(|(sent, repeat)| sent != report || !repeat.is_running(cx.now)) {
             self.sent = Some((report, Timer::started(cx.now, timeouts::REPORT_EVERY)));
             let others = view.chain.federation().devices().iter().filter(|&&key| key != own_key);

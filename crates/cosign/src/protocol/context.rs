@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 
 use chain::Chain;
 use ledger::basalt::Request;
+use ledger::priority::Priority;
 use ledger::view::poller::Poller;
 use primitives::{BlockId, Height, Key, Millis};
 
 use super::job::Job;
 use super::message::Message;
 use crate::deposits::announcement::Announcement;
+use crate::timeouts;
 
 /// Something for the driver to do.
 #[derive(Debug)]
@@ -39,6 +41,8 @@ pub enum Action {
 pub(crate) struct Context<'a> {
     /// On the steady clock.
     pub(crate) now: Millis,
+    /// How long a nonce or a signature takes this node or a quorum of the devices, whichever is slower.
+    pub(crate) operation: Millis,
     pub(crate) chain: &'a Chain,
     pub(crate) lock: Option<BlockId>,
     /// This device is cold until the block at this height is final.
@@ -53,6 +57,15 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
+    pub(crate) fn has_slow_keys(&self) -> bool {
+        self.operation > Millis::ZERO
+    }
+
+    /// What a timeout allows the devices' keys for one round of signing.
+    pub(crate) fn for_keys(&self, priority: Priority, inputs: usize) -> Millis {
+        timeouts::for_keys(self.operation, priority, inputs)
+    }
+
     pub(crate) fn send(&mut self, from: Key, to: Vec<Key>, message: Message) {
         self.actions.push(Action::Send { from, to, message });
     }

@@ -4,7 +4,7 @@ use bitcoin::Txid;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::tx::proposal::Proposal;
 use ledger::tx::refusal::Refusal;
-use primitives::{BasaltHeight, Digest, FeeRate, Key, Seq, Signature, codec};
+use primitives::{BasaltHeight, Digest, FeeRate, Key, Millis, Seq, Signature, codec};
 pub(crate) use signer::MAX_SESSION_INPUTS;
 pub use signer::{Nonces, NoncesId, PartialSignatures};
 use vault::musig::AggregateNonce;
@@ -66,6 +66,8 @@ pub struct Report {
     pub signing: Option<u16>,
     /// The device's last payout that it accepted.
     pub payout: Option<ReportedPayout>,
+    /// How long its key takes for a nonce or a signature.
+    pub operation: Millis,
 }
 
 /// As much of a payout as tells another device that it need not step in.

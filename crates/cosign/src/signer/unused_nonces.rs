@@ -27,7 +27,8 @@ impl UnusedNonces {
     /// A coordinator that asks for too many loses its own oldest sessions, and nobody else's.
     pub(crate) fn add(&mut self, now: Millis, coordinator: Key, nonces: SecretNonces) {
         let open = self.sessions.entry((coordinator, nonces.key())).or_default();
-        open.push_back((nonces, Timer::started(now, timeouts::NONCES_EXPIRE_AFTER)));
+        let lifetime = Timer::started(now, timeouts::nonces_last(nonces.count()));
+        open.push_back((nonces, lifetime));
         while open.len() > MAX_SESSIONS || open.iter().map(|(it, _)| it.count()).sum::<usize>() > MAX_NONCES {
             open.pop_front();
         }

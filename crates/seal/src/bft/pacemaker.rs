@@ -33,12 +33,15 @@ pub(crate) struct Pacemaker {
     since: [Option<Millis>; 3],
     /// Whether we no longer hope for a quorum of this round's prevotes.
     is_abandoned: bool,
+    /// What each timeout allows for slow keys.
+    for_keys: Millis,
 }
 
 impl Pacemaker {
-    pub(crate) fn new(validators: &Validators, round: u32, leader: u8) -> Self {
+    pub(crate) fn new(validators: &Validators, round: u32, leader: u8, operation: Millis) -> Self {
+        let for_keys = timeouts::for_keys(operation);
         let (reached, quorum, veto) = (vec![None; validators.len()], validators.quorum(), validators.veto());
-        Self { reached, quorum, veto, round, leader, since: [None; 3], is_abandoned: false }
+        Self { reached, quorum, veto, round, leader, since: [None; 3], is_abandoned: false, for_keys }
     }
 
     pub(crate) fn enter(&mut self, round: u32, leader: u8) {
@@ -92,8 +95,8 @@ impl Pacemaker {
     /// The timeout that expires first, and when.
     pub(crate) fn next_deadline(&self) -> Option<(Millis, Timeout)> {
         let timers = self.since.into_iter().zip([Timeout::Propose, Timeout::Prevote, Timeout::Precommit]);
-        let deadlines =
-            timers.filter_map(|(since, timeout)| Some((since? + self.duration(timeout), timeout)));
+        let deadlines = timers
+            .filter_map(|(since, timeout)| Some((since? + self.duration(timeout) + self.for_keys, timeout)));
         deadlines.min_by_key(|&(deadline, _)| deadline)
     }
 

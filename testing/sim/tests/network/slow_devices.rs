@@ -1,6 +1,6 @@
 //! Devices whose keys are as slow as hardware modules. These run at real speed, since a hurry would make every timeout too generous.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use chain::Hashrate;
 use primitives::{Epoch, Millis, Sats};
@@ -160,10 +160,98 @@ fn the_hard_hour_with_8_000_coins() {
     Hour::begin(topology, 0, &[1, 4, 7, 10]).recycle(|_| ());
 }
 
+/// A nonce and a signature for each input.
+fn least_time(inputs: u64) -> Millis {
+    Millis(200).times(inputs)
+}
+
+fn operations(cluster: &Cluster, purpose: Purpose) -> u64 {
+    most(cluster, |it| it.key_operations().get(&purpose).copied())
+}
+
+fn expect_a_brisk_recycle(topology: Topology) -> Hour {
+    let mut hour = Hour::begin(topology, 0, &[]);
+    let (took, mean_wait) = hour.recycle(|_| ());
+    let signed = operations(&hour.trial.cluster, Purpose::Sweep);
+    assert!((800..=1_020).contains(&signed), "each input is signed once");
+    assert!(took.times(27) <= least_time(signed).times(30) + seconds(10));
+    assert!(mean_wait <= seconds(1));
+    hour
+}
+
 #[test]
-#[ignore = "a measurement: run it with --ignored --nocapture"]
-fn a_small_recycle() {
+fn withdrawals_wait_under_a_second_while_sweeps_take_the_rest_of_the_devices_time() {
+    expect_a_brisk_recycle(recycling(FederationSize::FIVE, 1_000)).audit();
+}
+
+#[test]
+fn so_they_do_if_a_quick_device_leads_slow_ones() {
+    expect_a_brisk_recycle(Topology { quick_devices: 1, ..recycling(FederationSize::FIVE, 1_000) });
+}
+
+#[test]
+fn a_device_that_orders_nonces_without_end_delays_no_payout_and_takes_half_from_the_sweeps() {
     let mut hour = Hour::begin(recycling(FederationSize::FIVE, 1_000), 0, &[]);
-    hour.recycle(|_| ());
-    hour.audit();
+    let flood =
+        |it: &mut Cluster| [8, 64, 2_048].into_iter().for_each(|count| it.order_nonces(HostId(2), count));
+    let (took, mean_wait) = hour.recycle(flood);
+    assert!(took > least_time(1_500), "the orders were not served");
+    assert!(took <= least_time(2_400) && mean_wait <= seconds(1));
+}
+
+#[test]
+fn a_payout_of_over_720_inputs_is_signed_in_190_s_although_basalt_finds_blocks_meanwhile() {
+    let topology = Topology { coins: 8_000, epoch_blocks: 2_880, ..slow(FederationSize::FIVE) };
+    let mut hour = Hour::begin(topology, 0, &[]);
+    let Trial { cluster, users, .. } = &mut hour.trial;
+    for account in [4, 5] {
+        users.withdraw(cluster, HostId(0), account, Sats(1_437_400_000)).unwrap();
+    }
+    let large = |it: &Cluster| {
+        let baton = it.replica(HostId(0))?.custody().baton()?.outpoint;
+        Some(it.ledger().mempool().spender(&baton)?.tx.input.len()).filter(|&inputs| inputs > 720)
+    };
+    hour.run_until(seconds(1_200), |it| {
+        if it.now().0.is_multiple_of(50_000) {
+            it.mine_mempool();
+        }
+        large(it).is_some()
+    });
+    let inputs = large(&hour.trial.cluster);
+    let then = hour.trial.cluster.now();
+    hour.run_until(seconds(2), |it| it.now() >= then + seconds(1));
+
+    let longest = hour.waits.iter().max().unwrap().0;
+    println!("{inputs:?} inputs waited {longest}");
+    assert!((least_time(721)..=seconds(190)).contains(&longest));
+}
+
+#[test]
+fn slow_devices_keep_every_promise_under_faults() {
+    for seed in (sim::FIRST_SEED_WITH_REBOOTS..).take(12) {
+        sim::slow_the_devices(seed).unwrap();
+    }
+}
+
+/// With four devices dead, the pending payout is too large for one by the key path to replace it.
+#[test]
+fn no_device_steps_in_while_the_leader_replaces_a_payout_of_sixty_inputs() {
+    let topology = Topology { coins: 8_000, epoch_blocks: 2_880, ..slow(FederationSize::FIFTEEN) };
+    let mut hour = Hour::begin(topology, 0, &[1, 4, 7, 10]);
+    hour.trial.cluster.run_for(seconds(2));
+    hour.trial.cluster.mine_mempool();
+    let Trial { cluster, users, .. } = &mut hour.trial;
+    for account in [4, 5] {
+        users.withdraw(cluster, HostId(0), account, Sats(942_000_000)).unwrap();
+    }
+    let (before, end) = (operations(cluster, Purpose::Payout), cluster.now() + seconds(900));
+    let mut inputs = BTreeMap::<bitcoin::Txid, u64>::new();
+    hour.run_until(seconds(901), |it| {
+        let baton = it.replica(HostId(0)).unwrap().custody().baton().unwrap().outpoint;
+        inputs.extend(it.ledger().mempool().spender(&baton).map(|it| (it.txid, it.tx.input.len() as u64)));
+        it.now() >= end || inputs.values().filter(|&&count| count > 50).count() == 4
+    });
+
+    assert!(inputs.values().filter(|&&count| count > 50).count() >= 2, "{inputs:?}");
+    assert_eq!(operations(&hour.trial.cluster, Purpose::Payout) - before, inputs.values().sum::<u64>());
 }
