@@ -10,7 +10,7 @@ use ledger::tx::proposal::{Proposal, Terms};
 use ledger::tx::refusal::Refusal;
 use primitives::{Epoch, Key, Millis};
 
-use crate::protocol::message::{Message, NoncesId};
+use crate::protocol::message::{MAX_SEATS, Message, NoncesId};
 use crate::timeouts;
 
 /// More transactions than are ever open at once. A signer's share is taken over these.
@@ -73,7 +73,7 @@ pub(super) struct Answers {
 struct Proposed {
     txid: Txid,
     duty: Duty,
-    /// Those of its last session.
+    /// Those of its last sessions.
     nonces: Vec<NoncesId>,
     /// Who was asked, and whether each has signed.
     signed: BTreeMap<Key, bool>,
@@ -103,7 +103,7 @@ struct Entry {
 
 impl Answers {
     pub(super) fn sent(&mut self, now: Millis, to: &[Key], message: &Message) {
-        let (Proposal { txid, terms, .. }, nonces, inputs) = match message {
+        let (Proposal { txid, terms, .. }, mut nonces, inputs) = match message {
             Message::Proposal(proposal) => (proposal, Vec::new(), 0),
             Message::SessionProposal(it) => (&it.proposal, it.nonces.clone(), it.sums.len()),
             _ => return,
@@ -112,6 +112,8 @@ impl Answers {
             (Duty::of(terms), now + timeouts::for_keys(self.operation, terms.priority(), inputs));
         let earlier =
             self.proposals.iter().position(|it| it.txid == *txid).and_then(|it| self.proposals.remove(it));
+        // A session with two keys sends each layer its own nonces.
+        nonces.extend(earlier.iter().flat_map(|it| it.nonces.iter().take(MAX_SEATS)));
         let mut signed = BTreeMap::from_iter(to.iter().map(|&key| (key, false)));
         signed.extend(earlier.into_iter().flat_map(|it| it.signed));
         self.proposals.push_front(Proposed { txid: *txid, duty, nonces, signed });

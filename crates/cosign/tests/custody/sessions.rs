@@ -328,3 +328,15 @@ fn a_session_that_runs_alone_is_tried_again_without_the_signer_that_spoiled_it()
     bench.mine(1);
     assert_eq!(bench.paid(), bench.requested);
 }
+
+#[test]
+fn those_who_sign_with_two_keys_are_not_shown_as_withholding() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.down = &devices([1, 4, 6, 9]) | &members([0]);
+    bench.save(&[50_000]);
+    bench.run(Millis(5_000));
+
+    assert!(matches!(bench.spend_path_of(0, bench.signed.last().unwrap()), SpendPath::TwoKeys { .. }));
+    let answers = Vec::from_iter(bench.nodes[&device(0).key()].last_answers(bench.now));
+    assert!(answers.len() > 11 && answers.iter().all(|it| !it.withholds), "{answers:?}");
+}
