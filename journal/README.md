@@ -65,7 +65,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [connection-limits](connection-limits.md): one budget for each port, and eviction instead of refusal.
 - [capacity](capacity.md): floods, memory and the ceiling.
 - [overload](overload.md): more requests than a machine can check, and why seals go on.
-- [serving](serving.md): five times the users at one node.
+- [serving](serving.md): more users at one node.
+- [slow-devices](slow-devices.md): devices that take as long as hardware, and the hot key.
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
 - [segments](segments.md): a store for five years, in sorted files that never change.
 - [history](history.md): what a long history costs, what only seemed to, and how we wrote a year of it.

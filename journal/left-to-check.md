@@ -4,12 +4,23 @@ The threat model's [open risks](../docs/security.md#open-risks) are the bugs tha
 
 ## Suspected from reading
 
-A wiped device passes `/readyz` while it still votes nil for its blank pledge, which it can have until the handover that ends an emergency is buried. In one run, wiping four devices at a time then stopped the seals until a later payout was buried. Nothing was lost or answered wrongly.
+- A higher fee with an earlier last height displaces a named request that would have lived longer, and repriced requests can multiply gossip 25 times ([references](references.md)).
+- One hostile device can still make a large deposit pay for a forward by the script, if it holds the connector for six blocks ([the attack](attacking-the-segments-and-thrift.md)).
+- In the simulation, `Trial::finish` after a bare `run_until` has a stale checker, and can overlook a deposit that was not forwarded.
+- Proofs of conflicting votes are logged and relayed, but not stored.
+
+These were each seen once, and not traced:
+
+- A small demo said that a new deposit address was good for 7 s. The estimate takes every rig at its ceiling, and the lab has spare rigs.
+- `upgrade::a_deposit_to_an_address_from_before…` failed at a load of about 550 on 32 cores, and its message was lost. It has passed every run since.
+- `bad_peers::a_peer_that_floods_with_harmless_messages_is_dropped` did the same at that time.
+- A burst of deposits on starved cores had 9 of 4,711 lookups refused, one for 34 s. On idle cores none was.
 
 These leads are settled:
 
 | Lead | Outcome |
 |---|---|
+| A wiped device passed `/readyz` while it still voted nil for its blank pledge. | [The anchor](anchor.md) replaced blank pledges, and `/readyz` now asks the function that permits votes. |
 | With thresholds of 3 and 2 of 4, an emergency and a cut, nodes said `ready` at the old office after one device had shown the new one. | It stays [a known issue](bug-roll-call-misses-a-seating.md#what-remains), whose test gives the same symptom with the same thresholds. Any two of four devices include one that precommitted the seating, and by reading it backs the old office only after such a settlement. Four more runs on real processes did not repeat it. |
 | The dashboard showed a reclaimed payment of unknown size as 0.00 BTC, and a search for a payout that paid a deposit address showed only the deposit. | Both were real, and are fixed and tested. |
 | `larkspur audit` could not reach a node over HTTPS. | It was real. The audit now has the wallet's TLS and `--ca-cert`. |

@@ -72,3 +72,8 @@ We made two runs at speed 1, with 15 devices of which four were dead, four produ
 - Votes are signed on the replica's thread, so a read can wait for them, and a leader's proposal waits for its own prevote. The first word after a start or in a new term also waits for its certificate.
 - The timeouts of seals allow only for a device's own speed, and nothing above 250 ms has been tried.
 - A pass of sweeps ends early so that forwards get their turn during a recycle. No test measures that.
+
+## Checked independently
+
+This check was a reading, with no new test, and found no break. A stolen hot key cannot state a later epoch or day, so it counts neither at a node that has moved on nor towards a later deadline. A cached certificate is compared
+with the seat's present key. The entropy behind the hot key leaves the process only inside hashes with other tags. Each step of nonces is a job with randomness of its own, and work that resumes owns its secret nonces and takes each out once.
