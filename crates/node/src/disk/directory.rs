@@ -26,7 +26,14 @@ const BARRIER: &str = "store.new";
 /// A directory that no other node can use while this value lives.
 pub struct DataDir {
     path: PathBuf,
-    _lock: File,
+    lock: File,
+}
+
+/// Closing the file is not enough, since a child process shares the lock until it has started its own program.
+impl Drop for DataDir {
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
 }
 
 /// Why a node cannot run on its data directory.
@@ -62,7 +69,7 @@ impl DataDir {
         fs::create_dir_all(path)?;
         let lock = File::options().write(true).create(true).truncate(false).open(path.join("lock"))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), _lock: lock }),
+            Ok(()) => Ok(Self { path: path.into(), lock }),
             Err(TryLockError::WouldBlock) => Err(DataDirError::InUse),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
