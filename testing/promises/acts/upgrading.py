@@ -15,10 +15,13 @@ DEVICES_LEFT_BEHIND, CONFIRMATIONS = 2, 8
 def fill(stage: Stage) -> SimpleNamespace:
     """Grows the vault to full size, and returns in mid-recycle with a deposit address that nobody has paid."""
     cluster, saver = stage.cluster, stage.unused_guests.pop()
+    # A recycle would merge the new UTXOs, so they come just after one.
+    first = stage.office()["epoch"] + 1
+    until(120, lambda: stage.baton_epoch() >= first)
     for _ in range(VAULT_UTXOS // UTXOS_AT_ONCE):
         cluster.pay(*[(500_000, stage.office()["script"])] * UTXOS_AT_ONCE)
         stage.mine(pause=1)
-    epoch = stage.office()["epoch"] + 2
+    epoch = stage.office()["epoch"] + 1
     until(120, lambda: stage.office()["epoch"] >= epoch)
     node = cluster.followers[0]
     reply = until(30, lambda: cluster.get(node, f"/accounts/{saver.text}/deposit-address", {}, timeout=5))
@@ -30,11 +33,12 @@ def fill(stage: Stage) -> SimpleNamespace:
 
 
 def kill_while_it_migrates(stage: Stage, node: Node) -> None:
-    """Starts this build, and kills it within a few milliseconds of its word that it is migrating."""
+    """Starts this build, and kills it within a few milliseconds of its word that it converts the files, or the rows."""
+    step = stage.rng.choice(["converting the store", "migrating the store"])
     with (node.dir / "log").open() as log:
         log.seek(0, 2)
         stage.cluster.fault("start", [node])
-        has_begun = until(30, lambda: "migrating the store" in log.read(), step=0.0002)
+        has_begun = until(30, lambda: step in log.read(), step=0.0002)
     time.sleep(stage.rng.choice([0, 0, 0.001, 0.003, 0.01]))
     stage.cluster.fault("kill", [node])
     stage.cluster.note("harness", has_begun, f"{node.name} did not say that it migrates")
@@ -46,7 +50,8 @@ def try_going_back(stage: Stage, node: Node) -> None:
     cluster.fault("kill", [node])
     command = [cluster.released, "node", "--config", "released.toml"]
     ended = subprocess.run(command, cwd=node.dir, capture_output=True, text=True, timeout=60, check=False)
-    is_refused = ended.returncode == 1 and "undamaged" in ended.stderr and not (node.data / "store.corrupt").exists()
+    says_why = "format version 5" in ended.stderr and "nothing was changed" in ended.stderr
+    is_refused = ended.returncode == 1 and says_why and not (node.data / "store.corrupt").exists()
     cluster.note("resumes", is_refused, f"the release on {node.name}'s migrated store: {ended.stderr[-300:]}")
     cluster.fault("start", [node])
 
