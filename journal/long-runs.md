@@ -193,3 +193,16 @@ In those two runs on separate machines: one lost its power, then all at once; on
 was split three times, once in one direction only.
 
 **One run with random faults failed on an earlier commit and is not explained.** See the end of [bugs.md](bugs.md).
+
+## Seeds with reboots
+
+We stopped each campaign when the code had moved on, so no one build has had 2,000 by this count.
+
+| Build | Seeds from | Passed | Failed |
+|---|---|---|---|
+| The first anchor | 2000100 | 584 | 16 stalled, and [pass now](anchor.md) |
+| Its repairs (f00620b3) | 2003000 | 829 | [2004753](seed-2004753.md), which is not fixed |
+| The segments and thrift (b301f932) | 2005000 | 1,036 | None |
+| The hot key | 2007000 | 1261 | None |
+
+Only the last had the simulated operators that [override nothing unless the rules leave no other way](tests-that-were-changed.md). Earlier ones could have hidden a recovery that hung.

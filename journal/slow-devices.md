@@ -77,3 +77,6 @@ We made two runs at speed 1, with 15 devices of which four were dead, four produ
 
 This check was a reading, with no new test, and found no break. A stolen hot key cannot state a later epoch or day, so it counts neither at a node that has moved on nor towards a later deadline. A cached certificate is compared
 with the seat's present key. The entropy behind the hot key leaves the process only inside hashes with other tags. Each step of nonces is a job with randomness of its own, and work that resumes owns its secret nonces and takes each out once.
+
+A second reading agreed, and found two limits. A node that has lost Basalt takes a hot key from any day of its epoch. And a hostile leader gets four operations in five, while a round allows two for each input,
+so another device's large payout can time out on the key path until the lead changes.

@@ -56,4 +56,13 @@ Seed 9302 upgraded 41 nodes to ded9627b under the peak load, with 2,783 withdraw
 **Payments paused for 22.8 s,** from the first stop until a new withdrawal was signed for. Of that, 17.3 s came after the last start. It includes the 8 s that a cold device waits and twelve blocks at 100× speed, and the script confirmed eight disks at once. At real speed those blocks take six minutes.
 
 All 9,470 withdrawals were paid once and in order, the deposit to an address from before was credited, and the audit passed. Promise 7 broke: while the run was ending, four elections seated nobody, and their addresses took 36 to 204 s to derive, in epochs of 24 s.
-Other work had 71% of the run's twelve cores in the seconds when none was idle, and the new nodes were a debug build. We did not play it again, so a run on a quiet machine is still owed.
+Other work had 71% of the run's twelve cores in the seconds when none was idle, and the new nodes were a debug build.
+
+## Two more, with the segments
+
+Both used seed 9303 and release builds. Payments paused for 15.2 and 12.4 s, every withdrawal was paid once and in order, and promise 7 held. Neither run was clean.
+
+- The first showed two faults of the act. On a quiet machine an earlier recycle had merged the UTXOs, so only 99 were left to sweep. And the release now refuses a migrated store by the version of its files, in words that the act did not expect.
+  We changed the act for both, and it now also kills nodes during the conversion. Nobody has checked that change independently.
+- The second had 8,029 UTXOs left. It broke `credits_exact`, and so five promises, because four blocks seemed to credit before six confirmations. The machine's clock had jumped 14.4 s ahead just before the first of them, and all 40 nodes logged that.
+  Nodes do not believe such a jump, so their slots lagged, while the check compares a slot with Basalt's time by the clock. We left the check as it is, and a clean run is still owed.

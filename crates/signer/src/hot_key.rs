@@ -1,7 +1,8 @@
 //! The key that signs a device's words, so that no number of readers can keep its hardware busy.
 //!
 //! It lives only in the signer's memory, and is good for nothing else. The device's own key certifies it for one [`Term`]. Whoever
-//! copies it can lie in that device's place, but only to nodes that have not got beyond that term themselves.
+//! copies it can lie in that device's place, but only to nodes that have not got beyond that term themselves. A node that
+//! has lost Basalt goes by the epoch alone, and the figures of a recovery go by the day alone.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{BasaltHeight, Digest, Epoch, GenesisHash, Key, SecretKey, Signature};
