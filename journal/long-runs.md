@@ -196,13 +196,13 @@ was split three times, once in one direction only.
 
 ## Seeds with reboots
 
-We stopped each campaign when the code had moved on, so no one build has had 2,000 by this count.
+We stopped the second and third campaigns when the code had moved on.
 
 | Build | Seeds from | Passed | Failed |
 |---|---|---|---|
 | The first anchor | 2000100 | 584 | 16 stalled, and [pass now](anchor.md) |
 | Its repairs (f00620b3) | 2003000 | 829 | [2004753](seed-2004753.md), which is not fixed |
 | The segments and thrift (b301f932) | 2005000 | 1,036 | None |
-| The hot key | 2007000 | 1261 | None |
+| The hot key | 2007000 | 1,999 | 2008865, which left four UTXOs at old addresses. It looks like 2004753, and is not traced. |
 
 Only the last had the simulated operators that [override nothing unless the rules leave no other way](tests-that-were-changed.md). Earlier ones could have hidden a recovery that hung.
