@@ -40,8 +40,9 @@ async fn each_row_is_paid_once_although_the_command_and_every_node_are_killed_an
     };
     MINERS.into_iter().for_each(|miner| network.kill(miner));
     let (killed, mut survivor) = (start(&network, "wallet.key"), start(&network, "restored.key"));
-    until("all are sent", async || network.read("restored.key.log").contains("1200 submitted").then_some(()))
-        .await;
+    // The plan can show the same tally before the command has begun to follow the payments.
+    let is_sent = || network.read("restored.key.log").contains("\n  1200 payments: 1200 submitted");
+    until("all are sent", async || is_sent().then_some(())).await;
     drop(killed);
     NODES[..4].iter().for_each(|device| network.kill(device));
     NODES.into_iter().for_each(|node| network.start(node));

@@ -1,6 +1,7 @@
 //! The anchor's file, which one process holds at a time.
 
 use std::fs::{File, TryLockError};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::{io, thread};
@@ -85,6 +86,10 @@ fn open_one(memory: &Memory, path: PathBuf) -> Result<(File, Slots), AnchorError
         TryLockError::WouldBlock => AnchorError::InUse(path.clone()),
         TryLockError::Error(error) => unusable(error),
     })?;
+    // Making a key clears away expired anchors, and may have done so just before the lock.
+    if file.metadata().map_err(unusable)?.nlink() == 0 {
+        return open_one(memory, path);
+    }
     let mut slots = file.try_clone().and_then(Slots::in_memory).map_err(unusable)?;
     if !is_fresh(&file) {
         slots.write(&[])?;
@@ -147,6 +152,20 @@ mod tests {
 
         backdate(&path, 3_601);
         (0..2).for_each(|_| assert_eq!(read(&memory, &[KEY]).unwrap(), b""));
+    }
+
+    #[test]
+    fn a_new_key_clears_away_an_expired_anchor_but_none_that_a_node_holds() {
+        let (_directory, memory, path) = machine();
+        let held = Anchor::open(&memory, NETWORK, &[KEY]).unwrap();
+        // So it looks while a node is making it, and while that node is paused.
+        backdate(&path, 3_601);
+        memory.mark_unused(Key([2; 32])).unwrap();
+        assert!(path.exists());
+
+        drop(held);
+        memory.mark_unused(Key([3; 32])).unwrap();
+        assert!(!path.exists());
     }
 
     #[test]

@@ -56,9 +56,13 @@ impl Memory {
                 it.starts_with("larkspur-")
                     && [".founding", ".anchor"].iter().any(|ending| it.ends_with(ending))
             });
-            // An empty one is being made.
-            let has_expired = |file: File| file.metadata().is_ok_and(|it| it.len() > 0) && !is_fresh(&file);
-            if has_our_name && self.open(&entry.path(), false).is_ok_and(has_expired) {
+            // An empty one is being made, and a locked one is a running node's, whatever time it shows.
+            if has_our_name
+                && let Ok(file) = self.open(&entry.path(), false)
+                && file.metadata().is_ok_and(|it| it.len() > 0)
+                && !is_fresh(&file)
+                && file.try_lock().is_ok()
+            {
                 _ = fs::remove_file(entry.path());
             }
         }
@@ -168,10 +172,12 @@ pub(super) fn touch(file: &File) -> io::Result<()> {
 
 /// Whether it was last held in this boot, and not too long ago.
 pub(super) fn is_fresh(file: &File) -> bool {
-    let (mut bytes, (this_boot, now)) = ([0; 40], boot());
+    let mut bytes = [0; 40];
     let held = file
         .read_exact_at(&mut bytes, 0)
         .and_then(|()| borsh::from_slice::<(primitives::Digest, i64)>(&bytes));
+    // The clock is read last, or a file that was touched meanwhile would seem to come from the future.
+    let (this_boot, now) = boot();
     held.is_ok_and(|(boot, at)| boot == this_boot && (now - LIFETIME_SECONDS..=now).contains(&at))
 }
 
