@@ -48,3 +48,23 @@ once brought that under 200. An HTTP body is now kept as the chunks that it came
 **What is left.** We looked for one charge at the socket that would cover an admitted peer too: bytes received less bytes delivered.
 Framing overhead makes that drift upward for honest peers, and any allowance for the drift lets an attacker hide megabytes behind small
 valid messages. So Yamux's windows for admitted peers are outside the budget, as [security.md](../docs/security.md) says.
+
+## An honest upload was evicted on a slow machine
+
+`long_answers_and_event_streams_that_nobody_reads_stay_within_the_budget` once had its honest upload reset. With a whole network on each core of a loaded machine, it failed 2 times in 21.
+We had blamed the API's new threads, but the victim is a device and has only one. A trace of the evictions showed the cause.
+
+The test's 700 streams get their headers first and build their pages afterwards, so that work overlaps the upload. An upload needs several of the node's turns, and each turn waited behind hundreds of pages.
+The upload was evicted with 346 kB at an age of 1,262 ms, among 271 streams of 246 kB that kept replacing each other. Its age was the node's own delay, and age had no bound.
+
+| Option | Verdict |
+|---|---|
+| Count only the time spent waiting for the peer. | Not built. The node learns late that a socket is ready, for the same reason, and the client may be slow too. |
+| Start the age again at each bit of progress. | Not built. One byte a second would keep a hoard young. |
+| A grace period, or making new answers wait for room. | Not built. Some machine is slower than any period, and whoever holds the room keeps others out. |
+| Weigh uploads only against uploads, and only once they hold over half the budget. | Chosen. It reads no clock, and either kind can still use the whole budget. |
+| Pass over a network that holds under half as much as the average one beside it. | Chosen too. A slow reader could otherwise outweigh a provider that held a third of the budget. |
+
+The same delay counted against the 10 s for a whole body. That limit now applies to a silence, and the limit of 40 s for a call bounds the whole.
+
+A client can still lose to a crowd that does the same kind of thing, stays younger, and is spread so widely that its networks hold under twice as much as the client's. Nothing tells those apart.

@@ -14,8 +14,6 @@ These were each seen once, and not traced:
 - A small demo said that a new deposit address was good for 7 s. The estimate takes every rig at its ceiling, and the lab has spare rigs.
 - `upgrade::a_deposit_to_an_address_from_before…` failed at a load of about 550 on 32 cores, and its message was lost. It has passed every run since.
 - `bad_peers::a_peer_that_floods_with_harmless_messages_is_dropped` did the same at that time.
-- `floods::long_answers_and_event_streams_that_nobody_reads_stay_within_the_budget` had its honest upload reset, in a whole test run beside a campaign of seeds. We suspect that it was evicted for its memory,
-  because several threads now replace the flood's answers before those grow old.
 - A burst of deposits on starved cores had 9 of 4,711 lookups refused, one for 34 s. On idle cores none was.
 
 These leads are settled:

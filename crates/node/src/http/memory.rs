@@ -42,10 +42,9 @@ pub(super) async fn charge<F: Future<Output = Result<Response>>>(
         request.extensions().get().cloned().expect("the listener names the connection");
     connection.touch();
     let (head, mut body) = request.into_parts();
-    let mut charge = connection.charge(0);
+    let mut charge = connection.upload_charge();
     if !body.is_end_stream() {
-        let whole = timeout(timeouts::HTTP_CLIENT, read(body, &connection, &mut charge)).await;
-        body = whole.map_err(|_| HttpError::new(ErrorCode::Busy, "the body took too long to arrive"))??;
+        body = read(body, &connection, &mut charge).await?;
     }
 
     let (head, answer) = next(Request::from_parts(head, body)).await?.into_parts();
@@ -63,7 +62,9 @@ pub(super) async fn charge<F: Future<Output = Result<Response>>>(
 /// kept separate, because a growing buffer would fragment the heap with memory that no limit accounts for.
 async fn read(body: Body, connection: &Connection, charge: &mut Charge) -> Result<Body> {
     let (mut arriving, mut chunks, mut length) = (body.into_data_stream(), Vec::new(), 0);
-    while let Some(chunk) = arriving.next().await {
+    // Only a silence is held against the client. The time for the whole body also depends on how busy the node is.
+    let stalled = |_| HttpError::new(ErrorCode::Busy, "the body took too long to arrive");
+    while let Some(chunk) = timeout(timeouts::HTTP_CLIENT, arriving.next()).await.map_err(stalled)? {
         let chunk = chunk.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?;
         length += chunk.len();
         if length > MAX_BODY_BYTES {

@@ -67,6 +67,55 @@ async fn a_large_fresh_charge_evicts_smaller_ones_that_linger_and_waits_until_th
     assert!(honest.connection().poll_room(&context).is_ready());
 }
 
+/// A second apart, strangers at these addresses each take 100 bytes, and let go only when they are evicted.
+async fn keep_coming(limiter: &ConnectionLimiter, crowd: &str) {
+    let mut held = Vec::new();
+    for n in 0..200 {
+        advance(Duration::from_secs(1)).await;
+        let slot = call(limiter, &crowd.replace('#', &n.to_string()));
+        held.push((slot.connection().charge(100), slot));
+        held.retain(|(_, slot)| !is_evicted(slot));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_answers_from_any_number_of_networks_evict_no_upload_however_long_it_takes() {
+    for crowd in ["192.0.#.2", "10.#.0.1"] {
+        let limiter = ConnectionLimiter::new(Limits { connections: 100, bytes: 1_000 });
+        let honest = call(&limiter, "192.0.2.1");
+        let mut body = honest.connection().upload_charge();
+        body.set(500);
+
+        keep_coming(&limiter, crowd).await;
+        assert!(!is_evicted(&honest), "{crowd}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_take_more_than_half_the_budget_evict_each_other_and_no_reader() {
+    let limiter = limiter();
+    let reader = call(&limiter, "192.0.2.1");
+    let _answer = reader.connection().charge(400);
+    advance(Duration::from_secs(5)).await;
+
+    let crowd = Vec::from_iter((0..5).map(|n| call(&limiter, &format!("10.{n}.0.1"))));
+    let mut bodies = Vec::from_iter(crowd.iter().map(|slot| slot.connection().upload_charge()));
+    bodies.iter_mut().for_each(|body| body.set(200));
+
+    assert!(!is_evicted(&reader));
+    assert_eq!(crowd.iter().filter(|slot| is_evicted(slot)).count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_that_stays_young_does_not_evict_a_slow_reader_whose_network_holds_far_less() {
+    let limiter = ConnectionLimiter::new(Limits { connections: 100, bytes: 1_000 });
+    let slow = call(&limiter, "198.51.100.1");
+    let _answer = slow.connection().charge(200);
+
+    keep_coming(&limiter, "192.0.#.2").await;
+    assert!(!is_evicted(&slow));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_crowd_that_fills_the_budget_with_lasting_memory_does_not_evict_a_slow_peer() {
     let limiter = limiter();
