@@ -90,6 +90,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [search-index](search-index.md): an optional index that never has to undo anything.
 - [paying-by-name](paying-by-name.md): which of the clients' guards the rule on references replaced.
 - [paying-a-list](paying-a-list.md): lists, cold keys and statements.
+- [receipts](receipts.md): proving a payment, and checking a deposit address, without trusting a node.
 - [checks-on-spending](checks-on-spending.md): one check before every spend.
 - [errors-are-not-absence](errors-are-not-absence.md): a look that failed must not read as "there is none".
 - [pasted-input](pasted-input.md): input as people paste and save it.

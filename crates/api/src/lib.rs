@@ -53,7 +53,7 @@ pub use federation::{Approval, ApprovedChange, DeviceChange, Federation, Propose
 pub use feed::{FeedCursor, FeedEntry, FeedEntryKind, FeedPage, FeedQuery};
 pub use money::{
     Account, AddressRole, AtRisk, Balance, Coin, Hold, HoldCause, Prices, Quote, QuoteQuery, Recycle,
-    SafeToForget, VaultAddress, VaultSummary,
+    SafeToForget, VaultAddress, VaultSummary, Waypoint,
 };
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use recovery::{AcceptLoss, Advance, Awaits, Recovery};

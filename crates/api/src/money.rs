@@ -237,3 +237,10 @@ pub struct Coin {
     /// Its value.
     pub value: Sats,
 }
+
+/// A Basalt block that holds a payout of the vault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Waypoint {
+    /// Its height.
+    pub basalt_height: BasaltHeight,
+}

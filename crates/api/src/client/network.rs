@@ -9,7 +9,7 @@ use super::connection::Client;
 use super::error::{Result, invalid_response};
 use crate::{
     BlockRef, BlockSummary, Coin, Committee, CommitteesQuery, Election, Encoded, Page, PageQuery, Signers,
-    Status, StatusQuery, VaultSummary,
+    Status, StatusQuery, VaultSummary, Waypoint,
 };
 
 impl Client {
@@ -94,6 +94,11 @@ impl Client {
     /// The books.
     pub async fn vault(&self) -> Result<VaultSummary> {
         self.json(self.get("vault")).await
+    }
+
+    /// The Basalt blocks to read in a walk of the baton that has got to the height `from`.
+    pub async fn waypoints(&self, from: u64) -> Result<Page<Waypoint>> {
+        self.json(self.get("vault/waypoints").query(&PageQuery::starting_at(from))).await
     }
 
     /// The UTXOs at one epoch's address.

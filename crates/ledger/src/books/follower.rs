@@ -32,7 +32,7 @@ const CREDITS: Table<u64, Credit> = Table::new("credits");
 const PAYOUTS: Table<u64, PayoutRecord> = Table::new("payouts");
 
 /// The price, the count of payments and the baton's holder after each block. Entries above the books' height are never read.
-const PRICES: Table<u64, ((FeeRate, Seq), Epoch)> = Table::new("prices");
+pub(super) const PRICES: Table<u64, ((FeeRate, Seq), Epoch)> = Table::new("prices");
 /// The server's tip when the books last lost a block to a reorg.
 const WINNER: Table<(), Option<Tip>> = Table::new("reorg_winner");
 

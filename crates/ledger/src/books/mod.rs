@@ -17,3 +17,4 @@ pub mod records;
 pub mod rescan;
 pub mod settlement;
 mod stored;
+pub mod waypoints;

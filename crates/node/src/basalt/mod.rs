@@ -5,6 +5,7 @@ mod blocks;
 mod decoder;
 mod error;
 mod health;
+mod history;
 mod mempool;
 mod outputs;
 mod peer;
@@ -135,8 +136,7 @@ impl Client {
 
     /// A block with all its witnesses, which a node needs only to tell a reclaim from a theft.
     pub async fn whole_block(&self, height: BasaltHeight) -> Result<Block, Error> {
-        let [hash] = self.rpc().calls([("getblockhash", json!([height]))]).await?;
-        self.block_by_hash(hash.parse()?).await
+        self.block_by_hash(self.block_hash(height).await?).await
     }
 
     /// Core also serves the blocks of a side chain that it never validated. It has statistics only for those that it once connected,

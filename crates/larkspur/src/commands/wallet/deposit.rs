@@ -40,16 +40,7 @@ pub(super) struct Args {
     /// On a test network: have Basalt's faucet pay this much, and follow the payment.
     #[arg(long, value_name = "AMOUNT", requires = "credential", group = "how_much")]
     faucet: Option<Amount>,
-    /// Where that Basalt listens.
-    #[arg(
-        long,
-        env = "LARKSPUR_BASALT",
-        value_name = "IP:PORT",
-        default_value = "127.0.0.1:8332",
-        hide_env_values = true
-    )]
-    basalt: String,
-    /// The credential of its test controls.
+    /// The credential of the test controls of --basalt.
     #[arg(long, env = "LARKSPUR_BASALT_CREDENTIAL", hide_env_values = true)]
     credential: Option<String>,
 }
@@ -69,7 +60,7 @@ impl Wallet {
             None => self.to_own_address(account, amount, args.max_fee, args.customer).await?,
         };
         if let Some((_, credential)) = args.faucet.zip(args.credential) {
-            let txid = ask_faucet(&args.basalt, credential, outputs).await?;
+            let txid = ask_faucet(&self.basalt, credential, outputs).await?;
             return self.follow_deposits(txid).await;
         }
         self.output.show(&json, &rows)?;
@@ -115,6 +106,7 @@ impl Wallet {
                 format!("any number of payments in the next {}", roughly(to.good_for_seconds as f64)),
             ),
         ];
+        rows.extend(self.genesis.is_some().then(|| ("checked", "against your Basalt server".into())));
         rows.extend(customer.filter(|&it| it != OWN_NUMBER).map(|it| ("customer", it.to_string())));
         let waits = "The fee is above your limit, so a payment waits until the market fee rate falls.";
         rows.extend((to.fee > to.max_fee).then(|| ("", waits.into())));
@@ -143,16 +135,16 @@ impl Wallet {
 
     pub(super) async fn vault_of(&self, epoch: Epoch) -> anyhow::Result<ScriptBuf> {
         let sets = with_retries(async || self.node.committees().await).await?;
-        Ok(sets.into_iter().find(|it| it.epoch == epoch).ok_or_else(not_genuine)?.script)
+        let vault = sets.into_iter().find(|it| it.epoch == epoch).ok_or_else(not_genuine)?.script;
+        self.check_vault(&vault).await.map(|()| vault)
     }
 
     async fn with_memo(&self, account: Key, amount: Amount) -> anyhow::Result<Instructions> {
         let to = with_retries(async || self.node.deposit_memo(account, amount.0).await).await?;
-        let sets = with_retries(async || self.node.committees().await).await?;
         let is_genuine = (to.account, to.amount) == (account, amount.0)
             && to.memo == chain::deposit_memo(&[(account, amount.0)])
             && to.memo_data == api::DepositMemo::data_in(&to.memo)
-            && sets.iter().any(|it| (it.epoch, &it.script) == (to.epoch, &to.script))
+            && self.vault_of(to.epoch).await? == to.script
             && api::address_of(&to.script).as_ref() == Some(&to.address);
         if !is_genuine {
             let message = "the node's memo does not name your account and this amount, or its address is not the vault's";

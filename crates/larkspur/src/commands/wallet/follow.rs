@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use api::{ClientError, ErrorCode, RequestQuery, RequestStatus, State, WaitingCause};
 use chain::{Action, Reference, Request, SAVED_DEPTH};
-use primitives::{Bech32Key, Key};
+use primitives::{Bech32Key, Key, RequestId};
 
 use super::names::Name;
 use super::progress::Progress;
@@ -18,7 +18,11 @@ const POLL: Duration = Duration::from_millis(200);
 
 impl Wallet {
     pub(super) async fn report_reference(&self, reference: &Reference, wait: bool) -> anyhow::Result<()> {
-        let id = match self.use_of(&self.own_account().await?, reference, None).await? {
+        self.report(Name::Id(self.id_of(reference).await?), None, wait).await.map(drop)
+    }
+
+    pub(super) async fn id_of(&self, reference: &Reference) -> anyhow::Result<RequestId> {
+        Ok(match self.use_of(&self.own_account().await?, reference, None).await? {
             Use::Made(it) if it.action == Action::Cancel => return Err(taken_by(&it).into()),
             Use::Made(it) | Use::Open(it) => it.id(),
             Use::Cancelled(error) => return Err(error.into()),
@@ -26,8 +30,7 @@ impl Wallet {
                 let what_to_do = "Another node may hold it. Making the payment again with the same reference is always safe.";
                 return Err(api::Error { what_to_do: what_to_do.into(), ..unknown() }.into());
             }
-        };
-        self.report(Name::Id(id), None, wait).await.map(drop)
+        })
     }
 
     /// Prints where a request is. Given the `signed` request, it sends that again if the node forgets it.
@@ -75,7 +78,7 @@ impl Wallet {
         Ok(status)
     }
 
-    async fn look(&self, name: Name, signed: Option<&Request>) -> anyhow::Result<RequestStatus> {
+    pub(super) async fn look(&self, name: Name, signed: Option<&Request>) -> anyhow::Result<RequestStatus> {
         let find = async || match name {
             Name::Id(id) => self.node.request(id).await,
             Name::Seq(seq) => self.node.withdrawal(seq).await,

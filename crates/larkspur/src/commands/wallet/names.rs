@@ -41,7 +41,7 @@ pub(super) fn payment(pasted: &str) -> Result<(Txid, Option<u32>), String> {
     }
 }
 
-fn hash<T: FromStr>(pasted: &str, what: &str) -> Result<T, String> {
+pub(super) fn hash<T: FromStr>(pasted: &str, what: &str) -> Result<T, String> {
     let pasted = text::compact(pasted);
     let digits = pasted.strip_prefix("0x").unwrap_or(&pasted);
     digits.parse().map_err(|_| match digits.chars().find(|it| !it.is_ascii_hexdigit()) {

@@ -57,6 +57,7 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
         .routes(routes!(customers::deposit_addresses))
         .routes(routes!(feed::deposit_feed))
         .routes(routes!(money::coins))
+        .routes(routes!(money::waypoints))
         .routes(routes!(signers::committees))
         .routes(routes!(signers::election))
         .routes(routes!(signers::federation))

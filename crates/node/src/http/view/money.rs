@@ -3,15 +3,27 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use api::{AddressRole, Coin, ErrorCode, Page, PageQuery, VaultAddress, VaultSummary};
+use api::{AddressRole, Coin, ErrorCode, Page, PageQuery, VaultAddress, VaultSummary, Waypoint};
 use bitcoin::Script;
 use cosign::Address;
-use primitives::{Epoch, Sats};
+use primitives::{BasaltHeight, Epoch, Sats};
 use replica::Unready;
 use vault::Vault;
 
-use super::View;
+use super::{Snapshot, View};
 use crate::http::error::HttpError;
+
+impl Snapshot {
+    pub(in crate::http) fn waypoints(&self, page: PageQuery) -> Page<Waypoint> {
+        let from = BasaltHeight(u32::try_from(page.start()).unwrap_or(u32::MAX));
+        let (from, tip) =
+            (from.max(self.chain.genesis().basalt.height), self.status.basalt_height.unwrap_or_default());
+        let mut heights = cosign::waypoints(self.chain.store(), from, tip);
+        let items =
+            Vec::from_iter(heights.by_ref().take(page.length()).map(|it| Waypoint { basalt_height: it }));
+        Page { next: heights.next().and(items.last()).map(|it| it.basalt_height.0.into()), items }
+    }
+}
 
 impl View<'_> {
     /// The chain allows a withdrawal to the vault, but its sender would lose the money to the reserve. Any Taproot address could be

@@ -1,7 +1,5 @@
 //! Paying from a key that is never online: one wallet prepares a file, another signs it, and anyone submits the result.
 
-use std::fs::File;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -10,13 +8,14 @@ use primitives::{Bech32Key, GenesisHash, Height, Sats};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::input::{Assent, text_of};
+use super::assent::Assent;
 use super::payment::Payment;
 use super::plan::Fees;
 use super::sheet::{self, Row};
 use crate::amount::Amount;
+use crate::commands::wallet::files::{refuse_to_replace, text_of, write_new};
 use crate::commands::wallet::spend::{Consent, Payee, Spend};
-use crate::commands::wallet::{Wallet, files, names};
+use crate::commands::wallet::{Wallet, names};
 use crate::output::{advise, table};
 
 #[derive(clap::Args)]
@@ -160,24 +159,11 @@ impl Wallet {
     }
 
     fn write(&self, file: &Path, contents: &impl Serialize, count: usize, next: &str) -> anyhow::Result<()> {
-        let text = serde_json::to_string_pretty(contents)? + "\n";
-        let written = File::create_new(file)
-            .and_then(|mut it| it.write_all(text.as_bytes()).and_then(|()| it.sync_all()));
-        written.with_context(|| format!("writing {}", file.display()))?;
+        write_new(file, contents)?;
         let rows =
             [("wrote", file.display().to_string()), ("payments", count.to_string()), ("", next.into())];
         self.output.show(&json!({"file": file, "payments": count}), &rows)
     }
-}
-
-/// The file could be a key.
-fn refuse_to_replace(file: &Path) -> anyhow::Result<()> {
-    if files::exists(file)? {
-        return Err(
-            advise(format!("{} already exists", file.display()), "Name another file with --out.").into()
-        );
-    }
-    Ok(())
 }
 
 impl Draft {

@@ -1,9 +1,9 @@
 //! Paying many payments at once. Each is a named request, so the chain is the only record that a second run needs.
 
+mod assent;
 mod cold;
 mod columns;
 mod delivery;
-mod input;
 mod payment;
 mod plan;
 mod problems;
@@ -16,12 +16,13 @@ use std::path::PathBuf;
 
 use chain::{Once, Request};
 
+use self::assent::Assent;
 pub(super) use self::cold::{PrepareArgs, SignArgs, SubmitArgs};
-use self::input::{Assent, text_of};
 use self::payment::Payment;
 pub(super) use self::payment::standing;
 use self::plan::Fees;
 use super::Wallet;
+use super::files::text_of;
 
 #[derive(clap::Args)]
 pub(super) struct PayArgs {

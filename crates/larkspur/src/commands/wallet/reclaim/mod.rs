@@ -67,15 +67,6 @@ pub(super) struct Search {
     // machine did not note. Use it only when no node answers. See journal/bug-59-reclaim-without-devices.md.
     #[arg(long, requires_all = ["scan", "fee_rate"])]
     without_node: bool,
-    /// The Basalt server that checks the payments and broadcasts the reclaims.
-    #[arg(
-        long,
-        env = "LARKSPUR_BASALT",
-        value_name = "URL",
-        default_value = "127.0.0.1:8332",
-        hide_env_values = true
-    )]
-    basalt: String,
 }
 
 fn parse_rate(typed: &str) -> Result<FeeRate, &'static str> {
@@ -95,7 +86,7 @@ impl Wallet {
         let (secret, to) = (self.secret()?, address.parse::<api::Recipient>()?);
         check_link(&to, None)?;
         Payee::Address(&to.script).check()?;
-        let sender = Sender::new(secret, &args).await?;
+        let sender = Sender::new(secret, &self.basalt, &args).await?;
         let mut leads = self.leads(sender.secret.key(), &args).await?;
         self.rule_out_the_vault(&to.script, &leads, &args).await?;
 
@@ -154,8 +145,8 @@ struct Sender {
 }
 
 impl Sender {
-    async fn new(secret: SecretKey, args: &Search) -> anyhow::Result<Self> {
-        let basalt = node::basalt::Client::connect(&args.basalt).await?;
+    async fn new(secret: SecretKey, basalt: &str, args: &Search) -> anyhow::Result<Self> {
+        let basalt = node::basalt::Client::connect(basalt).await?;
         // A Larkspur node could name a rate that burns the payment.
         let (rate, market_rate) = match (args.fee_rate, basalt.market_rate().await) {
             (chosen, Ok(market)) => (chosen.unwrap_or(market), Some(market)),

@@ -18,7 +18,7 @@ impl Wallet {
             let problem = "a redeposit needs a node, which names the present deposit addresses";
             return Err(advise(problem, "Leave out --without-node, or use `larkspur wallet reclaim`.").into());
         }
-        let sender = Sender::new(self.secret()?, &args).await?;
+        let sender = Sender::new(self.secret()?, &self.basalt, &args).await?;
         let account = sender.secret.key();
         let mut leads = self.leads(account, &args).await?;
         let mut found = sender.find(&args, &mut leads).await?;

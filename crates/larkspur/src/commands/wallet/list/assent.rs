@@ -1,26 +1,8 @@
-//! What the owner gives a command that pays a list: a file, and a yes.
+//! Asking for the owner's yes before a list is signed.
 
-use std::fs::File;
-use std::io::{self, Read};
-use std::path::Path;
-
-use anyhow::{Context, ensure};
+use std::io;
 
 use crate::output::advise;
-
-/// Room for the longest list, signed.
-const MAX_FILE_MIB: u64 = 64;
-
-pub(super) fn text_of(file: &Path) -> anyhow::Result<String> {
-    let read = || {
-        let (mut bytes, limit) = (Vec::new(), MAX_FILE_MIB << 20);
-        File::open(file)?.take(limit + 1).read_to_end(&mut bytes)?;
-        ensure!(bytes.len() as u64 <= limit, "it is over {MAX_FILE_MIB} MiB; split it into several files");
-        ensure!(!bytes.starts_with(b"PK\x03\x04"), "it is a workbook or an archive; save the sheet as CSV");
-        Ok(primitives::text::decode(&bytes)?.into_owned())
-    };
-    read().with_context(|| format!("reading {}", file.display()))
-}
 
 #[derive(Clone, Copy, clap::Args)]
 pub(super) struct Assent {

@@ -1,0 +1,129 @@
+//! The walk of the baton: which mined payouts are the vault's own, judged from about one in each epoch.
+//!
+//! Anyone can make a transaction that looks like a payout, and the keys of an old address may have been sold. So a payout is *genuine*
+//! only if it spends the last genuine baton, or spends from that baton's address while its signers still had to guard their keys.
+//! Honest signers put a commitment in nothing but a payout, and a later buyer of their keys cannot put a transaction into an old block.
+
+use std::ops::Range;
+
+use bitcoin::{OutPoint, Script, ScriptBuf, Transaction};
+use chain::Genesis;
+use ledger::books::coins::{FORWARDING_SETS, GUARD_KEYS_BLOCKS};
+use ledger::books::commitment::Commitment;
+use primitives::{BasaltHeight, BlockId, Seq};
+use serde::{Deserialize, Serialize};
+
+/// How far a walk has come. The caller must know that each payout which it passes was mined at the height that it gives.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Walk {
+    baton: OutPoint,
+    /// The height of the block that holds it.
+    height: BasaltHeight,
+    paid: Seq,
+    /// The newest addresses of sets that took office, oldest first. The last is the baton's.
+    addresses: Vec<ScriptBuf>,
+}
+
+/// What a genuine payout commits to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Passed {
+    /// The withdrawals that it pays, in the order of its outputs.
+    pub pays: Range<Seq>,
+    /// The Larkspur block whose chain numbers them.
+    pub relies_on: BlockId,
+}
+
+/// Why nothing shows a transaction to be a payout of the vault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotGenuine {
+    /// It lacks a baton or a commitment.
+    #[error("it is no payout")]
+    NoPayout,
+    /// Anyone can make such a transaction.
+    #[error("it spends neither the last genuine baton nor another at that address")]
+    LookAlike,
+    /// Whoever bought the keys of that address could have made it.
+    #[error("it does not come within {GUARD_KEYS_BLOCKS} blocks after the last genuine payout")]
+    OutOfReach,
+}
+
+impl Walk {
+    /// Starts at the baton that `genesis` names, if `founding` is the transaction that made it.
+    pub fn start(genesis: &Genesis, founding: &Transaction) -> Option<Self> {
+        let (baton, height) = (genesis.basalt.baton, genesis.basalt.height);
+        let address = script_at(founding, baton)?.into();
+        Some(Self { baton, height, paid: Seq::ZERO, addresses: vec![address] })
+    }
+
+    /// Moves on to the baton that `payout` makes. Unless it spends this walk's own baton, it needs the `parent` of its first input.
+    pub fn pass(
+        &mut self,
+        height: BasaltHeight,
+        payout: &Transaction,
+        parent: Option<&Transaction>,
+    ) -> Result<Passed, NotGenuine> {
+        let (Some(input), Some(next), Some(commitment)) =
+            (payout.input.first(), payout.output.first(), Commitment::among(&payout.output))
+        else {
+            return Err(NotGenuine::NoPayout);
+        };
+        let first = match input.previous_output {
+            spent if spent == self.baton => self.paid,
+            spent => self.jump(height, spent, parent.ok_or(NotGenuine::LookAlike)?)?,
+        };
+        if self.addresses.last() != Some(&next.script_pubkey) {
+            let skipped = commitment.handover.iter().flat_map(|it| &it.skipped).filter(|it| !it.has_lapsed);
+            self.addresses.extend(skipped.map(|it| it.address.script_pubkey()));
+            self.addresses.push(next.script_pubkey.clone());
+            self.addresses.drain(..self.addresses.len().saturating_sub(FORWARDING_SETS));
+        }
+        (self.baton, self.height, self.paid) =
+            (OutPoint::new(payout.compute_txid(), 0), height, commitment.paid);
+        Ok(Passed { pays: first..commitment.paid, relies_on: commitment.relies_on })
+    }
+
+    /// How many withdrawals were paid before a payout that has `spent` a later baton than this walk's.
+    fn jump(&self, height: BasaltHeight, spent: OutPoint, parent: &Transaction) -> Result<Seq, NotGenuine> {
+        if !self.reaches(height) {
+            return Err(NotGenuine::OutOfReach);
+        }
+        let is_at_home = script_at(parent, spent).is_some_and(|it| Some(it) == self.address());
+        let before = Commitment::among(&parent.output).filter(|_| is_at_home && spent.vout == 0);
+        before.map(|it| it.paid).ok_or(NotGenuine::LookAlike)
+    }
+
+    /// Whether the signers of the baton's address are sure to guard their keys at `height`.
+    pub fn reaches(&self, height: BasaltHeight) -> bool {
+        (self.height..=self.height.plus(GUARD_KEYS_BLOCKS)).contains(&height)
+    }
+
+    /// Whether `tx` could be passed, as far as its own outputs show.
+    pub fn may_pass(tx: &Transaction) -> bool {
+        Commitment::among(&tx.output).is_some()
+    }
+
+    /// The last genuine baton.
+    pub fn baton(&self) -> OutPoint {
+        self.baton
+    }
+
+    /// The height of the block that holds it.
+    pub fn height(&self) -> BasaltHeight {
+        self.height
+    }
+
+    fn address(&self) -> Option<&Script> {
+        self.addresses.last().map(ScriptBuf::as_script)
+    }
+
+    /// Whether `vault` is the address of a set that forwards deposits. Funds are lost if the answer is used while [the baton](Self::baton)
+    /// is spent, since the walk may then have stopped at keys that were sold long ago.
+    pub fn forwards(&self, vault: &Script) -> bool {
+        self.addresses.iter().any(|it| it == vault)
+    }
+}
+
+fn script_at(tx: &Transaction, output: OutPoint) -> Option<&Script> {
+    let made = tx.output.get(output.vout as usize).filter(|_| tx.compute_txid() == output.txid);
+    made.map(|it| it.script_pubkey.as_script())
+}

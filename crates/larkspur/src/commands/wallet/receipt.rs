@@ -1,0 +1,192 @@
+//! Writing a withdrawal's receipt, and checking one with no node.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use api::{MAX_PAGE, PageQuery};
+use audit::{Borsh, Proven, RECEIPT_VERSION, Raw, Receipt, Unproven};
+use bitcoin::BlockHash;
+use chain::{Body, Header, Reference};
+use primitives::{Bech32Key, Height, text};
+use serde_json::json;
+
+use super::names::{self, Name};
+use super::walk::{Walker, found};
+use super::{Wallet, files, with_retries};
+use crate::amount::Amount;
+use crate::commands::audit::read_genesis;
+use crate::output::{advise, name_of};
+
+/// Room for decades of Basalt's headers.
+const MAX_RECEIPT_MIB: u64 = 512;
+
+#[derive(clap::Args)]
+pub(super) struct WriteArgs {
+    /// The withdrawal's id, or its number in the queue.
+    #[arg(required_unless_present = "reference")]
+    id: Option<Name>,
+    /// Its reference, in place of the id.
+    #[arg(long, value_name = "TEXT", value_parser = names::reference, conflicts_with = "id")]
+    reference: Option<Reference>,
+    /// The file to write, for `wallet check-receipt`.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub(super) struct CheckArgs {
+    /// The file that `wallet receipt` wrote.
+    file: PathBuf,
+    /// The hash of a block on Basalt's best chain, from the payout's up to the last before the receipt was written. Get it from a source
+    /// that you trust, and never from whoever gave you the receipt. Without it, your Basalt server is asked.
+    #[arg(long, value_name = "HASH", value_parser = |pasted: &str| names::hash::<BlockHash>(pasted, "a block's hash"))]
+    block: Option<BlockHash>,
+}
+
+impl Wallet {
+    pub(super) async fn write_receipt(
+        &self,
+        WriteArgs { id, reference, out }: WriteArgs,
+    ) -> anyhow::Result<()> {
+        files::refuse_to_replace(&out)?;
+        let name = match id {
+            Some(name) => name,
+            None => Name::Id(self.id_of(&reference.unwrap_or_default()).await?),
+        };
+        let status = self.look(name, None).await?;
+        let payment = status.withdrawal.as_ref().and_then(|it| it.payment);
+        let (Some(height), Some(paid_at)) = (status.height, payment.and_then(|it| it.basalt_height)) else {
+            let problem = format!(
+                "only a withdrawal that is paid has a receipt, and this request is {}",
+                name_of(status.state)
+            );
+            return Err(advise(
+                problem,
+                format!("Follow it with `larkspur wallet status {} --wait`.", status.id),
+            )
+            .into());
+        };
+        let genesis = match self.trusted_genesis().await? {
+            Some(genesis) => genesis,
+            None => with_retries(async || self.node.genesis().await).await?,
+        };
+        let basalt = self.own_basalt().await?;
+        let tip = basalt.height().await?;
+        if tip < paid_at {
+            let problem = format!("your Basalt server has not reached {paid_at}, which holds the payout");
+            return Err(api::Error { retryable: true, ..advise(problem, "Let it catch up.") }.into());
+        }
+
+        let (start, founding) = found(&genesis, &basalt).await?;
+        let waypoints = self.waypoints(start.height()).await?;
+        let mut walker = Walker::new(&basalt, start);
+        for height in waypoints.into_iter().filter(|&height| height < paid_at).chain([paid_at]) {
+            walker.go_to(height).await?;
+        }
+        let mut walk = walker.finish().1;
+        // A reorg can leave several payouts in one block.
+        let payout =
+            walk.iter().rposition(|it| Some(it.payout.0.compute_txid()) == payment.map(|it| it.txid));
+        let payout = payout.ok_or_else(|| disagreement("it does not show the payout that the node names"))?;
+        walk.truncate(payout + 1);
+        let (body, headers) =
+            self.blocks_between(height, walk[payout].relies_on().unwrap_or_default()).await?;
+        let basalt_headers = basalt.headers(genesis.basalt.height.plus(1).0..=tip.0).await?;
+        let trusted = basalt.block_hash(tip).await?;
+        let receipt = Receipt {
+            version: RECEIPT_VERSION,
+            genesis: genesis.hash(),
+            request: status.id,
+            body: Borsh(body),
+            headers: headers.into_iter().map(Borsh).collect(),
+            founding: Raw::without_witnesses(&founding),
+            walk,
+            basalt_headers: basalt_headers.into_iter().map(Raw).collect(),
+        };
+        let proven = receipt.check(&genesis, trusted).map_err(disagreement)?;
+        files::write_new(&out, &receipt)?;
+        self.show_proven(&proven, ("wrote", out.display().to_string()))
+    }
+
+    /// The body of the block at `first`, and the headers from there to `last`.
+    async fn blocks_between(&self, first: Height, last: Height) -> anyhow::Result<(Body, Vec<Header>)> {
+        let (mut body, mut headers, mut next) = (None, Vec::new(), first);
+        while next <= last {
+            let limit = (last.since(next) + 1).min(MAX_PAGE as u64) as usize;
+            let page = PageQuery { from: Some(next.0), limit: Some(limit) };
+            let blocks = with_retries(async || self.node.raw_blocks(page).await).await?.items;
+            ensure!(
+                !blocks.is_empty(),
+                "the node has no block at {next}, though the payout relies on {last}"
+            );
+            next = next.plus(blocks.len() as u64);
+            headers.extend(blocks.iter().map(|it| it.header));
+            body = body.or(blocks.into_iter().next().map(|it| it.body));
+        }
+        Ok((body.ok_or_else(|| disagreement(Unproven::OtherLarkspur))?, headers))
+    }
+
+    /// It calls no node.
+    pub(super) async fn check_receipt(&self, CheckArgs { file, block }: &CheckArgs) -> anyhow::Result<()> {
+        let advice = "Give it with --genesis. Get it from a source that you trust, and never from whoever gave you the receipt.";
+        let genesis = self
+            .genesis
+            .as_ref()
+            .ok_or_else(|| advise("checking a receipt takes the network's genesis file", advice));
+        let (genesis, receipt) = (read_genesis(genesis?)?, read(file)?);
+        let paid_at = receipt.paid_at().with_context(|| format!("{} holds no payout", file.display()))?;
+        let look_up =
+            format!("Look up the hash of {paid_at} at a source that you trust, and give it with --block.");
+        let ask_the_server = async {
+            let basalt = node::basalt::Client::connect(&self.basalt).await?;
+            Ok::<_, node::basalt::Error>((basalt.block_hash(paid_at).await?, Some(basalt.height().await?)))
+        };
+        let (trusted, tip) = match *block {
+            Some(block) => (block, None),
+            None => ask_the_server.await.map_err(|error| advise(error, &look_up))?,
+        };
+        let mut proven = receipt.check(&genesis, trusted).map_err(|why| {
+            let what_to_do = if why == Unproven::OtherBasalt && block.is_some() {
+                &look_up
+            } else {
+                "Ask for a new receipt."
+            };
+            advise(format!("{} proves nothing: {why}", file.display()), what_to_do)
+        })?;
+        proven.confirmations += tip.map_or(0, |tip| tip.0.saturating_sub(paid_at.0));
+        self.show_proven(&proven, ("", "The receipt proves this payment.".into()))
+    }
+
+    fn show_proven(&self, proven: &Proven, last_row: (&str, String)) -> anyhow::Result<()> {
+        let address = api::address_of(&proven.script);
+        let mut rows = vec![("id", proven.id.to_string()), ("from", Bech32Key(proven.account).to_string())];
+        rows.extend((!proven.reference.is_empty()).then(|| ("reference", proven.reference.to_string())));
+        rows.extend([
+            ("to", address.clone().unwrap_or_default()),
+            ("amount", Amount(proven.amount).to_string()),
+            ("output", proven.output.to_string()),
+            ("mined at", proven.basalt_height.to_string()),
+            ("confirmations", format!("at least {}", proven.confirmations)),
+            last_row,
+        ]);
+        let mut json = serde_json::to_value(proven)?;
+        json["address"] = json!(address);
+        self.output.show(&json, &rows)
+    }
+}
+
+fn read(file: &Path) -> anyhow::Result<Receipt> {
+    let bytes =
+        files::bytes_up_to(file, MAX_RECEIPT_MIB).with_context(|| format!("reading {}", file.display()))?;
+    let bytes = bytes.with_context(|| format!("{} is over {MAX_RECEIPT_MIB} MiB", file.display()))?;
+    let parse = || anyhow::Ok(serde_json::from_str(&text::decode(&bytes)?)?);
+    parse().with_context(|| format!("{} is not a file from `wallet receipt`", file.display()))
+}
+
+fn disagreement(why: impl std::fmt::Display) -> api::Error {
+    let problem = format!("the node and your Basalt server give no valid receipt: {why}");
+    advise(
+        problem,
+        "Run the command again, in case Basalt has just reorganized. If that fails, name another node with --node.",
+    )
+}

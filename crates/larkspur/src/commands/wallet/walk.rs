@@ -1,0 +1,194 @@
+//! Walking the baton along the user's own Basalt server. The node only says which blocks are worth reading, so it can cost time and no more.
+
+use std::path::Path;
+use std::{fs, slice};
+
+use anyhow::Context;
+use audit::{Step, Walk};
+use bitcoin::{BlockHash, Script, Transaction};
+use chain::Genesis;
+use node::basalt;
+use primitives::{BasaltHeight, GenesisHash};
+use serde::{Deserialize, Serialize};
+
+use super::progress::Progress;
+use super::{Wallet, files, with_retries};
+use crate::commands::audit::read_genesis;
+use crate::output::advise;
+
+/// A walk, and the server that it reads.
+pub(super) struct Walker<'a> {
+    basalt: &'a basalt::Client,
+    walk: Walk,
+    /// No payout up to this height is still to be passed.
+    read: BasaltHeight,
+    /// The payouts that it has passed.
+    steps: Vec<Step>,
+    progress: Progress<()>,
+}
+
+/// Where the last walk ended. It is kept beside the key file, and only saves reading the same blocks again.
+#[derive(Serialize, Deserialize)]
+struct Checkpoint {
+    genesis: GenesisHash,
+    block: BlockHash,
+    walk: Walk,
+}
+
+impl Wallet {
+    /// The file that `--genesis` names, once the node has been found to be on its network.
+    pub(super) async fn trusted_genesis(&self) -> anyhow::Result<Option<Genesis>> {
+        let Some(file) = &self.genesis else { return Ok(None) };
+        let genesis = read_genesis(file)?;
+        if genesis.hash() != self.first_status().await?.genesis {
+            let problem = format!("the node is on another network than {}", file.display());
+            return Err(
+                advise(problem, "Name another node with --node, or another file with --genesis.").into()
+            );
+        }
+        Ok(Some(genesis))
+    }
+
+    pub(super) async fn waypoints(&self, after: BasaltHeight) -> anyhow::Result<Vec<BasaltHeight>> {
+        let mut heights = Vec::new();
+        let mut next = Some(u64::from(after.0));
+        while let Some(from) = next {
+            let page = with_retries(async || self.node.waypoints(from).await).await?;
+            next = page.next.filter(|&next| next > from);
+            heights.extend(page.items.iter().map(|it| it.basalt_height));
+        }
+        Ok(heights)
+    }
+
+    /// Given `--genesis`, fails unless the user's own Basalt server shows `vault` as the address of a set that forwards deposits.
+    pub(super) async fn check_vault(&self, vault: &Script) -> anyhow::Result<()> {
+        let walk = self.walk.get_or_try_init(async || match self.trusted_genesis().await? {
+            Some(genesis) => self.walk_to_the_tip(&genesis).await.map(Some),
+            None => Ok(None),
+        });
+        if walk.await?.as_ref().is_some_and(|walk| !walk.forwards(vault)) {
+            let problem =
+                "your Basalt server does not show the node's signer set among those that forward deposits";
+            let what_to_do = "Pay nothing to it. Unless your server is behind, do not use this node. Name another with --node.";
+            return Err(advise(problem, what_to_do).into());
+        }
+        Ok(())
+    }
+
+    async fn walk_to_the_tip(&self, genesis: &Genesis) -> anyhow::Result<Walk> {
+        let (basalt, file) = (self.own_basalt().await?, self.key_file.with_added_extension("walk"));
+        let start = match Checkpoint::read(&file, genesis, &basalt).await? {
+            Some(walk) => walk,
+            None => found(genesis, &basalt).await?.0,
+        };
+        let (waypoints, tip) = (self.waypoints(start.height()).await?, basalt.height().await?);
+        let mut walker = Walker::new(&basalt, start);
+        for height in waypoints.into_iter().filter(|&height| height <= tip) {
+            walker.go_to(height).await?;
+        }
+        let block = walker.go_to_the_unspent_baton().await?;
+        let checkpoint = Checkpoint { genesis: genesis.hash(), block, walk: walker.finish().0 };
+        let written = fs::write(&file, serde_json::to_string(&checkpoint)?);
+        written.with_context(|| format!("writing {}", file.display()))?;
+        Ok(checkpoint.walk)
+    }
+
+    pub(super) async fn own_basalt(&self) -> Result<basalt::Client, api::Error> {
+        let advice = "Try again once that server is well, or name another with --basalt.";
+        basalt::Client::connect(&self.basalt).await.map_err(|error| advise(error, advice))
+    }
+}
+
+/// The walk's start, and the transaction that made the first baton.
+pub(super) async fn found(genesis: &Genesis, basalt: &basalt::Client) -> anyhow::Result<(Walk, Transaction)> {
+    let block = basalt.whole_block(genesis.basalt.height).await.context("reading the vault's first block")?;
+    let is_first = block.block_hash() == genesis.basalt.block;
+    let start = block.txdata.into_iter().find_map(|tx| Some((Walk::start(genesis, &tx)?, tx)));
+    let problem = "your Basalt server is on another network than genesis";
+    Ok(start.filter(|_| is_first).ok_or_else(|| advise(problem, "Name another with --basalt."))?)
+}
+
+impl<'a> Walker<'a> {
+    pub(super) fn new(basalt: &'a basalt::Client, walk: Walk) -> Self {
+        Self { basalt, read: walk.height(), walk, steps: Vec::new(), progress: Progress::new() }
+    }
+
+    /// Where it has got to, and by which payouts.
+    pub(super) fn finish(self) -> (Walk, Vec<Step>) {
+        (self.walk, self.steps)
+    }
+
+    /// Passes the payouts at `height`. If it cannot jump there, it reads every block on the way.
+    pub(super) async fn go_to(&mut self, height: BasaltHeight) -> anyhow::Result<()> {
+        if height > self.read && !self.read_block(height).await? {
+            while self.read < height {
+                self.read_next().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads on until no handover can have been kept from it, and returns the hash of the baton's block.
+    async fn go_to_the_unspent_baton(&mut self) -> anyhow::Result<BlockHash> {
+        loop {
+            // It is read first. If a reorg comes between the two, the baton is gone or the checkpoint will not fit.
+            let block = self.basalt.block_hash(self.walk.height()).await?;
+            if !self.basalt.unspent(slice::from_ref(&self.walk.baton())).await?.is_empty() {
+                return Ok(block);
+            }
+            let tip = self.basalt.height().await?;
+            if self.read >= tip {
+                let problem =
+                    "the walk of the baton has lost its way, as it does if Basalt reorganizes meanwhile";
+                return Err(
+                    api::Error { retryable: true, ..advise(problem, "Run the command again.") }.into()
+                );
+            }
+            while self.read < tip {
+                self.read_next().await?;
+            }
+        }
+    }
+
+    async fn read_next(&mut self) -> anyhow::Result<()> {
+        let height = self.read.plus(1);
+        self.read_block(height).await?;
+        self.read = height;
+        Ok(())
+    }
+
+    /// Whether it had a genuine payout.
+    async fn read_block(&mut self, height: BasaltHeight) -> anyhow::Result<bool> {
+        self.progress.live(format!("walking the baton: {height}"));
+        let block = self.basalt.whole_block(height).await.with_context(|| format!("reading {height}"))?;
+        for payout in block.txdata.iter().filter(|tx| Walk::may_pass(tx)) {
+            let Some(spent) = payout.input.first().map(|it| it.previous_output) else { continue };
+            // Straight after a block that was read, a genuine payout spends the walk's own baton.
+            let may_jump =
+                spent != self.walk.baton() && self.walk.reaches(height) && height > self.read.plus(1);
+            let parent = match may_jump && !spent.is_null() {
+                true => self.basalt.mined(spent.txid, self.read.0..=height.0).await?,
+                false => None,
+            };
+            if self.walk.pass(height, payout, parent.as_ref()).is_ok() {
+                self.steps.extend(Step::new(height, &block, payout, parent.as_ref()));
+                self.read = height;
+            }
+        }
+        Ok(self.walk.height() == height)
+    }
+}
+
+impl Checkpoint {
+    /// The walk in `file`, unless it is damaged, is for another network, or was undone by a reorg.
+    async fn read(file: &Path, genesis: &Genesis, basalt: &basalt::Client) -> anyhow::Result<Option<Walk>> {
+        let saved = files::if_there(fs::read(file)).with_context(|| format!("reading {}", file.display()))?;
+        let Some(saved) = saved.and_then(|it| serde_json::from_slice::<Self>(&it).ok()) else {
+            return Ok(None);
+        };
+        let fits = saved.genesis == genesis.hash()
+            && saved.walk.height() <= basalt.height().await?
+            && saved.block == basalt.block_hash(saved.walk.height()).await?;
+        Ok(fits.then_some(saved.walk))
+    }
+}

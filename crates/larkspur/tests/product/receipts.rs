@@ -1,0 +1,99 @@
+//! Proving a payment, and checking a deposit address, without trusting a node. The crate `audit` tests the forgeries.
+
+use api::DepositAddress;
+use bitcoin::hashes::Hash;
+use primitives::SecretKey;
+use serde_json::{Value, from_value, json};
+use vault::{AddressTerms, DepositAddresses};
+
+use crate::network::{NODES, Network, RECIPIENT, until};
+use crate::proxy;
+
+async fn wallet(network: &Network, command: &str) -> Result<Value, api::Error> {
+    network.run(&Vec::from_iter(["wallet"].into_iter().chain(command.split(' ')))).await
+}
+
+async fn after_a_handover() -> Network {
+    let network = Network::running().await;
+    let node = network.client("device-1");
+    until("the baton has moved", async || node.vault().await.ok().filter(|it| it.forwarding.len() > 1)).await;
+    network
+}
+
+#[tokio::test]
+async fn a_receipt_proves_a_payment_with_genesis_and_one_block_while_no_node_runs() {
+    let mut network = after_a_handover().await;
+    let mut paid = Value::Null;
+    for order in 1..=3 {
+        paid = wallet(&network, &format!("withdraw 50000sat {RECIPIENT} --reference order-{order} --wait"))
+            .await
+            .unwrap();
+    }
+    let payment = &paid["withdrawal"]["payment"];
+    wallet(&network, "receipt --reference order-3 --out receipt.json").await.unwrap();
+    NODES.into_iter().for_each(|node| network.kill(node));
+    let hash_at =
+        async |height: u64| network.basalt().rpc::<String>("getblockhash", json!([height])).await.unwrap();
+    let height = payment["basalt_height"].as_u64().unwrap();
+    let check = async |more: String| {
+        wallet(&network, &format!("check-receipt receipt.json --genesis genesis.json{more}")).await
+    };
+
+    for trust in [String::new(), format!(" --block {} --basalt no://server", hash_at(height).await)] {
+        let proven = check(trust).await.unwrap();
+        assert_eq!(proven["output"], format!("{}:{}", payment["txid"].as_str().unwrap(), payment["vout"]));
+        assert_eq!([&proven["reference"], &proven["address"]], ["order-3", RECIPIENT]);
+        assert_eq!(proven["amount"], 50_000);
+    }
+    let too_early = check(format!(" --block {}", hash_at(height - 1).await)).await.unwrap_err();
+    assert!(too_early.message.contains("proves nothing"), "{too_early}");
+}
+
+/// Passes off the vault of a thief as the signers'.
+fn steal(path: &str, answer: &mut Value) {
+    let (internal_key, merkle_root) = (SecretKey::from_seed(b"thief").key(), [7; 32]);
+    let thiefs = DepositAddresses::new(internal_key, merkle_root).unwrap();
+    let vault = thiefs.vault_script();
+    if path.starts_with("/v1/committees") {
+        answer["items"].as_array_mut().unwrap().iter_mut().for_each(|set| set["script"] = json!(vault));
+    } else if path.contains("deposit-memo") {
+        (answer["address"], answer["script"]) = (json!(api::address_of(&vault)), json!(vault));
+    } else if path.contains("deposit-addresses") {
+        (answer["internal_key"], answer["merkle_root"]) = (json!(internal_key), json!("07".repeat(32)));
+    } else if path.contains("deposit-address") {
+        let to @ DepositAddress { account, max_fee, customer, .. } = from_value(answer.clone()).unwrap();
+        let script = thiefs.script_of(AddressTerms { account, max_fee, customer });
+        let (address, merkle_root) = (api::address_of(&script).unwrap(), Hash::from_byte_array(merkle_root));
+        *answer = json!(DepositAddress { address, script, internal_key, merkle_root, ..to });
+    }
+}
+
+#[tokio::test]
+async fn given_genesis_the_wallet_takes_the_vaults_addresses_and_no_thiefs_whatever_the_node_says() {
+    let network = after_a_handover().await;
+    let thief = proxy::start(network.operator_url("device-1"), |path, _, answer| steal(path, answer)).await;
+    for command in ["deposit", "deposit --memo 1btc", "addresses 1-2"] {
+        wallet(&network, &format!("{command} --genesis genesis.json")).await.unwrap();
+        wallet(&network, &format!("{command} --node {thief}"))
+            .await
+            .expect("nothing else gives the thief away");
+
+        let refusal = wallet(&network, &format!("{command} --node {thief} --genesis genesis.json")).await;
+
+        assert!(refusal.unwrap_err().message.contains("your Basalt server does not show"), "{command}");
+    }
+
+    for waypoints in
+        [json!([]), json!([{"basalt_height": 3}, {"basalt_height": 2}, {"basalt_height": 1 << 30}])]
+    {
+        let mislead = move |path: &str, _, answer: &mut Value| {
+            if path.contains("waypoints") {
+                answer["items"] = waypoints.clone();
+            }
+        };
+        let liar = proxy::start(network.operator_url("device-1"), mislead).await;
+        network.write("wallet.key.walk", "damaged");
+
+        wallet(&network, &format!("deposit --node {liar} --genesis genesis.json")).await.unwrap();
+    }
+}
