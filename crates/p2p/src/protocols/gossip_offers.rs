@@ -9,13 +9,16 @@ use std::time::Instant;
 
 use bitcoin::hashes::{Hash, sha256};
 use libp2p::PeerId;
-use libp2p::gossipsub::{Message, MessageId, RawMessage};
+use libp2p::gossipsub::{
+    self, IdentityTransform, Message, MessageId, RawMessage, WhitelistSubscriptionFilter,
+};
 use libp2p::swarm::{ConnectionId, NetworkBehaviour};
 
-use super::gossip::{Gossipsub, topic};
-use super::gossip_frame::Id;
+use super::gossip_frame::{Id, topic};
 use super::gossip_handler::HandlerEvent;
 use crate::timeouts;
+
+pub(super) type Gossipsub = gossipsub::Behaviour<IdentityTransform, WhitelistSubscriptionFilter>;
 
 /// The offers of the last few seconds.
 pub(super) struct Offers {

@@ -1,6 +1,7 @@
 //! Basalt as a process: the ledger on a disk, a miner on a clock, and Bitcoin Core's RPC and peer protocol on sockets.
 
 mod controls;
+mod frame;
 mod p2p;
 mod rpc;
 mod service;

@@ -14,7 +14,7 @@ use bitcoin::{BlockHash, Transaction, TxOut, Txid};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard, Semaphore, watch};
 
 use super::store::{EncodedBlock, Store};
-use super::{Config, Error, p2p};
+use super::{Config, Error, frame};
 use crate::control::Condition;
 use crate::faucet::{self, Faucet};
 use crate::log::{self, Event};
@@ -176,7 +176,7 @@ impl Service {
         }
         self.blocking(move |service| {
             let block = service.store.block(&hash)?.map(|bytes| deserialize(&bytes)).transpose()?;
-            Ok(block.as_ref().and_then(p2p::stripped_block))
+            Ok(block.as_ref().and_then(frame::stripped_block))
         })
         .await
     }

@@ -33,7 +33,7 @@ impl EncodedBlock {
         Self {
             hash: block.block_hash(),
             bytes: bitcoin::consensus::serialize(block).into(),
-            stripped: super::p2p::stripped_block(block),
+            stripped: super::frame::stripped_block(block),
         }
     }
 }

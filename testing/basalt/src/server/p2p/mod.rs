@@ -2,8 +2,6 @@
 //!
 //! This is the only interface through which Bitcoin Core gives out a block without its witnesses.
 
-mod frame;
-
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,9 +16,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-pub(super) use self::frame::stripped_block;
-use super::Error;
 use super::service::Service;
+use super::{Error, frame};
 use crate::log;
 
 /// One for each node of the largest network that we run, and as many again that have not yet timed out.

@@ -25,7 +25,7 @@ pub(super) fn block(payload: Vec<u8>) -> Option<Bytes> {
 }
 
 /// The `block` message for a peer that does not ask for witnesses. It has the same hash and merkle root.
-pub(in crate::server) fn stripped_block(whole: &Block) -> Option<Bytes> {
+pub(super) fn stripped_block(whole: &Block) -> Option<Bytes> {
     let mut payload = serialize(&(whole.header, bitcoin::VarInt::from(whole.txdata.len())));
     for tx in &whole.txdata {
         payload.extend(serialize(&(tx.version, &tx.input, &tx.output, tx.lock_time)));
