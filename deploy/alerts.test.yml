@@ -25,6 +25,7 @@ tests:
       - { series: 'larkspur_fee_limit_left_sats{instance="a"}', values: 150000000x20 }
       - { series: 'larkspur_queue_age_basalt_blocks{instance="a"}', values: 2x20 }
       - { series: 'larkspur_vault_sats{instance="a"}', values: 1100000000x20 }
+      - { series: 'larkspur_day_withdrawals_sats{instance="a"}', values: 110000000x20 }
       - { series: 'larkspur_owed_sats{instance="a"}', values: 1000000000x20 }
       - { series: 'larkspur_reserve_sats{instance="a"}', values: 100000000x20 }
       - { series: 'larkspur_address_sats{instance="a",epoch="1"}', values: 900x20 }
@@ -64,6 +65,7 @@ tests:
       - { series: 'larkspur_fee_limit_left_sats{instance="a"}', values: 100000000x20 }
       - { series: 'larkspur_queue_age_basalt_blocks{instance="a"}', values: 3x20 }
       - { series: 'larkspur_vault_sats{instance="a"}', values: 999999999x20 }
+      - { series: 'larkspur_day_withdrawals_sats{instance="a"}', values: 100000000x20 }
       - { series: 'larkspur_owed_sats{instance="a"}', values: 1000000000x20 }
       - { series: 'larkspur_reserve_sats{instance="a"}', values: 25000000x20 }
       - { series: 'larkspur_address_sats{instance="a",epoch="1"}', values: 5000000x20 }
@@ -93,6 +95,7 @@ tests:
           - { labels: '{alertname="LarkspurDeviceChangeApproved"}', value: 1 }
           - { labels: '{alertname="LarkspurProducerAlone"}', value: 1 }
           - { labels: '{alertname="LarkspurVaultShort"}', value: 1 }
+          - { labels: '{alertname="LarkspurOutflowHigh"}', value: 1 }
           - { labels: '{alertname="LarkspurReserveLow"}', value: 1 }
           - { labels: '{alertname="LarkspurDeadlineNear"}', value: 1 }
     alert_rule_test:

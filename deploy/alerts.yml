@@ -94,6 +94,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The vault holds less than Larkspur owes" }
 
+      # It counts withdrawals from the moment that they are recorded, six minutes before they are saved.
+      - alert: LarkspurOutflowHigh
+        expr: max(larkspur_day_withdrawals_sats / larkspur_vault_sats) > 0.1
+        labels: { severity: page }
+        annotations: { summary: "The last day's withdrawals are {{ $value | humanizePercentage }} of the vault" }
+
       # Sweeping 8,000 coins at 20 sat/vB costs about one bitcoin.
       - alert: LarkspurReserveLow
         expr: min(larkspur_reserve_sats) < 1e8

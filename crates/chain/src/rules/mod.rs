@@ -2,16 +2,21 @@
 
 mod admit;
 pub(crate) mod device_change;
+mod draft;
 pub(crate) mod election;
 mod execute;
 pub mod lottery;
+#[cfg(feature = "testing")]
+pub(crate) mod planted;
 mod precheck;
 pub(crate) mod seal;
+pub(crate) mod supply;
 pub(crate) mod turnout;
 mod validate;
 pub(crate) mod watches;
 
 pub(crate) use admit::Admission;
+pub(crate) use draft::Draft;
 pub(crate) use execute::{Executor, Parent};
 pub(crate) use lottery::Lottery;
 pub use precheck::{Prechecked, Prechecker};

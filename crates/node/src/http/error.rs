@@ -100,7 +100,9 @@ impl From<BlockError> for HttpError {
     fn from(error: BlockError) -> Self {
         let code = match error {
             BlockError::UnknownParent(_) | BlockError::FromTheFuture => ErrorCode::BlockTooEarly,
-            BlockError::BelowSeal | BlockError::Invalid(_) => ErrorCode::InvalidBlock,
+            BlockError::BelowSeal | BlockError::Unbalanced(_) | BlockError::Invalid(_) => {
+                ErrorCode::InvalidBlock
+            }
         };
         Self::new(code, error)
     }

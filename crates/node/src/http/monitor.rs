@@ -1,7 +1,7 @@
 //! Polls the replica once for all clients, so that a thousand event streams cost it no more than one.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use api::{Event, Sample, Status, SyncState};
@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use super::error::Result;
 use super::snapshots::Snapshots;
-use super::view::{View, for_the_public};
+use super::view::{Outflow, View, for_the_public};
 use crate::Handle;
 use crate::timeouts;
 
@@ -28,6 +28,7 @@ pub(super) struct Monitor {
     status: watch::Sender<Option<Arc<StatusEvent>>>,
     samples: watch::Sender<VecDeque<Sample>>,
     sample_gap: Duration,
+    pub(super) outflow: Mutex<Outflow>,
 }
 
 impl Monitor {
@@ -36,6 +37,7 @@ impl Monitor {
         Self {
             status: Default::default(),
             samples: Default::default(),
+            outflow: Mutex::default(),
             sample_gap: Duration::from(gap).max(timeouts::MIN_SAMPLE_INTERVAL),
         }
     }

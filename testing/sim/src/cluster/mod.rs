@@ -80,6 +80,8 @@ pub(crate) enum Incident {
     Stopped(HostId, String),
     #[error("{0} made or used a nonce for the second time")]
     ReusedNonce(HostId),
+    #[error("{0} raised an alarm, although no bug was planted: {1}")]
+    Unbalanced(HostId, chain::Imbalance),
 }
 
 enum Scheduled {

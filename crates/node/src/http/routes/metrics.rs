@@ -1,6 +1,7 @@
 //! Prometheus metrics, read afresh at each scrape. `deploy/alerts.yml` says which deserve an alert.
 
 use std::collections::BTreeMap;
+use std::sync::PoisonError;
 use std::sync::atomic::AtomicU64;
 
 use api::{Election, ElectionRate, ErrorCode, Layer, Sample, Signer, Signers, Status, VaultSummary};
@@ -51,11 +52,24 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     if let Ok((election, vault)) = app.peek(Scope::BothChains, |view| (view.election(), view.vault())).await {
         metrics.elections(&election);
         vault.inspect(|vault| metrics.vault(vault, &status, app.node.genesis().params.daily_fee_limit));
+        let withdrawn = withdrawn_in_a_day(&app).await?;
+        metrics.gauge("day_withdrawals_sats", "What the blocks of the last day withdraw", withdrawn.0 as f64);
     }
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &metrics.0)
         .map_err(|why| HttpError::new(ErrorCode::Other, why))?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
+}
+
+/// The first scrape reads a whole day of withdrawals, so this stays off the threads that vote and that serve.
+async fn withdrawn_in_a_day(app: &App) -> Result<Sats> {
+    let (snapshot, monitor) = (app.snapshots.recent().await?, app.monitor.clone());
+    let sum = tokio::task::spawn_blocking(move || {
+        snapshot.read(|it| {
+            it.withdrawn_in_a_day(&mut monitor.outflow.lock().unwrap_or_else(PoisonError::into_inner))
+        })
+    });
+    sum.await.map_err(|why| HttpError::new(ErrorCode::Other, why))?
 }
 
 struct Metrics(Registry);

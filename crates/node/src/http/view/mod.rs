@@ -13,6 +13,7 @@ mod deposits;
 mod federation;
 mod feed;
 mod money;
+mod outflow;
 mod queue;
 mod recovery;
 mod search;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 
 use chain::{Chain, Genesis};
 use cosign::Custody;
+pub(super) use outflow::Outflow;
 use primitives::{Key, Now};
 use replica::{Replica, Unready};
 pub(super) use snapshot::for_the_public;

@@ -176,7 +176,14 @@ alarm("key_in_use_elsewhere", message, false)
                     false,
                 )
             });
-        [conflict, custody, copied, twice, fees, floor, emergency, void, clock, overdue]
+        let supply = self.chain.imbalance().map(|it| {
+            alarm(
+                "supply_mismatch",
+                format!("this build has a bug, and has refused its own result: {it}"),
+                false,
+            )
+        });
+        [conflict, custody, supply, copied, twice, fees, floor, emergency, void, clock, overdue]
             .into_iter()
             .flatten()
             .collect()
