@@ -7,6 +7,7 @@ from dataclasses import dataclass, field, replace
 
 from formats import deposits_in, memo_entries
 from reader.basalt import Outpoint
+from reader.op_returns import Commitment
 
 from .forwards import entries_of
 
@@ -25,10 +26,11 @@ class Credit:
 
 
 def deposit_fee(run, signers, height):
-    """The fee in the newest commitment below a deposit's block, or below the handover that names its address."""
+    """The fee in the newest commitment below a deposit's block, or below the payout that names its address."""
     if signers.epoch > 0:
-        moves = ((run.mined_at[payout.tx.txid], run.owner(Outpoint(payout.tx.txid, 0))) for payout in run.mined_payouts)
-        height = max(height, next((at for at, to in moves if to and to.epoch >= signers.epoch), len(run.basalt)))
+        moves = ((payout.tx, run.owner(Outpoint(payout.tx.txid, 0)), Commitment.of(payout.tx)) for payout in run.mined_payouts)
+        naming = (tx for tx, to, said in moves if (to and to.epoch >= signers.epoch) or (said and signers.script in dict(said.skipped())))
+        height = max(height, next((run.mined_at[tx.txid] for tx in naming), len(run.basalt)))
     return run.commitments[max(height - 1, 0)].deposit_fee
 
 

@@ -175,14 +175,18 @@ impl VaultHistory {
         self.commitment_below(height.plus(1)).map_or(Sats::ZERO, |commitment| commitment.fees)
     }
 
-    /// What a deposit pays: the fee in the newest commitment below its block, or below the handover that names its address.
+    /// What a deposit pays: the fee in the newest commitment below its block, or below the payout that names its address if that is later.
     pub fn deposit_fee(&self, coin: &Coin, params: &Params) -> Sats {
         if coin.is_from_signers {
             return Sats::ZERO;
         }
-        let named = || self.spends.iter().find(|spend| spend.baton_to >= Some(coin.epoch));
+        let script = self.vaults.get(&coin.epoch).map_or(&[][..], |vault| vault.script_pubkey().as_bytes());
+        let lists = |spend: &Spend| {
+            spend.baton_to.is_some() && spend.skipped.iter().any(|it| script.ends_with(&it.0))
+        };
+        let named = || self.spends.iter().find(|spend| spend.baton_to >= Some(coin.epoch) || lists(spend));
         let height = match coin.epoch > coin.baton_then {
-            true => named().map_or(BasaltHeight(u32::MAX), |handover| handover.height),
+            true => named().map_or(BasaltHeight(u32::MAX), |payout| payout.height.max(coin.made)),
             false => coin.made,
         };
         self.commitment_below(height)

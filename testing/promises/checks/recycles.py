@@ -46,13 +46,20 @@ def holders_follow_the_baton(record):
 
 
 def handovers_name_every_set(record):
-    """A payout lists the sets that were elected between its two addresses, and calls those lapsed that no node showed in office."""
-    home, sets = 0, sorted(record.elections.sets.items())
+    """A payout lists the sets that were elected between its two addresses, and calls those lapsed that no node showed in office.
+
+    If they would take over an eighth of a transaction, payouts at the old address first list as many at a time as take that much.
+    """
+    home, named, sets = 0, 0, sorted(record.elections.sets.items())
+    part = max(1, record.params.max_tx_size // 8 // 33)
     for tx in record.vault.payouts:
         to = record.epoch_of.get(tx.outs[0][1], home)
-        due = [(record.scripts.get(epoch) or signer_set(each).script.hex(), epoch not in record.scripts) for epoch, each in sets if home < epoch < to]
-        yield tx.skipped == due, f"{tx.txid}, from epoch {home} to {to}, lists {tx.skipped} as skipped, and not {due}"
-        home = to
+        unnamed = [(epoch, each) for epoch, each in sets if named < epoch]
+        is_part = to == home and tx.skipped and any(epoch in record.scripts for epoch, _ in unnamed[part + 1 :])
+        listed = unnamed[:part] if is_part else [(epoch, each) for epoch, each in unnamed if epoch < to]
+        due = [(record.scripts.get(epoch) or signer_set(each).script.hex(), epoch not in record.scripts) for epoch, each in listed]
+        yield tx.skipped == due and not home < to <= named, f"{tx.txid}, from epoch {home} to {to}, lists {tx.skipped} as skipped, and not {due}"
+        home, named = to, max(named, to, *(epoch for epoch, _ in listed))
 
 
 def _outages(record):

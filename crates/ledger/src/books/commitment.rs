@@ -42,7 +42,7 @@ impl Prices {
 /// What the books need to find every coin at the addresses that were elected since the last handover.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Handover {
-    /// The epoch whose address the baton goes to.
+    /// The epoch whose address the baton goes to. It stays where it is if the payout only lists a part of the skipped sets.
     pub to: Epoch,
     /// The Basalt height that was buried when the first of them was elected. Nobody knew any of them before.
     pub elected_at: BasaltHeight,
@@ -56,6 +56,10 @@ pub struct Skipped {
     pub address: Address,
     /// Whether the signers knew of no seal that seated it. The devices may have kept one back, so the address is the vault's all the same.
     pub has_lapsed: bool,
+}
+
+impl Skipped {
+    pub(crate) const BYTES: usize = 32 + 1;
 }
 
 impl Commitment {
@@ -104,7 +108,8 @@ impl Commitment {
 impl Handover {
     fn read(mut data: &[u8]) -> Option<Self> {
         let (to, elected_at) = BorshDeserialize::deserialize(&mut data).ok()?;
-        let skipped = data.chunks(32 + 1).map(|it| borsh::from_slice(it).ok()).collect::<Option<_>>()?;
+        let skipped =
+            data.chunks(Skipped::BYTES).map(|it| borsh::from_slice(it).ok()).collect::<Option<_>>()?;
         Some(Self { to, elected_at, skipped })
     }
 }

@@ -337,8 +337,7 @@ impl Books {
         self.loss_with(chain, on_the_way, &ahead.claims())
     }
 
-    /// The same, given the buried deposits that are `ahead` of the buried baton, before their fee. A handover that is not buried has only
-    /// just made their coins known to the books, so none counts twice.
+    /// The same, given the buried deposits that are `ahead` of the buried baton, before their fee.
     pub(crate) fn loss_with(
         &self,
         chain: &Chain,
@@ -357,12 +356,13 @@ impl Books {
             !self.has_lapsed(address) || set.is_some_and(|set| chain.office_of(set.epoch()).is_some())
         };
         let is_guarded = |coin: &Coin| self.forwards(coin.address) && is_seated(coin.address);
-        let mut unburied = BTreeSet::new();
+        // The books may know a deposit that is ahead, and it must not count twice.
+        let mut left_out = BTreeSet::from_iter(ahead.iter().map(|claim| claim.deposit));
         for change in self.unburied_changes() {
             match change {
-                Change::Made(outpoint) => unburied.extend([*outpoint]),
+                Change::Made(outpoint) => left_out.extend([*outpoint]),
                 Change::Spent(coin) if is_guarded(coin) => {}
-                Change::Spent(coin) => unburied.extend(coin.claims.iter().map(|claim| claim.deposit)),
+                Change::Spent(coin) => left_out.extend(coin.claims.iter().map(|claim| claim.deposit)),
             }
         }
         let logged =
@@ -375,7 +375,7 @@ impl Books {
             .flat_map(|coin| coin.claims.iter().copied());
         let fee = self.baton().prices.deposit_fee;
         let ahead = ahead.iter().map(|&claim| Claim { amount: claim.amount.saturating_sub(fee), ..claim });
-        for claim in logged.chain(waiting).filter(|claim| !unburied.contains(&claim.deposit)).chain(ahead) {
+        for claim in logged.chain(waiting).filter(|claim| !left_out.contains(&claim.deposit)).chain(ahead) {
             advances.entry(claim.account).and_modify(|left| *left = left.saturating_sub(claim.amount));
         }
         advances.values().sum()
@@ -520,6 +520,17 @@ impl Books {
     /// The addresses that the baton has named, oldest first. Honest signers name each elected set's, in order.
     pub fn addresses(&self) -> impl Iterator<Item = Address> {
         self.addresses.iter()
+    }
+
+    /// How many those are.
+    pub(crate) fn named(&self) -> usize {
+        self.addresses.len() as usize
+    }
+
+    /// The holdings that a payout can have swept if it sends the baton `to` that address. A sweep never goes back to an older set.
+    pub(crate) fn holdings_before(&self, to: Address) -> impl Iterator<Item = (Address, &Holding)> {
+        let end = self.addresses.place(to);
+        self.holdings().filter(move |&(address, _)| self.addresses.place(address) < end)
     }
 
     /// Whether `address` is among them.

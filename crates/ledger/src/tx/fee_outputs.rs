@@ -62,11 +62,11 @@ pub(crate) fn is_fresh(books: &Books, output: &FeeOutput) -> bool {
     books.height() < output.height.plus(FRESH_BLOCKS)
 }
 
-/// The addresses other than `home` that hold more than a connector, and no fee output that sweeps have yet to get their turn at.
+/// The addresses before `home` that hold more than a connector, and no fee output that sweeps have yet to get their turn at.
 pub fn unfunded(books: &Books, home: Address) -> impl Iterator<Item = (Address, &Holding)> {
-    books.holdings().filter(move |&(address, holding)| {
+    books.holdings_before(home).filter(|&(_, holding)| {
         let is_funded = holding.fee_outputs.values().any(|(_, output)| is_fresh(books, output));
-        address != home && holding.largest_first().len() + holding.fee_outputs.len() > 0 && !is_funded
+        holding.largest_first().len() + holding.fee_outputs.len() > 0 && !is_funded
     })
 }
 
@@ -136,7 +136,7 @@ impl<'a> Planner<'a> {
         let params = &self.genesis.params;
         let mut for_dust = if self.pays_for_dust() { params.dust_budget } else { Sats::ZERO };
         let mut batches: Vec<_> = unfunded(self.books, self.to).flat_map(|it| self.batches(it)).collect();
-        batches.extend(self.books.holdings().flat_map(|it| self.dust_passed_over(it)));
+        batches.extend(self.books.holdings_before(self.to).flat_map(|it| self.dust_passed_over(it)));
         batches.sort_by_key(|batch| Reverse(batch.value));
         let sharing = batches.partition_point(|batch| batch.value > Sats::ZERO);
         let share = Sats(budget.0 / sharing.max(1) as u64);

@@ -89,7 +89,7 @@ impl<'a> Payout<'a> {
             relies_on: terms.relies_on,
             fees: baton.fees,
             prices: prices::at(prices::with_margin(view, terms.rate), to, params),
-            handover: handover(view, from, to)?,
+            handover: handover(view, from, to, terms.relies_on)?,
         };
 
         let mut builder = Builder::new(view, terms, from, to, &commitment);
@@ -149,20 +149,25 @@ impl<'a> Payout<'a> {
     }
 }
 
-/// What the commitment says about a move of the baton from one address to another, if it moves.
-fn handover(view: &View, from: &Vault, to: &Vault) -> Result<Option<Handover>, Refusal> {
-    let home = view.chain.elected_before(from.epoch()).ok_or(Refusal::UnknownEpoch)?;
-    let named = view.chain.elected_from(home + 1).take_while(|set| set.epoch() <= to.epoch());
-    let Some(first) = named.clone().next() else { return Ok(None) };
-    let delay = view.genesis.params.emergency_delay_blocks;
+/// What the commitment says about a move of the baton from one address to another, if it moves or makes way for that.
+fn handover(view: &View, from: &Vault, to: &Vault, relies_on: BlockId) -> Result<Option<Handover>, Refusal> {
+    let skipped = match from == to {
+        true if !view.lists_in_parts() => return Ok(None),
+        true => Vec::from_iter(view.unnamed().take(view.most_skipped())),
+        false => Vec::from_iter(view.unnamed().take_while(|set| set.epoch() < to.epoch())),
+    };
+    // An auditor must find every listed set's election in the blocks that the payout relies on.
+    let is_elected = |set: &&SignerSet| view.genesis.params.closing_height(set.epoch()) <= relies_on.height;
+    require(skipped.last().is_none_or(is_elected), Refusal::StaleSeal)?;
+    let deadline = skipped.first().map_or(to.signers().deadline(), |first| first.deadline());
     // Funds are lost if a set is left out for want of its seating. The devices may have kept that back, after its address was given out.
-    let skipped = named.map(SignerSet::epoch).filter(|&epoch| epoch < to.epoch()).map(|epoch| {
+    let skipped = skipped.into_iter().map(SignerSet::epoch).map(|epoch| {
         let has_lapsed = view.chain.office_of(epoch).is_none();
         Some(Skipped { address: view.vault_of(epoch)?.into(), has_lapsed })
     });
     Ok(Some(Handover {
         to: to.epoch(),
-        elected_at: BasaltHeight(first.deadline().0.saturating_sub(delay)),
+        elected_at: BasaltHeight(deadline.0.saturating_sub(view.genesis.params.emergency_delay_blocks)),
         skipped: skipped.collect::<Option<_>>().ok_or(Refusal::UnknownEpoch)?,
     }))
 }

@@ -4,11 +4,12 @@
 
 use chain::{BURIED_DEPTH, Chain, Genesis};
 use primitives::{Epoch, Key, Sats};
-use vault::{Tier, Vault};
+use vault::{SignerSet, Tier, Vault};
 
 use super::places;
 use super::vaults::Vaults;
 use crate::books::coins::Address;
+use crate::books::commitment::Skipped;
 use crate::books::ledger::Books;
 use crate::books::records::Balance;
 
@@ -70,8 +71,30 @@ impl<'a> View<'a> {
     /// The epoch that a payout sends the baton to: that of the set in office, unless the baton must stay where it is.
     pub fn destination(&self) -> Epoch {
         let office = self.chain.office().epoch();
-        let held_at = self.home().filter(|home| home.epoch() < office && self.must_stay_at(home));
+        // Devices can keep back the seating that the payouts before went by, and then the set in office is among those that they named.
+        let fits = (1..=self.most_skipped() + 1).contains(&self.unnamed().count());
+        let held_at = self.home().filter(|home| home.epoch() < office && (!fits || self.must_stay_at(home)));
         held_at.map_or(office, Vault::epoch)
+    }
+
+    /// The address at which an overdue withdrawal keeps the baton, although a later set has taken office.
+    pub fn held_for_overdue(&self) -> Option<&'a Vault> {
+        self.home().filter(|home| home.epoch() < self.chain.office().epoch() && self.must_stay_at(home))
+    }
+
+    /// The elected sets that no payout has named, oldest first. The last is in office.
+    pub(crate) fn unnamed(&self) -> impl Iterator<Item = &'a SignerSet> + Clone + use<'a> {
+        self.chain.elected_from(self.books.named())
+    }
+
+    /// How many skipped sets one payout lists. They take an eighth of it.
+    pub(crate) fn most_skipped(&self) -> usize {
+        (self.genesis.params.max_tx_size.0 as usize / 8 / Skipped::BYTES).max(1)
+    }
+
+    /// Whether the baton has missed more elections than a handover can list. Payouts at its address then list them, a part each.
+    pub fn lists_in_parts(&self) -> bool {
+        self.unnamed().nth(self.most_skipped() + 1).is_some()
     }
 
     /// The baton stays while the next saved withdrawal is overdue, or was recorded before a deadline that has now come.

@@ -1,0 +1,132 @@
+//! A handover lists every set that the baton goes past. If those are too many, payouts at the old address list them in parts.
+
+use bitcoin::{Amount, TxOut};
+use chain::{BURIED_DEPTH, Params};
+use cosign::{PayoutTerms, Refusal, Terms};
+use primitives::{Epoch, Height, Millis, Sats, VBytes};
+use store::MemoryStore;
+use vault::Vault;
+
+use crate::bench::{Bench, COIN, EPOCH_BLOCKS, devices};
+use crate::recovery::lose_a_deposit_at;
+
+/// How many sets one payout lists, with the transactions of [`cramped`].
+const PART: u64 = 9;
+
+fn cramped() -> Bench {
+    Bench::with(&[COIN; 3], COIN / 10, Params { max_tx_size: VBytes(2_400), ..Params::default() })
+}
+
+/// Lets elections close with no seal, and then seats the winners of the next.
+fn miss(bench: &mut Bench, elections: u64) {
+    bench.grow(elections * EPOCH_BLOCKS);
+    bench.elect();
+    bench.run(Millis(1_000));
+}
+
+fn home(bench: &Bench) -> Epoch {
+    bench.witness().home().unwrap().epoch()
+}
+
+fn is_named(bench: &Bench, epoch: u64) -> bool {
+    bench.witness().named_address(&bench.chain, Epoch(epoch as u32)).is_some()
+}
+
+fn deposit(bench: &mut Bench, to: &Vault, account: usize, sats: u64) -> bitcoin::OutPoint {
+    let memo = chain::deposit_memo(&[(chain::testing::account(account).key(), Sats(sats))]);
+    bench.send(&[to.output(Sats(sats)), TxOut { value: Amount::ZERO, script_pubkey: memo }])
+}
+
+#[test]
+fn the_vault_follows_the_office_after_more_elections_than_a_transaction_could_list() {
+    let mut bench = cramped();
+    miss(&mut bench, 2_400 / 33);
+    bench.save(&[50_000]);
+    bench.mine(1);
+    assert_eq!(bench.paid().len(), 1, "payments wait for the handover");
+
+    bench.mine_slowly(20);
+    assert_eq!(home(&bench), bench.chain.office().epoch());
+    assert_eq!((bench.coins_at(0), bench.witness().alarm()), (Vec::new(), None));
+}
+
+#[test]
+fn a_handover_lists_one_part_and_no_more() {
+    for (missed, payouts) in [(PART, 1), (PART + 1, 2)] {
+        let mut bench = cramped();
+        miss(&mut bench, missed);
+        for _ in 1..payouts {
+            let early = bench.signed_for(Terms::Payout(bench.payout_terms()));
+            assert_eq!(early.err(), Some(Refusal::Overdue));
+            assert!(bench.witness().held_for_overdue(&bench.chain).is_none());
+            bench.mine(1);
+            assert_eq!(
+                (home(&bench), is_named(&bench, PART), is_named(&bench, PART + 1)),
+                (Epoch(0), true, false)
+            );
+        }
+        bench.mine(1);
+        assert_eq!(home(&bench), bench.chain.office().epoch());
+    }
+}
+
+/// The set of epoch 1 took office while nobody signed.
+fn with_a_skipped_office(missed: u64) -> Bench {
+    let mut bench = cramped();
+    bench.mute = devices(0..15);
+    bench.elect();
+    miss(&mut bench, missed);
+    bench
+}
+
+#[test]
+fn a_deposit_to_a_listed_set_waits_for_the_baton_to_pass_and_is_then_credited() {
+    let mut bench = with_a_skipped_office(3 * PART);
+    let listed = bench.vault(1);
+    deposit(&mut bench, &listed, 1, COIN);
+    bench.mute.clear();
+    while home(&bench) == Epoch(0) {
+        assert!(bench.coins_at(1).iter().all(|&it| it == COIN), "a sweep is funded that would go back");
+        bench.mine_slowly(1);
+    }
+    bench.mine_slowly(BURIED_DEPTH);
+    assert_eq!((bench.witness().credits(), bench.witness().alarm()), (1, None));
+}
+
+#[test]
+fn such_a_deposit_repays_an_advance_only_once_while_the_handover_is_not_buried() {
+    let mut bench = with_a_skipped_office(PART);
+    let listed = bench.vault(1);
+    deposit(&mut bench, &listed, 0, COIN);
+    let part = PayoutTerms { to: Epoch(0), ..bench.payout_terms() };
+    bench.ledger.mine_privately([bench.signed_for(Terms::Payout(part)).unwrap()]);
+    bench.mine(1);
+    let handover = bench.signed_for(Terms::Payout(bench.payout_terms())).unwrap();
+    lose_a_deposit_at(&mut bench, 0, 3 * COIN);
+
+    bench.ledger.mine_privately([handover]);
+    bench.mine(1);
+    assert_eq!(home(&bench), bench.chain.office().epoch());
+    assert_eq!(bench.witness().loss(&bench.chain).0.abs_diff(2 * COIN) / 100_000, 0);
+}
+
+#[test]
+fn the_baton_does_not_go_to_a_listed_set_if_the_later_seating_is_kept_back() {
+    let mut bench = cramped();
+    bench.mute = devices(0..15);
+    bench.elect();
+    let mut misled = bench.network.chain();
+    bench.network.feed(&mut misled, &Vec::from_iter(bench.chain.blocks_from(Height(1))));
+    misled.add_seal(bench.chain.last_seal().unwrap().clone()).unwrap();
+    miss(&mut bench, PART);
+    let stay = PayoutTerms { to: Epoch(0), ..bench.payout_terms() };
+    bench.ledger.mine_privately([bench.signed_for(Terms::Payout(stay)).unwrap()]);
+
+    let later = Vec::from_iter(bench.chain.blocks_from(misled.tip().height.plus(1)));
+    bench.network.feed(&mut misled, &later);
+    bench.chain = misled;
+    bench.restart_all(|_| MemoryStore::shared());
+    bench.run(Millis(1_000));
+    assert_eq!(bench.chain.office().epoch(), Epoch(1));
+    assert_eq!(cosign::testing::destination(bench.witness(), &bench.chain), Some(Epoch(0)));
+}
