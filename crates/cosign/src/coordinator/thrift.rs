@@ -8,13 +8,15 @@
 //! A device may be wrong, so it always gives way:
 //!
 //! - It accepts a high fee that more devices have asked for than can be hostile.
-//! - It accepts anything once two Basalt blocks have brought no progress on what it refused.
+//! - It accepts anything once two Basalt blocks have brought no progress on what it refused, but for a forward that charges a deposit's
+//!   higher limit for the script. That many devices must always have asked for one.
 //! - It judges nothing in a halt, after the address's deadline, or while it knows of no quorum itself.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
 use ledger::basalt::{PackageStats, PendingPayout};
+use ledger::tx::forward;
 use ledger::tx::proposal::Terms;
 use ledger::tx::refusal::{Refusal, require};
 use ledger::tx::spend::Spend;
@@ -72,6 +74,7 @@ struct Ask {
     rate: FeeRate,
     /// What the fee has beyond the market's.
     surplus: Sats,
+    is_costly_script: bool,
 }
 
 impl Thrift {
@@ -124,14 +127,22 @@ impl Thrift {
         let contested = spend.tx.input.first().map_or(OutPoint::null(), |input| input.previous_output);
         let surplus = spend.fee.saturating_sub(mempool.highest_urgent.fee_for(spend.size));
         let most = history.devices.entry(coordinator).or_default().most.entry(contested).or_default();
-        *most = Ask { rate: rate.max(most.rate), surplus: surplus.max(most.surplus) };
+        let is_costly_script = forward::is_costly_script(spend);
+        *most = Ask {
+            rate: rate.max(most.rate),
+            surplus: surplus.max(most.surplus),
+            is_costly_script: is_costly_script || most.is_costly_script,
+        };
         let most = |it: &Conduct| it.most.get(&contested).copied().unwrap_or_default();
         let is_backed = rate <= history.backed(view, |it| most(it).rate)
             && surplus <= history.backed(view, |it| most(it).surplus);
+        let needs_script = history.backed(view, |it| most(it).is_costly_script);
         let spare_witness = history.backed(view, |it| it.excess_witness) + SPARE_WITNESS;
 
         let conduct = history.devices.entry(coordinator).or_default();
         let excess = conduct.excess_of(duty, spend, own);
+        // A hostile device can age a deposit by holding the connector, and can stage a stall with a deposit that cannot pay.
+        require(!is_costly_script || excess == VBytes::ZERO || needs_script, Refusal::Wasteful)?;
         // Only a payout has outputs by which a stranger could pin it.
         let underpays = duty == Duty::Payout && rate < mempool.lowest_urgent;
         let overpays = !is_backed && !conduct.may_need(view, mempool, terms, spend);

@@ -8,6 +8,7 @@ use vault::{AddressTerms, SpendPath};
 use crate::bench::{Bench, COIN, devices};
 use crate::burning::BY_SCRIPT;
 use crate::forwarding::{mine, most_expensive_forward, pay, pay_to, state};
+use crate::thrift;
 
 const STATED: Sats = Sats(4_096);
 
@@ -105,6 +106,65 @@ fn nor_can_it_charge_that_for_the_script_before_the_payment_has_six_confirmation
     };
     assert_eq!(locks(BY_SCRIPT, 60_000), [None, None, Some(bitcoin::relative::LockTime::from_height(6))]);
     assert_eq!([locks(BY_SCRIPT, 2_000), locks(SpendPath::KeyPath, 15_000)], [[None; 3]; 2]);
+}
+
+/// A forward of `deposits`, at so many sat/vB.
+fn at_rate(bench: &Bench, deposits: &[Deposit], spend_path: SpendPath, rate: u64) -> Terms {
+    let terms = most_expensive_forward(bench, 0, deposits, spend_path);
+    let draft = cosign::testing::draft(bench.witness(), &bench.chain, Terms::Forward(terms.clone()));
+    let fee = FeeRate::from_sat_per_vb(rate).fee_for(draft.unwrap().load.size);
+    Terms::Forward(ForwardTerms { fee, ..terms })
+}
+
+/// A large payment has six confirmations, and a hostile device has two small ones of its own for each of those blocks.
+#[test]
+fn nor_after_it_has_held_the_connector_for_those_blocks_unless_five_devices_need_the_script() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.set_market(40);
+    let own = [(); 12].map(|()| pay(&mut bench, 0, 2, 200_000, Sats(100_000)));
+    let large = pay_as_customer(&mut bench, 5 * COIN);
+    bench.mute = devices(0..15);
+    mine(&mut bench, 1);
+    for pair in own.chunks(2) {
+        let terms = at_rate(&bench, pair, SpendPath::KeyPath, 41);
+        bench.ledger.submit(bench.signed_for(terms).unwrap()).unwrap();
+        mine(&mut bench, 1);
+    }
+
+    let costly = at_rate(&bench, &[large], BY_SCRIPT, 40);
+    for _ in 0..3 {
+        assert_eq!(thrift::verdict(&mut bench, 0, costly.clone()), Err(Refusal::Wasteful));
+        mine(&mut bench, 1);
+    }
+    let verdicts = [1, 2, 3, 4].map(|device| thrift::verdict(&mut bench, device, costly.clone()));
+    assert_eq!(verdicts[2..], [Err(Refusal::Wasteful), Ok(())]);
+}
+
+/// Its forward pays just under the market, and is too large for the key path to replace.
+#[test]
+fn nor_does_it_get_honest_devices_to_evict_its_own_forward_by_the_script() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.set_market(40);
+    let own = [(); 8].map(|()| {
+        let (account, amount) = (account(2).key(), Sats(200_000));
+        let outpoint = bench.send(&[bench.vault(0).deposit_address(account, amount).output(amount)]);
+        Deposit { outpoint, amount, account, max_fee: amount, customer: None }
+    });
+    let large = pay_as_customer(&mut bench, 5 * COIN);
+    bench.mute = devices(0..15);
+    mine(&mut bench, 1);
+    let pin = bench.signed_for(at_rate(&bench, &own, SpendPath::KeyPath, 39)).unwrap();
+    bench.ledger.submit(pin).unwrap();
+    bench.mute.clear();
+    for _ in 0..8 {
+        bench.mine(1);
+        bench.run(primitives::Millis(30_000));
+    }
+
+    bench.set_market(35);
+    mine(&mut bench, 4);
+    let charge = charged(&bench, &large).unwrap();
+    assert!(charge < Sats(20_000), "{charge}");
 }
 
 #[test]

@@ -109,7 +109,7 @@ fn shrunk_witnesses_do_not_add_up_to_a_rate_above_the_band() {
 }
 
 /// What a device says when `coordinator` proposes `terms`.
-fn verdict(bench: &mut Bench, coordinator: usize, terms: Terms) -> Result<(), Refusal> {
+pub(crate) fn verdict(bench: &mut Bench, coordinator: usize, terms: Terms) -> Result<(), Refusal> {
     let draft = cosign::testing::draft(bench.witness(), &bench.chain, terms).unwrap();
     let (from, judge) = (device(coordinator).key(), device(7).key());
     let message = match draft.proposal.terms.spend_path() {

@@ -104,6 +104,11 @@ pub(super) fn build_into(view: &View, to: &Vault, terms: &ForwardTerms) -> Resul
     Ok(spend)
 }
 
+/// Whether `spend` is a forward by the script that charges a deposit more than its address states.
+pub fn is_costly_script(spend: &Spend) -> bool {
+    spend.tx.input.iter().any(|input| input.sequence == Sequence::from_height(COSTLY_SCRIPT_AFTER_BLOCKS))
+}
+
 /// What each of `deposits` pays: the fee for an account, and an equal share of the miner's `fee` and of one posted deposit fee.
 ///
 /// The deposit fee pays for spending the forward's output later. It counts as at least a connector's amount, so that this output is
