@@ -77,7 +77,9 @@ The chain's rule held. The wallet's cancellation broke in two ways, and each has
 
 The guide had the same gap. It let a client refund after any cancellation, or after `expired`, although a request with a nonce never expires.
 
-Two smaller things were found by reading, and left.
+Two smaller things were found by reading. Both were later reproduced and fixed.
 
-- A version with a higher fee and an earlier last height displaces one that lasts longer, in the mempool and among kept requests. When it expires, the node has neither. Nothing was saved, and only the owner can sign the two.
-- Funded requests whose last height is the next block are gossiped, and those that the block has no room for cost nothing. The sender pays for a full block each time, so 25 messages at most cost the fee of one.
+- A version with a higher fee and an earlier last height displaced one that lasted longer, and when it expired the node had neither. Refusing the shorter one would have refused a repricing by a worker that had read an older tip.
+  So the mempool keeps the longest-lived signature beside the best offer. On disk there is one row for each reference, and it now keeps the one that lasts longer, since that can still be repriced.
+- Funded requests whose last height was the next block were gossiped, and those that the block had no room for cost nothing. That gave 25 messages for the fee of one. A request is now gossiped only if it outlasts the full blocks that are already waiting.
+  By our count that leaves about two for the fee of one.

@@ -65,10 +65,10 @@ impl Chain {
         left_over
     }
 
-    /// Only its owner can sign a second request for a place. The better offer is the likelier to be recorded.
+    /// Only its owner can sign a second request for a place. The one that lasts longer is kept, or else the better offer.
     pub(super) fn put_kept(&self, request: &Request) {
         let key = key_of(request);
-        if KEPT.get(&*self.store, &key).is_none_or(|held| request.outbids(&held)) {
+        if KEPT.get(&*self.store, &key).is_none_or(|held| request.outlasts(&held)) {
             KEPT.put(&*self.store, &key, request);
         }
     }

@@ -225,6 +225,11 @@ impl Request {
         (self.action.max_fee(), self.last_height()) > (other.action.max_fee(), other.last_height())
     }
 
+    /// Whether it can be recorded later than `other`, or as late and for a higher fee.
+    pub fn outlasts(&self, other: &Self) -> bool {
+        (self.last_height(), self.action.max_fee()) > (other.last_height(), other.action.max_fee())
+    }
+
     /// Whether it is an [`Action::Duplicate`].
     pub fn is_duplicate(&self) -> bool {
         matches!(self.action, Action::Duplicate(_))

@@ -173,6 +173,38 @@ fn the_mempool_holds_it_up_to_its_last_height() {
 }
 
 #[test]
+fn a_higher_offer_that_expires_sooner_leaves_the_one_that_lasts_longer_whichever_came_first() {
+    let net = Network::default();
+    let offer =
+        |max_fee| Action::Withdraw { script: recipient(0), amount: Sats(9_000), max_fee: Sats(max_fee) };
+    let [lasting, middle, brief] =
+        [(50, 1), (3, 2), (2, 3)].map(|(last, max_fee)| sign(&net, until(last), "rent", offer(max_fee)));
+    for order in [[&lasting, &middle, &brief], [&brief, &lasting, &middle]] {
+        let mut chain = net.chain();
+        order.into_iter().for_each(|it| _ = chain.submit(it.clone()).unwrap());
+        assert_eq!(Vec::from_iter(chain.pending()), [&brief]);
+
+        net.grow(&mut chain, [0; 4]);
+        assert_eq!(Vec::from_iter(chain.pending()), [&lasting]);
+    }
+}
+
+/// Those that a block has no room for would expire, and so would have been gossiped for nothing.
+#[test]
+fn one_that_expires_before_the_mempool_has_drained_is_kept_but_not_relayed() {
+    let params = Params { max_block_requests: 4, ..Params::default() };
+    let net = Network::new(&Setup { params, ..Setup::default() });
+    let mut chain = net.chain();
+    let mut relayed = |numbers: std::ops::Range<usize>, last| {
+        let flood = numbers.map(|number| numbered(&net, 0, until(last), number, transfer(1_000)));
+        flood.filter(|request| chain.submit(request.clone()).unwrap() == Submitted::New).count()
+    };
+
+    assert_eq!([relayed(0..100, 1), relayed(100..110, 26)], [4, 4]);
+    assert_eq!(chain.pending_count(), 110);
+}
+
+#[test]
 fn a_reorg_returns_it_to_the_mempool_unless_the_new_chain_has_its_reference_or_has_passed_it() {
     let net = Network::default();
     let mut chain = net.chain();
