@@ -29,7 +29,7 @@ The anchor has one fixed path. With a setting for it, a key that was started in 
 - **The record holds the newest seal, and not only its number.** If the few devices that had a seal were wiped, their marks named something that no node had, and they waited for an override.
 - **A stamp that is sealed ends the wait after a deadline.** The design had only the buried payout, which nobody makes while seals go on and nobody withdraws.
 - **An unused key asks for no more witnesses than a seal needs.** With 3 and 2 of 4 and one device dead, a new device otherwise stayed cold, and seals stopped. At 15 devices this changes nothing.
-- **Only two votes for different statements convict a device.** An honest cold device may vote nil, or propose again, where it has forgotten. The proof is logged and passed among the devices, and is not stored.
+- **Only two votes for different statements convict a device.** An honest cold device may vote nil, or propose again, where it has forgotten. The proof is logged, stored and passed among the devices. At first it was not stored, and an upgrade that restarts every device would have ended the alarm.
 - **Pledges are bounded by refusing the 513th fork.** The old message cut the list at 64 and dropped the newest.
 
 ## What we got wrong

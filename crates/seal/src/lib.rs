@@ -15,11 +15,13 @@
 
 mod attest;
 mod bft;
+mod convictions;
 mod message;
 mod timeouts;
 mod world;
 
 pub use attest::Attester;
 pub use bft::{Action, PreferredPolka, Status, Voter};
+pub use convictions::Convictions;
 pub use message::{Candidate, Forged, Lock, MAX_MESSAGE_BYTES, Message, Phase, Polka, Proposal, Vote};
 pub use world::World;

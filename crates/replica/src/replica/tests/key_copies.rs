@@ -50,5 +50,18 @@ fn two_conflicting_votes_convict_their_signer_at_every_device_and_no_forgery_or_
     for (_, message) in sent(&prevote(3, 1, Some(4))) {
         second.direct(peer_of(&second, 0), &message);
     }
-    assert_eq!([first, second].map(|it| it.replica.seats_that_voted_twice()), [[3], [3]]);
+    assert_eq!([&first, &second].map(|it| it.replica.seats_that_voted_twice()), [[3], [3]]);
+
+    let genesis = first.network.genesis.clone();
+    let config = Config {
+        genesis,
+        id: PeerId([0; 32]),
+        keys: vec![],
+        rigs: vec![],
+        self_vote_seconds: None,
+        entropy: [1; 32],
+    };
+    let record = crate::Storage::in_stores(MemoryStore::shared(), MemoryStore::shared());
+    let restarted = Replica::open(config, first.store.clone(), record, first.now).unwrap();
+    assert_eq!(restarted.seats_that_voted_twice(), [3]);
 }
