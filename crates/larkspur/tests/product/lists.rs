@@ -97,6 +97,28 @@ async fn a_list_pays_nothing_if_one_row_is_wrong_or_its_owner_does_not_agree_and
 }
 
 #[tokio::test]
+async fn a_list_whose_references_have_lost_their_leading_zeros_is_not_paid_again() {
+    let network = Network::running().await;
+    let write = |rows: &str| {
+        network
+            .write("list.csv", &format!("reference,address,amount (sat)\n{}", rows.replace('@', RECIPIENT)))
+    };
+    write("007,@,10007\n008,@,10008\n");
+    wallet(&network, "pay list.csv --yes --wait").await.unwrap();
+
+    write("7,@,10007\n8,@,20000\n");
+    let refusal = wallet(&network, "pay list.csv --yes").await.unwrap_err().message;
+    assert!(
+        refusal.contains("line 2: the reference is 7, and the same payment was made as 007"),
+        "{refusal}"
+    );
+
+    write("007,@,10007\n8,@,20000\n");
+    wallet(&network, "pay list.csv --yes --wait").await.unwrap();
+    assert_eq!(withdrawals_made(&network).await, 3);
+}
+
+#[tokio::test]
 async fn a_key_that_never_meets_a_node_pays_a_list_and_cancels_a_reference() {
     let network = Network::running().await;
     let account = Bech32Key(network.key("wallet"));

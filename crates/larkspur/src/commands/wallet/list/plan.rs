@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use api::{Account, MAX_PAGE};
-use chain::Action;
+use chain::{Action, Reference};
 use primitives::Sats;
 
 use super::payment::Payment;
@@ -16,6 +16,9 @@ use crate::commands::wallet::progress::Progress;
 use crate::commands::wallet::references::{Use, asks_for, taken_by};
 use crate::commands::wallet::spend::{Consent, Payee, Spend, check_funds, pays_the_vault};
 use crate::commands::wallet::{Wallet, with_retries};
+
+/// The most digits to which a reference is taken to be padded with zeros.
+const PADDED_DIGITS: usize = 20;
 
 /// What the owner will pay in fees.
 #[derive(Clone, Copy, clap::Args)]
@@ -34,6 +37,7 @@ impl Wallet {
         let account = self.own_account().await?;
         let mut payments = Vec::from_iter(rows.into_iter().map(|row| Payment::new(account.key, row)));
         self.survey(&account, &mut payments).await?;
+        self.rule_out_lost_zeros(&account, &payments).await?;
         self.rule_out_vaults(&payments).await?;
         let (fee, max_fee) = self.price_all(&mut payments, fees).await?;
 
@@ -107,6 +111,37 @@ impl Wallet {
         Ok(())
     }
 
+    /// A spreadsheet saves `007` as `7`, which the chain would pay again. It does so to a whole column, so one call's worth of rows
+    /// that are spread over the list is enough to show it.
+    async fn rule_out_lost_zeros(&self, account: &Account, payments: &[Payment]) -> anyhow::Result<()> {
+        let is_new = |it: &&Payment| it.is_open() && it.status.is_none();
+        let numbers = Vec::from_iter(
+            payments.iter().filter(is_new).filter(|it| paddings(&it.reference).next().is_some()),
+        );
+        let Some((&last, others)) = numbers.split_last() else { return Ok(()) };
+        let step = others.len().div_ceil(MAX_PAGE / PADDED_DIGITS - 1).max(1);
+        let sample = others.iter().copied().step_by(step).chain([last]);
+        let twins = Vec::from_iter(sample.flat_map(|it| paddings(&it.reference).map(move |twin| (it, twin))));
+        let references = Vec::from_iter(twins.iter().map(|(_, twin)| twin.clone()));
+        let used =
+            with_retries(async || self.node.used_references(account.key, references.clone()).await).await?;
+        let mut problems = Problems::default();
+        for ((Payment { line, reference, action, .. }, twin), is_used) in twins.into_iter().zip(used) {
+            if is_used
+                && !problems.are_enough()
+                && let Use::Made(made) | Use::Open(made) = self.use_of(account, &twin, None).await?
+                && asks_for(&made, action)
+            {
+                let why = "a spreadsheet drops leading zeros unless the column is text";
+                problems.add(
+                    *line,
+                    format!("the reference is {reference}, and the same payment was made as {twin}; {why}"),
+                );
+            }
+        }
+        Ok(problems.into_result()?)
+    }
+
     async fn rule_out_vaults(&self, payments: &[Payment]) -> anyhow::Result<()> {
         let taproot = Vec::from_iter(payments.iter().filter_map(|it| match &it.action {
             Action::Withdraw { script, .. } if it.needs_funds() && script.is_p2tr() => {
@@ -164,4 +199,14 @@ impl Wallet {
         problems.into_result()?;
         Ok((now, at_most))
     }
+}
+
+/// If `reference` is a number, the same with each other count of leading zeros.
+fn paddings(reference: &Reference) -> impl Iterator<Item = Reference> {
+    let text = reference.to_string();
+    let number = text.parse::<u64>().ok().filter(|_| text.bytes().all(|it| it.is_ascii_digit()));
+    let widths = number
+        .into_iter()
+        .flat_map(|it| (it.to_string().len()..=PADDED_DIGITS).map(move |width| format!("{it:0width$}")));
+    widths.filter(move |it| *it != text).filter_map(|it| it.parse().ok())
 }
