@@ -108,9 +108,9 @@ fn warm_up(scenario: &Scenario, keys: &[Key], params: &Params, seed: u64) -> any
 fn rigs(scenario: &Scenario, keyring: Keyring) -> Vec<Rig> {
     let shares = HashrateScale::of(scenario);
     let ceilings = scenario.highest_shares().into_iter().map(|share| shares.hashrate(share));
-    let spare = Hashrate::from_share(BLOCK_SECONDS as f64);
+    let spare = scenario.has_spare_rig.then(|| Hashrate::from_share(BLOCK_SECONDS as f64));
     let rig = |(number, ceiling)| Rig { owner: keyring.rig(RigId(number)).key(), ceiling };
-    (0..).zip(ceilings.chain([spare])).map(rig).collect()
+    (0..).zip(ceilings.chain(spare)).map(rig).collect()
 }
 
 fn accounts(scenario: &Scenario, keyring: Keyring) -> Vec<(Key, Sats)> {

@@ -64,6 +64,7 @@ impl Scenario {
             self_vote_seconds: file.self_vote_seconds.unwrap_or(chain::SELF_VOTE_SECONDS),
             basalt_limits: file.basalt_limits.unwrap_or(1),
             ends_with_recycle: file.ends_with_recycle.unwrap_or_default(),
+            has_spare_rig: true,
             fee_market: FeeMarket {
                 estimate_spread: file.estimate_spread.unwrap_or_default(),
                 mempool_lag: file.mempool_lag.unwrap_or_default(),

@@ -43,6 +43,10 @@ pub struct Scenario {
     pub basalt_limits: u64,
     /// Whether the events that are left when the first recycle is over are dropped.
     pub ends_with_recycle: bool,
+    /// Whether genesis has the rig that staged forks need. It has 30 times the hashrate, which shortens the time for which nodes
+    /// call a deposit address good.
+    #[serde(skip)]
+    pub has_spare_rig: bool,
     /// What makes fees harder to get right.
     #[serde(flatten)]
     pub fee_market: FeeMarket,

@@ -99,7 +99,7 @@ impl Size {
                 *via = Via::Address;
             }
         }
-        Scenario { name: "demo".into(), federation: self.federation, ..scenario }
+        Scenario { name: "demo".into(), federation: self.federation, has_spare_rig: false, ..scenario }
     }
 }
 

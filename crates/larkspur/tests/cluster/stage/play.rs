@@ -79,6 +79,7 @@ impl Play {
             self_vote_seconds: chain::SELF_VOTE_SECONDS,
             basalt_limits: 1,
             ends_with_recycle: false,
+            has_spare_rig: true,
             fee_market: Default::default(),
             machines: Default::default(),
             reserve: None,
