@@ -90,7 +90,7 @@ The tests that replaced the release's expected failures compare as follows.
 Two stories of recovery failed after this change, and both had rested on the timing of their seed. One made its reorg twelve Basalt blocks after 150 deposits, when only 39 credits were sealed. The other expected a forward in the block after its payment.
 That block came after 0.5 s, while the only node that watched the address was still deriving a new vault. The forward followed 0.6 s later. Each story now waits for its condition, and asserts what it did before.
 
-The second also showed a weakness of the simulation's checker, which we left. `Trial::finish` looks for work before the checker has read what happened during a bare `run_until`, so it can overlook a deposit to a set that it has not seen.
+The second also showed a weakness of the simulation's checker, which is now fixed. `Trial::finish` looked for work before the checker had read what happened during a bare `run_until`, so it could overlook the work at a set that it had not seen. It now asks every host first.
 
 ## What stays open
 

@@ -27,7 +27,8 @@ def power_cuts(run: Evidence) -> list[int]:
         if line["do"] == "restart":
             cold -= set(line["processes"])
         elif line["do"] == "reboot":
+            before = len(cold)
             cold |= {name for name in line["processes"] if name.startswith("device:")}
-            if len(cold) == run.genesis["federation"]["threshold"]:
+            if before < run.genesis["federation"]["threshold"] <= len(cold):
                 cuts.append(line["ms"])
     return cuts

@@ -93,6 +93,19 @@ mod tests {
     }
 
     #[test]
+    fn a_calm_waits_for_the_recycle_of_an_office_that_nobody_had_asked_about() {
+        let mut trial = Trial::new(Topology { epoch_blocks: 100, ..Topology::default() }, 0);
+        trial.finish().unwrap();
+        let office = |trial: &Trial, host| trial.cluster.replica(host).unwrap().chain().office().epoch();
+        while trial.cluster.hosts().any(|host| office(&trial, host) == Epoch::ZERO) {
+            trial.cluster.run_for(Millis(10));
+        }
+
+        trial.finish().unwrap();
+        assert_eq!(trial.checker.stranded_coins(&trial.cluster, Epoch(1), &BTreeMap::new()), 0);
+    }
+
+    #[test]
     fn dust_is_swept_in_a_calm_in_which_no_handover_comes() {
         let mut trial = left_with_dust();
         for host in trial.cluster.producers() {
