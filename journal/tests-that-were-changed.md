@@ -199,3 +199,29 @@ These were checked independently, by reading.
 | `http.rs` (ac607162, 28de3352) | As strict. New routes get their required parameters, and must then say `not_ready`. |
 | The twins in `members.rs` (28de3352) | Stricter. The twin must first be kept out. After the override both copies run, and every old assertion stands. |
 | `scenarios.rs`, `roles.rs` and the replica's forgery (28de3352) | As strict. The first lists one more call exactly, and the second puts a key's two holders on two machines. The third fills the pool to its new limit, and would fail if the pool had room. |
+
+## Two deposit tests restored
+
+**`nor_does_it_leave_out_one_output_…` holds its state for certain again.** The wiped node first reads Basalt with no peers, so it knows the forwarded payment and no watch. It then gets its peers back, behind a proxy that withholds the payment's block.
+The test asks only once the proxy has seen the node try, and demands `not_ready`, as it did at 4e7d5a0f. It keeps the later demand that the full answer is then the same as before the wipe.
+
+**The announcement's test has its ten immediate kills again,** as `…_outlasts_a_kill_that_follows_its_answer`. One difference remains, which the design forces. The release waited for a peer's copy before it answered, so the node could stay dead.
+A node now answers at once and calls the entry provisional, so the node comes back with its disk. The other test covers a node that stays dead once the watch is sealed, and the guide now says when to announce again.
+
+## The judges since 4e7d5a0f
+
+Every edit up to 4cb5b7f1 in `testing/oracle/src`, `testing/sim/src/check`, `testing/checker/promises` and `testing/promises/checks` was checked independently, by reading. The parsers that moved to `reader` were not compared line by line.
+
+| Change | Verdict |
+|---|---|
+| The checker's `cold_devices_wait` | **It could miss a power cut, and is tightened.** It looked for a count of rebooted devices that equals the threshold, so one fault that rebooted more was never judged. A new planted fault shows that. |
+| The promise check's excuse for a reboot | As strict as the rule allows. It applies only if one fault reboots a quorum, and ends at the first operator's word, although eight are needed. Fewer reboots excuse nothing. In that very span `cold_devices_wait` demands that nothing new is final. |
+| The simulation's wait for cold devices | As strict. It replaces the wait for new disks, and a device that stays cold fails the run. The operators' overrides are [judged above](#three-allowances-taken-back). |
+| `knows_payments` and `payments_stay_known` leave out provisional reports | Looser, as the new rule forces. Neither they nor the simulation's `sightings` demand that a payment ever ceases to be provisional. The stories in `deposit_log.rs` do. |
+| A skipped set on a starved machine | Looser. A stalled disk now counts like busy cores. Either only turns a failure into an undecided promise, and never into a pass. |
+| The higher limit of a numbered address | As strict. The oracle works it out by itself, and a plain address has its old limit. No judge holds such a charge to the market fee rate; the custody bench does. |
+| A watch's fee | New. The oracle and the checker take the stated fee, with a floor of a transfer's. Only the promise check works out its price. |
+| Duplicates, in `is_settled`, `search` and `only_signed` | As strict. A payment must still be saved under one of its tries, every nonce must be used up, and each duplicate must be one that its owner signed. |
+| Lapsed flags, every header's `holder`, the newest set's handover, and a halt after a recovery | Stricter. None of these was judged before, or only at an election's last block. |
+| `formats_match_version`, and `every_boundary` without its test of the version | As strict. The first adds the extension's rules. Every genesis is of version 2 or later. |
+| `acts/upgrading.py` (fb8d86b0) | As strict. It still fails unless over half of the 8,000 UTXOs are left to sweep, and unless each node says that it has begun before it is killed. About half of the kills now hit the conversion of the files, and not the rows. The release must still exit with 1 and set no store aside, and must now name the version. |

@@ -18,6 +18,7 @@ use primitives::{Bech32Key, Epoch, Sats, SecretKey};
 use serde_json::{Value, from_value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use vault::Tier;
 use vault::testing::{Keyring, spend};
 
@@ -25,7 +26,7 @@ use crate::deposits::{
     address, alice, memo_to_the_baton, pay, reaches, until_copied, unwatched, with_basalt_paused,
 };
 use crate::http::answer;
-use crate::network::{NODES, Network, RECIPIENT, TIMEOUT, until};
+use crate::network::{NODES, Network, RECIPIENT, TIMEOUT, free_port, until};
 use crate::no_stale_blocks;
 
 const COIN: Sats = Sats(100_000_000);
@@ -104,21 +105,43 @@ async fn nor_does_it_leave_out_one_output_of_a_transaction_because_it_knows_anot
         |all: &Vec<Deposit>| all.len() == 2 && all.iter().all(|it| !it.provisional && it.paid == Some(COIN));
     let before = until("both are sealed", async || node.deposits(txid).await.ok().filter(is_sealed)).await;
 
+    // With an empty disk and no peers it reads Basalt, and knows no watch yet.
+    let read =
+        network.until("producer-3", "it follows Basalt", |it| it.basalt_height.is_some()).await.basalt_height;
     network.kill("producer-3");
     fs::remove_dir_all(network.path("producer-3")).unwrap();
+    let usual = network.read("producer-3.toml");
+    network.configure("producer-3", |config| {
+        (config.p2p.federation, config.p2p.bootstrap) = Default::default();
+        config.p2p.listen.set_port(free_port());
+    });
     network.start("producer-3");
+    network.until("producer-3", "it has read the forward", |it| it.basalt_height >= read).await;
+    network.kill("producer-3");
 
-    // It is asked without a pause, so as to get its very first answer.
-    let unlimited = Client::new(network.operator_url("producer-3"));
-    let first_answer = async {
-        loop {
-            match unlimited.deposits(txid).await {
-                Err(refusal) if refusal.is_transient() => tokio::task::yield_now().await,
-                answer => return answer.unwrap(),
-            }
-        }
+    // It cannot judge the sighting while its Basalt server does not send that block again.
+    let block: String = network.basalt().rpc("getblockhash", json!([before[0].basalt_height])).await.unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (lost, mut losses) = watch::channel(());
+    tokio::spawn(lose_answers_to(block, listener, network.basalt_port, lost));
+    network.write("producer-3.toml", &usual);
+    network.configure("producer-3", |config| {
+        (config.basalt.url, config.basalt.p2p) = (url.into(), Default::default())
+    });
+    network.start("producer-3");
+    tokio::time::timeout(TIMEOUT, losses.changed()).await.unwrap().unwrap();
+
+    let is_verdict = |it: &Result<_, ClientError>| {
+        it.as_ref().err().is_none_or(|it| it.to_string().contains("yet to check"))
     };
-    assert_eq!(facts(tokio::time::timeout(TIMEOUT, first_answer).await.unwrap()), facts(before));
+    let told = until("it answers", async || Some(node.deposits(txid).await).filter(is_verdict)).await;
+    assert_eq!(told.map(|found| found.len()).map_err(|it| it.code()), Err(Some(ErrorCode::NotReady)));
+
+    network.kill("producer-3");
+    network.write("producer-3.toml", &usual);
+    network.start("producer-3");
+    assert_eq!(facts(answer(async || node.deposits(txid).await).await.unwrap()), facts(before));
 }
 
 /// A mined transaction with this many payments that nobody watches, and that cannot pay for a forward.
@@ -522,9 +545,10 @@ async fn a_reclaim_that_leaves_a_payment_behind_says_so_and_fails() {
     assert_eq!(reaches(&node, ripe, DepositState::Reclaimed).await.problem, None);
 }
 
-/// Passes calls on to Basalt, but hangs up in place of the answer to `method`.
-async fn lose_answers_to(method: &'static str, listener: TcpListener, basalt_port: u16) {
+/// Passes calls on to Basalt, but hangs up in place of the answer to one that holds `text`, and says so on `lost`.
+async fn lose_answers_to(text: String, listener: TcpListener, basalt_port: u16, lost: watch::Sender<()>) {
     while let Ok((mut client, _)) = listener.accept().await {
+        let (text, lost) = (text.clone(), lost.clone());
         let mut server = TcpStream::connect(("127.0.0.1", basalt_port)).await.unwrap();
         tokio::spawn(async move {
             let (mut asked, mut answered) = (Vec::new(), Vec::new());
@@ -533,8 +557,8 @@ async fn lose_answers_to(method: &'static str, listener: TcpListener, basalt_por
                 tokio::select! {
                     Ok(1..) = client.read_buf(&mut asked) => server.write_all(&asked[known..]).await.unwrap(),
                     Ok(1..) = server.read_buf(&mut answered) => {
-                        if String::from_utf8_lossy(&asked).contains(method) {
-                            return;
+                        if String::from_utf8_lossy(&asked).contains(&text) {
+                            return lost.send_replace(());
                         }
                         client.write_all(&std::mem::take(&mut answered)).await.unwrap();
                     }
@@ -556,7 +580,12 @@ async fn a_reclaim_whose_answer_is_lost_is_not_called_unsent() {
     until("the node knows that it is ripe", async || node.deposits(ripe).await.ok().filter(is_ripe)).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let proxy = listener.local_addr().unwrap().to_string();
-    tokio::spawn(lose_answers_to("sendrawtransaction", listener, network.basalt_port));
+    tokio::spawn(lose_answers_to(
+        "sendrawtransaction".into(),
+        listener,
+        network.basalt_port,
+        watch::Sender::default(),
+    ));
 
     let reclaim = ["wallet", "reclaim", RECIPIENT, "--fee-rate"];
     let error = network.run(&[&reclaim[..], &["9", "--basalt", &proxy]].concat()).await.unwrap_err();
