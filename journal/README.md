@@ -122,7 +122,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 The threat model's [open risks](../docs/security.md#open-risks) are the ones that remain.
 
 - [bugs](bugs.md): what tests, runs and reading found.
-- [seed-2004753](seed-2004753.md): a handover that no longer fits in a transaction.
+- [seed-2004753](seed-2004753.md): a handover that no longer fitted in a transaction, and listing the skipped sets in parts.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since c5b4744 cost in availability, formats and speed.
 
 ### Reproduced by the reviews of c5b4744

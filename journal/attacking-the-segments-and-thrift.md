@@ -56,6 +56,15 @@ We only read this. The books and the judges give a sequence a meaning only if it
 One hostile device can still burn the higher limit, if it keeps the connector for six blocks. Two small deposits of its own in each forward are enough while little else waits, since a replacement must carry twice as many.
 It pays for those six forwards itself, which we estimate at about as much as it burns.
 
+We later ran that, and found a cheaper way too. Both are closed, and have tests in `fee_limits.rs`.
+
+- **Holding the connector** worked as read. Devices now sign a forward that charges the higher limit for the script only once five have asked for one. The usual way out after two blocks without progress does not apply, because one deposit that cannot pay is enough to stage such a stall.
+  Where the sessions really fail, honest devices step in one after another, and the test of that case kept its timing.
+- **Pinning the connector** needs one forward of eight own deposits, at just under the market. The key path is too small to pay for evicting it within the band. After six blocks the *honest* devices fell back on the script, and charged the large deposit 47,056 sat where the key path takes under 20,000.
+  A coordinator now uses the higher limit for the script only if every forward that it replaces holds that deposit.
+
+We considered having devices refuse a forward that leaves out an older deposit. They would have to agree on what can pay, and a hostile device need not announce its own. So it can still delay a lone deposit, for as long as it pays for a forward in each block.
+
 ## Estimates and failover
 
 We only read these. A running node moves only to a Basalt server that has its newest tip or a longer chain. That tip is kept in memory, so after a restart the node may begin at a server that lags.
