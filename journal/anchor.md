@@ -55,6 +55,10 @@ Three tests still fail at majority thresholds.
   the seal was decided, and must then answer. We considered showing a seating only once eleven hold it, so that any five witnesses include a holder. Eight survivors that all hold it could then show neither committee, for ever. No saved withdrawal is affected.
 - `nor_if_its_whole_machine_is_replaced` is the same for a settlement, and also needs a Basalt reorg six deep.
 
+We made one more attempt at those two. Both rest on the rule that a buried payout makes a replaced machine warm, so we took that rule out and ran them. Neither denial happened any more, but only because no node answered again.
+The three tests in which one to three of the last eight machines are replaced failed for the same reason. A withdrawal reaches the queue only through a node, and an operator who overrides the device knows no more than it does.
+Refusing only the questions about committees would hide a seating without denying it, but the wallet asks those before it reclaims a deposit. So both tests stay.
+
 With 3 and 2 of 4, two roll calls need not meet, and three older tests still show that.
 
 ## The tests that changed

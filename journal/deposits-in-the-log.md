@@ -71,7 +71,7 @@ Four bounds were weaker than the threat model said. We found these by reading an
 
 | What a stranger or a miner can do | Why we left it |
 |---|---|
-| Buy a million addresses for each of five expired epochs, for 0.05 BTC. Nodes then drop everyone's older watches, paid ones too. | Such payments are not forwarded anyway, and a scan finds them. Refusing watches for past epochs would only make the attack take two weeks. |
+| Buy a million addresses for each of five expired epochs, for 0.05 BTC. Nodes then drop everyone's older watches, paid ones too. | Such payments are not forwarded anyway, and a scan finds them. Refusing watches for past epochs would only make the attack take two weeks. A second look confirmed that. A watch buys the time for which its set forwards, and nobody can shorten that. Any bound on the rest can be bought up, since a stranger's million addresses look like an exchange's. Keeping every epoch for another week would add 56 MB to each node for each million addresses a day. |
 | Name many old epochs in false sightings of one account. A new or upgraded node derives each set before it answers for that account. | It works once for each epoch and node. |
 | Reveal large payments at a thousand old heights at once. They fill those 512 places and leave at four a block, so smaller new ones stay provisional for an hour. The payments may be long spent, so one coin can make many. | Forwards and credits do not wait for a sighting, although a feed learns the customer from it. |
 | Fill Basalt blocks with dust to deposit addresses. By the sizes of the rows, each of 23,000 outputs costs every node about 830 bytes. | It costs a whole block's fees. |
