@@ -136,7 +136,7 @@ pub enum Action {
 }
 
 /// Whether a gossip message travels on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Verdict {
     /// Pass it on.
     Accept,
@@ -147,7 +147,7 @@ pub enum Verdict {
 }
 
 /// What a banned peer did. None of these can come from a race, a fork or a skewed clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Misbehaviour {
     /// It sent something that is too long, or is not a message.
     #[error("it sent a malformed message")]

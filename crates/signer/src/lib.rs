@@ -16,7 +16,7 @@
 //! | `testimony`, `rounds`, `recovery` | How a device that has no anchor comes to be trusted again. |
 //! | `permit` | What a device may sign meanwhile. |
 //! | `signer` | The handle. |
-//! | `voting`, `spending`, `requests`, `rejoining`, `released` | The requests that it takes. |
+//! | `voting`, `spending`, `requests`, `rejoining`, `pause`, `released` | The requests that it takes. |
 
 mod frontier;
 mod hot_key;
@@ -24,6 +24,7 @@ mod keys;
 mod marks;
 mod meter;
 mod nonces;
+mod pause;
 mod permit;
 mod pledges;
 mod record;

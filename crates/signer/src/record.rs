@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Seal;
-use primitives::{Digest, GenesisHash, Key};
+use primitives::{Digest, GenesisHash, Key, Millis};
 use store::StoreError;
 
 use crate::frontier::Frontier;
@@ -31,6 +31,8 @@ pub(crate) struct Record {
     pub(crate) marks: Option<Marks>,
     /// The seal that the marks name. If the few nodes that had it lost their stores, nobody could otherwise reach those marks again.
     pub(crate) seal: Option<Seal>,
+    /// The wall time at which its operator's last pause expires.
+    pub(crate) paused_until: Millis,
 }
 
 /// Two records with one identity are two moments of one unbroken history.
@@ -53,6 +55,7 @@ impl Record {
             pledges: Pledges::default(),
             marks: None,
             seal: None,
+            paused_until: Millis::ZERO,
         }
     }
 

@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use chain::{Chain, Office, RequestStatus};
-use primitives::{BasaltHeight, BlockId, Digest, Epoch, Key, Millis, RequestId, SealNumber};
+use primitives::{BasaltHeight, BlockId, Digest, Epoch, Key, Millis, RequestId, SealNumber, StatementId};
 use vault::Federation;
 
 use crate::frontier::Frontier;
@@ -82,6 +82,10 @@ pub(crate) struct State {
     /// Secret, and different at every start.
     pub(crate) entropy: [u8; 32],
     started_at: Millis,
+    /// The wall time. It is zero until the signer is told, so a pause holds from the start.
+    pub(crate) wall: Millis,
+    /// The last statement that this process has voted for. In the record, a later nil vote takes its place.
+    pub(crate) last_backed: Option<StatementId>,
     pub(crate) rounds: Rounds,
     /// Whether eight witnesses have shown, while it was cold, that it has forgotten no pledge.
     pub(crate) lacks_no_pledge: bool,
@@ -107,6 +111,8 @@ impl State {
             vouched: None,
             entropy,
             started_at: now,
+            wall: Millis::ZERO,
+            last_backed: None,
             rounds: Rounds::default(),
             lacks_no_pledge: false,
         }

@@ -30,9 +30,10 @@ impl Signer {
             .map(move |secret| (secret.key(), self.meter.operate(Purpose::Presence, || secret.sign(&digest))))
     }
 
-    /// A member's attestation of `block`.
+    /// A member's attestation of `block`, unless it is [paused](Self::pause).
     pub fn attest(&self, chain: &Chain, member: Key, block: BlockId) -> Option<Attestation> {
-        let (secret, number) = (self.keys.get(member)?, chain.last_seal_number());
+        let (secret, number) =
+            (self.keys.get(member).filter(|_| self.paused_until().is_none())?, chain.last_seal_number());
         Some(self.meter.operate(Purpose::Vote, || Attestation::sign(chain.network(), secret, block, number)))
     }
 

@@ -47,18 +47,20 @@ impl Signer {
 
     /// Signs a vote on the next seal, unless the device has signed anything at or after that point.
     ///
-    /// The vote is nil if the device is not [permitted](Act::Vote) any other.
+    /// The vote is nil if the device is not [permitted](Act::Vote) any other. It is nil too in a [pause](Self::pause), unless the
+    /// device had already voted for that statement. Others may be locked on that, and no roll call would succeed until it was decided.
     pub fn vote(&self, chain: &Chain, round: u32, choice: Choice) -> Option<Vote> {
         self.permits(chain, Act::TakePart).ok()?;
         let device = self.keys.device(chain.federation())?;
-        let is_permitted = self.permits(chain, Act::Vote(next_decision(chain).1, round)).is_ok();
         let (phase, statement) = match &choice {
             Choice::Nil(phase) => (*phase, None),
             Choice::Prevote(id) => (Phase::Prevote, Some(*id)),
             Choice::Precommit(lock) => (Phase::Precommit, Some(lock.candidate.statement.id())),
         };
+        let is_permitted = self.permits(chain, Act::Vote(next_decision(chain).1, round)).is_ok()
+            && (self.paused_until().is_none() || statement.is_some_and(|id| self.has_backed(id)));
         let statement = statement.filter(|_| is_permitted);
-        self.change_votes(chain, |votes| {
+        let vote = self.change_votes(chain, |votes| {
             votes.may_vote(round, phase).then_some(())?;
             let sign = || Vote::sign(chain.network(), device, (votes.number, round, phase), statement);
             let vote = self.meter.operate(Purpose::Vote, sign);
@@ -70,7 +72,19 @@ impl Signer {
                 votes.lock = Some(lock);
             }
             Some(vote)
-        })
+        })?;
+        let state = &mut self.lock().state;
+        state.last_backed = vote.statement.or(state.last_backed);
+        Some(vote)
+    }
+
+    fn has_backed(&self, id: StatementId) -> bool {
+        let state = &self.lock().state;
+        let is_recorded = |votes: &SignState| {
+            votes.votes().any(|vote| vote.statement == Some(id))
+                || votes.lock.as_ref().is_some_and(|lock| lock.candidate.statement.id() == id)
+        };
+        state.last_backed == Some(id) || state.record.votes.as_ref().is_some_and(is_recorded)
     }
 
     /// Releases a lock on a block that Basalt has ruled out, which would otherwise block every seal for ever. Says whether it did.

@@ -41,12 +41,17 @@ pub struct Pledge {
 pub struct Approved {
     spend: Spend,
     pledge: Option<Pledge>,
+    is_payout: bool,
 }
 
 impl Approved {
     /// What a device must be bound to before its signature leaves, if the payout relies on an unsealed block.
     pub fn pledge(&self) -> Option<Pledge> {
         self.pledge
+    }
+
+    pub fn is_payout(&self) -> bool {
+        self.is_payout
     }
 
     pub fn spend(&self) -> &Spend {
@@ -72,9 +77,15 @@ pub fn validate(
     require(proposal.basalt_block == view.books.block(), Refusal::AheadOnBasalt)?;
     let approved = match &proposal.terms {
         Terms::Payout(terms) => validate_payout(view, estimate.ok_or(Refusal::NoEstimate)?, lock, terms)?,
-        Terms::Sweep(terms) => Approved { spend: validate_sweep(view, terms)?, pledge: None },
-        Terms::Forward(terms) => Approved { spend: validate_forward(view, estimate, terms)?, pledge: None },
-        Terms::Joint(terms) => Approved { spend: validate_joint(view, estimate, terms)?, pledge: None },
+        Terms::Sweep(terms) => {
+            Approved { spend: validate_sweep(view, terms)?, pledge: None, is_payout: false }
+        }
+        Terms::Forward(terms) => {
+            Approved { spend: validate_forward(view, estimate, terms)?, pledge: None, is_payout: false }
+        }
+        Terms::Joint(terms) => {
+            Approved { spend: validate_joint(view, estimate, terms)?, pledge: None, is_payout: false }
+        }
     };
     require(approved.spend.txid == proposal.txid, Refusal::DifferentTransaction)?;
     Ok(approved)
@@ -110,7 +121,7 @@ fn validate_payout(
     fees::check(view, estimate, terms.rate, payout.size, terms.fee)?;
     let spend = payout.with_fee(terms.fee)?;
     let pledge = Pledge { block: relies_on, baton: baton.number + 1, from: spend.vault.epoch() };
-    Ok(Approved { spend, pledge: (!is_sealed).then_some(pledge) })
+    Ok(Approved { spend, pledge: (!is_sealed).then_some(pledge), is_payout: true })
 }
 
 /// Once the deadline of the set in office has passed, depth 12 is enough and Basalt decides between histories.

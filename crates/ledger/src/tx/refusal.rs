@@ -64,6 +64,8 @@ pub enum Refusal {
     NoEstimate,
     #[error("this device sees no need for its fee, or for so large a witness")]
     Wasteful,
+    #[error("the signer's operator has paused it")]
+    Paused,
 }
 
 /// What a refusal means for the one who asked.
@@ -88,7 +90,7 @@ impl Refusal {
             FeeTooLow | FeeTooHigh | NoEstimate | Wasteful => Outlook::NotAtThisEstimate,
             NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
             | ImpossibleWitness | UnknownNonces | NothingNew | Delayed(_) | BooksDoNotBalance | Unfunded
-            | NoConnector | OverBudget | DifferentTransaction | Overdue => Outlook::Never,
+            | NoConnector | OverBudget | DifferentTransaction | Overdue | Paused => Outlook::Never,
         }
     }
 }

@@ -5,5 +5,6 @@
 mod bench;
 mod hot_keys;
 mod kills;
+mod pause;
 mod record;
 mod recovery;

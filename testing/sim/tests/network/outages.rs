@@ -1,5 +1,7 @@
 //! Splits and outages cost time, and stop only what they must.
 
+mod pausing;
+
 use chain::{BURIED_DEPTH, RequestStatus, SAVED_DEPTH};
 use primitives::{Epoch, Sats};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
