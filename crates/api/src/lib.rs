@@ -20,6 +20,7 @@ mod federation;
 mod feed;
 mod money;
 mod paging;
+mod pause;
 mod recovery;
 mod rejoining;
 mod requests;
@@ -29,6 +30,7 @@ mod search;
 mod seen;
 mod seen_so_far;
 mod signers;
+mod socket;
 mod status;
 pub mod tls;
 
@@ -56,6 +58,7 @@ pub use money::{
     SafeToForget, VaultAddress, VaultSummary, Waypoint,
 };
 pub use paging::{MAX_PAGE, Page, PageQuery};
+pub use pause::{Pause, SetPause};
 pub use recovery::{AcceptLoss, Advance, Awaits, Recovery};
 pub use rejoining::{ConfirmDisk, Rejoining, Vouch};
 pub use requests::{
@@ -66,6 +69,7 @@ pub use role::{HeldSeat, Role, RoleKind, Version};
 pub use search::{EntriesQuery, Entry, EntryKind, SearchQuery};
 pub use seen::{SEEN_HEADER, Seen};
 pub use signers::{Candidate, Committee, CommitteesQuery, Election, LastAnswer, Layer, Signer, Signers};
+pub use socket::{OPERATOR_SOCKET, SocketPath};
 pub use status::{
     Alarm, Bump, BumpCause, CostlyPayout, Counts, Delay, DelayCause, HistoryQuery, Sample, Status,
     StatusQuery, SyncState,

@@ -1,32 +1,18 @@
-//! The binary that a signer runs. Built alone, it holds a node and no test code.
+//! The binary of a node. Built alone, it holds no test code.
 
 use std::process::ExitCode;
 
 use clap::Parser;
-use larkspurd::Program;
-
-const VERSION: &str = if vault::HAS_TEST_CODE {
-    concat!(
-        env!("CARGO_PKG_VERSION"),
-        " (commit ",
-        env!("LARKSPUR_COMMIT"),
-        "; holds test code: build it alone with `-p larkspurd`)"
-    )
-} else {
-    larkspurd::VERSION
-};
+use larkspurd::Part;
 
 /// Runs a Larkspur node: a device, a producer, or one that only follows.
 #[derive(Parser)]
-#[command(version = VERSION)]
+#[command(version = larkspurd::DAEMON_VERSION)]
 struct Cli {
     #[command(flatten)]
     args: larkspurd::Args,
 }
 
 fn main() -> ExitCode {
-    larkspurd::run(Cli::parse().args, Program::Daemon).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    larkspurd::main(Cli::parse().args, Part::Node)
 }

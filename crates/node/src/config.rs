@@ -43,6 +43,9 @@ pub struct Config {
     pub device_names: BTreeMap<Bech32Key, DeviceName>,
     /// The key files.
     pub keys: Keys,
+    /// The process that holds the signing keys and the rigs in this node's place, if there is one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub signer: Option<Signer>,
     /// The rigs that this node mines with.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rigs: Vec<RigConfig>,
@@ -89,6 +92,16 @@ pub struct Keys {
     // It lets those addresses outlast this disk during a flood; there is no speed to measure. It is off because it needs an account
     // with money. Set it at a node that serves depositors. See journal/customer-numbers.md.
     pub sponsor: Option<PathBuf>,
+}
+
+/// A separate signer. `larkspur-signer` reads the same settings as its node, and alone opens `keys.signing` and `keys.rig_owners`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Signer {
+    /// The Unix socket that the node makes, and the signer dials.
+    pub socket: PathBuf,
+    /// Where the signer keeps its own store, its record, and the socket and the cookie for its operator.
+    pub data_dir: PathBuf,
 }
 
 /// What to do with one of the genesis file's rigs.
@@ -214,6 +227,9 @@ pub enum ConfigProblem {
     /// It holds a secret key, which a later error could quote.
     #[error("line {0} holds a secret key; put that in a key file, and name the file here")]
     SecretKey(usize),
+    /// The node could rewrite its signer's chain.
+    #[error("`signer.data_dir` must differ from `data_dir`")]
+    SharedDataDir,
     /// It asks for faults on a node that is not for tests.
     #[cfg(feature = "faults")]
     #[error("[faults] needs `testing = true`")]
@@ -232,6 +248,19 @@ impl Config {
         toml::to_string_pretty(self)
     }
 
+    /// What is left for a node whose signer is separate: no secret but its identity and its sponsor's key.
+    pub(crate) fn without_keys(&self) -> Self {
+        let keys = Keys { signing: Vec::new(), rig_owners: Vec::new(), ..self.keys.clone() };
+        #[cfg(feature = "faults")]
+        let faults = Faults { compromised: false, withholding: false, ..self.faults.clone() };
+        Self {
+            keys,
+            #[cfg(feature = "faults")]
+            faults,
+            ..self.clone()
+        }
+    }
+
     fn parse(text: &str, directory: &Path) -> Result<Self, ConfigProblem> {
         let mut config: Self = parse_toml(text)?;
         #[cfg(feature = "faults")]
@@ -241,8 +270,12 @@ impl Config {
         config.basalt.resolve(directory);
         let Keys { identity, signing, rig_owners, sponsor } = &mut config.keys;
         let fixed = [&mut config.genesis, &mut config.data_dir, identity];
-        for path in fixed.into_iter().chain(signing).chain(rig_owners).chain(sponsor) {
+        let of_signer = config.signer.iter_mut().flat_map(|it| [&mut it.socket, &mut it.data_dir]);
+        for path in fixed.into_iter().chain(of_signer).chain(signing).chain(rig_owners).chain(sponsor) {
             *path = directory.join(&*path);
+        }
+        if config.signer.as_ref().is_some_and(|it| it.data_dir == config.data_dir) {
+            return Err(ConfigProblem::SharedDataDir);
         }
         #[cfg(feature = "faults")]
         config.faults.machine_memory.iter_mut().for_each(|path| *path = directory.join(&*path));

@@ -10,7 +10,6 @@ use store::StoreError;
 use crate::basalt;
 use crate::disk::DataDirError;
 use crate::keys::KeyFileError;
-use crate::run::DESCRIPTORS_NEEDED;
 
 /// Why a node did not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
@@ -46,11 +45,20 @@ pub enum Error {
     /// A port cannot be bound.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
+    /// A Unix socket cannot be made.
+    #[error("cannot make the socket {path}: {1}", path = .0.display())]
+    Socket(PathBuf, io::Error),
+    /// `larkspur-signer` was given the settings of a node that signs by itself.
+    #[error("the settings have no [signer] section, so the node holds the keys itself; see deploy/node.toml")]
+    NoSigner,
+    /// The node's user could give the signer another genesis or another Basalt server.
+    #[error("another user can change {}, which the signer relies on; let root own it, and nobody else write to it", .0.display())]
+    Untrusted(PathBuf),
     /// Strangers could use up the process's file descriptors.
     #[error(
-        "this process may open only {0} files, and a node needs {DESCRIPTORS_NEEDED}; raise the hard limit (`ulimit -Hn`, or `LimitNOFILE`)"
+        "this process may open only {0} files, and a node needs {1}; raise the hard limit (`ulimit -Hn`, or `LimitNOFILE`)"
     )]
-    TooFewDescriptors(u64),
+    TooFewDescriptors(u64, u64),
     /// Basalt's URL is invalid.
     #[error(transparent)]
     Basalt(#[from] basalt::Error),

@@ -15,7 +15,9 @@ use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::block_metrics::BlockMetrics;
 use crate::clock::Clock;
+use crate::http::Bulletin;
 use crate::role::Roles;
+use crate::split::Gateway;
 use crate::{Identity, basalt};
 
 const MAX_CALLS: u32 = 256;
@@ -24,7 +26,8 @@ const MAX_CALLS: u32 = 256;
 #[derive(Clone)]
 pub(crate) struct Handle {
     pub(crate) genesis: Arc<Genesis>,
-    pub(crate) identity: Identity,
+    /// A separate signer has none of its own.
+    pub(crate) identity: Option<Identity>,
     pub(crate) roles: Arc<Roles>,
     pub(crate) testing: bool,
     pub(crate) calls: QueueLimit,
@@ -35,6 +38,8 @@ pub(crate) struct Handle {
     /// How far the roll calls of the devices have come.
     pub(crate) confirmed: watch::Sender<Confirmations>,
     pub(crate) network: Network,
+    /// Only a node whose signer is separate has one.
+    pub(crate) gateway: Option<Arc<Gateway>>,
     pub(crate) basalt: Arc<basalt::Client>,
     pub(crate) clock: Clock,
     pub(crate) block_metrics: BlockMetrics,
@@ -144,9 +149,14 @@ impl Handle {
         &self.genesis
     }
 
-    /// This node, as its peers know it.
-    pub(crate) fn identity(&self) -> Identity {
-        self.identity
+    /// What the replica with the keys says of itself. `None` if that is a separate signer's, which is silent.
+    pub(crate) async fn bulletin(&self) -> Result<Option<Arc<Bulletin>>, Stopped> {
+        match (&self.gateway, self.clone()) {
+            (Some(gateway), _) => Ok(gateway.bulletin()),
+            (None, node) => {
+                self.call(move |replica, now| Some(Bulletin::of(replica, now, &node).into())).await
+            }
+        }
     }
 
     /// The node's clock.
@@ -156,7 +166,7 @@ impl Handle {
 
     /// What has crossed the peer-to-peer network since the start.
     pub(crate) fn traffic(&self) -> Traffic {
-        self.network.traffic()
+        self.gateway.as_ref().map_or_else(|| self.network.traffic(), |it| it.traffic())
     }
 
     /// The fault controls, on a test node.
@@ -170,7 +180,11 @@ impl Handle {
 impl Controls<'_> {
     /// Puts this partition in the place of any earlier one.
     pub(crate) async fn cut_off(&self, cut: p2p::Cut) -> Result<(), Stopped> {
-        self.0.network.cut_off(cut).await.map_err(|_| Stopped)
+        let Some(gateway) = &self.0.gateway else {
+            return self.0.network.cut_off(cut).await.map_err(|_| Stopped);
+        };
+        gateway.cut_off(cut).await;
+        Ok(())
     }
 
     /// Changes a rig's hashrate, its target or both. False if this node does not run that rig.

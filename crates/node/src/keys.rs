@@ -103,7 +103,8 @@ pub fn peer_address(identity: &SecretKey, socket: SocketAddr) -> PeerAddress {
 fn read_private(path: &Path) -> Result<Zeroizing<String>, KeyFileProblem> {
     let file = File::open(path)?;
     let metadata = file.metadata()?;
-    if metadata.permissions().mode() & 0o077 != 0 {
+    let credentials = std::env::var_os("CREDENTIALS_DIRECTORY").map(PathBuf::from);
+    if is_exposed(path, metadata.permissions().mode(), credentials.as_deref()) {
         return Err(KeyFileProblem::Exposed);
     }
     // A buffer that grew would leave pieces of the file behind.
@@ -112,6 +113,13 @@ fn read_private(path: &Path) -> Result<Zeroizing<String>, KeyFileProblem> {
         return Err(KeyFileProblem::TooLarge);
     }
     Ok(Zeroizing::new(text::decode(&bytes)?.into_owned()))
+}
+
+/// systemd decrypts a service's credentials into a directory in memory. It lets the service in by an ACL, which shows as a group's
+/// right to read.
+fn is_exposed(path: &Path, mode: u32, credentials: Option<&Path>) -> bool {
+    let is_credential = credentials.is_some() && path.parent() == credentials;
+    mode & if is_credential { 0o037 } else { 0o077 } != 0
 }
 
 fn parse(text: &str) -> Result<Vec<SecretKey>, KeyFileProblem> {
@@ -164,6 +172,16 @@ mod tests {
         fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
 
         assert!(matches!(read(&path).unwrap_err().problem, KeyFileProblem::Exposed));
+    }
+
+    #[test]
+    fn only_a_credential_of_this_service_may_have_the_mode_that_systemd_gives_it() {
+        let (ours, key) =
+            (Path::new("/run/credentials/a.service"), Path::new("/run/credentials/a.service/signing.key"));
+
+        assert!(!is_exposed(key, 0o440, Some(ours)) && !is_exposed(key, 0o400, None));
+        assert!(is_exposed(key, 0o444, Some(ours)) && is_exposed(key, 0o460, Some(ours)));
+        assert!(is_exposed(key, 0o440, None) && is_exposed(key, 0o440, ours.parent()));
     }
 
     #[test]

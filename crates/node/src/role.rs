@@ -2,15 +2,15 @@
 //!
 //! All of this is for operators. Nothing that signs or votes reads it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use api::{HeldSeat, Role, RoleKind, Signers, Version};
 use primitives::{Bech32Key, Key, Weight};
-use replica::Replica;
+use replica::{PeerId, Replica};
 use vault::SignerSet;
 
 use crate::config::DeviceName;
-use crate::{Config, Identity, disk};
+use crate::{Config, disk};
 
 /// The version of this build.
 pub(crate) fn version(commit: &str) -> Version {
@@ -25,22 +25,22 @@ pub(crate) fn version(commit: &str) -> Version {
 /// Which build this node is, and what the operator's settings say about who is who.
 pub(crate) struct Roles {
     pub(crate) version: Version,
-    /// Whether the node lists itself in `p2p.federation`, and so is meant to be a device.
-    is_federation_host: bool,
+    /// A node that lists itself in `p2p.federation` is meant to be a device.
+    hosts: BTreeSet<PeerId>,
     device_names: BTreeMap<Bech32Key, DeviceName>,
 }
 
 impl Roles {
-    pub(crate) fn new(config: &Config, identity: Identity, version: Version) -> Self {
-        let is_federation_host = config.p2p.federation.iter().any(|host| host.identity == identity);
-        Self { version, is_federation_host, device_names: config.device_names.clone() }
+    pub(crate) fn new(config: &Config, version: Version) -> Self {
+        let hosts = config.p2p.federation.iter().map(|host| host.identity.into()).collect();
+        Self { version, hosts, device_names: config.device_names.clone() }
     }
 
     pub(crate) fn of(&self, replica: &Replica) -> Role {
         let (kind, seats) = self.seated(replica).unwrap_or_else(|| (self.without_seat(replica), Vec::new()));
         let is_device = matches!(kind, RoleKind::Device | RoleKind::IncomingDevice | RoleKind::RetiredDevice);
         let is_producers = |&key: &Key| replica.chain().candidacy(key).is_some();
-        let missing_seat = if self.is_federation_host && !is_device {
+        let missing_seat = if self.hosts.contains(&replica.id()) && !is_device {
             Some("this node is listed in `p2p.federation`, but `keys.signing` holds no device's key".into())
         } else if kind == RoleKind::Device && replica.keys().iter().any(is_producers) {
             Some("`keys.signing` holds both a device's key and a producer's, which a device never attests with; run them on separate nodes".into())

@@ -87,6 +87,17 @@ impl NetworkThread {
 }
 
 impl Network {
+    /// A handle with no network behind it. Its commands come out of the receiver, and it counts no traffic.
+    pub fn piped() -> (Self, mpsc::Receiver<Vec<Command>>) {
+        let (commands, commanded) = mpsc::channel(MAX_BATCHES);
+        (Self { commands, counters: Arc::default() }, commanded)
+    }
+
+    /// Like [`command`](Self::command), from a task.
+    pub async fn send(&self, batch: Vec<Command>) -> Result<(), NetworkStopped> {
+        if batch.is_empty() { Ok(()) } else { self.commands.send(batch).await.map_err(|_| NetworkStopped) }
+    }
+
     /// Sends commands from the replica's thread. It blocks only if the network's own thread is behind, and never waits
     /// for a peer.
     pub fn command(&self, batch: Vec<Command>) -> Result<(), NetworkStopped> {

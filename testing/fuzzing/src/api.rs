@@ -138,6 +138,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
             rig_owners: vec![key],
             sponsor: None,
         },
+        signer: None,
         rigs: genesis.advertised.contains(&secret.key()).then_some(rig).into_iter().collect(),
         elections: Default::default(),
         p2p,

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use reqwest::header::{AUTHORIZATION, HeaderValue};
@@ -10,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::error::{ClientError, Result, invalid_response};
 use crate::seen_so_far::SeenSoFar;
-use crate::{BehindQuery, SEEN_HEADER};
+use crate::{BehindQuery, OPERATOR_SOCKET, SEEN_HEADER, SocketPath};
 
 /// The file in a node's data directory that holds its operator's credential. Each start of the node replaces it.
 pub const COOKIE_FILE: &str = "cookie";
@@ -31,6 +32,8 @@ pub struct Client {
     pub(super) behind: BehindQuery,
     /// The operator's credential, as it is sent.
     authorization: Option<HeaderValue>,
+    /// The separate signer to which `http` sends every call.
+    socket: Option<Arc<SocketPath>>,
 }
 
 impl Client {
@@ -43,6 +46,7 @@ impl Client {
             timeout: DEFAULT_TIMEOUT,
             seen: None,
             authorization: None,
+            socket: None,
             behind: BehindQuery::default(),
         }
     }
@@ -83,18 +87,26 @@ impl Client {
 
     /// The same client, talking to another node. It does not take this node's cookie there.
     pub fn at(&self, url: &str) -> Self {
-        Self { url: base_url(url), authorization: None, ..self.clone() }
+        let http = if self.socket.is_some() { Self::new(url).http } else { self.http.clone() };
+        Self { http, url: base_url(url), authorization: None, socket: None, ..self.clone() }
     }
 
     /// The same client, with the cookie from the node's data directory. It is good until the node restarts, and
-    /// of use only at the operator's port.
+    /// of use only at the operator's port. Given a separate signer's data directory, it talks to that signer instead.
     pub fn as_operator(&self, data_dir: &Path) -> std::io::Result<Self> {
         let cookie = std::fs::read_to_string(data_dir.join(COOKIE_FILE))?;
         let mut authorization =
             HeaderValue::try_from(format!("Bearer {}", cookie.trim())).map_err(std::io::Error::other)?;
         // This keeps it out of `Debug` output.
         authorization.set_sensitive(true);
-        Ok(Self { authorization: Some(authorization), ..self.clone() })
+        let (client, socket) =
+            (Self { authorization: Some(authorization), ..self.clone() }, data_dir.join(OPERATOR_SOCKET));
+        if !socket.try_exists()? {
+            return Ok(client);
+        }
+        let socket = SocketPath::new(&socket)?;
+        let http = builder().unix_socket(socket.as_ref()).build().map_err(std::io::Error::other)?;
+        Ok(Self { http, url: base_url("localhost"), socket: Some(socket.into()), ..client })
     }
 
     /// The same client, giving up on each call after `timeout` rather than ten seconds.

@@ -54,6 +54,16 @@ impl Client {
         self.json(self.post("operator/rejoining").json(&vouch)).await
     }
 
+    /// Whether the signer is paused. It must be asked [`as_operator`](Self::as_operator).
+    pub async fn pause(&self) -> Result<crate::Pause> {
+        self.json(self.get("operator/pause")).await
+    }
+
+    /// Begins, renews or ends the signer's pause. It must be done [`as_operator`](Self::as_operator).
+    pub async fn set_pause(&self, paused: bool) -> Result<crate::Pause> {
+        self.json(self.post("operator/pause").json(&crate::SetPause { paused })).await
+    }
+
     /// Injects a fault into a node that was started with `testing = true`. It must be done [`as_operator`](Self::as_operator).
     #[cfg(feature = "faults")]
     pub async fn inject(&self, fault: &crate::Fault) -> Result<()> {

@@ -77,6 +77,9 @@ pub(super) struct Size {
     /// Each nonce and each signature by a device's key takes this many milliseconds of chain time.
     #[arg(long, value_name = "MS", default_value_t = 0)]
     device_operation_ms: u32,
+    /// Each node has its keys in a signer process of its own.
+    #[arg(long)]
+    separate_signers: bool,
     /// Deals the nodes over this many regions.
     #[arg(long, value_name = "COUNT", requires = "round_trip_ms")]
     regions: Option<NonZeroUsize>,
@@ -188,6 +191,7 @@ impl Size {
         generated.scenario.machines = Machines {
             disk_sync_ms: self.disk_sync_ms,
             device_operation_ms: self.device_operation_ms,
+            separate_signers: self.separate_signers,
             regions: regions.or(generated.scenario.machines.regions),
         };
         generated.scenario.validate().context("these settings make no scenario")?;

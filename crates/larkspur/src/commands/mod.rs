@@ -21,6 +21,7 @@ mod recover;
 mod scenario;
 #[cfg(feature = "lab")]
 mod serving;
+mod signer;
 #[cfg(feature = "lab")]
 mod sim;
 #[cfg(feature = "lab")]
@@ -55,6 +56,9 @@ pub(crate) enum Command {
     /// Run a node that can have fault controls, for a test. A signer runs `larkspurd` instead.
     #[cfg(feature = "lab")]
     Node(larkspurd::Args),
+    /// Run such a node's separate signer. An operator runs `larkspur-signer` instead.
+    #[cfg(feature = "lab")]
+    NodeSigner(larkspurd::Args),
     /// Run Basalt, the simulated Bitcoin.
     #[cfg(feature = "lab")]
     Basalt(basalt::Args),
@@ -72,6 +76,8 @@ pub(crate) enum Command {
     Genesis(genesis::Args),
     /// Propose, inspect and approve the replacement of a device.
     Device(device::Args),
+    /// As an operator: pause your signer, or let it sign again.
+    Signer(signer::Args),
     /// Recompute the committees, the payments and the reserve from the two chains.
     Audit(audit::Args),
     /// As a node's operator: see what a deep Basalt reorg has cost, and let the node sign again.
@@ -96,7 +102,11 @@ impl Command {
             #[cfg(feature = "lab")]
             Self::Spread(args) => spread::run(args),
             #[cfg(feature = "lab")]
-            Self::Node(args) => larkspurd::run(args, larkspurd::Program::TestNode),
+            Self::Node(args) => larkspurd::run(args, larkspurd::Program::TestNode, larkspurd::Part::Node),
+            #[cfg(feature = "lab")]
+            Self::NodeSigner(args) => {
+                larkspurd::run(args, larkspurd::Program::TestNode, larkspurd::Part::Signer)
+            }
             #[cfg(feature = "lab")]
             Self::Basalt(args) => basalt::run(args),
             #[cfg(feature = "lab")]
@@ -107,6 +117,7 @@ impl Command {
             #[cfg(feature = "lab")]
             Self::Genesis(args) => genesis::run(args),
             Self::Device(args) => device::run(args),
+            Self::Signer(args) => signer::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Recover(args) => recover::run(args),
             Self::Completions(args) => {

@@ -2,6 +2,7 @@
 //! other modules authenticate and limit clients.
 
 mod app;
+mod bulletin;
 mod charges;
 mod cookie;
 mod cors;
@@ -20,6 +21,7 @@ mod queue_feed;
 mod routes;
 mod signatures;
 mod snapshots;
+mod socket;
 mod sponsor;
 mod stream_position;
 mod stream_writer;
@@ -35,9 +37,10 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use primitives::{Sats, SecretKey};
 use store::SharedStore;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, UnixListener};
 
 use self::app::{App, Port, Shared};
+pub(crate) use self::bulletin::Bulletin;
 pub(crate) use self::cookie::Cookie;
 pub use self::index::Index;
 use self::limits::ClientRateLimits;
@@ -102,7 +105,7 @@ pub(crate) async fn serve(
         cookie,
     )
     .layer(middleware::from_fn_with_state(operator_hosts.into(), host::require));
-    tokio::join!(
+    _ = tokio::join!(
         listeners.public_threads.run(async move {
             let limiter = ConnectionLimiter::new(limits::limits(testing));
             listener::accept(TcpListener::from_std(listeners.public)?, public, limiter).await;
@@ -116,8 +119,30 @@ pub(crate) async fn serve(
     );
 }
 
+/// Serves a separate signer's operator until it is dropped.
+pub(crate) async fn serve_signer(listener: UnixListener, node: Handle, cookie: Cookie) {
+    let app = App::new(Shared {
+        port: Port::Operator,
+        streams: None,
+        owners: Arc::default(),
+        checker: Checker::new(node.genesis().hash(), 1),
+        rates: Arc::new(ClientRateLimits::new(None)),
+        index: None,
+        sponsor: None,
+        snapshots: Arc::new(snapshots::Snapshots::new(&node)),
+        monitor: Arc::new(Monitor::new(node.genesis())),
+        genesis_json: Arc::default(),
+        node,
+    });
+    socket::accept(listener, router(app, cookie)).await;
+}
+
 fn router(app: App, cookie: Cookie) -> Router {
     let routes = routes::all(app.port, app.node.testing);
+    let routes = match app.node.gateway {
+        Some(_) => routes.route_layer(middleware::from_fn(socket::refer_to_signer)),
+        None => routes,
+    };
     let routes = routes.route_layer(middleware::from_fn_with_state(cookie, cookie::require));
     routes.layer(middleware::from_fn_with_state(app.clone(), around_route)).with_state(app)
 }

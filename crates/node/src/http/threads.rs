@@ -11,8 +11,12 @@ impl Threads {
     /// One for each core. A node that `signs` has only one, so that no flood can take the cores that its signing needs.
     pub(crate) fn new(signs: bool) -> io::Result<Self> {
         let count = if signs { 1 } else { thread::available_parallelism().map_or(1, NonZero::get) };
+        Self::named("api", count)
+    }
+
+    pub(crate) fn named(name: &str, count: usize) -> io::Result<Self> {
         Ok(Self(Some(
-            Builder::new_multi_thread().worker_threads(count).thread_name("api").enable_all().build()?,
+            Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build()?,
         )))
     }
 
@@ -20,11 +24,12 @@ impl Threads {
         self.0.as_ref().map_or(0, |runtime| runtime.metrics().num_workers())
     }
 
-    /// Returns when `task` has ended, or has panicked.
-    pub(super) async fn run(self, task: impl Future<Output: Send> + Send + 'static) {
-        if let Some(runtime) = &self.0 {
-            _ = runtime.spawn(task).await;
-        }
+    /// Returns when `task` has ended, or with `None` if it has panicked.
+    pub(crate) async fn run<T: Send + 'static>(
+        self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        self.0.as_ref()?.spawn(task).await.ok()
     }
 }
 

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use chain::{CheckedRequest, Place, Request, RequestError, Submitted};
-use primitives::{Millis, Now};
+use chain::{Action, CheckedRequest, Place, Request, RequestError, Submitted};
+use primitives::{Key, Millis, Now};
 
 use super::unsent::Unsent;
 use crate::context::Context;
@@ -29,6 +29,10 @@ pub(crate) struct RequestRelay {
     rebroadcast_at: Millis,
     /// Counts rebroadcasts, to take the peers and the parts of a large mempool in turn.
     round: usize,
+    /// The keys that the rigs of this node's separate signer mine for.
+    pub(crate) signers_targets: Vec<Key>,
+    /// An advertisement that a listed peer has just sent by itself, as a signer's node passes on one that is free.
+    lone: Option<Request>,
 }
 
 impl RequestRelay {
@@ -52,8 +56,11 @@ impl RequestRelay {
             Err(error) => error,
         };
         // An advertisement that cannot pay, or finds the mempool full, can still go in its producer's own block.
-        let mut targets = rigs.iter().map(|rig| rig.target);
+        let mut targets = rigs.iter().map(|rig| rig.target).chain(self.signers_targets.iter().copied());
         let producer = targets.find(|&target| request.advertises(target)).ok_or(error)?;
+        if rigs.is_empty() {
+            cx.outbox.send(cx.peers.keys().copied(), &Direct::Requests(vec![request.clone()]));
+        }
         cx.chain.submit_for_own_block(producer, request).map(|()| Submitted::New)
     }
 
@@ -82,11 +89,22 @@ impl RequestRelay {
         requests: Vec<Request>,
         now: Now,
     ) -> Result<(), Misbehaviour> {
+        if let [lone] = requests.as_slice()
+            && matches!(lone.action, Action::Advertise { .. })
+            && cx.peers.get(&from).is_some_and(|peer| peer.is_listed)
+        {
+            self.lone = Some(lone.clone());
+        }
         self.unsent.extend(accept_to_mempool(cx, from, requests, now)?.0);
         Ok(())
     }
 
     pub(crate) fn step(&mut self, cx: &mut Context, rigs: &[Rig], now: Now) {
+        if let Some(request) = self.lone.take()
+            && let Some(rig) = rigs.iter().find(|rig| request.advertises(rig.target))
+        {
+            _ = cx.chain.submit_for_own_block(rig.target, request);
+        }
         if now.steady >= self.rebroadcast_at {
             self.rebroadcast_at = now.steady + REQUEST_REBROADCAST_INTERVAL;
             advertise(cx, rigs);

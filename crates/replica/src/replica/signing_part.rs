@@ -1,6 +1,6 @@
 //! What an operator does to a replica's signer, and what a replica is told when its node has two processes.
 
-use primitives::{Millis, Now};
+use primitives::{Key, Millis, Now};
 
 use super::Replica;
 use crate::PeerId;
@@ -32,7 +32,9 @@ impl Replica {
     }
 
     /// Says that its only peer will be its own node's signer. It is then ready whenever it is level with that, and that is ready.
-    pub fn follow_signer(&mut self) {
+    /// The signer's rigs mine for `targets`.
+    pub fn follow_signer(&mut self, targets: Vec<Key>) {
+        self.relay.requests.signers_targets = targets;
         self.tracker.follow_signer();
     }
 }

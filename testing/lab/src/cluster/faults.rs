@@ -1,11 +1,41 @@
 //! What can be done to a cluster. Doing what is already done, such as killing the dead, changes nothing.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use vault::{SignerSet, Tier};
 
+use super::service::Service;
 use super::{Cluster, Condition, NodeId, ProcessId, Snapshot};
 
+/// One of the two processes of a node whose signer is separate.
+#[derive(Clone, Copy, Debug)]
+pub enum Half {
+    /// The one that faces the network.
+    Node,
+    /// The one with the keys.
+    Signer,
+}
+
 impl Cluster {
+    /// SIGKILL for one of the two. [`restart`](Self::restart) undoes it.
+    pub fn kill_half(&mut self, node: NodeId, half: Half) -> anyhow::Result<()> {
+        self.hit_half(node, half, Service::kill)
+    }
+
+    /// SIGSTOP for one of the two. [`resume`](Self::resume) undoes it.
+    pub fn pause_half(&mut self, node: NodeId, half: Half) -> anyhow::Result<()> {
+        Ok(self.hit_half(node, half, Service::pause)??)
+    }
+
+    fn hit_half<T>(&mut self, node: NodeId, half: Half, hit: fn(&mut Service) -> T) -> anyhow::Result<T> {
+        let service = self.service(node.into())?;
+        match half {
+            Half::Node => Ok(service.without_signer(hit)),
+            Half::Signer => {
+                service.signer().map(hit).with_context(|| format!("{node} has no separate signer"))
+            }
+        }
+    }
+
     /// SIGKILL. The process is gone when this returns.
     pub fn kill(&mut self, process: impl Into<ProcessId>) -> anyhow::Result<()> {
         self.service(process.into())?.kill();

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use api::Fault;
 use chain::RigId;
-use node::config::{Api, Basalt, DeviceName, Elections, Faults, Keys, Operator, P2p, RigConfig};
+use node::config::{Api, Basalt, DeviceName, Elections, Faults, Keys, Operator, P2p, RigConfig, Signer};
 use node::{Config, Identity, PeerAddress};
 use primitives::{Bech32Key, GenesisHash, Key, SecretKey};
 use tokio::sync::watch;
@@ -20,7 +20,7 @@ use tokio::task::JoinHandle;
 
 use super::founding::HashrateScale;
 use super::layout::Site;
-use super::service::{DATA_DIR, Service};
+use super::service::{DATA_DIR, FRONT_DIR, Service};
 use super::{Keyring, NodeId};
 
 pub(super) const GENESIS_FILE: &str = "genesis.json";
@@ -47,6 +47,7 @@ pub(super) struct Wiring {
     /// Whether it has fault controls.
     pub(super) testing: bool,
     pub(super) faults: Faults,
+    pub(super) has_separate_signer: bool,
 }
 
 /// A node as the lab runs it.
@@ -97,9 +98,13 @@ impl ManagedNode {
             rig_owners: key_file("rigs.key", owners)?,
             sponsor: None,
         };
+        let signer = wiring
+            .has_separate_signer
+            .then(|| Signer { socket: "signer.sock".into(), data_dir: DATA_DIR.into() });
         let config = Config {
             genesis: PathBuf::from("..").join(GENESIS_FILE),
-            data_dir: DATA_DIR.into(),
+            data_dir: if signer.is_some() { FRONT_DIR } else { DATA_DIR }.into(),
+            signer,
             testing: wiring.testing,
             refuse_coordinators: Vec::new(),
             device_names: wiring.device_names,
@@ -154,7 +159,7 @@ impl ManagedNode {
         let operator_port = client.at(&operator.to_string());
         let ((wanted, news), (told, applied)) = (watch::channel(config.clone()), watch::channel(config));
         let telling =
-            keep_telling(operator_port.clone().with_timeout(NEVER), service.dir.join(DATA_DIR), news, told);
+            keep_telling(operator_port.clone().with_timeout(NEVER), service.dir.clone(), news, told);
         let messenger = service.is_here().then(|| tokio::spawn(telling));
         Ok(Self {
             id,
@@ -251,7 +256,7 @@ pub(super) fn bootstrap(
 
 async fn keep_telling(
     client: api::Client,
-    data_dir: PathBuf,
+    dir: PathBuf,
     mut wanted: watch::Receiver<Config>,
     applied: watch::Sender<Config>,
 ) {
@@ -262,7 +267,7 @@ async fn keep_telling(
         let known = if unsure { Vec::new() } else { as_faults(&applied.borrow()) };
         unsure = false;
         for fault in as_faults(&config).iter().filter(|fault| !known.contains(fault)) {
-            if inject(&client, &data_dir, fault).await.is_err() {
+            if inject(&client, &dir, &config, fault).await.is_err() {
                 unsure = true;
                 break;
             }
@@ -276,8 +281,17 @@ async fn keep_telling(
 }
 
 /// The cookie is read for each call, since the node may have restarted.
-async fn inject(client: &api::Client, data_dir: &Path, fault: &Fault) -> anyhow::Result<()> {
-    Ok(client.as_operator(data_dir)?.inject(fault).await?)
+async fn inject(client: &api::Client, dir: &Path, config: &Config, fault: &Fault) -> anyhow::Result<()> {
+    let (node, signer) = (&config.data_dir, config.signer.as_ref().map(|it| &it.data_dir));
+    let targets = match fault {
+        Fault::Partition { .. } | Fault::SilentCut { .. } => [Some(node), None],
+        Fault::SkewClock { .. } => [Some(node), signer],
+        _ => [signer.or(Some(node)), None],
+    };
+    for data_dir in targets.into_iter().flatten() {
+        client.as_operator(&dir.join(data_dir))?.inject(fault).await?;
+    }
+    Ok(())
 }
 
 fn as_faults(config: &Config) -> Vec<Fault> {

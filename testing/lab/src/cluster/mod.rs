@@ -19,6 +19,7 @@ mod running;
 mod service;
 mod start;
 
+pub use faults::Half;
 pub use ids::{NodeId, ProcessId};
 pub use keyring::Keyring;
 pub use layout::Layout;

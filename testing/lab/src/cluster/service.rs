@@ -13,6 +13,8 @@ use super::process::{Group, Process};
 
 pub(super) const CONFIG_FILE: &str = "config.toml";
 pub(super) const DATA_DIR: &str = "data";
+/// The data directory of a node whose signer is separate. It lies inside the signer's, so that a fault of the disk hits both.
+pub(super) const FRONT_DIR: &str = "data/node";
 const LOG_FILE: &str = "log";
 const SNAPSHOTS_DIR: &str = "snapshots";
 
@@ -48,6 +50,8 @@ pub(super) struct Service {
     process: Option<Process>,
     earlier_lives: Usage,
     this_life: Usage,
+    /// A node's separate signer, which shares its directory and its fate.
+    signer: Option<Box<Self>>,
     /// Last, so that the process is reaped before its group goes.
     group: Arc<Group>,
 }
@@ -71,11 +75,43 @@ impl Service {
         command.args(program.subcommand).arg("--config").arg(dir.join(CONFIG_FILE)).env("NO_COLOR", "1");
         let (earlier_lives, this_life) = Default::default();
         let log = dir.join(LOG_FILE);
-        Self { dir, log, program, command, elsewhere: None, process: None, earlier_lives, this_life, group }
+        Self {
+            dir,
+            log,
+            program,
+            command,
+            elsewhere: None,
+            process: None,
+            earlier_lives,
+            this_life,
+            signer: None,
+            group,
+        }
     }
 
     pub(super) fn with_log(self, log: PathBuf) -> Self {
         Self { log, ..self }
+    }
+
+    pub(super) fn with_signer(self, program: Option<Program>) -> Self {
+        let signer = program.filter(|_| self.is_here()).map(|program| {
+            let signer = Self::describe(self.group.clone(), program, self.dir.clone());
+            signer.with_log(self.log.with_extension("signer")).into()
+        });
+        Self { signer, ..self }
+    }
+
+    /// The signer alone, if there is one.
+    pub(super) fn signer(&mut self) -> Option<&mut Self> {
+        self.signer.as_deref_mut()
+    }
+
+    /// Does something to the node, and leaves its signer alone.
+    pub(super) fn without_signer<T>(&mut self, act: impl FnOnce(&mut Self) -> T) -> T {
+        let signer = self.signer.take();
+        let outcome = act(self);
+        self.signer = signer;
+        outcome
     }
 
     pub(super) fn is_here(&self) -> bool {
@@ -84,7 +120,8 @@ impl Service {
 
     /// The same program, in the directory `name` beside this one's.
     pub(super) fn sibling(&self, name: &str) -> io::Result<Self> {
-        Self::new(self.group.clone(), self.program.clone(), self.dir.with_file_name(name))
+        let sibling = Self::new(self.group.clone(), self.program.clone(), self.dir.with_file_name(name))?;
+        Ok(sibling.with_signer(self.signer.as_ref().map(|it| it.program.clone())))
     }
 
     /// Replaces the settings in one step, since a process that is starting may be about to read them.
@@ -113,10 +150,11 @@ impl Service {
         if self.is_here() && self.process.is_none() {
             self.process = Some(self.group.spawn(&mut self.command, &self.log)?);
         }
-        Ok(())
+        self.signer().map_or(Ok(()), Self::start)
     }
 
     pub(super) fn kill(&mut self) {
+        self.signer().into_iter().for_each(Self::kill);
         self.measure();
         self.process = None;
         self.elsewhere = self.elsewhere.and(Some(Condition::Dead));
@@ -125,11 +163,13 @@ impl Service {
 
     pub(super) fn pause(&mut self) -> io::Result<()> {
         self.elsewhere_goes(Condition::Running, Condition::Paused);
+        self.signer().map_or(Ok(()), Self::pause)?;
         self.process.as_mut().map_or(Ok(()), Process::pause)
     }
 
     pub(super) fn resume(&mut self) -> io::Result<()> {
         self.elsewhere_goes(Condition::Paused, Condition::Running);
+        self.signer().map_or(Ok(()), Self::resume)?;
         self.process.as_mut().map_or(Ok(()), Process::resume)
     }
 
@@ -141,6 +181,10 @@ impl Service {
 
     /// If the process has ended by itself: how, and the last thing it said. It is reported once.
     pub(super) fn crash(&mut self) -> Option<(ExitStatus, String)> {
+        if let Some(crash) = self.signer().and_then(Self::crash) {
+            self.kill();
+            return Some(crash);
+        }
         let status = self.process.as_mut()?.exit_status()?;
         self.kill();
         let log = fs::read_to_string(&self.log).unwrap_or_default();
@@ -150,22 +194,23 @@ impl Service {
     }
 
     pub(super) fn measure(&mut self) {
+        self.signer().into_iter().for_each(Self::measure);
         if let Some(usage) = self.process.as_ref().and_then(|process| Usage::of(process.id())) {
             self.this_life = usage;
         }
     }
 
     pub(super) fn usage(&self) -> Usage {
-        self.earlier_lives.then(self.this_life)
+        self.signer.iter().map(|it| it.usage()).fold(self.earlier_lives.then(self.this_life), together)
     }
 
     pub(super) fn usage_since_start(&mut self) -> Usage {
         self.measure();
-        self.this_life
+        self.signer.iter().map(|it| it.this_life).fold(self.this_life, together)
     }
 
     pub(super) fn wakes(&self) -> u64 {
-        self.process.as_ref().map_or(0, Process::wakes)
+        self.process.as_ref().map_or(0, Process::wakes) + self.signer.as_deref().map_or(0, Self::wakes)
     }
 
     /// Copies the disk as a crash at this instant would leave it. The process stands still meanwhile.
@@ -207,6 +252,7 @@ impl Service {
 
     /// A limit on the size of files is the full disk that needs no privileges. The log keeps room for last words.
     pub(super) fn fill_disk(&mut self) -> io::Result<()> {
+        self.signer().map_or(Ok(()), Self::fill_disk)?;
         let limit = fs::metadata(&self.log)?.len() + 8_192;
         self.process.as_mut().map_or(Ok(()), |process| process.limit_files(limit))
     }
@@ -219,6 +265,10 @@ impl Service {
     fn snapshot_dir(&self, name: Snapshot) -> PathBuf {
         self.dir.join(SNAPSHOTS_DIR).join(name.0.to_string())
     }
+}
+
+fn together(one: Usage, other: Usage) -> Usage {
+    Usage { peak_kib: one.peak_kib + other.peak_kib, cpu: one.cpu + other.cpu }
 }
 
 fn remove_dir(dir: &Path) -> io::Result<()> {
@@ -236,7 +286,7 @@ pub(super) fn copy_dir(from: &Path, to: &Path) -> io::Result<()> {
         let target = to.join(entry.file_name());
         if entry.file_type()?.is_dir() {
             copy_dir(&entry.path(), &target)?;
-        } else {
+        } else if entry.file_name() != api::OPERATOR_SOCKET {
             fs::copy(entry.path(), target)?;
         }
     }

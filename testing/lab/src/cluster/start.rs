@@ -50,7 +50,12 @@ impl Cluster {
         let mut cluster = Self::found(scenario, options, None, past).await?;
         let founders = cluster.nodes.iter_mut().take(scenario.federation.n + options.nodes);
         for ManagedNode { id, client, operator_port, service, .. } in founders {
-            wait_until_up(&id.to_string(), service, async || client.status().await.is_ok()).await?;
+            // A node has a role once its signer has spoken.
+            let is_up = async || match scenario.machines.separate_signers {
+                true => operator_port.status().await.is_ok_and(|it| it.role.is_some()),
+                false => client.status().await.is_ok(),
+            };
+            wait_until_up(&id.to_string(), service, is_up).await?;
             // No device has signed anything beyond the seals of that past, but none can know that.
             if past.is_some() && matches!(id, NodeId::Device(_)) {
                 let vouch =
@@ -99,10 +104,8 @@ impl Cluster {
                 return Ok(Service::elsewhere(group.clone(), dir.join(name)));
             }
             let service = Service::new(group.clone(), program, dir.join(name))?;
-            Ok(match layout {
-                Some(layout) => service.with_log(layout.logs.join(name).with_extension("log")),
-                None => service,
-            })
+            let Some(layout) = layout else { return Ok(service) };
+            Ok(service.with_log(layout.logs.join(name).with_extension("log")))
         };
         let mut ports = Ports::default();
 
@@ -128,7 +131,8 @@ impl Cluster {
         for (id, at, wiring) in wire(scenario, options, &sites, keyring, &source, testing, &faults) {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
-            let service = service(program.clone(), &managed::dir_name(id), at)?;
+            let service =
+                service(program.clone(), &managed::dir_name(id), at)?.with_signer(signer(scenario, &program));
             past.map(|past| past.give_to_node(&service)).transpose()?;
             nodes.push(ManagedNode::new(id, service, wiring, keyring, (&keys, shares))?);
         }
@@ -175,6 +179,14 @@ fn node_program(options: &Options, for_peers: SocketAddr) -> (Program, bool, Opt
             (Program { binary: binary.clone(), subcommand: None }, false, Some(for_peers))
         }
     }
+}
+
+/// What runs the separate signer of such a node, if it has one.
+fn signer(scenario: &Scenario, node: &Program) -> Option<Program> {
+    scenario.machines.separate_signers.then(|| match node.subcommand {
+        Some(_) => subcommand(&node.binary, "node-signer"),
+        None => Program { binary: node.binary.with_file_name("larkspur-signer"), subcommand: None },
+    })
 }
 
 fn subcommand(binary: &Path, name: &'static str) -> Program {
@@ -315,6 +327,7 @@ fn wire(
                 basalt,
                 elections,
                 testing,
+                has_separate_signer: scenario.machines.separate_signers,
                 faults: Faults { region: regions.get(&id).cloned(), device_operation_ms, ..faults.clone() },
             },
         )
@@ -347,11 +360,12 @@ fn regions(
 /// address, or a run would measure that wait as if its first faults had caused it.
 fn time_to_start(scenario: &Scenario, options: &Options, genesis: &Genesis, nodes: usize) -> Duration {
     let items = scenario.vault_outputs.len() + genesis.accounts.len() + 4 * genesis.rigs.len();
+    let processes = if scenario.machines.separate_signers { 2 } else { 1 };
     let each = Duration::from_millis(150) + Duration::from_micros(10).mul_f64(items as f64);
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let deriving = if options.derivation.shared { 0 } else { nodes.min(scenario.federation.n + MAX_MEMBERS) };
     Duration::from_secs(2)
-        + each.mul_f64((nodes as f64 / cores as f64).max(1.0))
+        + each.mul_f64(((processes * nodes) as f64 / cores as f64).max(1.0))
         + DERIVATION.mul_f64(deriving as f64 / cores as f64)
 }
 

@@ -74,6 +74,7 @@ impl Scenario {
             machines: Machines {
                 disk_sync_ms: file.disk_sync_ms.unwrap_or_default(),
                 device_operation_ms: file.device_operation_ms.unwrap_or_default(),
+                separate_signers: file.separate_signers.unwrap_or_default(),
                 regions: file.regions,
             },
             events: file.events.into_iter().flat_map(|entry| entry.0).collect(),
@@ -111,6 +112,7 @@ struct File {
     daily_fee_limit: Option<Sats>,
     disk_sync_ms: Option<u32>,
     device_operation_ms: Option<u32>,
+    separate_signers: Option<bool>,
     regions: Option<Regions>,
     traffic: Option<Background>,
     events: Vec<Entry>,

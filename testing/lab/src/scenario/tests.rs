@@ -181,12 +181,16 @@ fn the_fee_market_survives_being_written_and_its_limit_reaches_genesis() {
 fn slow_disks_and_regions_survive_being_written() {
     let mut file = file(json!([]));
     file["disk_sync_ms"] = json!(100);
+    file["separate_signers"] = json!(true);
     file["device_operation_ms"] = json!(70);
     file["regions"] = json!({"count": 5, "round_trip_ms": 300});
     let Parsed { scenario, ignored } = parse(&file).unwrap();
     assert!(ignored.is_empty());
     let regions = Some(Regions { count: 5.try_into().unwrap(), round_trip_ms: 300 });
-    assert_eq!(scenario.machines, Machines { disk_sync_ms: 100, device_operation_ms: 70, regions });
+    assert_eq!(
+        scenario.machines,
+        Machines { disk_sync_ms: 100, device_operation_ms: 70, separate_signers: true, regions }
+    );
 
     let mut written = Vec::new();
     scenario.write(&mut written).unwrap();

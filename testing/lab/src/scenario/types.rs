@@ -79,6 +79,9 @@ pub struct Machines {
     pub disk_sync_ms: u32,
     /// Each nonce and each signature by a device's key takes this many milliseconds of chain time, one at a time.
     pub device_operation_ms: u32,
+    /// Whether each device and each producer process has its keys in a signer process of its own. A fault hits both.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub separate_signers: bool,
     /// Where the machines are, if not all in one place.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub regions: Option<Regions>,

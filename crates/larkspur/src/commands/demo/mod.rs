@@ -99,6 +99,7 @@ impl Size {
                 *via = Via::Address;
             }
         }
+        scenario.machines.separate_signers = true;
         Scenario { name: "demo".into(), federation: self.federation, has_spare_rig: false, ..scenario }
     }
 }

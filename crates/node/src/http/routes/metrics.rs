@@ -14,7 +14,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use replica::{Purpose, Scope};
+use replica::Scope;
 
 use super::status::why_not_ready;
 use crate::Usage;
@@ -29,25 +29,26 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     let mut metrics = Metrics(Registry::with_prefix("larkspur"));
     let status = app.status().await?;
     metrics.node(&status, why_not_ready(&app, &status).await?.is_none());
-    let absence = app.node.call(|replica, _| replica.absence()).await?;
+    let bulletin = app.node.bulletin().await?;
     metrics.gauge(
         "device_needs_confirmation",
         "1 if this is a cold device that hears too few warm ones to go on without its operator",
-        u8::from(absence.is_some_and(|it| it.needs_operator)),
+        u8::from(bulletin.as_ref().is_some_and(|it| it.needs_operator)),
     );
     metrics.gauge(
         "unsealed_deposit_records",
         "This node's watches and sightings that no sealed block holds yet",
         app.node.call(|replica, _| replica.custody().unsealed()).await? as f64,
     );
-    let (operations, time) = app.node.call(|it, _| (it.key_operations(), it.key_operation_time())).await?;
-    metrics.keys(operations, time);
+    if let Some(bulletin) = bulletin {
+        metrics.keys(&bulletin.key_operations, bulletin.key_operation_time);
+        metrics.signers(&app.node.roles.name_devices(bulletin.signers.clone()));
+    }
     metrics.role(&status);
     metrics.traffic(app.node.traffic());
     Usage::of(std::process::id()).inspect(|&usage| metrics.usage(usage));
     metrics.block_metrics(app.node.block_metrics.clone());
-    let (signers, sample) = app.peek(Scope::Node, |view| (view.signers(), view.telling_sample())).await?;
-    metrics.signers(&app.node.roles.name_devices(signers));
+    let sample = app.peek(Scope::Node, |view| view.telling_sample()).await?;
     sample.inspect(|sample| metrics.queue(&status, sample));
     if let Ok((election, vault)) = app.peek(Scope::BothChains, |view| (view.election(), view.vault())).await {
         metrics.elections(&election);
@@ -124,10 +125,10 @@ impl Metrics {
         );
     }
 
-    fn keys(&mut self, operations: BTreeMap<Purpose, u64>, time: Millis) {
+    fn keys(&mut self, operations: &BTreeMap<String, u64>, time: Millis) {
         let family = Family::<[(&str, String); 1], Counter>::default();
-        for (purpose, count) in operations {
-            family.get_or_create(&[("purpose", purpose.to_string())]).inc_by(count);
+        for (purpose, &count) in operations {
+            family.get_or_create(&[("purpose", purpose.clone())]).inc_by(count);
         }
         self.0.register("key_operations", "Nonces and signatures made with the signing keys", family);
         self.gauge("key_operation_seconds", "How long one of them has lately taken", time.0 as f64 / 1e3);

@@ -119,6 +119,7 @@ fn operator_routes() -> OpenApiRouter<App> {
         .routes(routes!(operator::recovery, operator::accept_loss))
         .routes(routes!(operator::rejoining, operator::vouch))
         .routes(routes!(operator::confirm_disk))
+        .routes(routes!(operator::pause, operator::set_pause))
 }
 
 /// Adds the responses that all calls share: a plain description of success, and the one error format.

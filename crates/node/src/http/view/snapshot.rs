@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use api::{RoleKind, Status, SyncState};
+use api::{Alarm, RoleKind, Status, SyncState};
 use chain::Ending;
 use primitives::{Key, RequestId, Seq};
 use replica::{Scope, Unready};
@@ -11,8 +11,12 @@ use replica::{Scope, Unready};
 use super::queue::Queue;
 use super::{Snapshot, View};
 use crate::handle::{Handle, Stopped};
+use crate::http::bulletin::with_signer;
 use crate::http::deposit_feed::Mark;
 use crate::http::error::Result;
+
+/// The alarm that only a node with keys can raise.
+const PAUSED: &str = "signer_paused";
 
 impl View<'_> {
     pub(in crate::http) fn snapshot(&self, node: &Handle) -> Snapshot {
@@ -27,7 +31,18 @@ impl View<'_> {
     }
 
     pub(in crate::http) fn status_of(&self, node: &Handle) -> Status {
-        self.status(node.identity(), &node.roles, node.traffic(), &node.basalt)
+        let identity = node.identity.unwrap_or(self.replica.id().into());
+        let mut own = self.status(identity, &node.roles, node.traffic(), &node.basalt);
+        own.alarms.extend(self.replica.paused_until().map(|_| Alarm {
+            name: PAUSED.into(),
+            message:
+                "its operator has paused this signer, which saves and pays no withdrawal meanwhile".into(),
+            stops_signing: false,
+        }));
+        match &node.gateway {
+            Some(gateway) => with_signer(own, gateway.bulletin().as_deref()),
+            None => own,
+        }
     }
 }
 
@@ -81,6 +96,7 @@ impl Snapshot {
 pub(in crate::http) fn for_the_public(mut status: Status) -> Status {
     if status.role.take_if(|role| role.kind != RoleKind::Device).is_some() {
         status.costly_payouts.clear();
+        status.alarms.retain(|alarm| alarm.name != PAUSED);
     }
     status
 }

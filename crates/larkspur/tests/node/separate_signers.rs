@@ -1,0 +1,117 @@
+//! Nodes whose keys are in a second process. One network serves for all of it, since it has twice the processes.
+
+use std::fs;
+
+use api::{ClientError, ErrorCode, RoleKind, SyncState};
+use chain::Request;
+use lab::cluster::{Half, NodeId};
+use primitives::Bech32Key;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::process::Command;
+use tokio::time::timeout;
+
+use crate::network::{BINARY, Network, TIMEOUT, eventually};
+
+const DEVICE: NodeId = NodeId::Device(0);
+
+#[tokio::test]
+async fn a_signer_outlasts_a_hostile_node_and_the_loss_of_either_process_and_obeys_only_its_own_socket() {
+    let mut network = Network::with_separate_signers().await;
+    only_the_signer_takes_the_operators_calls(&network).await;
+
+    network.cluster.kill_half(DEVICE, Half::Node).unwrap();
+    play_a_hacked_node(&network).await;
+    // The node needs no signing key, and the signer has read its own.
+    let (key, aside) = (network.file(DEVICE, "signing.key"), network.file(DEVICE, "aside"));
+    fs::rename(&key, &aside).unwrap();
+    network.cluster.restart(DEVICE).unwrap();
+    shows(&network, SyncState::Ready).await;
+    fs::rename(aside, key).unwrap();
+
+    network.cluster.pause_half(DEVICE, Half::Signer).unwrap();
+    shows(&network, SyncState::CutOff).await;
+    network.cluster.kill_half(DEVICE, Half::Signer).unwrap();
+    network.cluster.restart(DEVICE).unwrap();
+    shows(&network, SyncState::Ready).await;
+    assert!(signer(&network, "status").await.contains("is paused"));
+    assert!(signer(&network, "resume").await.contains("is not paused"));
+
+    a_free_advertisement_reaches_the_rig_behind_a_node(&mut network).await;
+
+    // Every seal and every payout now needs this signer.
+    network.cluster.kill(NodeId::Device(1)).unwrap();
+    network.still_pays_through(DEVICE).await;
+}
+
+async fn only_the_signer_takes_the_operators_calls(network: &Network) {
+    let port = network.cluster.operator_port(DEVICE).unwrap();
+    let node = port.as_operator(&network.config(DEVICE).data_dir).unwrap();
+    let refusal = node.confirm_disk().await.unwrap_err();
+    let is_referred =
+        |it: &api::Error| it.code == ErrorCode::InvalidRequest && it.message.contains("own socket");
+    assert!(matches!(&refusal, ClientError::Api(error) if is_referred(error)), "{refusal}");
+
+    let role = eventually("the node shows its signer's role", async || port.status().await.ok()?.role).await;
+    assert_eq!(role.kind, RoleKind::Device);
+}
+
+/// Each lie costs the node its link, and the signer dials again. While the node reads nothing, the operator is still obeyed.
+async fn play_a_hacked_node(network: &Network) {
+    let path = network.config(DEVICE).signer.unwrap().socket;
+    fs::remove_file(&path).unwrap();
+    let short = api::SocketPath::new(&path).unwrap();
+    let listener = UnixListener::bind(&short).unwrap();
+    let frame = |body: Vec<u8>| borsh::to_vec(&body).unwrap();
+    let hello = |genesis: [u8; 32]| frame(borsh::to_vec(&(1_u32, genesis, [7_u8; 32])).unwrap());
+    let (ours, connected) = (hello(network.cluster.genesis().hash().0), |peer: u32| {
+        frame(borsh::to_vec(&(0_u8, peer, [0_u8; 28])).unwrap())
+    });
+    let lies = [
+        hello([1; 32]),
+        [ours.clone(), u32::MAX.to_le_bytes().into()].concat(),
+        [ours.clone(), frame(vec![200; 64])].concat(),
+        ours.iter().copied().chain((0..5_000).flat_map(connected)).collect(),
+    ];
+    let dialled = async || -> UnixStream { timeout(TIMEOUT, listener.accept()).await.unwrap().unwrap().0 };
+    // They stay open, so only the signer can have ended one before it dials the next.
+    let mut links = Vec::new();
+    for lie in lies.iter().chain([&ours]) {
+        let mut link = dialled().await;
+        _ = link.write_all(lie).await;
+        links.push(link);
+    }
+    assert!(signer(network, "pause").await.contains("is paused"));
+}
+
+async fn a_free_advertisement_reaches_the_rig_behind_a_node(network: &mut Network) {
+    let (pool, newcomer) = (NodeId::Producer(1), node::keys::generate());
+    network.cluster.kill(pool).unwrap();
+    let text = fs::read_to_string(network.file(pool, "config.toml")).unwrap();
+    let [old, new] =
+        [network.config(pool).rigs[0].target, newcomer.key()].map(|it| Bech32Key(it).to_string());
+    fs::write(network.file(pool, "config.toml"), text.replace(&old, &new)).unwrap();
+    network.cluster.restart(pool).unwrap();
+
+    let request = Request::advertise(network.cluster.genesis().hash(), &newcomer, 0, None);
+    let client = network.cluster.client(pool).unwrap();
+    eventually("the newcomer is advertised", async || {
+        client.submit(&request).await.ok()?;
+        client.account(newcomer.key()).await.ok().filter(|it| it.advertised)
+    })
+    .await;
+}
+
+async fn signer(network: &Network, verb: &str) -> String {
+    let mut command = Command::new(BINARY);
+    command.args(["signer", verb, "--data-dir"]).arg(network.config(DEVICE).signer.unwrap().data_dir);
+    let output = command.output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+async fn shows(network: &Network, state: SyncState) {
+    let client = network.cluster.client(DEVICE).unwrap();
+    let is_shown = async || client.status().await.ok().filter(|it| it.sync_state == state);
+    eventually(&format!("the node is {state:?}"), is_shown).await;
+}

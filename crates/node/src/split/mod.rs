@@ -1,0 +1,97 @@
+//! A node in two processes, so that the one which faces the network holds no key.
+//!
+//! ```text
+//!            the node                                the signer
+//! peers ───▶ network ◀──▶ gateway ◀── Unix socket ──▶ link ◀──▶ replica with the keys ──▶ Basalt
+//! clients ─▶ API ◀──▶ replica with no keys ◀─┘                     ▲
+//!                                                      the operator's socket
+//! ```
+//!
+//! A replica already distrusts all that the network brings. So the signer runs a whole one, with its own store and its own client for
+//! Basalt, and the node is no more to it than that network. There is no request for a signature, and so none to check. The node's own
+//! replica answers clients, and has the signer as its only peer.
+
+mod frame;
+mod gateway;
+mod link;
+
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
+
+use api::SocketPath;
+
+pub(crate) use self::gateway::Gateway;
+pub(crate) use self::link::Link;
+use crate::Error;
+use crate::http::Threads;
+
+/// Fails if a user other than root and this one owns `file` or its directory, or if everyone may replace it.
+pub fn check_trusted(file: &Path) -> Result<(), Error> {
+    const STICKY: u32 = 0o1000;
+    for path in [file, &file.with_file_name(".")] {
+        let found = fs::metadata(path).map_err(Error::System)?;
+        let is_open = found.mode() & (STICKY | 0o002) == 0o002;
+        if is_open || ![0, rustix::process::geteuid().as_raw()].contains(&found.uid()) {
+            return Err(Error::Untrusted(path.into()));
+        }
+    }
+    Ok(())
+}
+
+/// Opens a socket in the place of one that a dead process has left behind.
+pub(crate) fn listen(path: &Path, mode: u32) -> io::Result<UnixListener> {
+    let socket = SocketPath::new(path)?;
+    let is_socket = fs::symlink_metadata(path).is_ok_and(|it| it.file_type().is_socket());
+    if is_socket && UnixStream::connect(&socket).is_err() {
+        fs::remove_file(path)?;
+    }
+    let listener = UnixListener::bind(&socket)?;
+    fs::set_permissions(path, Permissions::from_mode(mode))?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+/// Runs a task on a thread of its own, since every vote passes through it and the process's own runtime parses Basalt's blocks.
+/// Dropping this ends the task, and waits for that.
+pub(crate) async fn apart<T: Send + 'static>(
+    task: impl Future<Output = T> + Send + 'static,
+) -> Result<T, Error> {
+    let threads = Threads::named("link", 1).map_err(Error::System)?;
+    threads.run(task).await.ok_or(Error::Crashed("link"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_signer_refuses_settings_that_anyone_can_change_or_replace() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("node.toml");
+        fs::write(&file, "").unwrap();
+        let is_trusted = |of_directory, of_file| {
+            fs::set_permissions(&directory, Permissions::from_mode(of_directory)).unwrap();
+            fs::set_permissions(&file, Permissions::from_mode(of_file)).unwrap();
+            check_trusted(&file).is_ok()
+        };
+
+        assert!(is_trusted(0o750, 0o640) && !is_trusted(0o750, 0o666) && !is_trusted(0o777, 0o640));
+    }
+
+    #[test]
+    fn a_dead_processs_socket_is_replaced_however_deep_it_lies_and_a_live_ones_is_not() {
+        let directory = tempfile::tempdir().unwrap();
+        let deep = directory.path().join("d".repeat(200));
+        fs::create_dir(&deep).unwrap();
+        let path = deep.join("signer.sock");
+
+        // A datagram socket leaves the same file, and a child that another test forks cannot keep that answering.
+        let short = SocketPath::new(&path).unwrap();
+        drop(std::os::unix::net::UnixDatagram::bind(&short).unwrap());
+        let _live = listen(&path, 0o600).unwrap();
+        assert!(listen(&path, 0o600).is_err());
+    }
+}

@@ -1,0 +1,35 @@
+//! Every node is hacked, and every signer is separate. A signer is a replica whose peers are whatever its node says they are.
+
+use cosign::Refusal;
+use cosign::hostile::Attack;
+use sim::{FederationSize, HostId, Topology};
+
+use crate::{forwarding_network, seconds};
+
+/// It makes the attacks up, and adds its own signature to any that it gets.
+const THIEF: HostId = HostId(4);
+const POSED: HostId = HostId(0);
+
+#[test]
+fn nodes_that_send_their_signers_every_attack_in_an_honest_devices_name_get_no_theft_signed() {
+    let mut trial = forwarding_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    let thief = trial.cluster.keys(THIEF);
+    // Whatever a signer judges on its merits has therefore come under the false name.
+    for host in Vec::from_iter(trial.cluster.hosts()) {
+        trial.cluster.call(host, |it, _| it.refuse_coordinators(thief.clone()));
+    }
+    trial.cluster.compromise(THIEF);
+    trial.cluster.hack_nodes(THIEF, POSED);
+    trial.work_for(seconds(60)).unwrap();
+
+    let scores = trial.cluster.replica(THIEF).unwrap().attack_scores().unwrap().clone();
+    for attack in Attack::THEFTS.iter().chain(&Attack::DEPOSIT_THEFTS) {
+        let score = scores.get(attack).unwrap_or_else(|| panic!("{attack:?} was never tried"));
+        let is_on_merits =
+            |(why, _): &(Refusal, u64)| !matches!(why, Refusal::NotACoordinator | Refusal::Busy);
+        assert!(score.succeeded == 0 && score.refusals.iter().any(is_on_merits), "{attack:?}: {score:?}");
+    }
+    // The signers do sign for the impostor whatever they would for the device.
+    assert!(Attack::WASTES.iter().filter_map(|it| scores.get(it)).any(|it| it.succeeded > 0), "{scores:?}");
+    trial.finish().unwrap();
+}
