@@ -1,5 +1,6 @@
 //! Someone whose node lags or lies.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
 
 use api::{Event, RequestStatus};
@@ -54,6 +55,27 @@ async fn nor_does_a_client_that_was_told_saved_by_its_event_stream() {
     reader.at(&proxy::start(network.operator_url("device-1"), note).await).status().await.unwrap();
 
     assert!(headers.try_recv().unwrap().sealed >= height, "it would take an answer from before {height}");
+}
+
+#[tokio::test]
+async fn a_wallet_that_waits_goes_on_if_the_node_drops_its_request_just_after_taking_it() {
+    let network = Network::running().await;
+    let looks = AtomicUsize::new(0);
+    // The wallet looks, sends the request again, and looks again.
+    let forget = move |path: &str, _, answer: &mut serde_json::Value| {
+        if path.starts_with("/v1/requests/")
+            && answer["state"].is_string()
+            && looks.fetch_add(1, Ordering::Relaxed) < 2
+        {
+            *answer = json!(api::Error::new(api::ErrorCode::NotFound, "no such request"));
+        }
+    };
+    let there = proxy::start(network.operator_url("device-1"), forget).await;
+
+    let withdraw =
+        ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "rent", "--wait", "--node", &there];
+
+    assert_eq!(network.run(&withdraw).await.unwrap()["state"], "paid");
 }
 
 #[tokio::test]

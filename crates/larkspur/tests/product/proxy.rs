@@ -17,12 +17,14 @@ pub(crate) async fn start(node: String, alter: impl Fn(&str, Seen, &mut Value) +
             let call =
                 http.request(method, format!("{node}{path}")).header("content-type", "application/json");
             let answer = call.body(sent).send().await.unwrap();
-            let status = answer.status().as_u16();
+            let mut status = answer.status().as_u16();
             let shown = answer.headers().get(SEEN_HEADER).map(|it| it.to_str().unwrap());
             let shown = shown.map(|it| format!("{SEEN_HEADER}: {it}\r\n")).unwrap_or_default();
             let mut body = serde_json::from_str(&answer.text().await.unwrap()).unwrap();
             if status == 200 {
                 alter(&path, seen, &mut body);
+                status = serde_json::from_value(body.clone())
+                    .map_or(status, |it: api::Error| it.code.http_status());
             }
             let answer = format!("HTTP/1.1 {status} \r\n{shown}connection: close\r\n\r\n{body}");
             // The client may have given up.

@@ -15,6 +15,8 @@ use crate::amount::Amount;
 use crate::output::{advise, explain, roughly};
 
 const POLL: Duration = Duration::from_millis(200);
+/// How often one look sends a request to a node that takes it and then does not know it.
+const OFFERS: usize = 3;
 
 impl Wallet {
     pub(super) async fn report_reference(&self, reference: &Reference, wait: bool) -> anyhow::Result<()> {
@@ -97,8 +99,14 @@ impl Wallet {
                 .map_or_else(api::Error::reference_cancelled, |_| api::Error::cancelled())
                 .into());
         }
-        self.node.submit(signed.ok_or_else(unknown)?).await?;
-        Ok(find().await?.ok_or_else(unknown)?)
+        // A rival can displace it between the two calls. The node then says so when it is offered the request again.
+        for _ in 0..OFFERS {
+            self.node.submit(signed.ok_or_else(unknown)?).await?;
+            if let Some(status) = find().await? {
+                return Ok(status);
+            }
+        }
+        Err(unknown().into())
     }
 
     /// Money is lost if the wallet signs again what a node has made up, so it must carry the account's signature for this network.
