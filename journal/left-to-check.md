@@ -4,14 +4,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the bugs tha
 
 ## Suspected from reading
 
-- A higher fee with an earlier last height displaces a named request that would have lived longer, and repriced requests can multiply gossip 25 times ([references](references.md)).
-- One hostile device can still make a large deposit pay for a forward by the script, if it holds the connector for six blocks ([the attack](attacking-the-segments-and-thrift.md)).
-- In the simulation, `Trial::finish` after a bare `run_until` has a stale checker, and can overlook a deposit that was not forwarded.
-- Proofs of conflicting votes are logged and relayed, but not stored.
-
 These were each seen once, and not traced:
 
-- A small demo said that a new deposit address was good for 7 s. The estimate takes every rig at its ceiling, and the lab has spare rigs.
 - `upgrade::a_deposit_to_an_address_from_before…` failed at a load of about 550 on 32 cores, and its message was lost. It has passed every run since.
 - `bad_peers::a_peer_that_floods_with_harmless_messages_is_dropped` did the same at that time.
 - A burst of deposits on starved cores had 9 of 4,711 lookups refused, one for 34 s. On idle cores none was.
@@ -20,6 +14,10 @@ These leads are settled:
 
 | Lead | Outcome |
 |---|---|
+| A higher fee with an earlier last height displaced a named request, and short-lived ones could multiply gossip 25 times. | Both were real, and are [fixed](references.md#attacked-independently). |
+| One hostile device could make a large deposit pay for a forward by the script. | It was real in two ways, and both are [closed](attacking-the-segments-and-thrift.md#the-costly-forward). |
+| `Trial::finish` had a stale checker, and proofs of conflicting votes were not stored. | Both are fixed and tested. Nobody has seen those two tests fail. |
+| A small demo said that a new deposit address was good for 7 s. | Its genesis had the lab's spare rig, with 30 times the hashrate. The demo stages no forks, so it now has none, and says 224 s. |
 | A wiped device passed `/readyz` while it still voted nil for its blank pledge. | [The anchor](anchor.md) replaced blank pledges, and `/readyz` now asks the function that permits votes. |
 | With thresholds of 3 and 2 of 4, an emergency and a cut, nodes said `ready` at the old office after one device had shown the new one. | It stays [a known issue](bug-roll-call-misses-a-seating.md#what-remains), whose test gives the same symptom with the same thresholds. Any two of four devices include one that precommitted the seating, and by reading it backs the old office only after such a settlement. Four more runs on real processes did not repeat it. |
 | The dashboard showed a reclaimed payment of unknown size as 0.00 BTC, and a search for a payout that paid a deposit address showed only the deposit. | Both were real, and are fixed and tested. |
@@ -34,6 +32,7 @@ Every first fix was checked independently, although for many that check was a re
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Failing [a scan](bug-scan-at-a-lagging-server.md#checked-independently) at any node that is behind Basalt. It is the only change to the programs since [the last long runs](long-runs.md#the-last-runs).
+- Listing [skipped sets in parts](seed-2004753.md), and the refusal of [a costly forward](attacking-the-segments-and-thrift.md#the-costly-forward).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.

@@ -201,8 +201,9 @@ We stopped the second and third campaigns when the code had moved on.
 | Build | Seeds from | Passed | Failed |
 |---|---|---|---|
 | The first anchor | 2000100 | 584 | 16 stalled, and [pass now](anchor.md) |
-| Its repairs (f00620b3) | 2003000 | 829 | [2004753](seed-2004753.md), which is not fixed |
+| Its repairs (f00620b3) | 2003000 | 829 | [2004753](seed-2004753.md), which is now fixed |
 | The segments and thrift (b301f932) | 2005000 | 1,036 | None |
-| The hot key | 2007000 | 1,999 | 2008865, which left four UTXOs at old addresses. It looks like 2004753, and is not traced. |
+| The hot key | 2007000 | 1,999 | 2008865, which left four UTXOs at old addresses. It had the same cause. |
+| Skipped sets in parts | 2100000 | 27 | None. The machine was too busy for the 2,000 that we had planned. |
 
-Only the last had the simulated operators that [override nothing unless the rules leave no other way](tests-that-were-changed.md). Earlier ones could have hidden a recovery that hung.
+Only the last two had the simulated operators that [override nothing unless the rules leave no other way](tests-that-were-changed.md). Earlier ones could have hidden a recovery that hung.
