@@ -11,10 +11,30 @@ pub fn rows_from(
     table: &'static str,
     from: Vec<u8>,
 ) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
-    let (mut next, mut limit) = (from, 2);
+    group(store, table, from, 0)
+}
+
+/// The same for the keys that begin with `prefix`.
+pub fn rows_under(
+    store: &dyn Store,
+    table: &'static str,
+    prefix: Vec<u8>,
+) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
+    let shared = prefix.len();
+    group(store, table, prefix, shared)
+}
+
+fn group(
+    store: &dyn Store,
+    table: &'static str,
+    from: Vec<u8>,
+    shared: usize,
+) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
+    let (mut next, mut limit) = (Some(from), 2);
     let pages = std::iter::from_fn(move || {
-        let rows = store.scan(table, &next, limit);
-        (next, limit) = ([&rows.last()?.0, &[0][..]].concat(), PAGE.min(4 * limit));
+        let rows = store.scan_group(table, &next.take()?, shared, limit);
+        next = rows.get(limit - 1).map(|(last, _)| [last, &[0][..]].concat());
+        limit = PAGE.min(4 * limit);
         Some(rows)
     });
     pages.flatten()

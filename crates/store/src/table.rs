@@ -92,6 +92,12 @@ impl<K: TableKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         entries.iter().map_while(|(_, bytes)| self.decode(store, bytes)).collect()
     }
 
+    /// The values whose keys begin with `prefix`, in the order of those keys.
+    pub fn under(&self, store: &dyn Store, prefix: impl TableKey) -> impl Iterator<Item = V> {
+        crate::rows_under(store, self.name, prefix.to_key_bytes())
+            .map_while(move |(_, bytes)| self.decode(store, &bytes))
+    }
+
     /// The value with the greatest key that is not above `key`.
     pub fn floor(&self, store: &dyn Store, key: &K) -> Option<V> {
         self.decode(store, &store.floor(self.name, &key.to_key_bytes())?.1)

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use store::StoreError;
 
-use super::segment::Segment;
+use super::segment::{Segment, fingerprint};
 use super::walk::{Span, Walk, Writes};
 
 /// A segment is merged with all newer ones once those are this many times its size. More would write less and read more.
@@ -36,7 +36,10 @@ impl Layers {
     pub(super) fn get(&self, key: &[u8]) -> Result<Option<Option<Vec<u8>>>, StoreError> {
         match self.frozen.iter().rev().find_map(|frozen| frozen.writes.get(key)) {
             Some(value) => Ok(Some(value.as_deref().map(Vec::from))),
-            None => self.segments.iter().rev().find_map(|segment| segment.get(key).transpose()).transpose(),
+            None => {
+                let print = fingerprint(key);
+                self.segments.iter().rev().find_map(|segment| segment.get(key, print).transpose()).transpose()
+            }
         }
     }
 
@@ -62,7 +65,7 @@ impl Layers {
         // No merge helps while the removal is only in memory.
         let mut is_removed = false;
         for segment in self.segments.iter().rev() {
-            match segment.get(key)? {
+            match segment.get(key, fingerprint(key))? {
                 Some(None) => is_removed = true,
                 Some(Some(_)) if is_removed => _ = segment.wasted_steps.fetch_add(steps, Relaxed),
                 _ => {}

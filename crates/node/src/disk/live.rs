@@ -13,7 +13,9 @@ use super::folder::disk;
 use super::layers::Frozen;
 use super::log::{self, LOG, Log, Place};
 use super::rows::{Entry, Rows};
+use super::scrub::Scrubber;
 use super::walk::{Shared, Writes, full_key};
+use crate::timeouts;
 
 /// A node that is catching up writes this much several times in a second, and a node that is in sync hardly ever.
 pub(super) const BACKLOG_BYTES: usize = 2 << 20;
@@ -27,13 +29,14 @@ pub struct DiskStore {
     newest: Arc<Mutex<Newest>>,
     own_syncs: Syncer,
     pending_syncs: Arc<Syncer>,
+    _scrubber: Scrubber,
 }
 
 /// What has been written since the last checkpoint began.
 struct Newest {
     overlay: Writes,
-    /// The keys in the overlay whose newest value is not in the log yet.
-    unlogged: BTreeSet<Shared>,
+    /// The keys in the overlay whose newest value is not in the log yet, once for each write.
+    unlogged: Vec<Shared>,
     /// How much was written under those keys.
     unlogged_bytes: usize,
     log: Log,
@@ -65,8 +68,9 @@ impl DiskStore {
         let (overlay, unlogged, unlogged_bytes) = Default::default();
         let newest =
             Arc::new(Mutex::new(Newest { overlay, unlogged, unlogged_bytes, log, start, gap: start }));
-        let store =
-            Self { own_syncs: syncer(&newest)?, pending_syncs: syncer(&newest)?.into(), newest, archive };
+        let (own_syncs, pending_syncs) = (syncer(&newest)?, syncer(&newest)?.into());
+        let _scrubber = Scrubber::start(&archive, timeouts::SCRUB).map_err(disk)?;
+        let store = Self { own_syncs, pending_syncs, newest, archive, _scrubber };
         store.archive.freeze(Frozen { writes, bytes: 0 }, start)?;
         store.archive.wait_until_saved(start)?;
         lock(&store.newest).log.mark_durable(start)?;
@@ -82,7 +86,8 @@ impl DiskStore {
         self.archive.failure.attempt(|| {
             let Newest { overlay, unlogged, unlogged_bytes, log, start, gap } = &mut *lock(&self.newest);
             let (unlogged, unlogged_bytes) = (take(unlogged), take(unlogged_bytes));
-            let writes = || Vec::from_iter(unlogged.iter().filter_map(|key| overlay.get_key_value(key)));
+            let keys = || BTreeSet::from_iter(&unlogged).into_iter();
+            let writes = || Vec::from_iter(keys().filter_map(|key| overlay.get_key_value(key)));
             let is_logged = unlogged.is_empty()
                 || (unlogged_bytes <= BACKLOG_BYTES && log.append(&writes(), self.archive.saved())?);
             let mut bytes = log.end.position - start.position;
@@ -136,6 +141,10 @@ impl Store for DiskStore {
         self.rows().scan(table, from, limit)
     }
 
+    fn scan_group(&self, table: &'static str, from: &[u8], shared: usize, limit: usize) -> Vec<Entry> {
+        self.rows().scan_group(table, from, shared, limit)
+    }
+
     fn floor(&self, table: &'static str, key: &[u8]) -> Option<Entry> {
         self.rows().floor(table, key)
     }
@@ -147,7 +156,7 @@ impl Store for DiskStore {
     fn put(&self, table: &'static str, key: Vec<u8>, value: Option<Vec<u8>>) {
         let (mut newest, full_key) = (lock(&self.newest), Shared::from(full_key(table, &key)));
         newest.unlogged_bytes += full_key.len() + value.as_ref().map_or(0, Vec::len);
-        newest.unlogged.insert(full_key.clone());
+        newest.unlogged.push(full_key.clone());
         newest.overlay.insert(full_key, value.map(Shared::from));
     }
 

@@ -8,7 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub(super) const PAGE_BYTES: usize = 4096;
 
 /// The cache takes about 3 MiB. The operating system's serves the rest, and is shared.
-const CACHED_PAGES: usize = 512;
+const CACHED_PAGES: usize = 640;
+/// Leaves get only these, or each lookup by a random key would push out a page that every lookup passes through.
+const CACHED_LEAVES: usize = 128;
 const LARGEST_CACHED_BYTES: usize = 4 * PAGE_BYTES;
 
 pub(super) type PageEntry<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -79,12 +81,13 @@ impl Cache {
         &self,
         segment: u64,
         pointer: Pointer,
+        is_leaf: bool,
         read: impl FnOnce() -> Result<Arc<Page>, E>,
     ) -> Result<Arc<Page>, E> {
         let address = (segment, pointer.offset);
-        let slot = || {
-            self.0[pointer.checksum as usize % CACHED_PAGES].lock().unwrap_or_else(PoisonError::into_inner)
-        };
+        let slots = if is_leaf { &self.0[..CACHED_LEAVES] } else { &self.0[CACHED_LEAVES..] };
+        let slot =
+            || slots[pointer.checksum as usize % slots.len()].lock().unwrap_or_else(PoisonError::into_inner);
         if let Some((_, page)) = slot().as_ref().filter(|(cached, _)| *cached == address) {
             return Ok(page.clone());
         }

@@ -22,8 +22,9 @@ pub(super) struct Rows {
 }
 
 impl Rows {
-    fn entries(&self, table: &str, from: &[u8], is_upward: bool, limit: usize) -> Vec<Entry> {
-        let span = Span { from: &full_key(table, from), is_upward };
+    fn entries(&self, table: &str, from: &[u8], shared: usize, is_upward: bool, limit: usize) -> Vec<Entry> {
+        let from = &full_key(table, from);
+        let span = Span { from, within: from.get(..table.len() + 1 + shared).unwrap_or(from), is_upward };
         let read = || {
             let mut rows = span.newest(self.layers.walks(span).chain([span.of(&self.overlay)]));
             let (mut entries, mut removals) = (Vec::new(), 0_u64);
@@ -56,11 +57,15 @@ impl Store for Rows {
     }
 
     fn scan(&self, table: &'static str, from: &[u8], limit: usize) -> Vec<Entry> {
-        self.entries(table, from, true, limit)
+        self.scan_group(table, from, 0, limit)
+    }
+
+    fn scan_group(&self, table: &'static str, from: &[u8], shared: usize, limit: usize) -> Vec<Entry> {
+        self.entries(table, from, shared, true, limit)
     }
 
     fn floor(&self, table: &'static str, key: &[u8]) -> Option<Entry> {
-        self.entries(table, key, false, 1).pop()
+        self.entries(table, key, 0, false, 1).pop()
     }
 
     fn put(&self, table: &'static str, _: Vec<u8>, _: Option<Vec<u8>>) {

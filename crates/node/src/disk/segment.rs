@@ -1,7 +1,7 @@
 //! A file of sorted rows that is written once, from its start to its end, and never changed.
 //!
-//! Its pages form a tree. A leaf holds rows of one table. Any other page holds the first key of each child and a [`Pointer`] to it,
-//! and for a leaf also one byte of each key's hash, which spares most reads for a key that is absent. The manifest points to
+//! Its pages form a tree. A leaf holds rows of one table. Any other page holds a lower bound on each child's keys and a [`Pointer`] to it,
+//! and for a leaf also two bytes of each key's hash, which spare the read for a key that is absent. The manifest points to
 //! the root. So every read is checked all the way from the manifest, and a start need check nothing.
 
 use std::fs::File;
@@ -23,6 +23,11 @@ pub(super) const EXTENSION: &str = ".segment";
 
 /// A long merge syncs as it goes, so that a vote's sync never queues behind more than this.
 const UNSYNCED_BYTES: u64 = 16 << 20;
+
+/// A fingerprint covers this much of a key, so it serves a scan of the keys that share that much too.
+const HASHED_KEY_BYTES: usize = 64;
+
+type Fingerprint = [u8; 2];
 
 /// What the manifest says of a segment.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -71,8 +76,20 @@ fn file_name(id: u64) -> String {
     format!("{id:016x}{EXTENSION}")
 }
 
-fn fingerprint(key: &[u8]) -> u8 {
-    crc32fast::hash(key) as u8
+/// The fingerprint of all the full keys that begin with `prefix`, if they have the same.
+fn shared_fingerprint(prefix: &[u8]) -> Option<Fingerprint> {
+    (prefix.len() >= table_of(prefix).len() + HASHED_KEY_BYTES).then(|| fingerprint(prefix))
+}
+
+pub(super) fn fingerprint(full_key: &[u8]) -> Fingerprint {
+    let hashed = full_key.get(..table_of(full_key).len() + HASHED_KEY_BYTES).unwrap_or(full_key);
+    (crc32fast::hash(hashed) as u16).to_le_bytes()
+}
+
+/// The shortest start of `first` that names its table and lies above `previous`. Whole keys would halve what a page can point to.
+fn lower_bound<'a>(first: &'a [u8], previous: &[u8]) -> &'a [u8] {
+    let shared = first.iter().zip(previous).take_while(|(a, b)| a == b).count();
+    first.get(..table_of(first).len().max(shared + 1)).unwrap_or(first)
 }
 
 pub(super) struct Segment {
@@ -96,7 +113,7 @@ impl Segment {
     }
 
     /// The value or the removal under `key`, if this segment has either.
-    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Option<Vec<u8>>>, StoreError> {
+    pub(super) fn get(&self, key: &[u8], print: Fingerprint) -> Result<Option<Option<Vec<u8>>>, StoreError> {
         let (mut page, mut level) = (self.root.clone(), self.listing.height);
         while let Some(index) = page.count_up_to(key).checked_sub(1) {
             let (first, value) = page.entry(index);
@@ -104,33 +121,36 @@ impl Segment {
                 return Ok((first == key).then(|| value.map(Vec::from)));
             }
             let (pointer, fingerprints) = self.child(value)?;
-            if level == 1 && !(fingerprints.contains(&fingerprint(key)) && first.starts_with(table_of(key))) {
+            if level == 1 && !(fingerprints.contains(&print) && first.starts_with(table_of(key))) {
                 break;
             }
-            (page, level) = (self.cached(pointer)?, level - 1);
+            (page, level) = (self.cached(pointer, level == 1)?, level - 1);
         }
         Ok(None)
     }
 
     pub(super) fn walk<'a>(&'a self, span: Span<'a>) -> Walk<'a> {
-        let mut cursor = Cursor { segment: self, span, path: Vec::new() };
+        let mut cursor =
+            Cursor { segment: self, span, print: shared_fingerprint(span.within), path: Vec::new() };
         cursor.enter(self.root.clone());
         Box::new(std::iter::from_fn(move || cursor.step().transpose()))
     }
 
-    fn child<'a>(&self, value: Option<&'a [u8]>) -> Result<(Pointer, &'a [u8]), StoreError> {
+    fn child<'a>(&self, value: Option<&'a [u8]>) -> Result<(Pointer, &'a [Fingerprint]), StoreError> {
         let mut rest = value.unwrap_or_default();
-        Ok((Pointer::deserialize(&mut rest).map_err(|_| self.listing.unreadable())?, rest))
+        Ok((Pointer::deserialize(&mut rest).map_err(|_| self.listing.unreadable())?, rest.as_chunks().0))
     }
 
-    fn cached(&self, pointer: Pointer) -> Result<Arc<Page>, StoreError> {
-        self.cache.get_or_read(self.listing.id, pointer, || self.listing.read(&self.file, pointer))
+    fn cached(&self, pointer: Pointer, is_leaf: bool) -> Result<Arc<Page>, StoreError> {
+        self.cache.get_or_read(self.listing.id, pointer, is_leaf, || self.listing.read(&self.file, pointer))
     }
 }
 
 struct Cursor<'a> {
     segment: &'a Segment,
     span: Span<'a>,
+    /// That of all its keys, if they have the same.
+    print: Option<Fingerprint>,
     /// The pages from the root downwards, each with the entries that are still to be visited.
     path: Vec<(Arc<Page>, Range<usize>)>,
 }
@@ -143,7 +163,7 @@ impl Cursor<'_> {
     }
 
     fn step(&mut self) -> Result<Option<Row>, StoreError> {
-        let (segment, span @ Span { from, is_upward }) = (self.segment, self.span);
+        let (segment, Span { from, within, is_upward }) = (self.segment, self.span);
         loop {
             let level = usize::from(segment.listing.height) + 1 - self.path.len();
             let Some((page, entries)) = self.path.last_mut() else { return Ok(None) };
@@ -152,20 +172,24 @@ impl Cursor<'_> {
                 continue;
             };
             let (key, value) = page.entry(index);
-            let (is_in_table, is_too_early) = (span.is_in_table(key), is_upward && key < from);
-            if level == 0 && is_in_table && !is_too_early {
-                return Ok(Some((key.into(), value.map(Into::into))));
-            } else if level > 1 || (level == 1 && is_in_table) {
-                let (pointer, _) = segment.child(value)?;
-                // A merge reads everything once, which would only empty the cache.
-                let child = if from.is_empty() {
-                    segment.listing.read(&segment.file, pointer)
-                } else {
-                    segment.cached(pointer)
-                };
-                self.enter(child?);
-            } else if !is_too_early {
+            let is_too_early = is_upward && key < from;
+            // Above level 1, a child can begin in one table and end in another.
+            if !is_too_early && !key.starts_with(within) && (is_upward || level <= 1) {
                 self.path.clear();
+            } else if level == 0 {
+                if !is_too_early {
+                    return Ok(Some((key.into(), value.map(Into::into))));
+                }
+            } else {
+                let (pointer, prints) = segment.child(value)?;
+                let may_match =
+                    key.starts_with(table_of(from)) && self.print.is_none_or(|it| prints.contains(&it));
+                // A merge reads everything once, which would only empty the cache.
+                if from.is_empty() {
+                    self.enter(segment.listing.read(&segment.file, pointer)?);
+                } else if level > 1 || may_match {
+                    self.enter(segment.cached(pointer, level == 1)?);
+                }
             }
         }
     }
@@ -175,7 +199,8 @@ impl Cursor<'_> {
 pub(super) fn write(folder: &Folder, rows: Walk<'_>) -> Result<Option<Listing>, StoreError> {
     let id = rand::random();
     let file = BufWriter::with_capacity(16 * PAGE_BYTES, folder.writable(&file_name(id)).map_err(disk)?);
-    let written = Writer { file, length: 0, synced: 0, levels: Vec::new() }.write(id, rows);
+    let written =
+        Writer { file, length: 0, synced: 0, levels: Vec::new(), last_key: Vec::new() }.write(id, rows);
     if !matches!(written, Ok(Some(_))) {
         // The next start removes it otherwise.
         _ = folder.remove(&file_name(id));
@@ -189,11 +214,12 @@ struct Writer {
     synced: u64,
     /// The unfinished page of each level, from the leaves upwards. None is empty.
     levels: Vec<Draft>,
+    last_key: Vec<u8>,
 }
 
 #[derive(Default)]
 struct Draft {
-    first_key: Vec<u8>,
+    lower_bound: Vec<u8>,
     entries: usize,
     bytes: Vec<u8>,
     fingerprints: Vec<u8>,
@@ -204,6 +230,7 @@ impl Writer {
         for row in rows {
             let (key, value) = row?;
             self.add(0, (&key, value.as_deref())).map_err(disk)?;
+            (*key).clone_into(&mut self.last_key);
         }
         if self.levels.is_empty() { Ok(None) } else { self.finish(id).map(Some).map_err(disk) }
     }
@@ -213,7 +240,7 @@ impl Writer {
             None => self.levels.push(Draft::default()),
             Some(leaf)
                 if level == 0
-                    && (leaf.bytes.len() >= PAGE_BYTES || table_of(&leaf.first_key) != table_of(key)) =>
+                    && (leaf.bytes.len() >= PAGE_BYTES || !key.starts_with(table_of(&leaf.lower_bound))) =>
             {
                 self.end_page(level)?
             }
@@ -223,16 +250,17 @@ impl Writer {
         }
         let draft = &mut self.levels[level];
         if draft.entries == 0 {
-            (draft.first_key, draft.bytes) = (key.into(), Vec::with_capacity(2 * PAGE_BYTES));
+            let bound = if level == 0 { lower_bound(key, &self.last_key) } else { key };
+            (draft.lower_bound, draft.bytes) = (bound.into(), Vec::with_capacity(2 * PAGE_BYTES));
         }
         draft.entries += 1;
-        draft.fingerprints.extend((level == 0).then(|| fingerprint(key)));
+        draft.fingerprints.extend((level == 0).then(|| fingerprint(key)).into_iter().flatten());
         entry.serialize(&mut draft.bytes)
     }
 
     fn end_page(&mut self, level: usize) -> io::Result<()> {
-        let (pointer, Draft { first_key, fingerprints, .. }) = self.write_page(level)?;
-        self.add(level + 1, (&first_key, Some(&[borsh::to_vec(&pointer)?, fingerprints].concat())))
+        let (pointer, Draft { lower_bound, fingerprints, .. }) = self.write_page(level)?;
+        self.add(level + 1, (&lower_bound, Some(&[borsh::to_vec(&pointer)?, fingerprints].concat())))
     }
 
     fn write_page(&mut self, level: usize) -> io::Result<(Pointer, Draft)> {

@@ -41,7 +41,7 @@ impl ReleasedStore {
     /// Every key and value of one table.
     pub fn table(&self, table: &str) -> Result<Vec<Entry>, StoreError> {
         let from = full_key(table, &[]);
-        let rows = self.rows(Span { from: &from, is_upward: true });
+        let rows = self.rows(Span { from: &from, within: &from, is_upward: true });
         rows.map(|row| {
             row.map(|(key, value)| (key[from.len()..].to_vec(), value.unwrap_or_default().to_vec()))
         })

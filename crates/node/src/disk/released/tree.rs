@@ -59,7 +59,7 @@ impl Tree {
                 .next()
                 .transpose()?
                 .map(|(key, value)| (key.value().into(), Some(value.value().into())));
-            Ok(row.filter(|(key, _)| span.is_in_table(key)))
+            Ok(row.filter(|(key, _)| key.starts_with(span.within)))
         };
         Box::new(iter::from_fn(move || guarded(&mut step).transpose()))
     }

@@ -1,0 +1,70 @@
+//! Reading every segment in the background, so that damage comes to light while peers still have what it has spoiled.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+use std::{io, thread};
+
+use rand::seq::SliceRandom;
+use store::StoreError;
+
+use super::archive::Archive;
+use super::segment::Segment;
+use super::walk::Span;
+
+/// How much it reads between two rests.
+const STRETCH_BYTES: usize = 1 << 20;
+
+/// How long it rests.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    pub(crate) at_first: Duration,
+    pub(crate) between_stretches: Duration,
+    pub(crate) between_rounds: Duration,
+}
+
+/// Its thread ends when this is dropped, or has latched the damage that it found.
+pub(super) struct Scrubber {
+    _alive: mpsc::Sender<()>,
+}
+
+impl Scrubber {
+    pub(super) fn start(archive: &Arc<Archive>, pace: Pace) -> io::Result<Self> {
+        let ((_alive, closed), archive) = (mpsc::channel(), archive.clone());
+        let rest = move |time| closed.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
+        let rounds = move || {
+            let mut wait = pace.at_first;
+            while rest(wait) && round(&archive, || rest(pace.between_stretches)).is_some() {
+                wait = pace.between_rounds;
+            }
+        };
+        thread::Builder::new().name("scrub".into()).spawn(rounds).map(|_| Self { _alive })
+    }
+}
+
+/// It takes the segments in random order, so that frequent restarts leave none unread. `None` if the store has failed.
+fn round(archive: &Archive, rest: impl Fn() -> bool) -> Option<()> {
+    let mut ids = Vec::from_iter(archive.layers().segments.iter().map(|it| it.listing.id));
+    ids.shuffle(&mut rand::rng());
+    ids.into_iter().try_for_each(|id| {
+        // A merge has read all that it replaces, and the room of that should not stay taken.
+        let listed = || archive.layers().segments.iter().find(|it| it.listing.id == id).cloned();
+        let goes_on = || rest() && listed().is_some();
+        archive.failure.attempt(|| listed().map_or(Ok(()), |segment| read(&segment, goes_on))).ok()
+    })
+}
+
+fn read(segment: &Segment, goes_on: impl Fn() -> bool) -> Result<(), StoreError> {
+    let mut bytes = 0;
+    for row in segment.walk(Span::ALL) {
+        let (key, value) = row?;
+        bytes += key.len() + value.map_or(0, |it| it.len());
+        if bytes >= STRETCH_BYTES {
+            bytes = 0;
+            if !goes_on() {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
