@@ -47,6 +47,11 @@ impl Chain {
         advances::all_undone_credits(&*self.store).into_iter().map(|it| it.credit)
     }
 
+    /// Whether there is any such credit.
+    pub fn has_undone_any_credit(&self) -> bool {
+        advances::has_undone_any(&*self.store)
+    }
+
     /// The part of a sealed credit that has repaid an advance, and so added nothing to a balance.
     pub fn repaid_by(&self, credit: &Credit) -> Sats {
         advances::repaid_by(&*self.store, credit)

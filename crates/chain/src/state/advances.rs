@@ -60,6 +60,10 @@ pub(crate) fn all_undone_credits(store: &dyn Store) -> Vec<UndoneCredit> {
     UNDONE.scan(store, &Default::default(), usize::MAX)
 }
 
+pub(crate) fn has_undone_any(store: &dyn Store) -> bool {
+    !UNDONE.scan(store, &Default::default(), 1).is_empty()
+}
+
 pub(crate) fn repaid_by(store: &dyn Store, credit: &Credit) -> Sats {
     REPAID.get(store, &credit.digest().0).unwrap_or_default()
 }

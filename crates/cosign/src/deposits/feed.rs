@@ -1,5 +1,6 @@
 //! Where the sealed chain credits each account, or sights a payment that it has credited before. Every node has the same rows.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
@@ -59,12 +60,13 @@ impl Feed {
     pub(crate) fn follow(&mut self, chain: &Chain, records: &Records) {
         let is_known =
             |it: &Credit| records.has_read(it) || chain.undone_credit(it.deposit, it.account).is_some();
-        let mut read = 0;
+        // Only a rewind lets an output be credited again, and looking each one up would take a new node minutes.
+        let (mut read, has_rewound) = (0, LazyCell::new(|| chain.has_undone_any_credit()));
         for height in (self.read.next().0..=chain.sealed().height.0).take(BLOCKS_AT_ONCE).map(Height) {
             let Some(block) = chain.block_at(height).filter(|it| it.body.credits.iter().all(is_known)) else {
                 break;
             };
-            read += self.add_block(height, &block.body, records);
+            read += self.add_block(height, &block.body, records, || *has_rewound);
             self.read = height;
             if read > 0 || height.0.is_multiple_of(NOTE_EVERY_BLOCKS) {
                 READ.put(&*self.store, &(), &height);
@@ -76,7 +78,13 @@ impl Feed {
     }
 
     /// Returns how many credits and sightings it has.
-    fn add_block(&self, height: Height, body: &Body, records: &Records) -> usize {
+    fn add_block(
+        &self,
+        height: Height,
+        body: &Body,
+        records: &Records,
+        has_rewound: impl Fn() -> bool,
+    ) -> usize {
         let credits = body.credits.iter().map(|it| (Kind::Credit, it.account, it.deposit));
         let sightings = body.extension.iter().flat_map(|it| &it.sightings);
         let all =
@@ -84,7 +92,13 @@ impl Feed {
         let mut sighted = BTreeSet::new();
         for (record, &(kind, account, output)) in (0..).zip(&all) {
             let is_news = match kind {
-                Kind::Credit => records.shares().credit(account, output, height),
+                Kind::Credit if has_rewound() && records.shares().credited_in(account, output).is_some() => {
+                    false
+                }
+                Kind::Credit => {
+                    records.shares().credit(account, output, height);
+                    true
+                }
                 Kind::Sighting => {
                     records.credited_in(account, output).is_some_and(|it| it < height)
                         && sighted.insert((account, output))

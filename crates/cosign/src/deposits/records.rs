@@ -181,7 +181,8 @@ impl Records {
     /// Records what `block` has brought to the vault, and returns the depositors' transactions.
     pub(super) fn add_arrivals(&self, mined: Source, block: &BasaltBlock, entries: &Entries) -> Vec<Txid> {
         entries.credits.iter().for_each(|credit| self.add_credit_number(credit));
-        let mut txids = Vec::new();
+        let (mut txids, is_read_again) =
+            (Vec::new(), HASHES.get(&*self.store, &mined.height.0.into()).is_some());
         for coins in entries.deposits.chunk_by(|a, b| a.outpoint.txid == b.outpoint.txid) {
             let tx = block.transactions.iter().find(|tx| tx.txid == coins[0].outpoint.txid);
             let arrivals = match tx.filter(|tx| entries.forwards.contains(&tx.txid)) {
@@ -192,7 +193,7 @@ impl Records {
                 None => paid_directly(coins, tx, mined),
             };
             for arrival in arrivals {
-                self.add_arrival(&arrival);
+                self.add_arrival(&arrival, is_read_again);
                 txids.push(arrival.deposit.txid);
             }
         }
@@ -212,12 +213,12 @@ impl Records {
         };
         // A row that is here already is from a block that has held the same transaction since.
         let is_new = |it: &&Arrival| it.account == account && ARRIVALS.get(&*self.store, &it.key()).is_none();
-        arrivals.iter().filter(is_new).for_each(|arrival| self.add_arrival(arrival));
+        arrivals.iter().filter(is_new).for_each(|arrival| self.add_arrival(arrival, true));
     }
 
-    fn add_arrival(&self, arrival: &Arrival) {
+    fn add_arrival(&self, arrival: &Arrival, may_be_credited: bool) {
         ARRIVALS.put(&*self.store, &arrival.key(), arrival);
-        note_share(&*self.store, arrival);
+        note_share(&*self.store, arrival, may_be_credited);
         if let Some(account) = arrival.account {
             self.add_to_account(account, arrival.mined.height, arrival.deposit);
         }
@@ -255,7 +256,7 @@ impl Records {
     }
 
     /// The first sealed block that credited `account` for a deposit, as far as the feed has read.
-    pub(super) fn credited_in(&self, account: Key, deposit: OutPoint) -> Option<Height> {
+    pub(crate) fn credited_in(&self, account: Key, deposit: OutPoint) -> Option<Height> {
         credited_in(&*self.store, account, deposit)
     }
 
@@ -318,8 +319,8 @@ pub(super) fn is_forward(store: &dyn Store, payment: &Payment, spending: Spendin
 }
 
 fn arrivals(store: &dyn Store, outpoint: OutPoint, account: Key) -> Vec<Arrival> {
-    let rows = |limit| ARRIVALS.scan(store, &(output_key(outpoint), (account.0, [0; 32])), limit);
-    scan_while(rows, |it| it.deposit == outpoint && it.account == Some(account))
+    let rows = ARRIVALS.under(store, (output_key(outpoint), account.0));
+    rows.take(MOST_ROWS).take_while(|it| it.account == Some(account)).collect()
 }
 
 fn credited_in(store: &dyn Store, account: Key, deposit: OutPoint) -> Option<Height> {
@@ -336,17 +337,24 @@ fn note_if_uncredited(store: &dyn Store, account: Key, deposit: OutPoint) {
     }
 }
 
-fn note_share(store: &dyn Store, arrival: &Arrival) {
+/// Looking for an earlier credit is most of what an arrival costs, and a block at a new height all but never has one.
+fn note_share(store: &dyn Store, arrival: &Arrival, may_be_credited: bool) {
     if let Some(account) = arrival.account.filter(|_| arrival.credited.is_ok()) {
         Shares(store).add(account, arrival.deposit, arrival.output, arrival.ahead);
-        note_if_uncredited(store, account, arrival.deposit);
+        if may_be_credited {
+            note_if_uncredited(store, account, arrival.deposit);
+        } else {
+            Shares(store).add_uncredited(account, arrival.deposit);
+        }
     }
 }
 
 /// Release 0.1.0 kept no shares.
 pub(super) fn note_all_shares(store: &dyn Store) {
     let rows = |table| store::rows_from(store, table, Vec::new()).map(|(_, row)| row);
-    rows(ARRIVALS.name()).flat_map(|row| borsh::from_slice(&row)).for_each(|it| note_share(store, &it));
+    rows(ARRIVALS.name())
+        .flat_map(|row| borsh::from_slice(&row))
+        .for_each(|it| note_share(store, &it, false));
     for Payment { announcement, .. } in rows(PAYMENTS.name()).flat_map(|row| borsh::from_slice(&row)) {
         note_if_uncredited(store, announcement.deposit.account, announcement.deposit.outpoint);
     }

@@ -38,14 +38,10 @@ impl<'a> Shares<'a> {
         SHARES.put(self.0, &((account.0, key_of(output)), (ahead.0, key_of(deposit))), &());
     }
 
-    /// Notes a sealed credit, and returns whether it is the first for that output.
-    pub(super) fn credit(&self, account: Key, output: OutPoint, height: Height) -> bool {
-        if self.credited_in(account, output).is_some() {
-            return false;
-        }
+    /// Notes the first sealed credit for an output.
+    pub(super) fn credit(&self, account: Key, output: OutPoint, height: Height) {
         CREDITED_IN.put(self.0, &(account.0, key_of(output)), &height);
         self.of(account, output).for_each(|deposit| UNCREDITED.remove(self.0, &(account.0, key_of(deposit))));
-        true
     }
 
     pub(crate) fn credited_in(&self, account: Key, output: OutPoint) -> Option<Height> {
@@ -55,11 +51,10 @@ impl<'a> Shares<'a> {
     /// The deposits of `account` that `output` has brought to the vault.
     pub(crate) fn of(&self, account: Key, output: OutPoint) -> impl Iterator<Item = OutPoint> + use<'a> {
         let part = (account.0, key_of(output)).to_key_bytes();
-        let rows = store::rows_from(self.0, SHARES.name(), part.clone());
-        rows.take_while(move |(key, _)| key.starts_with(&part)).filter_map(output_at_end)
+        store::rows_under(self.0, SHARES.name(), part).filter_map(output_at_end)
     }
 
-    /// An account's deposits that have no sealed credit, starting with `from`.
+    /// An account's deposits that had no sealed credit when they were noted, starting with `from`. After a deep reorg, one may have had it.
     pub(crate) fn uncredited(
         &self,
         account: Key,

@@ -99,8 +99,10 @@ impl Reader<'_> {
             }
             _ => true,
         };
-        let mut rows = self.tracker.records.shares().uncredited(account, from);
-        let read = rows.by_ref().take(MOST_READS).filter_map(|it| self.of_output(it, account));
+        let records = &self.tracker.records;
+        let mut rows = records.shares().uncredited(account, from);
+        let read = rows.by_ref().take(MOST_READS).filter(|&it| records.credited_in(account, it).is_none());
+        let read = read.filter_map(|it| self.of_output(it, account));
         (read.filter(may_enter).take(limit).collect(), rows.next())
     }
 }
