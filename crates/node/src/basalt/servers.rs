@@ -3,6 +3,8 @@
 //! All calls go to one server. With more than one, the node surveys them all each second, and moves to the first of the best. It never
 //! moves to a server of another network, or to one that lacks the newest tip which it has been shown and has no longer chain either.
 
+mod read_ahead;
+
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Instant;
 
@@ -16,6 +18,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
+use self::read_ahead::ReadAhead;
 use super::blocks::{self, Tip};
 use super::error::Error;
 use super::health::{Health, Need};
@@ -51,6 +54,7 @@ pub(super) struct Server {
     /// When it last met the [requirements], unless a fetch has failed since.
     checked_at: Mutex<Option<Instant>>,
     failed_at: Mutex<Option<Instant>>,
+    read_ahead: Mutex<Option<ReadAhead>>,
 }
 
 /// What a survey has found at a server that can be followed.
@@ -72,7 +76,8 @@ impl Servers {
         let server = |(place, url): (usize, &String)| {
             let rpc = Rpc::new(url, settings.cookie_file.of(place), settings.ca_cert.as_deref(), retries)?;
             let (peer, health) = (settings.p2p.of(place).map(Peer::new).transpose()?, Health::of(rpc.name()));
-            Ok(Server { rpc, peer, health, checked_at: Mutex::default(), failed_at: Mutex::default() })
+            let (checked_at, failed_at, read_ahead) = Default::default();
+            Ok(Server { rpc, peer, health, checked_at, failed_at, read_ahead })
         };
         let all = urls.iter().enumerate().map(server).collect::<Result<_, Error>>()?;
         let (chosen, newest, expected, surveys) = Default::default();
@@ -88,7 +93,8 @@ impl Servers {
         self.surveys.get_or_init(|| self.begin_surveys()).await;
         let mut chosen = self.chosen.subscribe();
         for _ in 0..self.all.len() {
-            let server = &self.all[*chosen.borrow_and_update()];
+            let place = *chosen.borrow_and_update();
+            let server = &self.all[place];
             let fetched = tokio::select! {
                 biased;
                 _ = chosen.changed() => continue,
@@ -96,6 +102,8 @@ impl Servers {
             };
             server.note(Need::Blocks, fetched.as_ref().err());
             if let Ok((fetched, tip)) = fetched {
+                let mut run = lock(&server.read_ahead);
+                *run = run.take().or_else(|| ReadAhead::start(self, place, height.plus(1), tip));
                 let mut newest = lock(&self.newest);
                 *newest = newest.filter(|it| it.height >= tip.height).or(Some(tip));
                 return fetched;
@@ -179,7 +187,15 @@ impl Server {
         if recent.is_none() {
             self.health.note(Need::Settings, requirements::check(&self.rpc, params).await?);
         }
-        let fetched = blocks::fetch(&self.rpc, self.peer.as_ref(), height, parent).await?;
+        let run = lock(&self.read_ahead).take();
+        let fetched = if let Some(run) = run
+            && let Some((fetched, tip, rest)) = run.take(height).await
+        {
+            *lock(&self.read_ahead) = Some(rest);
+            (fetched, tip)
+        } else {
+            blocks::fetch(&self.rpc, self.peer.as_ref(), height, parent).await?
+        };
         *lock(&self.checked_at) = recent.or(Some(Instant::now()));
         Ok(fetched)
     }

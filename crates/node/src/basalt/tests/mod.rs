@@ -89,6 +89,29 @@ async fn it_follows_the_chain_through_a_reorg() {
 }
 
 #[tokio::test]
+async fn blocks_that_were_read_ahead_come_in_order_and_hide_no_reorg() {
+    let directory = tempfile::tempdir().unwrap();
+    let (controls, client, _) = start(&directory).await;
+    controls.mine(300).await.unwrap();
+    let mut hashes = vec![block(&client, 0, None).await.hash];
+    let mut follow_up_to = async |height| {
+        while hashes.len() <= height {
+            let next = block(&client, hashes.len() as u32, None).await;
+            if hashes.last() == Some(&next.parent) { hashes.push(next.hash) } else { _ = hashes.pop() }
+        }
+        hashes.clone()
+    };
+    let before = follow_up_to(160).await;
+    // A rescan asks out of turn.
+    assert_eq!(block(&client, 5, None).await.hash, before[5]);
+    follow_up_to(210).await;
+
+    let branch = controls.reorg(100).await.unwrap();
+
+    assert_eq!(follow_up_to(303).await[203..], branch[..]);
+}
+
+#[tokio::test]
 async fn a_stale_block_shows_a_burial_only_if_the_server_once_connected_it() {
     let directory = tempfile::tempdir().unwrap();
     let (controls, client, _) = start(&directory).await;
