@@ -1,7 +1,7 @@
 //! The accounts at one block. There are too many to hold in memory, so the sealed ones stay on disk.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
@@ -43,7 +43,14 @@ struct Sealed {
     /// The balances at genesis, in the order of their keys.
     opening: Arc<[(Key, Sats)]>,
     /// A snapshot has none, since many threads read it.
-    cache: Option<Mutex<BTreeMap<Key, Option<Account>>>>,
+    cache: Option<Mutex<Cache>>,
+}
+
+/// It has every account that was sealed since it was last emptied.
+#[derive(Default)]
+struct Cache {
+    accounts: BTreeMap<Key, Option<Account>>,
+    times_emptied: u64,
 }
 
 impl Accounts {
@@ -59,6 +66,21 @@ impl Accounts {
     pub(crate) fn frozen_in(&self, store: SharedStore) -> Self {
         let sealed = Sealed { store, opening: self.sealed.opening.clone(), cache: None };
         Self { sealed: sealed.into(), different: self.different.clone() }
+    }
+
+    /// A function with which other threads bring an account into the cache, before a block needs it.
+    pub(crate) fn preloader(&self) -> impl Fn(Key) + Send + Sync + use<> {
+        let sealed = self.sealed.clone();
+        let began = sealed.cache().map(|cache| cache.times_emptied);
+        let snapshot = self.frozen_in(sealed.store.snapshot()).sealed;
+        move |key| {
+            // An account that was sealed after the snapshot is in the cache, and stays as it is there.
+            let cache = || sealed.cache().filter(|cache| Some(cache.times_emptied) == began);
+            if cache().is_some_and(|cache| !cache.accounts.contains_key(&key)) {
+                let account = snapshot.read(&key);
+                cache().into_iter().for_each(|mut cache| _ = cache.accounts.entry(key).or_insert(account));
+            }
+        }
     }
 
     pub(crate) fn get(&self, key: &Key) -> Option<Account> {
@@ -90,13 +112,17 @@ impl Accounts {
 }
 
 impl Sealed {
-    fn get(&self, key: &Key) -> Option<Account> {
-        let Some(cache) = &self.cache else { return self.read(key) };
-        let mut cache = cache.lock().unwrap_or_else(PoisonError::into_inner);
-        if cache.len() > CACHED_ACCOUNTS {
-            cache.clear();
+    fn cache(&self) -> Option<MutexGuard<'_, Cache>> {
+        let mut cache = self.cache.as_ref()?.lock().unwrap_or_else(PoisonError::into_inner);
+        if cache.accounts.len() > CACHED_ACCOUNTS {
+            *cache = Cache { accounts: BTreeMap::new(), times_emptied: cache.times_emptied + 1 };
         }
-        *cache.entry(*key).or_insert_with(|| self.read(key))
+        Some(cache)
+    }
+
+    fn get(&self, key: &Key) -> Option<Account> {
+        let Some(mut cache) = self.cache() else { return self.read(key) };
+        *cache.accounts.entry(*key).or_insert_with(|| self.read(key))
     }
 
     fn read(&self, key: &Key) -> Option<Account> {
@@ -111,8 +137,8 @@ impl Sealed {
             Some(account) => ACCOUNTS.put(&*self.store, &key.0, &(key, account)),
             None => ACCOUNTS.remove(&*self.store, &key.0),
         }
-        if let Some(cache) = &self.cache {
-            cache.lock().unwrap_or_else(PoisonError::into_inner).entry(key).and_modify(|it| *it = account);
+        if let Some(mut cache) = self.cache() {
+            cache.accounts.insert(key, account);
         }
     }
 }
@@ -147,6 +173,29 @@ mod tests {
             }
             rival.restore(key, with(1));
             assert!(tip.different.is_empty() && rival.different.is_empty());
+        }
+    }
+
+    #[test]
+    fn a_preload_spares_the_read_and_never_brings_back_an_account_that_was_sealed_since() {
+        let with = |sats| Some(Account { balance: Sats(sats), nonce: 0 });
+        let (genesis, key, other) = (Setup::default().genesis(), Key([7; 32]), Key([8; 32]));
+        for others_read in [0, CACHED_ACCOUNTS + 1] {
+            let store = MemoryStore::shared();
+            for key in [key, other] {
+                Accounts::seal(&mut [&mut Accounts::sealed_in(store.clone(), &genesis)], key, None, with(1));
+            }
+            let mut accounts = Accounts::sealed_in(store.clone(), &genesis);
+            let preload = accounts.preloader();
+            accounts.set(key, with(2));
+            Accounts::seal(&mut [&mut accounts], key, with(1), with(2));
+            (0..others_read as u64)
+                .for_each(|it| _ = accounts.get(&Key(primitives::Digest::of("key", &it).0)));
+
+            [key, other].into_iter().for_each(preload);
+
+            assert_eq!([accounts.get(&key), accounts.get(&other)], [with(2), with(1)]);
+            assert_eq!(store.bytes_got() == 0, others_read == 0);
         }
     }
 }
