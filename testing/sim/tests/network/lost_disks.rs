@@ -2188,3 +2188,18 @@ fn founders_seal_no_rival_if_a_device_sees_the_deadline_only_after_it_has_answer
         "a rival is sealed while Basalt could still mine the payout"
     );
 }
+
+/// The failures land in validating, attesting, voting, signing, serving and keeping the books.
+#[test]
+fn a_node_stops_at_whichever_read_fails_and_no_promise_rests_on_the_missing_row() {
+    let mut trial = crate::forwarding_network(Topology::default());
+    let hosts = Vec::from_iter(trial.cluster.hosts());
+    for (round, &host) in (0..120).zip(hosts.iter().cycle()) {
+        trial.work_for(Millis(300)).unwrap();
+        let cluster = &mut trial.cluster;
+        cluster.spoil_reads(host, round * 7);
+        run_until(cluster, |cluster| cluster.replica(host).is_none());
+        cluster.start(host);
+    }
+    trial.finish().unwrap();
+}
