@@ -97,7 +97,9 @@ def cpu(stat: Path) -> float:
 
 def catch_up(program: str, goal: Any) -> None:
     shutil.rmtree(work / str(SERVERS) / "data", ignore_errors=True)
-    began, node, times = time.monotonic(), run(SERVERS, program, "taskset", "-c", cores), {}
+    times: dict[str, float] = {}
+    threads: dict[str, float] = {}
+    began, node = time.monotonic(), run(SERVERS, program, "taskset", "-c", cores)
     (work / "pid").write_text(str(node.pid))
     while len(times) < 2:
         time.sleep(0.25)
@@ -107,7 +109,7 @@ def catch_up(program: str, goal: Any) -> None:
             if now[field] == goal[field]:
                 times.setdefault(name, round(time.monotonic() - began, 1))
     assert all(now["withdrawals"][it] == goal["withdrawals"][it] for it in ("saved", "paid")), (now, goal)
-    proc, threads = Path(f"/proc/{node.pid}"), {}
+    proc = Path(f"/proc/{node.pid}")
     for task in (proc / "task").iterdir():
         try:
             name = (task / "comm").read_text().strip()
