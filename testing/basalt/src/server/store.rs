@@ -14,6 +14,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, Tab
 
 use crate::{Rate, genesis_block};
 
+const FILE: &str = "blocks.redb";
 const BLOCKS: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("blocks");
 const ORDER: TableDefinition<u64, [u8; 32]> = TableDefinition::new("order");
 const MARKET_RATE: TableDefinition<(), u64> = TableDefinition::new("market_rate");
@@ -50,6 +51,14 @@ impl Archive {
         Store::open(dir, EncodedBlock::new(&genesis_block(genesis_outputs)), market_rate).map(Self)
     }
 
+    /// The outputs of block 0 of the chain in `dir`, which no server is using.
+    pub fn genesis_outputs(dir: &Path) -> Result<Vec<TxOut>, super::Error> {
+        let store = Store(Database::open(dir.join(FILE)).map_err(redb::Error::from)?);
+        let first = store.hashes()?.first().map(|hash| store.block(hash)).transpose()?.flatten();
+        let block: Block = bitcoin::consensus::deserialize(&first.unwrap_or_default())?;
+        Ok(block.txdata.into_iter().flat_map(|coinbase| coinbase.output).collect())
+    }
+
     /// Adds the next blocks. A server does not check them again.
     pub fn append(&self, blocks: &[Arc<Block>]) -> Result<(), redb::Error> {
         self.0.append(&Vec::from_iter(blocks.iter().map(|block| EncodedBlock::new(block))))
@@ -59,7 +68,7 @@ impl Archive {
 impl Store {
     /// Opens the store in `dir`, or creates it with `genesis` and `market_rate`.
     pub(super) fn open(dir: &Path, genesis: EncodedBlock, market_rate: Rate) -> Result<Self, redb::Error> {
-        let path = dir.join("blocks.redb");
+        let path = dir.join(FILE);
         if !path.try_exists()? {
             // Built under another name, so that a crash cannot leave a store that is half made.
             fs::create_dir_all(dir)?;

@@ -114,12 +114,12 @@ impl Cluster {
             None => [ports.take()?, ports.take()?].map(Site::loopback),
         };
         let mut basalt = service(subcommand(&options.binary, "basalt"), BASALT_DIR, site)?;
+        let basalt_outputs = past.map_or(Ok(basalt_outputs), |past| past.give_to_basalt(&basalt))?;
         let settings = basalt::server::Config {
             divergence: divergence(scenario, options.speed),
             ..basalt_settings(&basalt.dir, sockets, basalt_outputs, &genesis, options.seed)?
         };
         let control = basalt::control::Client::new(site.address, &settings.credential)?;
-        past.map(|past| past.give_to_basalt(&basalt)).transpose()?;
         start_basalt(&mut basalt, settings, &control).await?;
 
         let shares = HashrateScale::of(scenario);

@@ -109,7 +109,7 @@ pub async fn measure(dir: &Path, trial: Trial) -> anyhow::Result<Costs> {
     wait_for_recycle(&mut cluster, size).await.context("waiting for the recycle")?;
     let payouts = pay(&mut cluster, size, trial.blocks).await.context("paying withdrawals")?;
     let costs = Costs {
-        store_bytes: bytes_in(&past.node_dir())?,
+        store_bytes: bytes_in(&past.current_node_dir()?)?,
         payouts,
         device_peak_kib: usage_of(&mut cluster, |node| matches!(node, NodeId::Device(_))).peak_kib,
         producer_peak_kib: usage_of(&mut cluster, |node| matches!(node, NodeId::Producer(_))).peak_kib,
