@@ -1,6 +1,6 @@
 //! The key that signs a device's words, so that no number of readers can keep its hardware busy.
 //!
-//! It lives only in the signer's memory, and is good for nothing else. The device's own key certifies it for one [`Term`]. Whoever
+//! It lives only in the signer's memory, and is good for nothing else but the answers to a cold device. The device's own key certifies it for one [`Term`]. Whoever
 //! copies it can lie in that device's place, but only to nodes that have not got beyond that term themselves. A node that
 //! has lost Basalt goes by the epoch alone, and the figures of a recovery go by the day alone.
 

@@ -16,7 +16,7 @@
 //! | `testimony`, `rounds`, `recovery` | How a device that has no anchor comes to be trusted again. |
 //! | `permit` | What a device may sign meanwhile. |
 //! | `signer` | The handle. |
-//! | `voting`, `spending`, `requests`, `rejoining`, `pause`, `released` | The requests that it takes. |
+//! | `voting`, `spending`, `requests`, `rejoining`, `sworn`, `pause`, `released` | The requests that it takes. |
 
 mod frontier;
 mod hot_key;
@@ -37,6 +37,7 @@ mod sign_state;
 mod signer;
 mod spending;
 mod storage;
+mod sworn;
 mod testimony;
 #[cfg(feature = "testing")]
 mod testing;
@@ -59,6 +60,7 @@ pub use sign_state::{Decision, SignState};
 pub use signer::Signer;
 pub use spending::Permitted;
 pub use storage::{Medium, Storage};
+pub use sworn::Sworn;
 pub use testimony::Testimony;
 pub use votes::{Candidate, Forged, Lock, Phase, Polka, Proposal, Vote};
 pub use voting::Choice;

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use chain::{Attestation, Chain, DeviceProposal, Request, Statement};
-use primitives::{BlockId, Digest, Epoch, GenesisHash, Key, SealNumber, Signature};
+use primitives::{BlockId, Digest, Epoch, GenesisHash, Key, SealNumber, SecretKey, Signature};
 
-use crate::hot_key::{HotKey, Term};
+use crate::hot_key::{Certificate, HotKey, Term};
 use crate::meter::Purpose;
 use crate::permit::Act;
 use crate::signer::Signer;
@@ -89,39 +89,50 @@ impl Signer {
         // In an emergency that seal may never come, so a settlement ends the wait for it, as it does for any other lock.
         let seating = lock.filter(|it| it.changes_office() && chain.settled_height() < Some(it.block.height));
         let term = Term::new(chain.network(), secret.key(), chain.office().epoch(), basalt);
+        self.with_hot_key(secret, term, |hot_key| {
+            let unsigned = Word {
+                device,
+                assurance,
+                office: chain.office().epoch(),
+                seal: chain.last_seal_number(),
+                sealed,
+                height: lock.map_or(sealed, |it| it.block.height.max(sealed)),
+                seating: seating.map_or(SealNumber::ZERO, |it| it.number),
+                basalt,
+                certificate: hot_key.certificate,
+                signature: Signature([0; 64]),
+            };
+            Some(Word {
+                signature: hot_key.secret.sign(&unsigned.digest(chain.network(), challenge)),
+                ..unsigned
+            })
+        })
+    }
+
+    /// Lends `sign` the hot key of `term`, which `device` certifies first if it is new.
+    pub(crate) fn with_hot_key<T>(
+        &self,
+        device: &SecretKey,
+        term: Term,
+        sign: impl FnOnce(&HotKey) -> T,
+    ) -> T {
         let shared = &mut *self.lock();
         shared.hot_key.take_if(|it| it.term != term);
-        let certify = || HotKey::new(secret, term, shared.state.entropy);
-        let hot_key = shared.hot_key.get_or_insert_with(|| self.meter.operate(Purpose::Certificate, certify));
-        let unsigned = Word {
-            device,
-            assurance,
-            office: chain.office().epoch(),
-            seal: chain.last_seal_number(),
-            sealed,
-            height: lock.map_or(sealed, |it| it.block.height.max(sealed)),
-            seating: seating.map_or(SealNumber::ZERO, |it| it.number),
-            basalt,
-            certificate: hot_key.certificate,
-            signature: Signature([0; 64]),
-        };
-        Some(Word {
-            signature: hot_key.secret.sign(&unsigned.digest(chain.network(), challenge)),
-            ..unsigned
-        })
+        let certify = || HotKey::new(device, term, shared.state.entropy);
+        sign(shared.hot_key.get_or_insert_with(|| self.meter.operate(Purpose::Certificate, certify)))
     }
 
     /// Whether `word` is signed for `challenge`, by a hot key that its device in office has certified for what it states.
     pub fn is_genuine(&self, chain: &Chain, challenge: Digest, word: &Word) -> bool {
-        let Some(term) = word.term(chain) else { return false };
+        word.term(chain).is_some_and(|term| self.is_certified(word.device, term, word.certificate))
+            && word.certificate.key.verify(&word.digest(chain.network(), challenge), &word.signature)
+    }
+
+    pub(crate) fn is_certified(&self, seat: u8, term: Term, certificate: Certificate) -> bool {
         let certified = &mut self.lock().certified;
-        if certified.get(&word.device) != Some(&(term, word.certificate)) {
-            if !word.certificate.is_for(term) {
-                return false;
-            }
-            certified.insert(word.device, (term, word.certificate));
-        }
-        word.certificate.key.verify(&word.digest(chain.network(), challenge), &word.signature)
+        let is_valid = certified.get(&seat) == Some(&(term, certificate)) || certificate.is_for(term);
+        certified.extend(is_valid.then_some((seat, (term, certificate))));
+        is_valid
     }
 
     /// Takes the words of one roll call that is still open. If an emergency quorum of them is past the deadline, the device may [pledge](Act::Pledge).

@@ -12,6 +12,7 @@ use crate::record::Record;
 use crate::recovery::State;
 use crate::signer::Signer;
 use crate::storage::{Medium, Storage, TABLE};
+use crate::sworn::Sworn;
 use crate::word::Word;
 
 /// A row that is as durable as the test makes its store.
@@ -88,5 +89,14 @@ impl Word {
         let term = Term::new(network, device.key(), self.office, self.basalt);
         let HotKey { secret, certificate, .. } = HotKey::new(device, term, [0; 32]);
         Self { certificate, signature: secret.sign(&self.digest(network, challenge)), ..self }
+    }
+}
+
+impl Sworn {
+    /// The same answer as `device` would sign it, true or not.
+    #[must_use]
+    pub fn signed_by(mut self, device: &SecretKey, network: GenesisHash) -> Self {
+        self.sign(&HotKey::new(device, self.term(network, device.key()), [0; 32]));
+        self
     }
 }

@@ -1,8 +1,8 @@
 //! What the key that signs a device's words is good for.
 
 use chain::testing::device;
-use primitives::{BasaltHeight, Epoch, Signature};
-use signer::{Assurance, Certificate, Purpose, Word};
+use primitives::{BasaltHeight, Epoch, Millis, Signature};
+use signer::{Assurance, Certificate, Purpose, Sworn, Word};
 
 use crate::bench::{Bench, CHALLENGE};
 
@@ -57,4 +57,40 @@ fn a_word_needs_both_its_devices_certificate_and_the_certified_keys_signature() 
     assert!(!passes(forged));
     assert!(!passes(Word { certificate: honest.certificate, ..forged }));
     assert!(!passes(Word { basalt: BasaltHeight(1), ..honest }));
+}
+
+/// Whether a rebooted device is warm once its node has brought it `answer(seat, genuine answer)` from every other.
+fn is_warmed_by(answer: impl Fn(&Bench, usize, Sworn) -> Sworn) -> bool {
+    let mut bench = Bench::warm();
+    bench.reboot();
+    bench.outwait_old_words();
+    for seat in 1..15 {
+        let unsigned =
+            Sworn { challenge: bench.signer.challenge(bench.now), testimony: bench.witness(), proof: None };
+        let sworn = answer(&bench, seat, unsigned.signed_by(&device(seat), bench.network.id()));
+        bench.signer.hear_sworn(&bench.chain, device(seat).key(), bench.now, sworn);
+    }
+    !bench.step().is_cold
+}
+
+#[test]
+fn a_hacked_node_cannot_make_up_a_cold_devices_witnesses_or_alter_or_replay_their_answers() {
+    assert!(is_warmed_by(|_, _, genuine| genuine));
+
+    assert!(!is_warmed_by(|_, _, genuine| Sworn { proof: None, ..genuine }));
+    assert!(!is_warmed_by(|bench, _, genuine| genuine.signed_by(&device(1), bench.network.id())));
+    assert!(!is_warmed_by(|_, _, mut genuine| {
+        genuine.testimony.has_record = false;
+        genuine
+    }));
+    // It was asked while the device's old roll calls could still be open.
+    let early = |bench: &Bench, seat, genuine| {
+        Sworn { challenge: bench.signer.challenge(Millis::ZERO), ..genuine }
+            .signed_by(&device(seat), bench.network.id())
+    };
+    assert!(!is_warmed_by(early));
+    assert!(!is_warmed_by(|bench, seat, genuine| Sworn {
+        challenge: genuine.challenge,
+        ..early(bench, seat, genuine)
+    }));
 }
