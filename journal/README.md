@@ -67,6 +67,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [overload](overload.md): more requests than a machine can check, and why seals go on.
 - [serving](serving.md): more users at one node.
 - [slow-devices](slow-devices.md): devices that take as long as hardware, and the hot key.
+- [signer-process](signer-process.md): the keys in a process with no listener, where to cut a node in two, and the pause.
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
 - [segments](segments.md): a store for five years, in sorted files that never change.
 - [history](history.md): what a long history costs, what only seemed to, and how we wrote a year of it.
