@@ -74,6 +74,7 @@ tests:
       - { series: 'larkspur_election_min_rate{instance="a",election="open"}', values: 2095x20 }
       - { series: 'larkspur_election_blocks{instance="a",election="open"}', values: 500x20 }
       - { series: 'larkspur_hashrate_of_majority{instance="a"}', values: 0.3x20 }
+      - { series: 'larkspur_incoming_amendment{instance="a"}', values: 1x20 }
       - { series: 'larkspur_incoming_device{instance="a"}', values: 1x20 }
       - { series: 'larkspur_configured_peers{instance="c",role="producer"}', values: 0x20 }
       - { series: 'larkspur_configured_peers{instance="a"}', values: 0x20 }
@@ -93,6 +94,7 @@ tests:
           - { labels: '{alertname="LarkspurElectionSlow"}', value: 1 }
           - { labels: '{alertname="LarkspurMajorityCheap"}', value: 1 }
           - { labels: '{alertname="LarkspurDeviceChangeApproved"}', value: 1 }
+          - { labels: '{alertname="LarkspurAmendmentApproved"}', value: 1 }
           - { labels: '{alertname="LarkspurProducerAlone"}', value: 1 }
           - { labels: '{alertname="LarkspurVaultShort"}', value: 1 }
           - { labels: '{alertname="LarkspurOutflowHigh"}', value: 1 }

@@ -82,6 +82,11 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "Both layers have approved a new device; `larkspur device inspect` shows it" }
 
+      - alert: LarkspurAmendmentApproved
+        expr: max(larkspur_incoming_amendment) == 1
+        labels: { severity: warn }
+        annotations: { summary: "Both layers have approved an amendment; `larkspur amendment inspect` shows it" }
+
       # Give the scrape targets that are producers the label role="producer".
       - alert: LarkspurProducerAlone
         expr: larkspur_configured_peers{role="producer"} == 0

@@ -104,7 +104,7 @@ class Elections:
 
     def count_requests(self, block):
         for request in block.requests:
-            if request.kind == "approve":
+            if request.change:
                 self.approvals[request.account] = request.change
             elif request.kind == "vote":
                 self.votes[request.account] = request.keep

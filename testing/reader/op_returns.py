@@ -9,6 +9,7 @@ from .script import RETURN, data_in, push
 from .taproot import pay_to
 
 COMMITMENT_TAG, COMMITMENT = b"LKB", struct.Struct("<3sQQ32sQII")
+LIMIT_TAG, LIMIT = b"LKL", struct.Struct("<3sQ")
 MEMO_TAG, MEMO_ENTRY = b"LKSD", struct.Struct("<32sQ")
 
 
@@ -22,14 +23,19 @@ class Commitment(NamedTuple):
     price: int
     deposit_fee: int
     handover: bytes = b""
+    daily_fee_limit: int | None = None
 
     @staticmethod
     def parse(script: bytes) -> "Commitment | None":
-        data = data_in(script)
-        if len(data) < COMMITMENT.size or not data.startswith(COMMITMENT_TAG) or script != RETURN + push(data):
+        data, limit = data_in(script), None
+        if script != RETURN + push(data):
+            return None
+        if data.startswith(LIMIT_TAG) and len(data) > LIMIT.size:
+            data, limit = COMMITMENT_TAG + data[LIMIT.size :], LIMIT.unpack_from(data)[1]
+        if len(data) < COMMITMENT.size or not data.startswith(COMMITMENT_TAG):
             return None
         _, paid, height, block, fees, price, deposit_fee = COMMITMENT.unpack_from(data)
-        return Commitment(paid, height, block.hex(), fees, price, deposit_fee, data[COMMITMENT.size :])
+        return Commitment(paid, height, block.hex(), fees, price, deposit_fee, data[COMMITMENT.size :], limit)
 
     @staticmethod
     def of(tx: Transaction) -> "Commitment | None":
@@ -42,7 +48,8 @@ class Commitment(NamedTuple):
 
     def script(self) -> bytes:
         fields = self.paid, self.height, bytes.fromhex(self.hash), self.fees, self.price, self.deposit_fee
-        return RETURN + push(COMMITMENT.pack(COMMITMENT_TAG, *fields) + self.handover)
+        tag = COMMITMENT_TAG if self.daily_fee_limit is None else LIMIT.pack(LIMIT_TAG, self.daily_fee_limit)
+        return RETURN + push(tag + COMMITMENT.pack(COMMITMENT_TAG, *fields)[len(COMMITMENT_TAG) :] + self.handover)
 
 
 def read_memo(script: bytes) -> list[tuple[bytes, int]]:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from .encoding import Reader, borsh_bytes, digest, le, prefixed
 from .watches import Watch
 
-KINDS = ("transfer", "withdraw", "advertise", "cancel", "vote", "approve", "stamp", "watch")
+KINDS = ("transfer", "withdraw", "advertise", "cancel", "vote", "approve", "stamp", "watch", "amend")
 CANCEL = b"\3"
 # Either may stand before an action.
 NAMED, DUPLICATE = 128, 129
@@ -101,6 +101,11 @@ class Request:
             case "approve":
                 self.change = DeviceChange(reader.number(4), reader.number(1), reader.hex(32))
                 reader.take(68)  # The proof and the voters' epoch.
+            case "amend":
+                self.kind = "approve"  # As nodes report it.
+                reader.take(14)  # Its number, last height and quorums.
+                reader.take(4 if reader.number(1) else 24)  # The version of the rules, or the fee settings.
+                reader.take(4)  # The voters' epoch.
             case "stamp":
                 reader.take(8)
             case "watch":

@@ -5,6 +5,7 @@
 
 mod account_requests;
 mod address;
+mod amendments;
 mod blocks;
 mod client;
 mod customers;
@@ -36,6 +37,9 @@ pub mod tls;
 
 pub use account_requests::{AccountRequest, References, RequestsQuery};
 pub use address::{NETWORK, Recipient, address_of, script_of};
+pub use amendments::{
+    AmendedPart, Amendment, AmendmentApproval, Amendments, ApprovedAmendment, FeeSettings, ProposedAmendment,
+};
 pub use blocks::{
     BehindQuery, BlockRef, BlockSummary, Credited, Recorded, Replacement, RequestKind, Transfer,
 };

@@ -86,7 +86,7 @@ pub enum EntryKind {
     Duplicate,
     /// A vote to lower the usual rate of elections.
     Vote,
-    /// An approval of a change of device.
+    /// An approval of a change of device, or of an amendment.
     Approve,
     /// A device's stamp, which it makes after each start.
     Stamp,

@@ -5,7 +5,7 @@ use primitives::{BasaltHeight, BlockHash, Epoch, GenesisHash, Key, Millis, Sats,
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApprovedChange, BlockRef, ElectionRates, Prices, Role, Version};
+use crate::{ApprovedAmendment, ApprovedChange, BlockRef, ElectionRates, FeeSettings, Prices, Role, Version};
 
 /// A node's view at one instant. It is given even when the node is not in sync, so read `sync_state` before the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -52,6 +52,12 @@ pub struct Status {
     pub election_rates: ElectionRates,
     /// The change of device that both layers have approved, until the new device is in office.
     pub incoming_device: Option<ApprovedChange>,
+    /// The amendment that both layers have approved, until it is in force.
+    pub incoming_amendment: Option<ApprovedAmendment>,
+    /// The fee settings in force at the tip, which an amendment can have changed since genesis.
+    pub fees: Option<FeeSettings>,
+    /// The version of the rules in force there.
+    pub rules: Option<u32>,
     /// The last payouts that this node approved and that turned out costly, oldest first. It forgets them when it restarts.
     pub costly_payouts: Vec<CostlyPayout>,
     /// What an operator must look at.

@@ -30,7 +30,7 @@ export async function overview({ get, history, status, genesis }) {
     payments(status, samples.at(-1)),
     election.void && voidElection(election, status, genesis),
     deviceChange(federation, status),
-    prices(status, vault, genesis),
+    prices(status, vault),
     queue(samples),
     wait(samples),
     ...whoCanSign(signers, status),
@@ -115,9 +115,9 @@ function payments({ withdrawals: { recorded, saved, accepted, paid }, delay, dep
   );
 }
 
-function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, transfer_fee, account_fee } }, vault, { params }) {
+function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, transfer_fee, account_fee }, fees }, vault) {
   const perVbyte = (perThousand) => `${count(+(perThousand / 1000).toFixed(2))} sat/vB`;
-  const left = (sats) => `${btc(sats, 4)} of ${btc(params.daily_fee_limit / 2, 4)}`;
+  const left = (sats) => `${btc(sats, 4)} of ${btc(fees.daily_fee_limit / 2, 4)}`;
   const why =
     rate > base_rate
       ? `a backlog of ${count(backlog)} has raised the price from ${perVbyte(base_rate)}`

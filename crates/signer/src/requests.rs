@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use chain::{Attestation, Chain, DeviceProposal, Request, Statement};
+use chain::{Amendment, Attestation, Chain, DeviceProposal, Request, Statement};
 use primitives::{BlockId, Digest, Epoch, GenesisHash, Key, SealNumber, SecretKey, Signature};
 
 use crate::hot_key::{Certificate, HotKey, Term};
@@ -53,6 +53,12 @@ impl Signer {
     /// An approval of `proposal` by each key that can give one, and has none on the chain.
     pub fn approve_device(&self, chain: &Chain, proposal: DeviceProposal) -> Vec<Request> {
         let approvals = self.keys.0.iter().filter_map(|secret| chain.sign_approval(secret, proposal).ok());
+        approvals.inspect(|_| self.meter_request()).collect()
+    }
+
+    /// The same for an amendment.
+    pub fn approve_amendment(&self, chain: &Chain, amendment: Amendment) -> Vec<Request> {
+        let approvals = self.keys.0.iter().filter_map(|secret| chain.sign_amendment(secret, amendment).ok());
         approvals.inspect(|_| self.meter_request()).collect()
     }
 

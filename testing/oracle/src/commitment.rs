@@ -16,6 +16,9 @@ pub struct Commitment {
     pub price: u32,
     /// What a deposit pays from now on, in satoshis.
     pub deposit_fee: u32,
+    /// The daily fee limit that it posts, if any.
+    #[borsh(skip)]
+    pub daily_fee_limit: Option<Sats>,
 }
 
 /// The bytes after the tag that come before a handover's skipped addresses.
@@ -24,12 +27,13 @@ const BEFORE_SKIPPED: usize = 64 + 8;
 impl Commitment {
     /// The commitment in the second output, if there is one.
     pub fn of(payout: &Transaction) -> Option<Self> {
-        borsh::BorshDeserialize::deserialize(&mut data(payout)?).ok()
+        let (daily_fee_limit, mut data) = data(payout)?;
+        Some(Self { daily_fee_limit, ..borsh::BorshDeserialize::deserialize(&mut data).ok()? })
     }
 
     /// The output keys of the addresses that it lists as skipped, each with whether it says that the set has lapsed.
     pub(crate) fn skipped(payout: &Transaction) -> Vec<([u8; 32], bool)> {
-        let entries = data(payout).and_then(|data| data.get(BEFORE_SKIPPED..)).unwrap_or_default();
+        let entries = data(payout).and_then(|(_, data)| data.get(BEFORE_SKIPPED..)).unwrap_or_default();
         entries
             .chunks(32 + 1)
             .filter_map(|entry| Some((*entry.first_chunk()?, entry.get(32) == Some(&1))))
@@ -37,8 +41,12 @@ impl Commitment {
     }
 }
 
-fn data(payout: &Transaction) -> Option<&[u8]> {
+/// The limit that it posts, and the bytes after that.
+fn data(payout: &Transaction) -> Option<(Option<Sats>, &[u8])> {
     let push = payout.output.get(1)?.script_pubkey.instructions().nth(1)?.ok()?;
     let bitcoin::script::Instruction::PushBytes(data) = push else { return None };
-    data.as_bytes().strip_prefix(b"LKB")
+    let Some(rest) = data.as_bytes().strip_prefix(b"LKL") else {
+        return Some((None, data.as_bytes().strip_prefix(b"LKB")?));
+    };
+    rest.split_first_chunk().map(|(limit, rest)| (Some(Sats(u64::from_le_bytes(*limit))), rest))
 }

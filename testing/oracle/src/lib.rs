@@ -6,6 +6,7 @@
 //!
 //! [`Audit::of`] reads the chains, and each function in [`promises`] checks one promise against the result.
 
+mod amendments;
 mod audit;
 mod charges;
 mod claims;

@@ -1,5 +1,6 @@
 //! A typed client: one method for each route. It never retries, since only the caller knows where else to ask.
 
+mod amendments;
 mod connection;
 mod customers;
 mod deposits;

@@ -48,7 +48,9 @@ impl Chain {
         let room = BLOCKS_PER_TICKET * self.genesis.params.max_block_requests;
         let mut left_over = Vec::new();
         // An operator may retract an approval, and no disk may bring that back. One that stands is signed again, and so is a stamp.
-        let is_kept = |it: &Request| !matches!(it.action, Action::Approve { .. } | Action::Stamp { .. });
+        let is_kept = |it: &Request| {
+            !matches!(it.action, Action::Approve { .. } | Action::Amend { .. } | Action::Stamp { .. })
+        };
         for request in block.body.requests.into_iter().map(Request::into_signed).filter(is_kept) {
             let key = key_of(&request);
             let used = self.kept.used.entry(block.header.ticket()).or_default();

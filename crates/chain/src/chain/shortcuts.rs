@@ -1,10 +1,15 @@
-//! Ways in that skip checks of signatures, for a test that writes a long history and has made those signatures itself.
+//! Ways in that only tests have. Those that skip checks of signatures are for a long history whose writer has made them itself.
 
 use super::Chain;
 use crate::mempool::Submitted;
 use crate::types::{CheckedRequest, RequestError, Seal};
 
 impl Chain {
+    /// Makes this a build that knows the [`TEST_RULES`](crate::testing::TEST_RULES).
+    pub fn know_test_rules(&mut self) {
+        self.newest_rules = crate::testing::TEST_RULES;
+    }
+
     /// [`submit_checked`](Self::submit_checked) for a request that no block records.
     pub fn submit_new(&mut self, request: CheckedRequest) -> Result<Submitted, RequestError> {
         let (mempool, tip) = self.mempool_at_tip();

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use primitives::{Height, Sats};
 
-use super::{device_change, turnout, watches};
+use super::{amendment, device_change, turnout, watches};
 use crate::state::{State, UsedReferences};
 use crate::types::{Action, Genesis, Request, RequestError, Tariff};
 
@@ -81,6 +81,11 @@ impl Admission<'_> {
             Action::Approve { proposal, elected } => {
                 device_change::check_approval(self.state, request.account, proposal.change, *elected)?
             }
+            Action::Amend { amendment, elected } => {
+                amendment::check_approval(self.state, request.account, *amendment, *elected, self.height)?
+            }
+            #[cfg(feature = "testing")]
+            Action::Stamp { .. } if self.state.rules() == crate::testing::TEST_RULES => {}
             // A replaced device is still in office until its successor's set is seated, and may need a stamp to vote for that.
             Action::Stamp { .. } if self.state.has_seated(request.account) => {}
             Action::Stamp { .. } => return Err(RequestError::NeedlessStamp),

@@ -1,6 +1,7 @@
 //! The consensus rules. They read only the chain, and no clock or Basalt, so every node reaches the same verdict.
 
 mod admit;
+pub(crate) mod amendment;
 pub(crate) mod device_change;
 mod draft;
 pub(crate) mod election;

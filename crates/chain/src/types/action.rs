@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{BlockId, Digest, Epoch, Key, RequestId, Sats, Signature, codec};
 use serde::{Deserialize, Serialize};
 
+use super::amendment::Amendment;
 use super::device_change::DeviceProposal;
 use super::reference::Reference;
 use super::watch::Watch;
@@ -80,6 +81,13 @@ pub enum Action {
         /// Exactly what the account pays into the reserve. It must reach the price of those addresses.
         fee: Sats,
     },
+    /// A device's or a member's consent to an amendment.
+    Amend {
+        /// What it approves.
+        amendment: Amendment,
+        /// The epoch of the last election that was not void. The approval lapses at the next.
+        elected: Epoch,
+    },
     /// How a block records a request that has a nonce and repeats a reference. It costs and does what a cancellation
     /// does, so the account's later requests can follow. Nobody signs it: the signature is that of the action inside.
     Duplicate(#[borsh(deserialize_with = "read_signed")] Box<Action>) = DUPLICATE,
@@ -110,6 +118,7 @@ impl Action {
             | Self::Approve { .. }
             | Self::Stamp { .. }
             | Self::Watch { .. }
+            | Self::Amend { .. }
             | Self::Duplicate(_) => Digest::of("payment-id", &(account, nonce, self)),
         };
         RequestId(digest.0)
@@ -157,8 +166,14 @@ impl Action {
             | Self::Approve { .. }
             | Self::Stamp { .. }
             | Self::Watch { .. }
+            | Self::Amend { .. }
             | Self::Duplicate(_) => Sats::ZERO,
         }
+    }
+
+    /// Whether it is a vote, an approval or a stamp. Only signers can make those, and they pay no fee.
+    pub fn is_free(&self) -> bool {
+        matches!(self, Self::Vote { .. } | Self::Approve { .. } | Self::Amend { .. } | Self::Stamp { .. })
     }
 
     /// The maximum fee of a withdrawal. The fees of other requests are fixed, so they name none.

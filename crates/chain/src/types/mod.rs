@@ -1,6 +1,7 @@
 //! The data that nodes exchange, and the checks on it that need no state. Nothing here imports the rest of the crate.
 
 mod action;
+mod amendment;
 mod block;
 mod credit;
 mod device_change;
@@ -21,6 +22,7 @@ mod turnout;
 mod watch;
 
 pub use action::{Action, Replaced, duplicate_id};
+pub use amendment::{Amended, Amendment, ApprovedAmendment, FIRST_RULES, FeeSettings, NEWEST_RULES};
 pub use block::{
     Block, Body, Header, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, MAX_BLOCK_REQUESTS,
     SignedHeader,

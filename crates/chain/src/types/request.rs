@@ -292,6 +292,7 @@ impl Request {
             | Action::Advertise { replaces: None }
             | Action::Cancel
             | Action::Vote { .. }
+            | Action::Amend { .. }
             | Action::Stamp { .. } => {}
             // Basalt must relay the payment, or it would block the queue for ever.
             Action::Withdraw { script, amount, .. } => {

@@ -117,12 +117,30 @@ pub enum RequestError {
     /// One signature could count in both layers, or a retired key could come back.
     #[error("a new device needs a key that has never been a device's or a producer's")]
     KeyInUse,
+    /// Amendments are made in order, and each number once.
+    #[error("the next amendment is number {next}")]
+    NotTheNextAmendment {
+        /// One more than the amendments that have been approved.
+        next: u32,
+    },
+    /// It did not gather its approvals in time.
+    #[error("the amendment could be approved only up to height {}", .0.0)]
+    AmendmentLapsed(Height),
+    /// One layer could amend alone, or nobody could.
+    #[error("an amendment must name from the normal quorum of each layer up to all of it")]
+    WrongQuorum,
+    /// The rules never go back.
+    #[error("version {in_force} of the rules is in force already")]
+    OldRules {
+        /// The version for the next block.
+        in_force: u32,
+    },
     /// The approver is neither a device nor a member of the last set that was elected.
     #[error("only the devices and the winners of the last election that was not void can approve a change")]
     NotAnApprover,
     /// The approval came too early, too late or twice.
     #[error(
-        "a signer approves once between two elections, and only when no other change awaits its election"
+        "a signer approves once between two elections, and only when no approved change of that kind is still to take effect"
     )]
     StaleApproval,
     /// The stamp is a stranger's, or a device's second in one block.

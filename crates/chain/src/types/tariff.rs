@@ -71,7 +71,7 @@ impl Tariff {
             Action::Advertise { .. } => params.account_fee,
             Action::Watch { fee, .. } => *fee,
             // Votes and approvals are free, because funding a member's key could reveal who holds it.
-            Action::Vote { .. } | Action::Approve { .. } => Sats::ZERO,
+            Action::Vote { .. } | Action::Approve { .. } | Action::Amend { .. } => Sats::ZERO,
             // A device holds no money.
             Action::Stamp { .. } => Sats::ZERO,
         }

@@ -11,7 +11,7 @@ const SEAT: u8 = 3;
 const NEW: usize = 15;
 
 /// The members of epoch 0 weigh 8, 6, 4 and 2.
-fn signers(devices: usize, members: &[usize]) -> Vec<SecretKey> {
+pub(crate) fn signers(devices: usize, members: &[usize]) -> Vec<SecretKey> {
     (0..devices).map(device).chain(members.iter().copied().map(producer)).collect()
 }
 
@@ -30,7 +30,13 @@ fn elect(net: &Network, chain: &mut Chain) -> Key {
 
 /// Neither the mempool nor a block takes it.
 #[track_caller]
-fn assert_refused(net: &Network, chain: &mut Chain, by: &SecretKey, action: Action, why: RequestError) {
+pub(crate) fn assert_refused(
+    net: &Network,
+    chain: &mut Chain,
+    by: &SecretKey,
+    action: Action,
+    why: RequestError,
+) {
     let request = Request::sign(net.id(), by, chain.account(by.key()).nonce, action);
     let block = net.block(&chain.tip_header(), 0, body([request.clone()]));
     assert_eq!(offer(net, chain, &block), Err(chain::InvalidBlock::Request(request.id(), why).into()));

@@ -20,7 +20,7 @@ const UNSEEN_CHILDREN: VBytes = VBytes(500);
 
 /// For a payout that relies on `relies_on`: the bid, or the cost of replacing the pending one if that is worth doing now.
 pub(crate) fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend: &Spend) -> Sats {
-    let (params, size, highest) = (&view.genesis.params, spend.size, mempool.highest_urgent);
+    let (params, size, highest) = (&view.params(), spend.size, mempool.highest_urgent);
     let mempool = &MempoolView { market: highest.into(), lowest_urgent: highest, ..*mempool };
     let bid = bid::payout_rate(mempool, params).scaled(33, 32).fee_for(size);
     let is_rescue = plan::is_underpaid(view, mempool);

@@ -30,10 +30,10 @@ pub(crate) fn diagnose(view: &View, mempool: &MempoolView, relies_on: BlockId) -
         Ok(plan) => plan.delay.filter(|_| plan.paid <= mempool.newest_baton.paid),
         Err(delay) => delay,
     };
-    let budget = FeeBudget::of(view.books, view.loss, &view.genesis.params).urgent_sweeps;
+    let budget = FeeBudget::of(view.books, view.loss, &view.params()).urgent_sweeps;
     match plan::is_due(view, mempool, relies_on).then(plan).flatten() {
         Some(Delay::AwaitingSweeps) if sweeps_lack(&Planner::as_posted(view.genesis, view.books), budget) => {
-            Some(budget::shortage(budget, view.books.limit().left_for_sweeps()))
+            Some(budget::shortage(budget, view.limit().left_for_sweeps()))
         }
         delay => delay.or((mempool.missed > 0).then(|| plan::why_stuck(mempool))),
     }

@@ -1,5 +1,6 @@
 //! The subcommands, one to a file. Each starts the runtime and the logging that suit it.
 
+mod amendment;
 mod audit;
 #[cfg(feature = "lab")]
 mod basalt;
@@ -9,6 +10,7 @@ mod completions;
 #[cfg(feature = "lab")]
 mod demo;
 mod device;
+mod fee_ranges;
 #[cfg(feature = "lab")]
 mod generate;
 #[cfg(feature = "lab")]
@@ -78,6 +80,8 @@ pub(crate) enum Command {
     Device(device::Args),
     /// As an operator: pause your signer, or let it sign again.
     Signer(signer::Args),
+    /// Propose, inspect and approve a change of the fee settings or of the rules.
+    Amendment(amendment::Args),
     /// Recompute the committees, the payments and the reserve from the two chains.
     Audit(audit::Args),
     /// As a node's operator: see what a deep Basalt reorg has cost, and let the node sign again.
@@ -118,6 +122,7 @@ impl Command {
             Self::Genesis(args) => genesis::run(args),
             Self::Device(args) => device::run(args),
             Self::Signer(args) => signer::run(args),
+            Self::Amendment(args) => amendment::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Recover(args) => recover::run(args),
             Self::Completions(args) => {

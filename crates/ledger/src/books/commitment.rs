@@ -11,6 +11,8 @@ use super::coins::Address;
 use crate::basalt::BasaltTx;
 
 const TAG: [u8; 3] = *b"LKB";
+/// That of a commitment which posts a daily fee limit. The limit follows it.
+const TAG_WITH_LIMIT: [u8; 3] = *b"LKL";
 
 /// A payout's second output.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +23,8 @@ pub struct Commitment {
     pub fees: Sats,
     pub prices: Prices,
     pub handover: Option<Handover>,
+    /// An amended limit, if the books still have another. It holds from this payout on.
+    pub daily_fee_limit: Option<Sats>,
 }
 
 /// The prices in one baton.
@@ -64,7 +68,10 @@ impl Skipped {
 
 impl Commitment {
     pub fn output(&self) -> TxOut {
-        let mut data = TAG.to_vec();
+        let mut data = match self.daily_fee_limit {
+            Some(limit) => [&TAG_WITH_LIMIT[..], &limit.0.to_le_bytes()].concat(),
+            None => TAG.to_vec(),
+        };
         data.extend(self.paid.0.to_le_bytes());
         data.extend(self.relies_on.height.0.to_le_bytes());
         data.extend(self.relies_on.hash.0);
@@ -96,12 +103,17 @@ impl Commitment {
         else {
             return None;
         };
-        let mut data = data.as_bytes().strip_prefix(&TAG)?;
+        let (&tag, mut data) = data.as_bytes().split_first_chunk()?;
+        let daily_fee_limit = match tag {
+            TAG => None,
+            TAG_WITH_LIMIT => Some(Sats::deserialize(&mut data).ok()?),
+            _ => return None,
+        };
         let (paid, relies_on, fees) = BorshDeserialize::deserialize(&mut data).ok()?;
         let [rate, deposit_fee] = <[u32; 2]>::deserialize(&mut data).ok()?.map(u64::from);
         let prices = Prices { rate: FeeRate::from_sat_per_kvb(rate), deposit_fee: Sats(deposit_fee) };
         let handover = if data.is_empty() { None } else { Some(Handover::read(data)?) };
-        Some(Self { paid, relies_on, fees, prices, handover })
+        Some(Self { paid, relies_on, fees, prices, handover, daily_fee_limit })
     }
 }
 

@@ -728,6 +728,9 @@ impl BlockConnector<'_> {
         let parent = summary.baton;
         summary.baton = parent.pass(tx).ok_or(Alarm::BatonLost(tx.txid))?;
         summary.baton_height = summary.height;
+        if let Some(posted) = Commitment::of(tx).and_then(|it| it.daily_fee_limit) {
+            summary.limit = summary.limit.under(posted);
+        }
         let Baton { paid, address, .. } = summary.baton;
         let first_fee_output = FIRST_PAYMENT as usize + paid.since(parent.paid) as usize;
         let (mut fee_outputs, user_fees) = (Sats::ZERO, summary.baton.fees.saturating_sub(parent.fees));

@@ -58,6 +58,17 @@ impl Limit {
         Self { capacity, payouts: Sats::ZERO, fee_outputs: Sats::ZERO, unburied: Default::default() }
     }
 
+    /// What a payout has that keeps to `daily_fee_limit`. A new limit starts full, since a lower one could take years to drain the old buckets.
+    #[must_use]
+    pub fn under(self, daily_fee_limit: Sats) -> Self {
+        let capacity = Sats(daily_fee_limit.0 / 2);
+        if capacity == self.capacity {
+            self
+        } else {
+            Self { capacity, payouts: Sats::ZERO, fee_outputs: Sats::ZERO, ..self }
+        }
+    }
+
     pub(crate) fn connect_block(&mut self, outlay: Outlay, income: Income) {
         let leak = Sats(self.capacity.0 / BLOCKS_A_DAY);
         let buried = std::mem::replace(&mut self.unburied[0], income);

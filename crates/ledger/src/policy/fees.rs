@@ -39,7 +39,7 @@ pub(crate) fn check_forward(
 
 /// The highest rate that a signer with this estimate accepts.
 pub fn top_of_band(view: &View, estimate: FeeRate) -> FeeRate {
-    (estimate.scaled(5, 4) + FeeRate::from_sat_per_vb(1)).min(view.genesis.params.fee_cap)
+    (estimate.scaled(5, 4) + FeeRate::from_sat_per_vb(1)).min(view.params().fee_cap)
 }
 
 /// The allowance too is priced at the top of the band, or a signer whose estimate is low could make a pin last for ever.

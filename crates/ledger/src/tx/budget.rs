@@ -32,7 +32,7 @@ pub struct FeeBudget {
 
 impl FeeBudget {
     pub fn of(books: &Books, loss: Sats, params: &Params) -> Self {
-        let (reserve, limit) = (books.spendable_reserve(loss), books.limit());
+        let (reserve, limit) = (books.spendable_reserve(loss), books.limit().under(params.daily_fee_limit));
         let floor = Sats(params.reserve_target.0 / FLOOR_DIVISOR);
         let any_pin = params.fee_cap.fee_for(params.max_cluster_size);
         Self {

@@ -6,7 +6,7 @@
 
 use bitcoin::{OutPoint, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::Withdrawal;
+use chain::{Params, Withdrawal};
 use itertools::Itertools;
 use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Sats, Seq, VBytes};
 use vault::{SignerSet, SpendPath, Tier, Vault};
@@ -20,6 +20,7 @@ use super::{prices, top_ups};
 use crate::books::baton::{FIRST_PAYMENT, SMALLEST_COIN};
 use crate::books::coins::CONNECTOR;
 use crate::books::commitment::{Commitment, Handover, Skipped};
+use crate::books::limit::Limit;
 use crate::view::chains::View;
 
 /// The serialized size of the smallest payment, to a P2WPKH recipient.
@@ -74,7 +75,9 @@ pub struct Payout<'a> {
 impl<'a> Payout<'a> {
     /// It does not read `terms.fee`.
     pub fn build(view: &View<'a>, terms: &PayoutTerms) -> Result<Self, Refusal> {
-        let (baton, params) = (view.books.baton(), &view.genesis.params);
+        // Signers differ in their newest seal, so all read the settings at the block that the terms name.
+        let (baton, params) = (view.books.baton(), &view.chain.params_at(terms.relies_on.height));
+        let is_posted = view.books.limit().under(params.daily_fee_limit) == *view.books.limit();
         let from = view.vault_at(baton.address).ok_or(Refusal::UnknownEpoch)?;
         let to = view.vault_of(terms.to).ok_or(Refusal::UnknownEpoch)?;
         if let Some(epoch) = terms.connector_for {
@@ -88,11 +91,12 @@ impl<'a> Payout<'a> {
             paid: baton.paid,
             relies_on: terms.relies_on,
             fees: baton.fees,
-            prices: prices::at(prices::with_margin(view, terms.rate), to, params),
+            prices: prices::at(prices::with_margin(view, params, terms.rate), to, params),
+            daily_fee_limit: (!is_posted).then_some(params.daily_fee_limit),
             handover: handover(view, from, to, terms.relies_on)?,
         };
 
-        let mut builder = Builder::new(view, terms, from, to, &commitment);
+        let mut builder = Builder::new(view, params, terms, from, to, &commitment);
         let planner = Planner {
             genesis: view.genesis,
             books: view.books,
@@ -213,6 +217,7 @@ struct Builder<'a> {
     terms: &'a PayoutTerms,
     from: &'a Vault,
     budget: FeeBudget,
+    limit: Limit,
     /// The baton, then the coins beside it that pay for their inputs, largest first: more than can fit.
     inputs: Vec<(OutPoint, Sats)>,
     input_fee: Sats,
@@ -224,12 +229,13 @@ struct Builder<'a> {
 impl<'a> Builder<'a> {
     fn new(
         view: &'a View<'a>,
+        params: &Params,
         terms: &'a PayoutTerms,
         from: &'a Vault,
         to: &Vault,
         commitment: &Commitment,
     ) -> Self {
-        let (baton, params) = (view.books.baton(), &view.genesis.params);
+        let (baton, limit) = (view.books.baton(), view.books.limit().under(params.daily_fee_limit));
         let input_size = input_size(from, terms.spend_path);
         let input_fee = terms.rate.fee_for(input_size);
         let coins =
@@ -246,7 +252,7 @@ impl<'a> Builder<'a> {
             .chain(holders)
             .filter(|&vault| view.books.at(vault.into()).connector.is_none());
         let connectors = lacking.map(|vault| vault.output(CONNECTOR)).collect();
-        Self { view, terms, from, budget, inputs, input_fee, commitment_bytes, connectors }
+        Self { view, terms, from, budget, limit, inputs, input_fee, commitment_bytes, connectors }
     }
 
     /// The draft, its fee outputs, and why it pays no more of `queue`.
@@ -395,7 +401,7 @@ impl<'a> Builder<'a> {
 
     /// The only payout of a vault that is short. It pays nobody, and funds the sweep of the [top-ups](top_ups) that make the vault whole.
     fn fetch_top_ups(&mut self, planner: &Planner) -> Result<(Draft, Vec<Planned>, Option<Delay>), Refusal> {
-        self.budget = top_ups::budget(self.view).ok_or(Refusal::BooksDoNotBalance)?;
+        self.budget = top_ups::budget_within(self.view, self.limit).ok_or(Refusal::BooksDoNotBalance)?;
         let fee_outputs =
             top_ups::plan(planner, self.budget.urgent_sweeps.min(self.cash_for_fee_outputs()), true);
         require(!fee_outputs.is_empty(), Refusal::Delayed(Delay::AwaitingSweeps))?;
@@ -446,7 +452,7 @@ impl<'a> Builder<'a> {
 
     fn afford(&self, draft: Draft) -> Result<Draft, Delay> {
         let loss = self.fee(draft).saturating_sub(draft.user_fees);
-        let shortage = budget::shortage(self.budget.fee, self.view.books.limit().left_for_payouts());
+        let shortage = budget::shortage(self.budget.fee, self.limit.left_for_payouts());
         (loss <= at_first(self.budget.fee)).then_some(draft).ok_or(shortage)
     }
 

@@ -34,7 +34,7 @@ pub fn is_stale(mined: FeeRate, new: FeeRate) -> bool {
 /// The price for users when the market fee rate is `rate`.
 ///
 /// The margin is 1 with the reserve at its target or above, and rises in a straight line to 2 with the reserve empty.
-pub fn with_margin(view: &View, rate: FeeRate) -> FeeRate {
-    let target = view.genesis.params.reserve_target;
+pub fn with_margin(view: &View, params: &Params, rate: FeeRate) -> FeeRate {
+    let target = params.reserve_target;
     rate + rate.scaled(target.saturating_sub(view.balance().reserve).0, target.0)
 }

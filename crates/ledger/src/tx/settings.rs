@@ -1,6 +1,6 @@
-//! Whether a network's settings leave room for its transactions. They cannot be changed once it has started.
+//! Whether a network's settings leave room for its transactions. Only the fee settings can be changed once it has started.
 
-use chain::{BURIED_DEPTH, Genesis, Hashrate, Params};
+use chain::{BURIED_DEPTH, FeeSettings, Genesis, Hashrate, Params};
 use primitives::{FeeRate, VBytes};
 
 use super::fee_outputs::largest_input;
@@ -48,8 +48,8 @@ pub fn check_relay_limits(params: &Params) -> Result<(), UnsoundSetting> {
 /// Checks the settings of a network that is to hold money. Tests reach rare states quickly by going below these bounds.
 pub fn check_settings(genesis: &Genesis) -> Result<(), UnsoundSetting> {
     let params = &genesis.params;
-    // A large withdrawal needs the baton to take in other UTXOs, and the signers may have only the script left.
-    let small_payout = VBytes(2 * largest_input(genesis).0) + SMALL_PAYOUT_OUTPUTS;
+    let &Params { fee_cap, daily_fee_limit, reserve_target, .. } = params;
+    check_fees(genesis, FeeSettings { fee_cap, daily_fee_limit, reserve_target })?;
     // A deadline counts from a height that is buried already.
     let epoch = params.epoch_blocks.saturating_mul(params.block_seconds);
     let until_successor =
@@ -57,25 +57,13 @@ pub fn check_settings(genesis: &Genesis) -> Result<(), UnsoundSetting> {
     let hashrate = genesis.rigs.iter().fold(0, |sum: u64, rig| sum.saturating_add(rig.ceiling.0));
     let until_deadline = u64::from(params.emergency_delay_blocks.saturating_sub(BURIED_DEPTH))
         .saturating_mul(params.basalt_block_seconds);
-    let bounds = [
-        (
-            "fee_cap",
-            params.fee_cap.sat_per_kvb(),
-            params.opening_price.max(FeeRate::from_sat_per_vb(1)).sat_per_kvb(),
-            "no payout could be mined at `opening_price`; it is in satoshis per 1,000 vB",
-        ),
-        ("max_tx_size", params.max_tx_size.0, small_payout.0, "a payout may not fit"),
+    require_each([
+        ("max_tx_size", params.max_tx_size.0, small_payout(genesis).0, "a payout may not fit"),
         (
             "max_cluster_size",
             params.max_cluster_size.0,
             params.max_tx_size.0,
             "Basalt would not keep a full payout",
-        ),
-        (
-            "daily_fee_limit",
-            params.daily_fee_limit.0,
-            params.fee_cap.fee_for(small_payout).saturating_mul(2).0,
-            "its half for payouts could not pay for one at `fee_cap`; it is in satoshis",
         ),
         (
             "emergency_delay_blocks",
@@ -89,7 +77,36 @@ pub fn check_settings(genesis: &Genesis) -> Result<(), UnsoundSetting> {
             epoch.saturating_mul(Hashrate::NETWORK.0).div_ceil(until_deadline.max(1)),
             "no epoch would end before the deadline; it is the sum of their shares, in billionths",
         ),
-    ];
+    ])
+}
+
+/// Checks those that an amendment can change.
+pub fn check_fees(genesis: &Genesis, fees: FeeSettings) -> Result<(), UnsoundSetting> {
+    require_each([
+        (
+            "fee_cap",
+            fees.fee_cap.sat_per_kvb(),
+            genesis.params.opening_price.max(FeeRate::from_sat_per_vb(1)).sat_per_kvb(),
+            "no payout could be mined at `opening_price`; it is in satoshis per 1,000 vB",
+        ),
+        (
+            "daily_fee_limit",
+            fees.daily_fee_limit.0,
+            fees.fee_cap.fee_for(small_payout(genesis)).saturating_mul(2).0,
+            "its half for payouts could not pay for one at `fee_cap`; it is in satoshis",
+        ),
+    ])
+}
+
+/// A large withdrawal needs the baton to take in other UTXOs, and the signers may have only the script left.
+fn small_payout(genesis: &Genesis) -> VBytes {
+    VBytes(2 * largest_input(genesis).0) + SMALL_PAYOUT_OUTPUTS
+}
+
+/// Each bound has a setting's name, its value, its least value, and what would happen below that.
+fn require_each<const N: usize>(
+    bounds: [(&'static str, u64, u64, &'static str); N],
+) -> Result<(), UnsoundSetting> {
     let too_low = bounds.into_iter().find(|(_, value, least, _)| value < least);
     too_low.map_or(Ok(()), |(name, _, bound, otherwise)| {
         Err(UnsoundSetting { name, side: "at least", bound, otherwise })

@@ -15,6 +15,7 @@ use super::fee_outputs::{Planned, Planner, batch_len, unfunded};
 use crate::books::coins::{Address, Holding};
 use crate::books::fetches::marked;
 use crate::books::ledger::{Books, SweptGifts};
+use crate::books::limit::Limit;
 use crate::view::chains::View;
 
 /// A top-up is worth at least this many times what a payout may spend on its fee output, or on its own fee.
@@ -75,9 +76,12 @@ pub fn first(genesis: &Genesis, books: &Books, address: Address) -> impl Iterato
 
 /// What a vault that is short may spend on fetching them. There is nothing unless they make it whole.
 pub fn budget(view: &View) -> Option<FeeBudget> {
+    budget_within(view, view.limit())
+}
+
+pub(crate) fn budget_within(view: &View, limit: Limit) -> Option<FeeBudget> {
     let open = view.books.holdings().filter(|&(address, _)| view.books.may_fetch_from(address));
     let total = open.map(|(address, _)| total(&at(view.genesis, view.books, address))).sum();
-    let limit = view.books.limit();
     let most = half(view.books.spendable_reserve_with(total, view.loss)).min(Sats(total.0 / COST_DIVISOR));
     (most > Sats::ZERO).then(|| FeeBudget {
         fee: most.min(limit.left_for_payouts()),

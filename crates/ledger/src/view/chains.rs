@@ -2,8 +2,8 @@
 //!
 //! It has nothing from the mempool, and nothing that the node remembers.
 
-use chain::{BURIED_DEPTH, Chain, Genesis};
-use primitives::{Epoch, Key, Sats};
+use chain::{BURIED_DEPTH, Chain, Genesis, Params};
+use primitives::{BlockId, Epoch, Key, Sats};
 use vault::{SignerSet, Tier, Vault};
 
 use super::places;
@@ -11,6 +11,7 @@ use super::vaults::Vaults;
 use crate::books::coins::Address;
 use crate::books::commitment::Skipped;
 use crate::books::ledger::Books;
+use crate::books::limit::Limit;
 use crate::books::records::Balance;
 
 /// One payout has room for this many inputs beside the baton, even by the script.
@@ -33,6 +34,20 @@ impl<'a> View<'a> {
     pub fn open_tiers(&self, vault: &Vault) -> &'static [Tier] {
         let is_past_deadline = self.books.height() >= vault.signers().deadline();
         if is_past_deadline { &[Tier::Normal, Tier::Emergency] } else { &[Tier::Normal] }
+    }
+
+    /// The settings, as amended up to the newest block that a payout can rely on.
+    pub fn params(&self) -> Params {
+        self.chain.params_at(self.payable().height)
+    }
+
+    /// What is left of the daily limit for such a payout.
+    pub fn limit(&self) -> Limit {
+        self.books.limit().under(self.params().daily_fee_limit)
+    }
+
+    fn payable(&self) -> BlockId {
+        if self.is_emergency() { self.chain.deep() } else { self.chain.sealed() }
     }
 
     pub fn balance(&self) -> Balance {
@@ -104,7 +119,7 @@ impl<'a> View<'a> {
         let (chain, baton, now) = (self.chain, self.books.baton(), self.books.height());
         let (deadline, wait) = (home.signers().deadline(), self.genesis.params.overdue_blocks());
         // In an emergency a deep withdrawal counts too. Signers can differ for good on what is settled, if a reorg undid the payout.
-        let payable = if self.is_emergency() { chain.deep() } else { chain.sealed() };
+        let payable = self.payable();
         let next = chain.withdrawals(baton.paid, 1).pop().filter(|it| it.height <= payable.height);
         let Some(next) = next else { return false };
         let Some(header) = chain.header_at(next.height) else { return false };

@@ -82,6 +82,10 @@ impl From<RequestError> for HttpError {
             | RequestError::UnknownElection
             | RequestError::StaleVote
             | RequestError::NotTheNextChange { .. }
+            | RequestError::NotTheNextAmendment { .. }
+            | RequestError::AmendmentLapsed(_)
+            | RequestError::WrongQuorum
+            | RequestError::OldRules { .. }
             | RequestError::NoSuchSeat(_)
             | RequestError::KeyInUse
             | RequestError::NotAnApprover
@@ -100,6 +104,7 @@ impl From<BlockError> for HttpError {
     fn from(error: BlockError) -> Self {
         let code = match error {
             BlockError::UnknownParent(_) | BlockError::FromTheFuture => ErrorCode::BlockTooEarly,
+            BlockError::UnknownRules(_) => ErrorCode::NotReady,
             BlockError::BelowSeal | BlockError::Unbalanced(_) | BlockError::Invalid(_) => {
                 ErrorCode::InvalidBlock
             }

@@ -81,9 +81,12 @@ fn validate(cx: &mut Context, from: PeerId, block: &Block, now: Now) -> Result<V
             cx.want(from, id);
             Ok(Verdict::Ignore)
         }
-        Err(BlockError::BelowSeal | BlockError::FromTheFuture | BlockError::Unbalanced(_)) => {
-            Ok(Verdict::Ignore)
-        }
+        Err(
+            BlockError::BelowSeal
+            | BlockError::FromTheFuture
+            | BlockError::Unbalanced(_)
+            | BlockError::UnknownRules(_),
+        ) => Ok(Verdict::Ignore),
         Err(BlockError::Invalid(_)) => Err(Misbehaviour::Forged),
     }
 }

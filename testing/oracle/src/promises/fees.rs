@@ -28,8 +28,17 @@ pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
         short.map(|(height, reserve)| format!("in block {} the vault is {} sat short", height.0, -reserve)),
     );
 
-    let (limit, mut most) = (records.genesis.params.daily_fee_limit, 0);
-    for (height, in_use) in limit_in_use(history, limit, records.basalt.len()) {
+    let (opening, mut most) = (records.genesis.params.daily_fee_limit, 0);
+    let mut limit = opening;
+    for (payout, commitment) in history.commitments() {
+        limit = commitment.daily_fee_limit.unwrap_or(limit);
+        let amended = audit.daily_fee_limits.range(..=commitment.relies_on.0).next_back();
+        if amended.map(|(_, it)| it.0 / 2) != Some(limit.0 / 2) {
+            breaches
+                .push(format!("payout {} keeps to a limit of {limit}, which is not in force", payout.txid));
+        }
+    }
+    for (height, in_use, limit) in limit_in_use(history, opening, records.basalt.len()) {
         most = most.max(in_use);
         if in_use > signed(limit) {
             breaches.push(format!("the payouts up to block {} take {in_use} sat, above the limit", height.0));
@@ -46,16 +55,17 @@ pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
 /// The largest share of the daily limit that was ever in use.
 pub fn peak_limit_use(audit: &Audit, records: &Records) -> f64 {
     let limit = records.genesis.params.daily_fee_limit;
-    let most = limit_in_use(&audit.history, limit, records.basalt.len()).map(|(_, in_use)| in_use).max();
-    most.unwrap_or(0) as f64 / limit.0 as f64
+    let each = limit_in_use(&audit.history, limit, records.basalt.len());
+    each.map(|(_, in_use, limit)| in_use as f64 / limit.0 as f64).fold(0.0, f64::max)
 }
 
-/// For each block, the most that any run of blocks up to it has taken from the reserve, less the refill of those blocks.
+/// For each block, the most that any run of blocks up to it has taken from the reserve, less the refill of those blocks, and the
+/// limit. A run begins no earlier than the block that posts the limit.
 fn limit_in_use(
     history: &VaultHistory,
-    limit: Sats,
+    mut limit: Sats,
     blocks: usize,
-) -> impl Iterator<Item = (BasaltHeight, i128)> {
+) -> impl Iterator<Item = (BasaltHeight, i128, Sats)> {
     let mut spending = BTreeMap::<BasaltHeight, i128>::new();
     let mut earned = Sats::ZERO;
     for payout in history.spends.iter().filter(|spend| spend.baton_to.is_some()) {
@@ -68,10 +78,16 @@ fn limit_in_use(
         *spending.entry(sweep.height.plus(BURIED_DEPTH - 1)).or_default() -=
             signed(sweep.fee_outputs_spent.saturating_sub(sweep.fee));
     }
+    let posted = BTreeMap::from_iter(
+        history.commitments().filter_map(|(payout, it)| Some((payout.height, it.daily_fee_limit?))),
+    );
     // It is counted in 144ths of a satoshi, so that nothing is lost to rounding.
     (0..).map(BasaltHeight).take(blocks).scan(0, move |in_use: &mut i128, height| {
+        if let Some(&new) = posted.get(&height).filter(|&&new| new != limit) {
+            (limit, *in_use) = (new, 0);
+        }
         let spent = spending.get(&height).copied().unwrap_or(0);
         *in_use = (*in_use + spent * BLOCKS_PER_DAY - signed(limit)).max(0);
-        Some((height, (*in_use + BLOCKS_PER_DAY - 1) / BLOCKS_PER_DAY))
+        Some((height, (*in_use + BLOCKS_PER_DAY - 1) / BLOCKS_PER_DAY, limit))
     })
 }

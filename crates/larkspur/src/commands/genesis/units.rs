@@ -8,6 +8,8 @@ use anyhow::ensure;
 use chain::{DAY_SLOTS, Params, SAVED_DEPTH};
 use primitives::Millis;
 
+use crate::commands::fee_ranges;
+
 const COIN: u64 = 100_000_000;
 /// The years 2020 to 2099. The clock is not asked, so that anyone can build the same genesis again later.
 const START_MS: RangeInclusive<u64> = 1_577_836_800_000..=4_102_444_800_000;
@@ -54,16 +56,16 @@ pub(super) fn check(start_ms: Millis, speed: u32, params: &Params) -> anyhow::Re
         ),
         ("winners_percent", params.winners_percent.into(), 10..=100, "percent"),
         ("opening_price", params.opening_price.sat_per_kvb(), 100..=10_000_000, rate),
-        ("fee_cap", params.fee_cap.sat_per_kvb(), 20_000..=100_000_000, rate),
+        ("fee_cap", params.fee_cap.sat_per_kvb(), fee_ranges::FEE_CAP, rate),
         ("opening_deposit_fee", params.opening_deposit_fee.0, 0..=1_000_000, sats),
         ("transfer_fee", params.transfer_fee.0, 0..=50_000, sats),
         ("account_fee", params.account_fee.0, 0..=500_000, sats),
-        ("daily_fee_limit", params.daily_fee_limit.0, 10_000..=1_000 * COIN, sats),
+        ("daily_fee_limit", params.daily_fee_limit.0, fee_ranges::DAILY_FEE_LIMIT, sats),
     ];
     // Zero turns each of these off, or leaves it to the default.
     let unless_zero = [
         ("min_rate_percent", params.min_rate_percent.into(), 10..=100, "percent"),
-        ("reserve_target", params.reserve_target.0, 100_000..=5_000 * COIN, sats),
+        ("reserve_target", params.reserve_target.0, fee_ranges::RESERVE_TARGET, sats),
         ("dust_budget", params.dust_budget.0, 1_000..=10 * COIN, sats),
     ];
     for (name, value, range, unit) in always.into_iter().chain(unless_zero.into_iter().filter(|it| it.1 > 0))

@@ -52,7 +52,7 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     sample.inspect(|sample| metrics.queue(&status, sample));
     if let Ok((election, vault)) = app.peek(Scope::BothChains, |view| (view.election(), view.vault())).await {
         metrics.elections(&election);
-        vault.inspect(|vault| metrics.vault(vault, &status, app.node.genesis().params.daily_fee_limit));
+        vault.inspect(|vault| metrics.vault(vault, &status));
         let withdrawn = withdrawn_in_a_day(&app).await?;
         metrics.gauge("day_withdrawals_sats", "What the blocks of the last day withdraw", withdrawn.0 as f64);
     }
@@ -102,6 +102,11 @@ impl Metrics {
             "incoming_device",
             "1 from the approval of a change of device until the new device is in office",
             u8::from(status.incoming_device.is_some()),
+        );
+        self.gauge(
+            "incoming_amendment",
+            "1 from the approval of an amendment until it is in force",
+            u8::from(status.incoming_amendment.is_some()),
         );
         self.gauges(
             "alarm",
@@ -310,7 +315,8 @@ impl Metrics {
         );
     }
 
-    fn vault(&mut self, vault: &VaultSummary, status: &Status, daily_fee_limit: Sats) {
+    fn vault(&mut self, vault: &VaultSummary, status: &Status) {
+        let daily_fee_limit = status.fees.map_or(Sats::ZERO, |it| it.daily_fee_limit);
         self.gauge("vault_sats", "What the vault holds", vault.holdings.0 as f64);
         self.gauge("owed_sats", "What Larkspur owes", vault.owed.0 as f64);
         self.gauge("reserve_sats", "What is left for Basalt's fees", vault.secure_reserve.0 as f64);

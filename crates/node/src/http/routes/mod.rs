@@ -1,5 +1,6 @@
 //! The routes. Each is declared once, and the OpenAPI document is made from those declarations.
 
+mod amendments;
 mod blocks;
 mod customers;
 mod dashboard;
@@ -61,6 +62,7 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
         .routes(routes!(signers::committees))
         .routes(routes!(signers::election))
         .routes(routes!(signers::federation))
+        .routes(routes!(amendments::amendments))
         .routes(routes!(blocks::blocks, blocks::submit_block))
         .routes(routes!(blocks::raw_blocks))
         .routes(routes!(blocks::raw_seals))
@@ -116,6 +118,7 @@ fn operator_routes() -> OpenApiRouter<App> {
     OpenApiRouter::new()
         .routes(routes!(operator::vote))
         .routes(routes!(operator::approval, operator::approve))
+        .routes(routes!(amendments::approved_amendment, amendments::approve_amendment))
         .routes(routes!(operator::recovery, operator::accept_loss))
         .routes(routes!(operator::rejoining, operator::vouch))
         .routes(routes!(operator::confirm_disk))

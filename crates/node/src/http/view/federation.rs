@@ -9,17 +9,12 @@ use super::View;
 impl View<'_> {
     pub(in crate::http) fn federation(&self) -> Federation {
         let voters = self.chain.voters();
-        let proposed = |(change, seats): (DeviceChange, Vec<Seat>)| {
-            let device = |seat: &Seat| if let Seat::Device(number) = *seat { Some(number) } else { None };
-            let mut devices: Vec<u8> = seats.iter().filter_map(device).collect();
-            devices.sort_unstable();
-            ProposedChange {
-                change: change.into(),
-                devices,
-                devices_needed: voters.devices_needed(Tier::Normal),
-                weight: voters.weight_of(seats),
-                weight_needed: voters.weight_needed(Tier::Normal),
-            }
+        let proposed = |(change, seats): (DeviceChange, Vec<Seat>)| ProposedChange {
+            change: change.into(),
+            devices: devices_among(&seats),
+            devices_needed: voters.devices_needed(Tier::Normal),
+            weight: voters.weight_of(seats),
+            weight_needed: voters.weight_needed(Tier::Normal),
         };
         let buried = self.custody.buried_federation(self.chain);
         let is_unburied =
@@ -44,4 +39,11 @@ impl View<'_> {
             in_office: first.map(chain::Office::epoch),
         }
     }
+}
+
+pub(super) fn devices_among(seats: &[Seat]) -> Vec<u8> {
+    let device = |seat: &Seat| if let Seat::Device(number) = *seat { Some(number) } else { None };
+    let mut devices: Vec<u8> = seats.iter().filter_map(device).collect();
+    devices.sort_unstable();
+    devices
 }

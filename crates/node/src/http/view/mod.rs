@@ -4,6 +4,7 @@
 
 mod account_requests;
 mod accounts;
+mod amendments;
 mod blocks;
 mod customers;
 mod delay;

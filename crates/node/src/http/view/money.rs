@@ -64,7 +64,7 @@ impl View<'_> {
         let in_use = vaults.zip(self.custody.addresses());
         let in_use =
             in_use.filter(|(_, status)| status.coins > 0 || status.epoch == self.chain.office().epoch());
-        let (limit_left_for_payouts, limit_left_for_sweeps) = self.custody.fee_limit_left()?;
+        let (limit_left_for_payouts, limit_left_for_sweeps) = self.custody.fee_limit_left(self.chain)?;
         Some(VaultSummary {
             holdings: balance.held,
             owed: balance.owed + balance.uncredited,

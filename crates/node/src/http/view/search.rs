@@ -145,7 +145,7 @@ pub(super) fn kind_of(action: &Action) -> EntryKind {
         Action::Cancel => EntryKind::Cancel,
         Action::Duplicate(_) => EntryKind::Duplicate,
         Action::Vote { .. } => EntryKind::Vote,
-        Action::Approve { .. } => EntryKind::Approve,
+        Action::Approve { .. } | Action::Amend { .. } => EntryKind::Approve,
         Action::Stamp { .. } => EntryKind::Stamp,
         Action::Watch { .. } => EntryKind::Watch,
     }

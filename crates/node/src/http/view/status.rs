@@ -85,6 +85,12 @@ impl View<'_> {
             alarms: self.alarms(delay.as_ref()),
             election_rates: elections::of(self.chain),
             incoming_device: self.chain.incoming_device().map(|it| self.approved_change(it)),
+            incoming_amendment: self
+                .chain
+                .incoming_amendment()
+                .map(|it| api::ApprovedAmendment::of(it, self.genesis)),
+            fees: Some(self.fee_settings()),
+            rules: Some(self.chain.rules()),
             delay,
             deposit_delay: self
                 .knows_why_it_is_late()
@@ -176,17 +182,25 @@ alarm("key_in_use_elsewhere", message, false)
                     false,
                 )
             });
-        let supply = self.chain.imbalance().map(|it| {
-            alarm(
-                "supply_mismatch",
-                format!("this build has a bug, and has refused its own result: {it}"),
-                false,
-            )
-        });
-        [conflict, custody, supply, copied, twice, fees, floor, emergency, void, clock, overdue]
+        [conflict, custody, copied, twice, fees, floor, emergency, void, clock, overdue]
             .into_iter()
+            .chain(self.alarms_about_this_build())
             .flatten()
             .collect()
+    }
+
+    fn alarms_about_this_build(&self) -> [Option<Alarm>; 2] {
+        let supply = self.chain.imbalance().map(|it| Alarm {
+            name: "supply_mismatch".into(),
+            message: format!("this build has a bug, and has refused its own result: {it}"),
+            stops_signing: false,
+        });
+        let rules = self.chain.approved_unknown_rules().map(|it| Alarm {
+            name: "unknown_rules".into(),
+            message: it.to_string(),
+            stops_signing: self.chain.unknown_rules().is_some(),
+        });
+        [supply, rules]
     }
 
     fn seal_from_the_future(&self) -> Option<String> {

@@ -1,0 +1,62 @@
+//! The amendments of the daily fee limit, by the rules in `docs/formats.md` and without the nodes' code for them.
+
+use std::collections::BTreeMap;
+
+use api::{AmendedPart, Amendment, BlockSummary};
+use chain::Genesis;
+use primitives::{Key, Sats};
+use vault::Member;
+
+use crate::Election;
+
+/// Each limit, by the height from which a payout that relies on it must keep to it. `devices` are those of each of `elections`.
+pub(crate) fn daily_fee_limits(
+    genesis: &Genesis,
+    blocks: &[BlockSummary],
+    committees: &[Vec<Member>],
+    elections: &[Election],
+    devices: &[Vec<Key>],
+) -> BTreeMap<u64, Sats> {
+    let (params, threshold) = (&genesis.params, genesis.federation.threshold());
+    let (mut seated, mut voters) = (genesis.federation.devices(), genesis.committee.clone());
+    let mut approvals = BTreeMap::<Key, Amendment>::new();
+    let (mut next, mut complete) = (1, None::<(Amendment, &BlockSummary)>);
+
+    let mut limits = BTreeMap::from([(0, params.daily_fee_limit)]);
+    for (epoch, chain) in blocks.chunks(params.epoch_blocks as usize).enumerate() {
+        for block in chain {
+            approvals.extend(block.requests.iter().filter_map(|it| Some((it.account, it.amends?))));
+            let has_both_layers = |it: &&Amendment| {
+                let approves = |key: &Key| approvals.get(key) == Some(it);
+                let weight = |member: &Member| u64::from(member.weight.0);
+                let approving: u64 = voters.iter().filter(|member| approves(&member.key)).map(weight).sum();
+                let total: u64 = voters.iter().map(weight).sum();
+                (it.number == next && block.height <= it.last_height)
+                    && seated.iter().filter(|key| approves(key)).count() >= threshold.max(it.devices.into())
+                    && (2 * approving > total && 100 * approving >= total * u64::from(it.weight_percent))
+            };
+            let Some((amendment, at)) = complete else {
+                complete = approvals.values().find(has_both_layers).map(|&it| (it, block));
+                continue;
+            };
+            let has_waited = block.height.0 >= at.height.0 + params.epoch_blocks;
+            match amendment.change {
+                AmendedPart::Rules(_) if has_waited => {}
+                AmendedPart::Fees(fees)
+                    if has_waited && block.slot.0 >= at.slot.0 + params.device_change_delay_seconds =>
+                {
+                    limits.insert(block.height.0, fees.daily_fee_limit);
+                }
+                _ => continue,
+            }
+            (next, complete) = (next + 1, None);
+        }
+        if let Some((election, devices)) = elections.get(epoch).zip(devices.get(epoch)) {
+            seated = devices;
+            if election.new_voters {
+                (voters, approvals) = (election.members(genesis, committees), BTreeMap::new());
+            }
+        }
+    }
+    limits
+}

@@ -1,0 +1,200 @@
+//! Both layers change the fee settings and the rules of a network that goes on paying.
+
+use chain::testing::{TEST_RULES, account};
+use chain::{Action, Amended, Amendment, FeeSettings, Params, Request};
+use primitives::{FeeRate, Height, Millis, Sats, Seq};
+use replica::{Read, Scope, Unapprovable, Unready};
+use sim::{Cluster, FederationSize, HostId, Topology, Trial};
+
+use crate::replacing::{observer, work_until};
+use crate::{await_answer, busy_network, chain, seconds};
+
+/// The next amendment, with the normal quorums. It takes the fee settings that `change` leaves.
+fn of_fees(cluster: &Cluster, change: impl FnOnce(&mut Params)) -> Amendment {
+    let chain = chain(cluster, observer(cluster));
+    let mut params = chain.params_at(Height::MAX);
+    change(&mut params);
+    let Params { fee_cap, daily_fee_limit, reserve_target, .. } = params;
+    Amendment {
+        number: chain.next_amendment(),
+        last_height: Height::MAX,
+        devices: cluster.topology().federation.threshold as u8,
+        weight_percent: 50,
+        change: Amended::Fees(FeeSettings { fee_cap, daily_fee_limit, reserve_target }),
+    }
+}
+
+fn approve(cluster: &mut Cluster, amendment: Amendment, hosts: impl IntoIterator<Item = HostId>) {
+    for host in hosts {
+        cluster.call(host, |replica, _| replica.approve_amendment(Some(amendment))).unwrap().unwrap();
+    }
+}
+
+fn approved(cluster: &Cluster) -> usize {
+    chain(cluster, observer(cluster)).amendments().count()
+}
+
+fn pass(trial: &mut Trial, amendment: Amendment) {
+    let signers = Vec::from_iter(trial.cluster.devices().chain(trial.cluster.producers()));
+    approve(&mut trial.cluster, amendment, signers);
+    work_until(trial, |cluster| {
+        let chain = chain(cluster, observer(cluster));
+        let it = chain.amendments().find(|it| it.amendment == amendment);
+        it.and_then(|it| it.in_force_at).is_some_and(|height| height <= chain.sealed().height)
+    });
+}
+
+fn paid(cluster: &Cluster) -> Seq {
+    cluster.replica(observer(cluster)).unwrap().custody().baton().unwrap().paid
+}
+
+#[test]
+fn a_market_above_the_cap_holds_payments_only_until_both_layers_have_raised_it() {
+    let mut trial = busy_network(Topology::default());
+    trial.takes_deposits = false;
+    trial.cluster.set_market_rate(1_500);
+    trial.work_for(seconds(10)).unwrap();
+    let stuck = paid(&trial.cluster);
+    trial.work_for(seconds(15)).unwrap();
+    assert!(stuck == paid(&trial.cluster) && stuck < trial.cluster.saved());
+
+    let amendment = of_fees(&trial.cluster, |it| it.fee_cap = FeeRate::from_sat_per_vb(3_000));
+    pass(&mut trial, amendment);
+    let saved = trial.cluster.saved();
+    work_until(&mut trial, |cluster| paid(cluster) >= saved);
+    trial.cluster.set_market_rate(2);
+    trial.finish().unwrap();
+}
+
+#[test]
+fn a_daily_limit_that_holds_payments_is_raised_and_then_lowered_and_the_audit_passes() {
+    let mut trial = busy_network(Topology { daily_fee_limit: Sats(400_000), ..Topology::default() });
+    trial.takes_deposits = false;
+    // Users pay the old price, which leaves the reserve more for each payout than the old limit could ever give.
+    trial.cluster.set_market_rate(900);
+    trial.work_for(seconds(10)).unwrap();
+    let stuck = paid(&trial.cluster);
+    trial.work_for(seconds(10)).unwrap();
+    assert!(stuck == paid(&trial.cluster) && stuck < trial.cluster.saved());
+
+    for (limit, market) in [(Sats(500_000_000), 900), (Sats(20_000_000), 2)] {
+        trial.cluster.set_market_rate(market);
+        let amendment = of_fees(&trial.cluster, |it| {
+            (it.daily_fee_limit, it.reserve_target) = (limit, Sats(3_000_000_000))
+        });
+        pass(&mut trial, amendment);
+        trial.work_for(seconds(2)).unwrap();
+        let saved = trial.cluster.saved();
+        work_until(&mut trial, |cluster| paid(cluster) >= saved);
+    }
+    trial.finish().unwrap();
+    assert_eq!(trial.cluster.audit_at(observer(&trial.cluster), 0).unwrap().unwrap().amendments.len(), 2);
+}
+
+#[test]
+fn neither_layer_can_amend_alone() {
+    for by_devices in [true, false] {
+        let mut trial = busy_network(Topology::default());
+        let (devices, producers) =
+            (Vec::from_iter(trial.cluster.devices()), Vec::from_iter(trial.cluster.producers()));
+        let (willing, others) = if by_devices { (devices, producers) } else { (producers, devices) };
+        let amendment = of_fees(&trial.cluster, |it| it.daily_fee_limit = Sats(5_000_000_000));
+        approve(&mut trial.cluster, amendment, willing);
+        trial.work_for(seconds(30)).unwrap();
+        assert_eq!(approved(&trial.cluster), 0);
+
+        approve(&mut trial.cluster, amendment, others);
+        work_until(&mut trial, |cluster| approved(cluster) == 1);
+    }
+}
+
+#[test]
+fn a_node_approves_neither_rules_that_it_lacks_nor_settings_that_would_freeze_the_vault() {
+    let cluster = &mut busy_network(Topology::default()).cluster;
+    let frozen = of_fees(cluster, |it| it.daily_fee_limit = Sats(10_000));
+    let [unsound, unknown] = [frozen, Amendment { change: Amended::Rules(TEST_RULES), ..frozen }]
+        .map(|it| cluster.call(HostId(0), |replica, _| replica.approve_amendment(Some(it))).unwrap());
+    assert!(matches!(unsound, Err(Unapprovable::Unsound(_))), "{unsound:?}");
+    assert_eq!(unknown, Err(Unapprovable::UnknownRules(TEST_RULES)));
+}
+
+/// Works until `done`. No saved withdrawal may meanwhile miss more than the Basalt block that was already being mined.
+fn pay_promptly_until(trial: &mut Trial, done: impl Fn(&Cluster) -> bool) {
+    let (limit, mut waiting) = (trial.cluster.now() + seconds(120), Vec::new());
+    while !done(&trial.cluster) {
+        assert!(trial.cluster.now() < limit, "it never happened");
+        trial.work_for(Millis(50)).unwrap();
+        let cluster = &trial.cluster;
+        let custody = cluster.hosts().filter_map(|host| Some(cluster.replica(host)?.custody()));
+        let paid = custody.filter_map(|it| Some(it.baton()?.paid)).max().unwrap();
+        waiting.push((cluster.saved(), cluster.now(), cluster.ledger().height()));
+        waiting.retain(|&(saved, ..)| saved > paid);
+        let is_late = |&(_, at, height): &(_, Millis, u32)| {
+            cluster.now() > at + seconds(1) && cluster.ledger().height() > height + 2
+        };
+        assert!(!waiting.first().is_some_and(is_late), "payments paused at {}", cluster.now());
+        assert!(
+            chain_height(cluster).since(trial.checker.final_height()) < 24,
+            "seals paused at {}",
+            cluster.now()
+        );
+    }
+}
+
+fn chain_height(cluster: &Cluster) -> Height {
+    cluster.hosts().filter_map(|host| Some(cluster.replica(host)?.chain().tip().height)).max().unwrap()
+}
+
+#[test]
+fn new_rules_come_node_by_node_with_no_pause_in_payments_and_stragglers_stop_and_say_why() {
+    let topology =
+        Topology { federation: FederationSize::SEVEN, producers: vec![8, 7, 4, 1], ..Topology::default() };
+    let mut trial = busy_network(topology);
+    trial.takes_deposits = false;
+    let cluster = &trial.cluster;
+    let stragglers = [HostId(6), cluster.producers().last().unwrap(), cluster.followers().next().unwrap()];
+    let (seer, rules) = (observer(cluster), Amended::Rules(TEST_RULES));
+    let amendment = Amendment { devices: 6, weight_percent: 85, change: rules, ..of_fees(cluster, |_| ()) };
+
+    for host in trial.cluster.hosts().filter(|host| !stragglers.contains(host)) {
+        trial.cluster.upgrade(host);
+        pay_promptly_until(&mut trial, |cluster| cluster.is_ready(host));
+        if !trial.cluster.keys(host).is_empty() {
+            trial.cluster.call(host, |replica, _| replica.approve_amendment(Some(amendment)));
+        }
+    }
+    pay_promptly_until(&mut trial, |cluster| {
+        stragglers.iter().all(|&it| chain(cluster, it).approved_unknown_rules().is_some())
+    });
+    assert!(
+        stragglers.iter().all(|&host| trial.cluster.is_ready(host)),
+        "they work on until the rules change"
+    );
+    pay_promptly_until(&mut trial, |cluster| {
+        let chain = chain(cluster, seer);
+        chain.amendments().any(|it| it.in_force_at.is_some_and(|height| height < chain.sealed().height))
+    });
+
+    // Only the new rules let anyone but a device stamp a block.
+    let stamp = Request::sign(trial.cluster.genesis().hash(), &account(1_000), 0, Action::Stamp { run: 7 });
+    trial.cluster.call(seer, |replica, _| replica.submit(stamp.clone())).unwrap().unwrap();
+    let (office, before) = (chain(&trial.cluster, seer).office().epoch(), paid(&trial.cluster));
+    pay_promptly_until(&mut trial, |cluster| {
+        chain(cluster, seer).is_saved(stamp.id())
+            && chain(cluster, seer).office().epoch() > office.next()
+            && paid(cluster) > before
+    });
+
+    for host in stragglers {
+        let answer = await_answer(&mut trial.cluster, host, Read::of(Scope::Larkspur, |_, _| ()));
+        let says_why = |why: &str| why.contains("version 2 of the rules") && why.contains("upgrade");
+        assert!(matches!(&answer, Err(Unready::Halted(why)) if says_why(why)), "{answer:?}");
+        assert_eq!(
+            chain(&trial.cluster, host).tip().height,
+            chain(&trial.cluster, host).unknown_rules().unwrap().after
+        );
+        trial.cluster.upgrade(host);
+        pay_promptly_until(&mut trial, |cluster| cluster.is_ready(host));
+    }
+    trial.finish().unwrap();
+}
