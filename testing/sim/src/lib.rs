@@ -19,6 +19,7 @@
 //! | [`Checker`] | checks what users were told, and Basalt's blocks, against the promises |
 //! | [`run()`] | puts these together |
 
+mod amenders;
 mod check;
 mod cluster;
 mod conflicting_seal;
@@ -40,7 +41,7 @@ pub use depositors::Depositors;
 pub use operators::Operators;
 pub use rigging::{Rigging, Tactic};
 pub use run::{
-    FIRST_SEED_WITH_REBOOTS, Failure, Summary, Trial, lose_deposits, refuse_to_sign,
+    FIRST_SEED_WITH_REBOOTS, Failure, Summary, Trial, amend_the_fees, lose_deposits, refuse_to_sign,
     reorganize_in_an_emergency, run, slow_the_devices,
 };
 pub use topology::{FederationSize, Topology};

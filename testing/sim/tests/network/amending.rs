@@ -3,6 +3,7 @@
 use chain::testing::{TEST_RULES, account};
 use chain::{Action, Amended, Amendment, FeeSettings, Params, Request};
 use primitives::{FeeRate, Height, Millis, Sats, Seq};
+use rayon::prelude::*;
 use replica::{Read, Scope, Unapprovable, Unready};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 
@@ -89,6 +90,12 @@ fn a_daily_limit_that_holds_payments_is_raised_and_then_lowered_and_the_audit_pa
     }
     trial.finish().unwrap();
     assert_eq!(trial.cluster.audit_at(observer(&trial.cluster), 0).unwrap().unwrap().amendments.len(), 2);
+}
+
+#[test]
+fn every_promise_is_kept_through_faults_while_the_fee_settings_keep_changing() {
+    let seeds = (0..6).into_par_iter().map(|seed| sim::FIRST_SEED_WITH_REBOOTS + seed);
+    assert!(seeds.map(|seed| sim::amend_the_fees(seed).unwrap()).sum::<usize>() >= 6);
 }
 
 #[test]
