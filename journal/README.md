@@ -51,6 +51,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [replacing-devices](replacing-devices.md): who approves a new device, and why signers and not blocks keep it to one seat at a time.
 - [references](references.md): each reference once, by a rule of the chain.
 - [upgrade](upgrade.md): changing the rules of a network that is running.
+- [amendments](amendments.md): both layers change the fee settings and the rules, and stragglers stop.
+- [supply](supply.md): a check, apart from the executor, that no block mints.
 - [lottery](lottery.md): what stands in for proof of work.
 - [storage](storage.md): the chain's state, in memory and on disk.
 
