@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use primitives::{Key, Sats};
 
 use super::entry::Entry;
+use super::totals::Totals;
 use crate::rules::Admission;
 use crate::state::Account;
 use crate::types::{Claim, Place, Request};
@@ -29,22 +30,20 @@ fn named_places(account: Key) -> RangeInclusive<Place> {
     (account, Claim::Reference([0; 32]))..=(account, Claim::Reference([u8::MAX; 32]))
 }
 
-/// The account's other named requests. One with the same reference is left out, since only one of the two can be paid.
-pub(super) fn named_besides<'a>(
-    entries: &'a Entries,
-    request: &Request,
-) -> impl Iterator<Item = &'a Entry> + use<'a> {
-    let own = request.reference_key().map(Claim::Reference);
-    named(entries, request.account).filter(move |entry| Some(entry.place.1) != own)
-}
-
 /// How many requests are ahead of a new named one, and what they leave for it to spend.
-pub(super) fn ahead_of_named(entries: &Entries, request: &Request, tip: Admission<'_>) -> (u64, Sats) {
-    let (account, is_held) = (tip.state.account(&request.account), offers_too_little(request, tip));
+pub(super) fn ahead_of_named(
+    entries: &Entries,
+    totals: &Totals,
+    request: &Request,
+    tip: Admission<'_>,
+) -> (u64, Sats) {
+    let (account, others) =
+        (tip.state.account(&request.account), |is_held| totals.named_besides(entries, request, is_held));
+    let named = if offers_too_little(request, tip) { others(false) + others(true) } else { others(false) };
     let with_nonces =
         ready(entries, request.account, account).filter(|it| it.request().reference != request.reference);
-    let ahead = with_nonces.chain(named_besides(entries, request).filter(|it| is_held || !it.is_held));
-    ahead.fold((0, account.balance), |(count, left), entry| (count + 1, left.saturating_sub(entry.cost)))
+    let after_named = (named.count, account.balance.saturating_sub(named.cost()));
+    with_nonces.fold(after_named, |(count, left), entry| (count + 1, left.saturating_sub(entry.cost)))
 }
 
 /// The requests with nonces that the next blocks can record.
