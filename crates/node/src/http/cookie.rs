@@ -10,9 +10,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use api::{COOKIE_FILE, ErrorCode};
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{MatchedPath, Request};
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use subtle::ConstantTimeEq;
 
@@ -44,6 +43,15 @@ impl Cookie {
         Ok(Self(secret.into()))
     }
 
+    /// Refuses a call to an operator's route that lacks the cookie.
+    pub(super) fn refusal(&self, request: &Request) -> Option<Response> {
+        let route = request.extensions().get::<MatchedPath>()?;
+        (is_operator_path(route.as_str()) && !self.is_in(request)).then(|| {
+            let failure = HttpError::new(ErrorCode::Unauthorized, "only the node's operator may call this");
+            ([(WWW_AUTHENTICATE, "Bearer")], failure).into_response()
+        })
+    }
+
     /// The comparison takes the same time however much of a guess is right.
     fn is_in(&self, request: &Request) -> bool {
         let header = request.headers().get(AUTHORIZATION);
@@ -56,24 +64,11 @@ fn is_operator_path(path: &str) -> bool {
     OPERATOR_PATHS.iter().any(|prefix| path.starts_with(prefix))
 }
 
-/// Refuses a call to an operator's route that lacks the cookie, before its body is read.
-pub(super) async fn require(
-    State(cookie): State<Cookie>,
-    route: MatchedPath,
-    request: Request,
-    next: Next,
-) -> Response {
-    if is_operator_path(route.as_str()) && !cookie.is_in(&request) {
-        let failure = HttpError::new(ErrorCode::Unauthorized, "only the node's operator may call this");
-        return ([(WWW_AUTHENTICATE, "Bearer")], failure).into_response();
-    }
-    next.run(request).await
-}
-
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::PermissionsExt;
 
+    use axum::extract::State;
     use axum::routing::get;
     use axum::{Router, middleware};
 
@@ -97,7 +92,9 @@ mod tests {
     async fn a_route_under_an_operators_path_needs_the_whole_cookie_and_no_other_route_does() {
         let cookie = Cookie::create(tempfile::tempdir().unwrap().path()).unwrap();
         let v1 = Router::new().route("/operator/act", get(async || ())).route("/status", get(async || ()));
-        let guard = middleware::from_fn_with_state(cookie.clone(), require);
+        let require =
+            async |State(cookie): State<Cookie>, request| cookie.refusal(&request).map_or(Ok(request), Err);
+        let guard = middleware::map_request_with_state(cookie.clone(), require);
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(axum::serve(listener, Router::new().nest("/v1", v1).route_layer(guard)).into_future());

@@ -35,6 +35,7 @@ use axum::Router;
 use axum::extract::{Request, State};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
+use futures::FutureExt;
 use primitives::{Sats, SecretKey};
 use store::SharedStore;
 use tokio::net::{TcpListener, UnixListener};
@@ -137,18 +138,30 @@ pub(crate) async fn serve_signer(listener: UnixListener, node: Handle, cookie: C
     socket::accept(listener, router(app, cookie)).await;
 }
 
+/// What every call is checked against.
+struct Gate {
+    app: App,
+    cookie: Cookie,
+    document: Arc<serde_json::Value>,
+}
+
 fn router(app: App, cookie: Cookie) -> Router {
-    let routes = routes::all(app.port, app.node.testing);
+    let (routes, document) = routes::all(app.port, app.node.testing);
     let routes = match app.node.gateway {
         Some(_) => routes.route_layer(middleware::from_fn(socket::refer_to_signer)),
         None => routes,
     };
-    let routes = routes.route_layer(middleware::from_fn_with_state(cookie, cookie::require));
-    routes.layer(middleware::from_fn_with_state(app.clone(), around_route)).with_state(app)
+    let gate = Arc::new(Gate { app: app.clone(), cookie, document });
+    routes.layer(middleware::from_fn_with_state(gate, around_route)).with_state(app)
 }
 
 /// What every call goes through. It is one layer, since each layer allocates and clones all those inside it.
-async fn around_route(State(app): State<App>, request: Request, route: Next) -> Response {
+async fn around_route(State(gate): State<Arc<Gate>>, request: Request, route: Next) -> Response {
+    let Gate { app, cookie, document } = &*gate;
+    let route = |request: Request| {
+        let refusal = cookie.refusal(&request).or_else(|| parameters::refusal(document, &request));
+        refusal.map_or_else(|| route.run(request).left_future(), |it| std::future::ready(it).right_future())
+    };
     let route = |request| monotonic_reads::enforce(&app.node.seen, request, route);
     let answer = limits::admit(&app.rates, request, |request| memory::charge(request, route)).await;
     monotonic_reads::show(&app.node.seen, error::into_json_error(answer.into_response()).await)

@@ -3,7 +3,6 @@
 
 use api::{ErrorCode, SEEN_HEADER, Seen};
 use axum::extract::Request;
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -13,7 +12,11 @@ use crate::timeouts;
 
 /// A node only moves forward, apart from Basalt's reorgs, so the answer reflects a state between the heights before the
 /// call and those after it.
-pub(super) async fn enforce(ours: &watch::Sender<Seen>, request: Request, next: Next) -> Result<Response> {
+pub(super) async fn enforce<F: Future<Output = Response>>(
+    ours: &watch::Sender<Seen>,
+    request: Request,
+    next: impl FnOnce(Request) -> F,
+) -> Result<Response> {
     if let Some(theirs) = request.headers().get(SEEN_HEADER) {
         let theirs = theirs.to_str().unwrap_or_default().parse();
         let theirs = theirs.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?;
@@ -27,7 +30,7 @@ pub(super) async fn enforce(ours: &watch::Sender<Seen>, request: Request, next: 
             ));
         }
     }
-    Ok(next.run(request).await)
+    Ok(next(request).await)
 }
 
 /// It comes last, so that a refusal has the header too.

@@ -24,11 +24,10 @@ use axum::{Json, Router, middleware};
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
-use utoipa_axum::router::OpenApiRouter;
-use utoipa_axum::routes;
+use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouter};
 
 use super::limits::LONG_ANSWERS_AT_ONCE;
-use super::{App, Port, memory, parameters};
+use super::{App, Port, memory};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -40,6 +39,16 @@ use super::{App, Port, memory, parameters};
     components(schemas(api::Error))
 )]
 struct Document;
+
+/// One path's handlers, under `/v1`. Nesting a router there would add two layers to every call.
+macro_rules! routes {
+    ($($handler:tt)*) => { under_v1(utoipa_axum::routes!($($handler)*)) };
+}
+
+fn under_v1((schemas, mut paths, handlers): UtoipaMethodRouter<App>) -> UtoipaMethodRouter<App> {
+    paths.paths = paths.paths.into_iter().map(|(path, item)| (format!("/v1{path}"), item)).collect();
+    (schemas, paths, handlers)
+}
 
 /// The routes under `/v1`, and the document that describes them.
 fn v1(port: Port) -> (Router<App>, serde_json::Value) {
@@ -86,22 +95,22 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
         .routes(routes!(money::vault))
         .routes(routes!(signers::signers));
     let v1 = if port == Port::Operator { v1.merge(operator_routes()) } else { v1 };
-    let (router, mut document) =
-        OpenApiRouter::with_openapi(Document::openapi()).nest("/v1", v1).split_for_parts();
+    let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi()).merge(v1).split_for_parts();
     describe_outcomes(&mut document);
     (router, serde_json::to_value(document).expect("the document has a JSON form"))
 }
 
-pub(super) fn all(port: Port, testing: bool) -> Router<App> {
+/// The routes of a port, and the document that describes those under `/v1`.
+pub(super) fn all(port: Port, testing: bool) -> (Router<App>, Arc<serde_json::Value>) {
     let (router, document) = v1(port);
     let document = Arc::new(document);
-    let router = router
-        .route_layer(middleware::from_fn_with_state(document.clone(), parameters::refuse_unknown))
-        .route("/v1/openapi.json", get(async move || Json(document.clone())))
-        .merge(dashboard::files());
-    if port == Port::Public {
-        return router;
-    }
+    let shown = document.clone();
+    let router = router.route("/v1/openapi.json", get(async move || Json(shown))).merge(dashboard::files());
+    (if port == Port::Public { router } else { with_checks(router, testing) }, document)
+}
+
+/// Adds what only the operator's port has outside `/v1`.
+fn with_checks(router: Router<App>, testing: bool) -> Router<App> {
     let router = router
         .route("/healthz", get(status::health))
         .route("/readyz", get(status::readiness))
