@@ -21,6 +21,9 @@ use crate::timeouts;
 /// A chunk's place in the list and the allocator's header, which matter if a body comes a byte at a time.
 const CHUNK_OVERHEAD_BYTES: usize = 80;
 
+/// A connection holds one answer at a time, so one this short counts among its fixed buffers. Most calls then take the limiter's lock only once.
+const UNCHARGED_ANSWER_BYTES: u64 = 2 << 10;
+
 /// A response body that stays charged to its connection until its last byte has been written to the socket.
 struct Charged {
     bytes: Bytes,
@@ -50,7 +53,7 @@ pub(super) async fn charge<F: Future<Output = Result<Response>>>(
     let (head, answer) = next(Request::from_parts(head, body)).await?.into_parts();
     drop(charge);
     // The event stream has no length. It charges for each page that it reads.
-    if answer.size_hint().exact().is_none() {
+    if answer.size_hint().exact().is_none_or(|length| length <= UNCHARGED_ANSWER_BYTES) {
         return Ok(Response::from_parts(head, answer));
     }
     let bytes = to_bytes(answer, usize::MAX).await.map_err(|why| HttpError::new(ErrorCode::Other, why))?;

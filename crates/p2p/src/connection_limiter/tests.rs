@@ -1,3 +1,4 @@
+use std::task::Waker;
 use std::time::Duration;
 
 use futures::FutureExt;
