@@ -22,7 +22,8 @@ use crate::queue_limit::Permit;
 use crate::timeouts;
 
 /// The most inputs of each [`Priority`] between two flushes. Nothing is sent before the flush, so it must come soon.
-const BATCH: [usize; 6] = [128, 32, 16, 1, 1, 16];
+/// A client's call may take microseconds or milliseconds, so those after the first are [taken by the clock](Inbox::take_call).
+const BATCH: [usize; 6] = [128, 32, 1, 1, 1, 16];
 
 /// Runs on the replica's thread, and returns what to do once the store is synced, if anything.
 pub type Call = Box<dyn FnOnce(&mut Replica, Now) -> Option<Answer> + Send>;
@@ -122,6 +123,16 @@ impl Inbox {
         (!queues.closed).then(|| queues.next_batch(Instant::now()))
     }
 
+    /// One more call of a client, unless the clients' turn, which `began` with a call of the last batch, is over.
+    pub fn take_call(&self, began: Instant, now: Instant) -> Option<Call> {
+        if now >= began + timeouts::CLIENTS_TURN {
+            return None;
+        }
+        let is_call = |it: &mut Waiting| matches!(it.input, Input::Call(_));
+        let next = self.lock().waiting[Priority::Client as usize].pop_front_if(is_call)?;
+        if let Input::Call(call) = next.input { Some(call) } else { None }
+    }
+
     /// Drops every waiting input, and every input that is pushed from now on.
     pub fn close(&self) {
         *self.lock() = Queues { closed: true, ..Queues::default() };
@@ -191,6 +202,18 @@ mod tests {
         push(&inbox, Priority::Urgent, 3);
         assert_eq!(marks(&inbox), [1]);
         assert_eq!(marks(&inbox), [3]);
+    }
+
+    #[test]
+    fn clients_get_as_many_calls_as_fit_their_turn_and_a_vote_waits_for_no_more() {
+        let (inbox, began) = (Inbox::default(), Instant::now());
+        (0..100).for_each(|_| inbox.push(Priority::Client, Input::Call(Box::new(|_, _| None)), None));
+        assert_eq!(marks(&inbox), [0]);
+        push(&inbox, Priority::Urgent, 1);
+
+        assert!((0..50).all(|_| inbox.take_call(began, began).is_some()));
+        assert!(inbox.take_call(began, began + timeouts::CLIENTS_TURN).is_none());
+        assert_eq!((marks(&inbox), inbox.backlog(Priority::Client)), (vec![1], 49));
     }
 
     #[test]
