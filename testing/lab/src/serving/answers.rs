@@ -7,6 +7,7 @@ use api::{Balance, BlockRef, Counts, RequestStatus, SyncState};
 use chain::{Action, SAVED_DEPTH};
 use primitives::{BasaltHeight, Height, Key, Sats};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use super::users::Order;
 use crate::history::traffic::DEPOSIT;
@@ -47,6 +48,27 @@ pub(super) struct Quote {
     amount: Sats,
     fee: Sats,
     total: Sats,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct Vault {
+    holdings: Sats,
+    owed: Sats,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct Signers {
+    devices: Layer,
+}
+
+#[derive(Debug, Deserialize)]
+struct Layer {
+    signers: Vec<IgnoredAny>,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct Deposits {
+    items: Vec<api::Deposit>,
 }
 
 impl Said {
@@ -115,6 +137,30 @@ impl Quote {
     pub(super) fn check(&self, amount: Sats) -> anyhow::Result<()> {
         let adds_up = self.amount == amount && self.fee > Sats::ZERO && self.total == amount + self.fee;
         ensure!(adds_up, "asked for {amount} and got {self:?}");
+        Ok(())
+    }
+}
+
+impl Vault {
+    pub(super) fn check(&self) -> anyhow::Result<()> {
+        ensure!(self.holdings >= self.owed && self.owed > Sats::ZERO, "the vault is {self:?}");
+        Ok(())
+    }
+}
+
+impl Signers {
+    pub(super) fn check(&self, devices: usize) -> anyhow::Result<()> {
+        ensure!(self.devices.signers.len() == devices, "expected {devices} devices and got {self:?}");
+        Ok(())
+    }
+}
+
+impl Deposits {
+    pub(super) fn check(&self, key: Key) -> anyhow::Result<()> {
+        ensure!(
+            self.items.iter().all(|it| it.account == Some(primitives::Bech32Key(key))),
+            "{key} got {self:?}"
+        );
         Ok(())
     }
 }

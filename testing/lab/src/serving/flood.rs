@@ -10,7 +10,7 @@ use hyper::Uri;
 use primitives::{Bech32Key, Key, Sats};
 use tokio::task::JoinSet;
 
-use super::answers::{self, Account, Quote, Said};
+use super::answers::{self, Account, Deposits, Quote, Said, Signers, Vault};
 use super::connection::Connection;
 use super::users::Order;
 use crate::report::Percentiles;
@@ -21,6 +21,10 @@ pub(super) enum Topic {
     Request(Box<Order>),
     Account(Key, Balance),
     Quote(Sats),
+    Vault,
+    /// How many devices there are.
+    Signers(usize),
+    Deposits(Key),
 }
 
 pub(super) struct Question {
@@ -53,6 +57,9 @@ impl Question {
             Topic::Request(order) => format!("/v1/requests/{}", order.id),
             Topic::Account(key, _) => format!("/v1/accounts/{}", Bech32Key(*key)),
             Topic::Quote(amount) => format!("/v1/quote?amount={}", amount.0),
+            Topic::Vault => "/v1/vault".into(),
+            Topic::Signers(_) => "/v1/signers".into(),
+            Topic::Deposits(key) => format!("/v1/accounts/{}/deposits", Bech32Key(*key)),
         };
         Ok(Self { path: path.parse()?, topic })
     }
@@ -69,6 +76,9 @@ impl Question {
                 node.call(path, None).await?.map(|it: Account| it.check(*key, *balance))
             }
             Topic::Quote(amount) => node.call(path, None).await?.map(|it: Quote| it.check(*amount)),
+            Topic::Vault => node.call(path, None).await?.map(|it: Vault| it.check()),
+            Topic::Signers(devices) => node.call(path, None).await?.map(|it: Signers| it.check(*devices)),
+            Topic::Deposits(key) => node.call(path, None).await?.map(|it: Deposits| it.check(*key)),
         };
         match checked {
             Ok(verdict) => verdict.map(|()| true),

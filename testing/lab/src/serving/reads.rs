@@ -44,6 +44,8 @@ pub(super) async fn measure(stage: &mut Stage<'_>) -> anyhow::Result<()> {
     for (name, fault) in
         [("reads_dead_device", Cluster::kill as Fault), ("reads_hung_device", Cluster::pause)]
     {
+        // On a slow machine it may not have got over the last fault, and would refuse the whole flood.
+        stage.wait_for(follower, |_| true).await?;
         let flood = Flood::begin(&nodes, &questions, &stage.said).await?;
         let device = busiest_device(&mut stage.cluster).await?;
         fault(&mut stage.cluster, device)?;
