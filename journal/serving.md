@@ -67,9 +67,9 @@ We ran the part `network` on the release only, on ten cores.
 | With an eager reader at each of 24 nodes | 34, 26, 28 | 450, 352, 369 | 2,832, 2,169, 2,258 |
 | With full mempools | 11, 10, 10 | 391, 309, 292 | 936, 899, 868 |
 
-## What is missed, and our wrong guesses
+## The first misses, and our guesses about them
 
-Each miss has had one measured attempt and no profile, so the causes below are inferences.
+At this point we had no profile. [The second round](serving-second-round.md) tests these guesses.
 
 - **Reads gained 2.4 times, not 5.** The median read takes 19.6 ms, and 500 clients divided by that is the whole rate. We had assumed that a client catches every roll call. It seems to catch every second one, because the next has begun
   before it has its answer and asks again. The device that is asked also spaces its own roll calls by 10 ms. Try more clients first, and then a shorter gap.
