@@ -21,6 +21,8 @@ The first attempt saved a quarter of the CPU time and gained only a sixth in rat
 With equal gaps, a follower's challenge can reach the device just after that has begun a roll call, and it then waits a whole gap every time. A device that is slightly quicker works that lag off.
 It makes no more calls for one follower, since the follower sets the pace.
 
+The second attempt is not in the code yet, because it changes the timing of every simulated story, and the roll calls were being reworked. It takes 2 ms off a device's gap, and nothing else.
+
 We dropped the third attempt. It gains about a tenth, and lets one eager reader make every device sign twice as often. Five times the release takes more than 500 clients, and their p99 is then over 30 ms.
 
 ## Signed requests
@@ -59,3 +61,10 @@ What remains is 1 to 3 ms, in which every device signs 100 roll calls a second. 
 
 The last column proves little. Every client asked for deposits at each third call, and a node builds only 16 long answers at once. Each holds its place during its roll call, so that flood was capped at 4,700 questions a second.
 The benchmark's clients now each keep to one kind. The cap also means that a node gives at most about 1,600 long answers a second, which we have left as it is.
+
+The turn by the clock stays for its bound, and not for a measured gain. A vote waits for 0.3 ms and one question, where it could wait for sixteen. One slow question, such as `/v1/vault` with a million UTXOs, still holds it up.
+
+## The other rows
+
+One account's 6,000 withdrawals took 8, 7 and 7 blocks at 20× speed, and 7 each time at 10× in the first round. On two starved cores they took 14, with and without this round's changes.
+When the device that a follower asks hangs, its slowest read takes either about 310 or about 520 ms, in both rounds. We take that for one or two retries of 250 ms, and have not traced it.
