@@ -24,4 +24,9 @@ impl Timer {
     pub fn is_running(&self, now: Millis) -> bool {
         self.until.is_some_and(|until| now < until)
     }
+
+    /// When the first of those `timers` ends that are running.
+    pub fn first_end(timers: impl IntoIterator<Item = Self>, now: Millis) -> Option<Millis> {
+        timers.into_iter().filter(|timer| timer.is_running(now)).filter_map(|timer| timer.until).min()
+    }
 }

@@ -172,6 +172,11 @@ impl Follower {
         })
     }
 
+    /// What [`ask`](Self::ask) waits for after a failure.
+    pub fn timer(&self) -> Timer {
+        self.retry
+    }
+
     pub fn handle_block(&mut self, fetched: Fetched, now: Millis) -> Result<(), Alarm> {
         let Some(asked_at) = self.asked_at.take() else { return Ok(()) };
         self.is_unreachable = matches!(fetched, Fetched::Unreachable);

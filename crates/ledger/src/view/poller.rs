@@ -62,6 +62,11 @@ impl Poller {
         Some(Request::Mempool { baton, coins })
     }
 
+    /// What [`ask`](Self::ask) waits for.
+    pub fn timers(&self) -> [Timer; 2] {
+        [self.recent, self.retry]
+    }
+
     /// The outstanding poll has arrived. Says whether it looked for sweeps.
     pub fn succeeded(&mut self) -> bool {
         self.finished = self.begun;

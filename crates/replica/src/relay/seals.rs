@@ -76,6 +76,10 @@ impl SealRelay {
         }
     }
 
+    pub(crate) fn next_wake(&self) -> Option<Millis> {
+        self.queue.front().map(|&(due, _)| due)
+    }
+
     /// Gossips the seals whose delay has passed.
     pub(crate) fn step(&mut self, cx: &mut Context, now: Now) {
         while let Some((_, seal)) = self.queue.pop_front_if(|(due, _)| *due <= now.steady) {

@@ -16,18 +16,20 @@ const MAX_BLOCKS_AT_ONCE: u64 = 4;
 pub struct Attester {
     signer: Signer,
     last: Option<(BlockId, Millis)>,
+    /// Whether the last call that could have sent something did.
+    is_repeating: bool,
 }
 
 impl Attester {
     /// The keys need not be members': each attests only while it is one.
     pub fn new(signer: Signer) -> Self {
-        Self { signer, last: None }
+        Self { signer, last: None, is_repeating: false }
     }
 
     /// The attestations to send to every device now: of blocks that have reached depth 12, or a repeat of the
     /// newest until it is sealed.
     ///
-    /// Call it whenever the chain changes and about every 100 ms, but not while the node is catching up.
+    /// Call it whenever the chain changes and at [`next_wake`](Self::next_wake), but not while the node is catching up.
     pub fn attest(&mut self, chain: &Chain, now: Now) -> Vec<Attestation> {
         let deep = chain.deep();
         let from = match self.last {
@@ -41,7 +43,14 @@ impl Attester {
         let from = from.max(deep.height.minus(MAX_BLOCKS_AT_ONCE - 1));
         // Newest first, so that a leader does not start on a block that is already overtaken.
         let blocks = (from.0..=deep.height.0).rev().filter_map(|height| chain.id_at(Height(height)));
-        blocks.flat_map(|block| self.attest_block(chain, block)).collect()
+        let attestations = Vec::from_iter(blocks.flat_map(|block| self.attest_block(chain, block)));
+        self.is_repeating = !attestations.is_empty();
+        attestations
+    }
+
+    /// When, on the steady clock, its last attestation is to be repeated.
+    pub fn next_wake(&self) -> Option<Millis> {
+        self.last.filter(|_| self.is_repeating).map(|(_, at)| at + timeouts::ATTESTATION_REBROADCAST)
     }
 
     fn attest_block(&self, chain: &Chain, block: BlockId) -> Vec<Attestation> {
