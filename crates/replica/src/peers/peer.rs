@@ -51,6 +51,8 @@ pub(crate) struct Peer {
     pub(crate) matched: Option<Millis>,
     /// When we last sent it a status, unless one is due at once.
     pub(crate) status_sent: Option<Millis>,
+    /// Since when it has claimed an older seal than ours, if both are devices.
+    pub(crate) lags_since: Option<Millis>,
     /// The newest seal that it has, as far as we can tell.
     pub(crate) seal: SealNumber,
     pub(crate) download: PeerDownload,
