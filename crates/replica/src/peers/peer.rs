@@ -6,7 +6,10 @@ use primitives::{BlockId, Epoch, Key, Millis, SealNumber};
 use vault::Federation;
 
 use super::rate_limit::RateLimit;
-use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE, ROLL_CALL_RETRY, ROLL_CALL_STUCK};
+use crate::timeouts::{
+    DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE, LONGEST_ROLL_CALL_GAP, ROLL_CALL_RETRY,
+    ROLL_CALL_SAME_DISTANCE, ROLL_CALL_STUCK,
+};
 use crate::wire::{Status, Timestamp};
 use crate::{PeerId, SyncState};
 
@@ -66,7 +69,13 @@ pub(crate) struct PeerRollCalls {
     unanswered: Option<(Millis, Millis)>,
     /// How long its last answer took.
     round_trip: Option<Millis>,
+    /// How long its quickest took.
+    least_round_trip: Option<Millis>,
     last_asked: Option<Millis>,
+    /// How often it was asked only because its seat is better.
+    pub(crate) tries: u32,
+    /// When this device last gave it a word, and the time before that.
+    calls: [Option<Millis>; 2],
 }
 
 /// The state of our downloads from one peer.
@@ -162,6 +171,16 @@ impl PeerRollCalls {
 
     pub(crate) fn record_answer(&mut self, round_trip: Millis) {
         (self.unanswered, self.round_trip) = (None, Some(round_trip));
+        self.least_round_trip = Some(self.least_round_trip.map_or(round_trip, |least| least.min(round_trip)));
+    }
+
+    pub(crate) fn record_call(&mut self, now: Millis) {
+        self.calls = [Some(now), self.calls[0]];
+    }
+
+    /// Whether it is a device that holds one roll call after another.
+    pub(crate) fn keeps_calling(&self, now: Millis) -> bool {
+        self.calls[1].is_some_and(|at| now < at + LONGEST_ROLL_CALL_GAP.times(3))
     }
 
     pub(crate) fn was_asked_lately(&self, now: Millis) -> bool {
@@ -170,9 +189,13 @@ impl PeerRollCalls {
 
     /// When it was last asked, if its answer is overdue. One that used to answer is forgiven after a while.
     fn overdue(&self, now: Millis) -> Option<Millis> {
-        let (first, last) = self.unanswered?;
-        let is_late = now >= first + ROLL_CALL_RETRY + self.round_trip.unwrap_or_default().times(2);
-        (is_late && (self.round_trip.is_none() || now < last + LEASE)).then_some(last)
+        let (_, last) = self.unanswered?;
+        (self.is_late(now) && (self.round_trip.is_none() || now < last + LEASE)).then_some(last)
+    }
+
+    fn is_late(&self, now: Millis) -> bool {
+        let allowed = ROLL_CALL_RETRY + self.round_trip.unwrap_or_default().times(2);
+        self.unanswered.is_some_and(|(first, _)| now >= first + allowed)
     }
 
     /// Whether it has answered before, and is not late now.
@@ -181,9 +204,18 @@ impl PeerRollCalls {
     }
 
     /// The lowest is asked first. Peers that are late go last and take turns, so a stranger that promises a lease and
-    /// never delivers displaces nobody. Among the others, devices go first, and then the quickest.
-    pub(crate) fn rank(&self, is_device: bool, now: Millis) -> (Option<Millis>, bool, Millis) {
-        (self.overdue(now), !is_device, self.round_trip.unwrap_or(Millis::MAX))
+    /// never delivers displaces nobody. Among the others, devices go first, and then the quickest. Devices that are about equally far
+    /// away go by their `seat_order`.
+    pub(crate) fn rank(&self, seat_order: Option<usize>, now: Millis) -> impl Ord + use<> {
+        let time = match (seat_order, self.round_trip.zip(self.least_round_trip)) {
+            (_, None) => Millis::MAX,
+            (None, Some((last, _))) => last,
+            // One that spaces its roll calls is not slow, but one that takes longer than that explains, or has kept us waiting, is.
+            (Some(_), Some((last, least))) if last > least + LONGEST_ROLL_CALL_GAP.times(2) => last,
+            (Some(_), Some(_)) if self.is_late(now) => ROLL_CALL_STUCK,
+            (Some(_), Some((_, least))) => Millis(least.0 - least.0 % ROLL_CALL_SAME_DISTANCE.0),
+        };
+        (self.overdue(now), seat_order.is_none(), time, seat_order)
     }
 }
 

@@ -4,6 +4,7 @@
 //! `serve.rs`). The statuses are also the evidence (`quorum.rs`) from which it decides its sync state (`tracker.rs`).
 //! That is enough to mine and to attest. To answer a client, it needs the devices' signed word as well (`roll_call.rs`).
 
+mod asking;
 mod basalt_tip;
 mod download;
 mod heartbeat;

@@ -1,0 +1,92 @@
+//! Which device a busy node asks for the words, and how often devices call.
+
+use super::*;
+
+/// The seats that a node with an eager client asks, if each device answers after the time that `delay` gives for its seat.
+fn seats_asked(harness: &mut Harness, steps: u64, delay: impl Fn(u8) -> Millis) -> Vec<u8> {
+    let (mut answers, mut asked) = (Vec::<(Millis, _, _)>::new(), Vec::new());
+    for step in 0..steps {
+        harness.now = harness.now + Millis(10);
+        let status = Direct::Status(Status { has_lease: true, ..harness.status() }).encode();
+        for from in harness.replica.cx.peers.devices().into_iter().filter(|_| step % 100 == 0) {
+            harness.replica.handle(Event::Direct { from, bytes: status.clone() }, harness.now);
+        }
+        for (_, from, challenge) in answers.extract_if(.., |(due, ..)| *due <= harness.now.steady) {
+            let words = (0..8).map(|seat| word(harness, (seat, seat.into()), challenge, 0)).collect();
+            let bytes = Direct::RollCall(RollCall::Answer { challenge, path: vec![], words }).encode();
+            harness.replica.handle(Event::Direct { from, bytes }, harness.now);
+        }
+        harness.replica.call_roll(harness.now);
+        for (to, message) in sent(&harness.replica.flush(harness.now).unwrap()) {
+            let Direct::RollCall(RollCall::Ask(challenge)) = message else { continue };
+            for (id, seat) in to.iter().filter_map(|id| Some((*id, harness.replica.cx.peers[id].device?))) {
+                answers.push((harness.now.steady + delay(seat), id, challenge));
+                asked.push(seat);
+            }
+        }
+    }
+    asked
+}
+
+/// A node that met a device at the back of the order first, and has had its answers.
+fn latecomer() -> Harness {
+    let mut harness = Harness::new(vec![]);
+    harness.meet_devices([3]);
+    seats_asked(&mut harness, 50, |_| Millis(10));
+    harness.meet_devices([7, 8, 12]);
+    harness
+}
+
+#[test]
+fn a_busy_node_comes_to_ask_the_device_in_the_middle_seat() {
+    let asked = seats_asked(&mut latecomer(), 200, |_| Millis(10));
+    assert_eq!(asked[asked.len() - 100..], [7; 100]);
+}
+
+#[test]
+fn it_keeps_to_a_nearer_device_and_tries_a_far_or_silent_one_ever_more_seldom() {
+    for delay in [Millis(80), Millis(60_000)] {
+        let asked = seats_asked(&mut latecomer(), 800, |seat| if seat == 7 { delay } else { Millis(10) });
+        let tries = asked.iter().filter(|&&seat| seat == 7).count();
+        assert!((1..=10).contains(&tries), "{tries} tries");
+        assert!(asked[asked.len() - 100..].iter().filter(|&&seat| seat == 8).count() >= 99);
+    }
+}
+
+#[test]
+fn it_leaves_a_device_that_slows_down_by_degrees() {
+    let mut harness = latecomer();
+    let mut asked = seats_asked(&mut harness, 100, |_| Millis(10));
+    assert_eq!(asked.pop(), Some(7));
+    for delay in [100, 200, 300].map(Millis) {
+        asked = seats_asked(&mut harness, 100, |seat| if seat == 7 { delay } else { Millis(10) });
+    }
+    assert!(asked.iter().rev().take(20).filter(|&&seat| seat == 7).count() <= 1, "{asked:?}");
+}
+
+#[test]
+fn devices_that_are_all_asked_share_one_rate_of_roll_calls() {
+    let calls_in_a_second = |others: usize| {
+        let mut harness = Harness::new(vec![device(0)]);
+        harness.meet_devices(1..=14);
+        let (devices, mut calls) = (harness.replica.cx.peers.devices(), 0);
+        for step in 0..150 {
+            harness.now = harness.now + Millis(10);
+            for &from in devices.iter().take(others).filter(|_| step % 10 == 0) {
+                let bytes = Direct::RollCall(RollCall::Call(Digest([step; 32]))).encode();
+                harness.replica.handle(Event::Direct { from, bytes }, harness.now);
+            }
+            harness.replica.call_roll(harness.now);
+            for (_, message) in sent(&harness.replica.flush(harness.now).unwrap()) {
+                let Direct::RollCall(RollCall::Call(challenge)) = message else { continue };
+                calls += usize::from(step >= 50);
+                for (seat, &from) in (1..=7).zip(&devices) {
+                    let word = word(&harness, (seat, seat.into()), challenge, 0);
+                    harness.direct(from, &Direct::RollCall(RollCall::Word { challenge, word }));
+                }
+            }
+        }
+        calls
+    };
+    assert_eq!([0, 1, 4, 14].map(calls_in_a_second), [100, 50, 20, 10]);
+}
