@@ -60,6 +60,19 @@ pub(crate) struct Peer {
     pub(crate) seal: SealNumber,
     pub(crate) download: PeerDownload,
     pub(crate) roll_calls: PeerRollCalls,
+    pub(crate) offers: PeerOffers,
+}
+
+/// The state of our offers of lingering requests to one peer.
+#[derive(Debug, Default)]
+pub(crate) struct PeerOffers {
+    /// How many it has had.
+    pub(crate) count: usize,
+    /// Whether it may still ask for some of the last one.
+    pub(crate) is_open: bool,
+    /// How many turns it was to miss after that, and how many of those are left.
+    pub(crate) backoff: u32,
+    pub(crate) turns_to_miss: u32,
 }
 
 /// How well a peer has served our roll calls.

@@ -1,22 +1,17 @@
 //! Getting a user's request from the node that took it to whoever mines next.
 //!
 //! A request is gossiped once, in a batch. Gossip does not come back for a node that was cut off or down, so every
-//! node also rebroadcasts the requests that linger in its mempool, to one peer after another. That peer gossips
-//! those that were new to it.
+//! node also offers its peers the requests that [linger](super::lingering) in its mempool. A peer gossips those that were new to it.
 
-use std::collections::BTreeSet;
-
-use chain::{Action, CheckedRequest, Place, Request, RequestError, Submitted};
+use chain::{Action, CheckedRequest, Request, RequestError, Submitted};
 use primitives::{Key, Millis, Now};
 
+use super::lingering::Lingering;
 use super::unsent::Unsent;
 use crate::context::Context;
 use crate::timeouts::{REQUEST_BATCH_INTERVAL, REQUEST_REBROADCAST_INTERVAL};
 use crate::wire::{Direct, Gossip, MAX_REQUESTS};
 use crate::{Misbehaviour, PeerId, Rig, Verdict};
-
-/// The most requests in one rebroadcast.
-const REBROADCAST_SIZE: usize = 1_000;
 
 /// All times here are steady times.
 #[derive(Debug, Default)]
@@ -24,11 +19,8 @@ pub(crate) struct RequestRelay {
     /// Requests in the mempool that gossip has not seen.
     unsent: Unsent,
     send_at: Millis,
-    /// The places that were taken in the mempool at the last rebroadcast.
-    seen: BTreeSet<Place>,
+    lingering: Lingering,
     rebroadcast_at: Millis,
-    /// Counts rebroadcasts, to take the peers and the parts of a large mempool in turn.
-    round: usize,
     /// The keys that the rigs of this node's separate signer mine for.
     pub(crate) signers_targets: Vec<Key>,
     /// An advertisement that a listed peer has just sent by itself, as a signer's node passes on one that is free.
@@ -108,7 +100,7 @@ impl RequestRelay {
         if now.steady >= self.rebroadcast_at {
             self.rebroadcast_at = now.steady + REQUEST_REBROADCAST_INTERVAL;
             advertise(cx, rigs);
-            self.rebroadcast(cx);
+            self.lingering.offer(cx);
         }
         if now.steady >= self.send_at && !self.unsent.is_empty() {
             self.send_at = now.steady + REQUEST_BATCH_INTERVAL;
@@ -116,29 +108,6 @@ impl RequestRelay {
             for batch in self.unsent.take(now.steady).chunks(MAX_REQUESTS) {
                 cx.outbox.publish(&Gossip::Requests { salt, requests: batch.to_vec() });
             }
-        }
-    }
-
-    fn rebroadcast(&mut self, cx: &mut Context) {
-        let mut seen = std::mem::replace(&mut self.seen, cx.chain.pending().map(Request::place).collect());
-        // Requests that lost their block count as lingering at once. Every node on the losing side has them, so
-        // gossiping them from here would send each many times over.
-        seen.extend(cx.take_requeued());
-        let lingering: Vec<&Request> =
-            cx.chain.pending().filter(|&request| seen.contains(&request.place())).collect();
-        if lingering.is_empty() || cx.peers.is_empty() {
-            return;
-        }
-        let (round, peers, parts) = (self.round, cx.peers.len(), lingering.len().div_ceil(REBROADCAST_SIZE));
-        self.round = round.wrapping_add(1);
-        // Each lap of the peers starts one part further on, so that every peer is sent every part in the end.
-        let part = lingering
-            .chunks(REBROADCAST_SIZE)
-            .nth((round % peers + round / peers) % parts)
-            .unwrap_or_default();
-        for batch in part.chunks(MAX_REQUESTS) {
-            let requests = batch.iter().map(|&request| request.clone()).collect();
-            cx.outbox.send(cx.peers.keys().nth(round % peers).copied(), &Direct::Requests(requests));
         }
     }
 }
