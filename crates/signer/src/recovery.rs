@@ -183,7 +183,10 @@ impl State {
         if self.is_founding(chain) && self.heard(chain, own).count() + 1 >= federation.threshold() {
             return self.become_warm(own, "this is the network's first start");
         }
+        // Once informed it would sign the first payout, and that ends the founding for itself and for all who are as late.
+        let may_yet_found = self.was_unused && chain.last_seal().is_none() && !self.is_past_a_deadline(chain);
         if self.recovery == Recovery::Cold
+            && !may_yet_found
             && self.witnesses(chain, own).count() >= meets_every_seal(federation)
         {
             self.recovery = Recovery::Informed { stamp: None };

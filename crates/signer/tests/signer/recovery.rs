@@ -197,6 +197,19 @@ fn it_keeps_the_frontier_of_witnesses_that_are_gone_before_that_burial_and_asks_
     }
 }
 
+/// If six such devices helped five founders to a payout, none could found any more, and five are too few to make them warm.
+#[test]
+fn a_device_that_is_late_for_the_founding_signs_nothing_that_would_end_it() {
+    let mut bench = Bench::cold();
+    bench.signer.allow_founding();
+    bench.hear(1..=5, &bench.witness());
+    assert_eq!(bench.permits(Act::TakePart), Err(Wait::Founders));
+
+    bench.seal();
+    bench.hear(1..=5, &bench.witness());
+    assert_eq!(bench.permits(Act::TakePart), Ok(()));
+}
+
 #[test]
 fn a_founding_mark_counts_only_beside_a_quorum_and_while_neither_chain_shows_a_signature() {
     let founds = |others, spoil: fn(&mut Bench)| {
