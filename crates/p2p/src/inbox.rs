@@ -25,6 +25,9 @@ use crate::timeouts;
 /// A client's call may take microseconds or milliseconds, so those after the first are [taken by the clock](Inbox::take_call).
 const BATCH: [usize; 6] = [128, 32, 1, 1, 1, 16];
 
+/// Gossip of requests counts as one input up to this length in all, which is less than one full message.
+const SHORT_GOSSIP_BYTES: usize = 4_096;
+
 /// Runs on the replica's thread, and returns what to do once the store is synced, if anything.
 pub type Call = Box<dyn FnOnce(&mut Replica, Now) -> Option<Answer> + Send>;
 
@@ -157,6 +160,12 @@ impl Queues {
         if !self.strangers_rest(now).is_zero() {
             sizes[Priority::Strangers as usize] = 0;
         }
+        let lengths = self.waiting[Priority::Requests as usize].iter().scan(0, |total, it| {
+            let Input::Event(Event::Gossip { bytes, .. }) = &it.input else { return None };
+            *total += bytes.len();
+            (*total <= SHORT_GOSSIP_BYTES).then_some(())
+        });
+        sizes[Priority::Requests as usize] = lengths.count().max(sizes[Priority::Requests as usize]);
         let [urgent, others @ ..] = &mut self.waiting;
         let mut batch = Vec::new();
         if urgent.is_empty() || self.last_batch_was_urgent {
@@ -229,6 +238,16 @@ mod tests {
         push(&inbox, Priority::Urgent, 5);
         assert_eq!([marks(&inbox), marks(&inbox), marks(&inbox)], [[5], [2], [3]]);
         assert!(inbox.accepts(Priority::Requests, later));
+    }
+
+    #[test]
+    fn short_gossip_of_requests_shares_a_batch_and_long_gossip_does_not() {
+        let inbox = Inbox::default();
+        for length in [2_000, 2_000, 2_000, 9_000, 200] {
+            let (from, id, bytes) = (PeerId([1; 32]), replica::GossipId(0), vec![2; length].into());
+            inbox.push(Priority::Requests, Input::Event(Event::Gossip { from, id, bytes }), None);
+        }
+        assert_eq!([(); 4].map(|()| marks(&inbox).len()), [2, 1, 1, 1]);
     }
 
     #[test]
