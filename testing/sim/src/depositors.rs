@@ -103,7 +103,7 @@ impl Depositors {
     }
 
     /// Those whose host is down or has lost its disk tell `host` of their mined payments. The others rely on theirs.
-    pub(crate) fn announce(&mut self, cluster: &mut Cluster, host: HostId) {
+    pub fn announce(&mut self, cluster: &mut Cluster, host: HostId) {
         for payment in &mut self.payments {
             let (watcher, disk) = payment.watcher;
             if cluster.is_ready(watcher) && cluster.disk_number(watcher) == disk {

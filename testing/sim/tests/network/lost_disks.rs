@@ -1185,7 +1185,11 @@ fn the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending(loss:
     let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
     run_until(cluster, |cluster| cluster.devices().any(|host| has_pending_payout(cluster, host)));
     let follower = cluster.followers().next().unwrap();
-    run_until(cluster, |cluster| is_saved_at(cluster, follower, id));
+    // Operators vouch for the newest seal that any host has held, so the one disk that stays must have it.
+    let seal = |cluster: &Cluster, host| chain(cluster, host).last_seal_number();
+    run_until(cluster, |it| {
+        is_saved_at(it, follower, id) && it.hosts().all(|host| seal(it, host) <= seal(it, follower))
+    });
     let side = all_but(cluster, &[follower]);
     side.iter().for_each(|&host| loss.strike(cluster, host, &backups[usize::from(host.0)]));
     expect_no_answer_without(id, &side, cluster);
@@ -1374,16 +1378,25 @@ fn a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk(loss: Loss) {
     let Trial { cluster, users, .. } = &mut trial;
     let pledges =
         |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().must_agree(chain(cluster, host));
+    // The next deadline follows from Basalt's height at the election, and must come well after this one.
+    while cluster.ledger().height() < 12 {
+        cluster.mine_mempool();
+    }
     let intact = lock_on_a_change_of_office(cluster, |_, _| true);
-    let [wiped, away @ ..] = [1, 2, 3].map(|place| HostId((intact.0 + place) % 4));
+    // The precommit of one that goes away would complete the seal.
+    let mut others = [1, 2, 3].map(|place| HostId((intact.0 + place) % 4));
+    others.sort_by_key(|&host| lock(cluster, host).is_none());
+    let [wiped, away @ ..] = others;
     away.into_iter().for_each(|host| cluster.crash(host));
     cluster.keep_back(1.0);
     users.withdraw(cluster, intact, 0, AMOUNT).unwrap();
     run_until(cluster, |cluster| !pledges(cluster, intact).is_empty() && !pledges(cluster, wiped).is_empty());
     // The seal that they had begun ends the emergency. With no attestations, none follows it.
     cluster.producers().for_each(|host| cluster.crash(host));
-    away.into_iter().for_each(|host| cluster.start(host));
-    run_until(cluster, |cluster| !cluster.replica(intact).unwrap().is_emergency());
+    // The two that stayed still hold some in memory.
+    [intact, wiped].into_iter().for_each(|host| cluster.crash(host));
+    cluster.devices().for_each(|host| cluster.start(host));
+    run_until(cluster, |it| it.is_ready(intact) && !it.replica(intact).unwrap().is_emergency());
 
     loss.strike(cluster, wiped, &MemoryStore::default());
     cluster.start(wiped);
