@@ -40,6 +40,13 @@ An unclosed quotation mark in a column of notes makes a CSV reader swallow the f
 A PSBT carries the data that its signer needs in order to check the fee. Ours needs none, since the chain sets the fee and a request only limits it. So the file holds exactly what the signatures cover, and nothing in it can mislead the signer.
 Named requests make the slow round trip safe: nothing else that the account does meanwhile spoils the file, and preparing it twice pays once.
 
+## Files as people save them
+
+Two lists were rewritten in 124 ways, as Windows, spreadsheets and typists do. None was misread, and each refusal named its line and its cause. One refusal was needless: in a list with a column for units, a `Total` row leaves that cell empty.
+It now takes the unit of the row above, which is safe because a total pays nothing and must equal the sum. A payment never inherits a unit. Amounts such as `1.25E+00` stay refused, since a spreadsheet rounds what it shows that way.
+
+A receipt and a prepared file were each rewritten in 22 ways. Every encoding, line ending and order of keys gave the same result, and what was no longer JSON of the right types was refused with its line.
+
 ## The statement
 
 The balance at the start of a range could come from three places. Summing from genesis, or back from today, reads the account's whole history at 2,000 entries a second, which would take two hours for each year at 40,000 entries a day.

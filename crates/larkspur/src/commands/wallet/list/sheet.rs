@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bitcoin::Denomination;
 use chain::{Action, Reference};
 use primitives::{Sats, text};
 
@@ -49,7 +50,8 @@ pub(super) fn read(text: &str) -> Result<Vec<Row>, api::Error> {
         problems.add(record.line, "this looks like a payment, but it is above the header");
     }
     let marks = decimal_marks(body, &columns, delimiter);
-    let mut reader = Reader { columns, marks, rows: Vec::new(), total: Sats::ZERO, subtotal: Sats::ZERO };
+    let mut reader =
+        Reader { columns, marks, rows: Vec::new(), unit: None, total: Sats::ZERO, subtotal: Sats::ZERO };
     for record in body {
         if let Err(why) = reader.take(record) {
             problems.add(record.line, why);
@@ -114,6 +116,8 @@ struct Reader {
     columns: Columns,
     marks: BTreeSet<char>,
     rows: Vec<Row>,
+    /// That of the last payment. A total is rarely given one in the column for units.
+    unit: Option<Denomination>,
     total: Sats,
     /// What the rows since the last total add up to.
     subtotal: Sats,
@@ -139,6 +143,7 @@ impl Reader {
             return Ok(());
         }
         self.columns.check_width(cells)?;
+        self.unit = self.columns.unit(cells)?;
         let amount = self.amount(cells)?;
         (self.total, self.subtotal) =
             (self.total.saturating_add(amount), self.subtotal.saturating_add(amount));
@@ -155,7 +160,7 @@ impl Reader {
         if cell.is_empty() {
             return Err("the amount is missing".into());
         }
-        amount::in_cell(cell, self.columns.unit(cells)?, &self.marks)
+        amount::in_cell(cell, self.columns.unit(cells)?.or(self.unit), &self.marks)
             .map_err(|why| format!("the amount is `{:.40}`: {why}", cell.escape_debug().to_string()))
     }
 

@@ -18,6 +18,7 @@ fn every_usual_form_of_a_list_gives_the_same_payments() {
         "reference;address;amount [sats]\n007;@;50.000\nb;@;125.000.000,00\n",
         "reference|address|amountSat|currency\n007|@|50 000|BTC\nb|@|125000000.0|BTC\n",
         "reference,address,amount,unit,\n007,@,50000,sat,\nb,@,1.25,BTC,\n",
+        "reference,address,amount,unit\n007,@,50000,sat\nb,@,125000000,sat\nTotal,,125050000,\n",
         "Payouts, January\n\nreference,address,BTC amount\n007,@,.0005\nreference,address,BTC amount\n# late, by hand\nb,@,1.25\nTotal,,1.2505\nExported on Friday\n",
     ] {
         assert_eq!(paid(file), Ok(vec![("007".into(), 50_000), ("b".into(), 125_000_000)]), "{file}");
