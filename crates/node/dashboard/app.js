@@ -1,7 +1,7 @@
 // Reads the public API once a second, and shows the page that the address names.
 
-import { deposit } from "./deposit.js";
-import { card, copy, h, pill, render } from "./dom.js";
+import { credit, deposit } from "./deposit.js";
+import { copy, h, pill, render, verdict } from "./dom.js";
 import { count, duration, plural, sentence } from "./format.js";
 import { overview } from "./overview.js";
 import { results } from "./search.js";
@@ -19,6 +19,12 @@ const SYNC_STATES = {
   busy: ["warn", "Busy"],
   unreachable: ["bad", "No answer"],
 };
+const PAGES = [
+  [/^#\/search\/([^/]+)(?:\/(\d+))?$/, (context, text, from) => results(context, decodeURIComponent(text), from)],
+  [/^#\/(?:withdrawal|request)\/([^/]+)(?:\/(\w+))?$/, withdrawal],
+  [/^#\/deposit\/([^/]+)(?:\/(\d+))?$/, deposit],
+  [/^#\/credit\/(\w+)\/(\d+)\/(\w+:\d+)$/, credit],
+];
 
 const [page, notices, summary, search, about] = ["page", "notices", "summary", "search", "about"].map((id) =>
   document.getElementById(id),
@@ -42,19 +48,23 @@ async function history() {
   return (samples = [...samples, ...unseen].slice(-SAMPLES_KEPT));
 }
 
+/** The function that draws the page which the address names, and its arguments. */
+function route() {
+  for (const [pattern, draw] of PAGES) {
+    const parts = location.hash.match(pattern)?.slice(1);
+    if (parts) return [draw, ...parts];
+  }
+  return [overview];
+}
+
 async function load() {
   let status;
   try {
     status = await get("status");
     if (status.sync_state !== "ready") return { status, signers: status.role?.kind === "device" && (await get("signers")) };
     genesis ??= await get("genesis");
-    const id = location.hash.match(/^#\/withdrawal\/(.+)$/)?.[1];
-    const context = { get, history, status, genesis };
-    const [, text, from] = location.hash.match(/^#\/search\/([^/]+)(?:\/(\d+))?$/) ?? [];
-    if (text) return { status, content: await results(context, decodeURIComponent(text), from) };
-    const [, txid, vout] = location.hash.match(/^#\/deposit\/([^/]+)(?:\/(\d+))?$/) ?? [];
-    if (txid) return { status, content: await deposit(context, txid, vout) };
-    return { status, content: await (id ? withdrawal(context, id) : overview(context)) };
+    const [draw, ...parts] = route();
+    return { status, content: await draw({ get, history, status, genesis }, ...parts) };
   } catch (error) {
     if (!error.what_to_do) return { status: { ...status, sync_state: "unreachable", reason: "this node does not answer" } };
     return { status: { ...status, sync_state: error.code === "not_ready" ? "catching_up" : "busy", reason: error.message } };
@@ -66,13 +76,7 @@ function nothingToShow({ sync_state }) {
     sync_state === "halted"
       ? "It has also stopped signing, so that no more money moves on its word."
       : "The page will fill in by itself; meanwhile, try another node.";
-  return card(
-    "hero.full",
-    "No figures",
-    null,
-    h("p.answer", "This node cannot say"),
-    h("p.detail", `It shows nothing rather than what may be out of date. ${outlook}`),
-  );
+  return verdict("No figures", "This node cannot say", `It shows nothing rather than what may be out of date. ${outlook}`);
 }
 
 // Outside the operator's port, only a device tells its role.
@@ -146,11 +150,16 @@ search.addEventListener("submit", (event) => {
   search.reset();
 });
 page.addEventListener("click", ({ target }) => target.matches("button.copy") && copy(target));
-addEventListener("hashchange", () => {
-  render(page);
+
+function openPage() {
+  render(page, route()[0] !== overview && verdict("Search", "Looking…", "This node first makes sure that it is up to date."));
   shownAt = undefined;
-  scrollTo(0, 0);
   refresh();
+}
+
+addEventListener("hashchange", () => {
+  scrollTo(0, 0);
+  openPage();
 });
 document.addEventListener("visibilitychange", refresh);
-refresh();
+openPage();

@@ -1,11 +1,12 @@
-// A deposit's page, and the list of an account's deposits that are not saved yet.
+// A deposit's page, and the lists of the deposits of a transaction, a credit or an address.
 
-import { card, copyable, h, meter, pill, searchLink, table } from "./dom.js";
-import { btc, count, duration, plural, sentence, short } from "./format.js";
+import { back, card, copyable, detailsCard, h, meter, pill, searchLink, table, verdict } from "./dom.js";
+import { btc, count, duration, exactly, plural, sentence, short } from "./format.js";
 
 const CONFIRMED_DEPTH = 6;
 // An exchange can pay hundreds of accounts in one transaction.
 const MOST_IN_FULL = 3;
+const PAGE = 200;
 
 const STATES = {
   unconfirmed: ["plain", "In the mempool"],
@@ -26,18 +27,57 @@ const isHeldUp = ({ problem, delay }) => delay || (problem && problem.cause !== 
 const size = ({ paid, amount }, ...digits) => ((paid ?? amount) === null ? "amount unknown" : btc(paid ?? amount, ...digits));
 
 export async function deposit({ get }, txid, vout) {
-  const back = h("a.back", { href: "#/" }, "← Overview");
   try {
     const found = (await get(`deposits/${encodeURIComponent(txid)}`)).filter((it) => !vout || it.vout === +vout);
-    if (found.length) return [back, ...depositCards(found, vout)];
-    return [back, notFound("That output is not a deposit.")];
+    if (found.length) return [back(), ...depositCards(found, vout)];
+    return [back(), notFound("That output is not a deposit.")];
   } catch (error) {
     if (error.retryable !== false) throw error;
-    return [back, notFound(error.code === "not_found" ? error.what_to_do : "A transaction id is 64 hex digits.")];
+    return [back(), notFound(error.code === "not_found" ? error.what_to_do : "A transaction id is 64 hex digits.")];
   }
 }
 
-const notFound = (advice) => card("hero.full", "Deposit", null, h("p.answer", "Not found"), h("p.detail", prose(advice)));
+const notFound = (advice) => verdict("Deposit", "Not found", prose(advice));
+
+/** One credit merges all of an account's payments in one forward. Only the feed says which those are. */
+export async function credit(context, account, height, output) {
+  const found = new Map();
+  for (let page = { cursor: `${height}-0-0`, more: true }; page.more && parseInt(page.cursor) <= +height; ) {
+    page = await context.get(`accounts/${account}/deposit-feed?cursor=${page.cursor}&limit=${PAGE}`);
+    for (const it of page.items) if (it.vault_output === output) found.set(`${it.txid}:${it.vout}`, it);
+  }
+  const entries = [...found.values()];
+  if (entries.length < 2) return deposit(context, ...(entries.length ? [...found.keys()][0] : output).split(":"));
+  const columns = [
+    ["Deposit", "", link],
+    ["Customer", "number", ({ customer }) => customer > 0 && String(customer)],
+    ["Paid", "number.wide", ({ paid }) => paid !== null && btc(paid, 8, 8)],
+    ["Fee", "number.wide", ({ fee }) => fee !== null && `${count(fee)} sat`],
+    ["Credit", "number", ({ amount }) => btc(amount, 8, 8)],
+  ];
+  return [back(), card("full", `${plural(entries.length, "deposit")} in one credit`, null, table(columns, entries))];
+}
+
+/** Whose a deposit address is, and what was paid to it. A node lists deposits only by account. */
+export async function addressCards({ get }, address, { account, epoch, max_fee, customers }, from) {
+  const customer = customers?.first ?? null;
+  const { items, next } = await get(`accounts/${account}/deposits?limit=${PAGE}${from ? `&from=${from}` : ""}`);
+  const own = items.filter((it) => it.epoch === epoch && it.max_fee === max_fee && it.customer === customer);
+  const older = next !== null && h("a", { href: `#/search/${address}/${next}` }, "Older →");
+  const none = older || from ? `It has none among these ${count(items.length)} of the account's deposits.` : "No payment to it is mined yet.";
+  return [
+    detailsCard([
+      ["Deposit address", copyable("address", h("code", address))],
+      ["Account", copyable("account", searchLink(account))],
+      customer > 0 && ["Customer", String(customer)],
+      ["Signer set", `epoch ${epoch}`],
+      ["Fee limit", `${count(max_fee)} sat`],
+    ]),
+    own.length ? depositList("Deposits to this address", own, older) : card("full", "Deposits to this address", older, h("p.detail", none)),
+  ];
+}
+
+const link = ({ txid, vout }) => h("a", { href: `#/deposit/${txid}/${vout}` }, h("code", `${short(txid, 4)}:${vout}`));
 
 /** The node's advice marks commands with backticks. */
 const prose = (text) => text.split("`").map((part, index) => (index % 2 ? h("code", part) : part));
@@ -47,8 +87,7 @@ export const depositCards = (deposits, inFull) =>
     ? deposits.flatMap((it) => [progress(it), details(it)])
     : [depositList("Deposits in this transaction", deposits)];
 
-export function depositList(title, deposits) {
-  const link = ({ txid, vout }) => h("a", { href: `#/deposit/${txid}/${vout}` }, h("code", `${short(txid, 5)}:${vout}`));
+export function depositList(title, deposits, aside) {
   const state = (it) => (isHeldUp(it) && STEPS.includes(it.state) ? pill("warn", "Held up") : pill(...STATES[it.state]));
   const columns = [
     ["Deposit", "", link],
@@ -57,7 +96,7 @@ export function depositList(title, deposits) {
     ["Amount", "number", (it) => size(it, 8, 8)],
     ["State", "number", state],
   ];
-  return card("full", title, null, table(columns, deposits));
+  return card("full", title, aside, table(columns, deposits));
 }
 
 function progress(deposit) {
@@ -105,7 +144,6 @@ const note = ({ state, confirmations }, step) =>
 
 function details(deposit) {
   const { txid, vout, account, state, paid, amount, max_fee, epoch, basalt_height, spent_by, reclaim_from } = deposit;
-  const sats = (value) => `${btc(value)} (${count(value)} sat)`;
   const address = `${location.origin}/#/deposit/${txid}/${vout}`;
   const rows = [
     ["Basalt transaction", copyable("transaction id", h("a", { href: `/v1/deposits/${txid}` }, h("code", txid)))],
@@ -114,9 +152,9 @@ function details(deposit) {
     account && ["Account", copyable("account", searchLink(account))],
     deposit.customer > 0 && ["Customer", String(deposit.customer)],
     deposit.provisional === true && ["Provisional", "Other nodes may not know of it yet"],
-    paid !== null && ["Paid", sats(paid)],
+    paid !== null && ["Paid", exactly(paid)],
     paid !== null && amount !== null && ["Fee", `${count(paid - amount)} sat`],
-    amount !== null && ["Credit", sats(amount)],
+    amount !== null && ["Credit", exactly(amount)],
     epoch !== null && ["Deposit address", `of epoch ${epoch}, with a fee limit of ${count(max_fee)} sat`],
     spent_by && state === "reclaimed" && ["Reclaim", copyable("reclaim", h("code", spent_by))],
     spent_by && state === "lost" && ["Theft", copyable("theft", h("code", spent_by))],
@@ -124,6 +162,5 @@ function details(deposit) {
     reclaim_from !== null && ["If it is not forwarded", `it can be reclaimed from Basalt block ${count(reclaim_from)}`],
     ["Link to this page", copyable("link", h("a", { href: address }, h("code", address)))],
   ];
-  const items = rows.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]);
-  return card("full", "Details", null, h("dl.details", items));
+  return detailsCard(rows);
 }

@@ -50,6 +50,18 @@ export const card = (kind, title, aside, ...body) =>
 /** A link to the search for `text`. */
 export const searchLink = (text, label = text) => h("a", { href: `#/search/${encodeURIComponent(text)}` }, h("code", label));
 
+/** The way back from any page but the first. */
+export const back = () => h("a.back", { href: "#/" }, "← Overview");
+
+/** A card that is one large word and its explanation. */
+export const verdict = (title, answer, ...detail) => card("hero.full", title, null, h("p.answer", answer), h("p.detail", detail));
+
+/** A card of `[name, value]` rows. Empty rows are skipped. */
+export function detailsCard(rows) {
+  const items = rows.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]);
+  return card("full", "Details", null, h("dl.details", items));
+}
+
 /** A word in a coloured capsule. */
 export const pill = (tone, text) => h(`span.pill.${tone}`, text);
 

@@ -26,6 +26,11 @@ export const moment = (ms) => new Date(ms).toLocaleString("en-GB", { dateStyle: 
 
 export const date = (ms) => new Date(ms).toLocaleDateString("en-GB", { dateStyle: "medium" });
 
+/** The same without seconds or the zone, for a list. */
+export const minute = (ms) => new Date(ms).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
+
+export const exactly = (sats) => `${btc(sats)} (${count(sats)} sat)`;
+
 export const short = (text, ends = 6) =>
   text.length > 2 * ends + 3 ? `${text.slice(0, ends + 2)}…${text.slice(-ends)}` : text;
 
@@ -39,6 +44,23 @@ export const STATES = {
   paid: "Paid",
 };
 
+const KINDS = {
+  opening: "Opening balance",
+  deposit: "Deposit",
+  transfer: "Transfer",
+  withdraw: "Withdrawal",
+  advertise: "Advertisement",
+  cancel: "Cancellation",
+  duplicate: "Duplicate",
+  vote: "Vote",
+  approve: "Approval",
+  stamp: "Stamp",
+  watch: "Watch",
+};
+
+/** A newer node may know more kinds. */
+export const kindName = (kind) => KINDS[kind] ?? "Request";
+
 /** The tone and the word of a request's state in a list. */
-export const stateInBrief = ({ state, provisional }) =>
-  provisional ? ["warn", "Provisional"] : [state, STATES[state].split(" ")[0]];
+export const stateInBrief = ({ state, provisional, waiting }) =>
+  provisional ? ["warn", "Provisional"] : waiting ? ["warn", "Held up"] : [state, STATES[state].split(" ")[0]];

@@ -1,104 +1,83 @@
-// What a search finds: a request by its id or number, a deposit by its transaction, or a list by account, recipient, transaction or reference.
+// What a search finds: a request by its id or number, a deposit by its transaction, output or address, an account, or a list of payments.
 
-import { depositCards, depositList } from "./deposit.js";
-import { card, copyable, figures, h, pill, searchLink, table } from "./dom.js";
-import { btc, count, short, stateInBrief } from "./format.js";
+import { PAGE, accountCards, older, payments } from "./account.js";
+import { addressCards, depositCards } from "./deposit.js";
+import { back, card, h, verdict } from "./dom.js";
+import { sentence } from "./format.js";
 import { withdrawal } from "./withdrawal.js";
 
-const PAGE = 25;
-const KINDS = {
-  deposit: "Deposit",
-  transfer: "Transfer",
-  withdraw: "Withdrawal",
-  advertise: "Advertisement",
-  cancel: "Cancellation",
-  vote: "Vote",
-  approve: "Approval",
-  stamp: "Stamp",
-};
+const HASH = /^(?:0x)?([0-9a-f]{64})(?::(\d{1,9}))?$/i;
+const ADDRESS = /^(bcrt1|bc1|tb1)\w+$|^[123mn][1-9a-z]{25,34}$/i;
 
 export async function results(context, text, from) {
-  let lacksIndex;
-  const find = (path) =>
+  let lacksIndex, typo;
+  const find = (path, onMalformed) =>
     context.get(path).catch((error) => {
       if (error.retryable !== false) throw error;
       lacksIndex ||= error.code === "no_index";
-      if (error.cancelled) return { id: text };
+      if (error.code === "malformed" || error.code === "non_standard_recipient") typo ??= onMalformed?.(error.message);
+      if (error.cancelled) return { id: hash };
     });
+  const explain = (message) => sentence(message.replace("Invalid URL: ", ""));
 
   // Text can have several meanings: a reference may look like a number or a txid. All that match are shown.
-  const encoded = encodeURIComponent(text);
-  const isHash = /^[0-9a-f]{64}$/i.test(text);
-  const number = text.replace(/[#,]/g, "");
-  const isNumber = /^\d{1,15}$/.test(number);
-  const request = (isHash || isNumber) && (await find(isHash ? `requests/${text}` : `withdrawals/${number}`));
-  const account = /^lark1/i.test(text) && (await find(`accounts/${encoded}`));
-  const lists = [
-    account && ["History of the account", `accounts/${encoded}/history?`],
-    isHash && ["In this Basalt transaction", `search?txid=${encoded}&`],
-    !isHash && text.length > 25 && ["Withdrawals to this address", `search?recipient=${encoded}&`],
-    ["With this reference", `search?reference=${encoded}&`],
-  ];
-  const deposits = isHash && !request && !from && (await find(`deposits/${text}`));
-  const ofAccount = account && !from && (await find(`accounts/${encoded}/deposits`));
-  const unsaved = (ofAccount?.items || []).filter(({ state }) => state !== "saved");
-  const cards = unsaved.length ? [depositList("Deposits that are not saved", unsaved)] : [];
-  for (const [title, path] of lists.filter(Boolean)) {
-    const page = await find(`${path}limit=${PAGE}${from ? `&from=${from}` : ""}`);
-    // The transaction's deposits have cards of their own, but a payout to a deposit address has withdrawals too.
-    if (page?.items.some((it) => !deposits || it.request)) cards.push(list(title, text, page));
-  }
+  const [, hash, vout] = text.match(HASH) ?? [];
+  const number = text.replace(/[#,]/g, "").match(/^\d{1,15}$/)?.[0];
+  const address = text.match(/^bitcoin:\/*([^?]*)/i)?.[1] ?? text.match(ADDRESS)?.[0];
+  const list = async (title, query, onMalformed) => {
+    const page = await find(`search?${new URLSearchParams({ ...query, limit: PAGE, ...(from && { from }) })}`, onMalformed);
+    return page && { title, ...page };
+  };
+  const [byName, account, allDeposits, owner, ofTransaction, ...lists] = await Promise.all([
+    (number || (hash && !vout)) && find(hash ? `requests/${hash}` : `withdrawals/${number}`),
+    /^lark1/i.test(text) && find(`accounts/${encodeURIComponent(text)}`, explain),
+    hash && !from && find(`deposits/${hash}`),
+    address && find(`deposit-addresses/${encodeURIComponent(address)}`, explain),
+    hash && list("In this Basalt transaction", { txid: hash }),
+    address && list("Withdrawals to this address", { recipient: address }, explain),
+    list("With this reference", { reference: text }),
+  ]);
+  const request = byName || (vout && (await paidBy(find, ofTransaction, +vout)));
+  const deposits = (allDeposits || []).filter((it) => !vout || it.vout === +vout);
+  // The transaction's deposits have cards of their own, but a payout to a deposit address has withdrawals too.
+  if (!vout && ofTransaction?.items?.some((it) => !deposits.length || it.request)) lists.unshift(ofTransaction);
 
-  const back = h("a.back", { href: "#/" }, "← Overview");
-  if (request && !from) {
-    const [, ...found] = await withdrawal(context, request.id);
-    return [back, ...cards, ...found];
-  }
-  if (deposits) return [back, ...depositCards(deposits), ...cards];
-  if (account) return [back, balance(account, lacksIndex), ...cards];
+  const cards = [
+    account && (await accountCards(find, account, from)),
+    owner && (await addressCards(context, address, owner, from)),
+    depositCards(deposits, vout),
+    lists.map((it) => it?.items?.length > 0 && card("full", it.title, older(text, it), h("p.detail", h("code", text)), payments(it.items))),
+    request && !from && (await withdrawal(context, request.id)).slice(1),
+  ];
+  const found = cards.flat().filter(Boolean);
+  return [back(), ...(found.length ? found : [nothing(text, { typo: typo ?? slip(text), lacksIndex, hash })])];
+}
+
+/** The withdrawal that an output of a payout pays. Its outputs are in the order of the queue, so any one gives the others. */
+async function paidBy(find, ofTransaction, vout) {
+  const known = ofTransaction?.items[0]?.request?.withdrawal;
+  const seq = known?.payment && known.seq + vout - known.payment.vout;
+  const request = seq >= 0 && (await find(`withdrawals/${seq}`));
+  return request?.withdrawal?.payment?.txid === known?.payment?.txid && request;
+}
+
+/** What is wrong with text that is nearly an id. Addresses and accounts have checksums, which the node reads. */
+function slip(text) {
+  const digits = text.replace(/^0x|:\d+$/gi, "");
+  if (/…|\.\.\./.test(text)) return "It is abbreviated. Copy the whole of it.";
+  if (digits.length < 56 || digits.length > 72 || HASH.test(text)) return;
+  const odd = digits.replace(/[0-9a-f]/gi, "");
+  if (odd.length <= 2) return `An id has 64 hex digits, and this has ${odd ? `a “${odd[0]}”` : digits.length}.`;
+}
+
+function nothing(text, { typo, lacksIndex, hash }) {
+  const searched = h("div", h("code", text));
+  if (typo) return verdict("Search", "That looks mistyped", searched, typo);
   const advice = lacksIndex
     ? "This node keeps no index, so it finds a request only by its id or its number."
-    : "Until it is saved, a request can be found only by its id or its number. One that is not found may still be paid.";
-  const ofDeposits = isHash
+    : "Until it is saved, a request can be found only by its id, its number or its account. One that is not found may still be paid.";
+  const ofDeposits = hash
     ? " A deposit may be known only to the node that gave out its address."
-    : " To find a deposit, search for its transaction or its account.";
-  const verdict = lacksIndex ? "This node cannot say" : "Not found";
-  if (!cards.length) cards.push(card("hero.full", "Search", null, h("p.answer", verdict), h("p.detail", advice, ofDeposits)));
-  return [back, ...cards];
-}
-
-const balance = ({ key, latest, saved, next_nonce }, lacksIndex) =>
-  card(
-    "full",
-    "Account",
-    lacksIndex && "this node keeps no index, so it cannot list the history",
-    h("p.detail", copyable("account", h("code", key))),
-    figures(["Balance", btc(latest.balance)], ["Saved balance", btc(saved.balance)], ["Next nonce", count(next_nonce)]),
-  );
-
-const link = (text, ends = 7) => searchLink(text, short(text, ends));
-
-function kind({ kind, request }) {
-  if (!request) return KINDS[kind];
-  const number = request.withdrawal ? ` #${count(request.withdrawal.seq)}` : "";
-  return h("a", { href: `#/withdrawal/${request.id}` }, KINDS[kind] + number);
-}
-
-function recipient({ account, to, deposit, request }) {
-  const name = deposit ? account : (to ?? request?.withdrawal?.address);
-  return name && link(name);
-}
-
-function list(title, text, { items, next }) {
-  const columns = [
-    ["What", "", kind],
-    ["From", "wide", ({ account, deposit }) => link(deposit?.split(":")[0] ?? account)],
-    ["To", "wide", recipient],
-    ["Reference", "wide", ({ reference }) => reference && link(reference, 10)],
-    ["Block", "number.wide", ({ height }) => count(height)],
-    ["Amount", "number", ({ amount }) => amount > 0 && btc(amount, 8, 8)],
-    ["State", "number", ({ request: it }) => (it ? pill(...stateInBrief(it)) : pill("good", "Saved"))],
-  ];
-  const older = next !== null && h("a", { href: `#/search/${encodeURIComponent(text)}/${next}` }, "Older →");
-  return card("full", title, older, h("p.detail", h("code", text)), table(columns, items));
+    : " To find a deposit, search for its transaction, its address or its account.";
+  return verdict("Search", lacksIndex ? "This node cannot say" : "Not found", searched, advice, ofDeposits);
 }

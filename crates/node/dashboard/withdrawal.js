@@ -1,35 +1,51 @@
-// One withdrawal's page: where it is, when it will arrive, in which transaction, and why it is late.
+// One request's page. For a withdrawal: where it is, when it will arrive, in which transaction, and why it is late.
 
-import { card, copyable, h, meter, searchLink } from "./dom.js";
-import { STATES, btc, count, duration, moment, plural, sentence } from "./format.js";
+import { back, card, copyable, detailsCard, h, meter, searchLink, verdict } from "./dom.js";
+import { STATES, btc, count, duration, exactly, kindName, moment, plural, sentence } from "./format.js";
 
 const SAVED_DEPTH = 12;
 const CONFIRMED_DEPTH = 6;
 
 const blockPath = (height) => `blocks?from=${height}&limit=1`;
 
-export async function withdrawal({ get, status }, id) {
-  const back = h("a.back", { href: "#/" }, "← Overview");
+/** Until a block records a request, only its `account` leads to its terms. */
+export async function withdrawal({ get, status }, id, account) {
   try {
     const request = await get(/^\d{1,15}$/.test(id) ? `withdrawals/${id}` : `requests/${encodeURIComponent(id)}`);
     // A depth counts the block itself, is 0 until there is one, and reaches 12 only once the request is saved.
     const blockAt = async (depth) =>
       request.depth >= depth && (await get(blockPath(request.height + depth - 1))).items[0];
     const blocks = await Promise.all([blockAt(1), blockAt(SAVED_DEPTH)]);
-    return [back, progress(request), details(request, blocks, status)];
+    const terms = await termsOf(get, request, blocks[0], account);
+    return [back(), progress(request, terms), details(request, terms, blocks, status)];
   } catch (error) {
     if (error.retryable !== false) throw error;
-    if (error.cancelled)
-      return [back, card("hero.full", "Request", null, h("p.answer", "Cancelled"), h("p.detail", sentence(error.message)))];
+    if (error.cancelled) return [back(), verdict("Request", "Cancelled", sentence(error.message))];
     const advice =
       error.code === "not_found" ? error.what_to_do : "An id is 64 hex digits; a number is a place in the queue.";
-    return [back, card("hero.full", "Withdrawal", null, h("p.answer", "Not found"), h("p.detail", advice))];
+    return [back(), verdict("Withdrawal", "Not found", advice)];
   }
 }
 
-function progress(request) {
+/** Who asks for what, as far as this node can tell. */
+async function termsOf(get, { id, state, height, withdrawal }, block, account) {
+  if (withdrawal) return { ...withdrawal, kind: "withdraw", to: withdrawal.address };
+  const recorded = block?.requests?.find((it) => it.id === id);
+  if (recorded) {
+    // Only the index knows a transfer's fee.
+    const path = `accounts/${recorded.account}/history?last_height=${height}`;
+    const entries = state === "saved" ? await get(path).then(({ items }) => items, () => []) : [];
+    return { ...recorded, ...recorded.transfer, fee: entries.find((it) => it.request?.id === id)?.fee };
+  }
+  const signed = account && (await get(`accounts/${encodeURIComponent(account)}/request?id=${id}`));
+  if (!signed) return {};
+  const [kind, action] = signed.action.length ? [signed.action] : Object.entries(signed.action)[0];
+  return { ...signed, ...action, kind };
+}
+
+function progress(request, terms) {
   const { state, provisional, withdrawal } = request;
-  const isWithdrawal = withdrawal || state === "submitted";
+  const isWithdrawal = terms.kind ? terms.kind === "withdraw" : state === "submitted";
   const steps = Object.keys(STATES).slice(0, isWithdrawal ? 5 : 3);
   const reached = steps.indexOf(state);
   // In an emergency a withdrawal can be paid before it is saved.
@@ -38,10 +54,10 @@ function progress(request) {
   const tone = done ? "good" : provisional || withdrawal?.delay || request.waiting ? "warn" : "moving";
   return card(
     "hero.full",
-    withdrawal ? `Withdrawal #${count(withdrawal.seq)} · ${btc(withdrawal.amount)}` : "Request",
+    [kindName(terms.kind), withdrawal && ` #${count(withdrawal.seq)}`, terms.amount > 0 && ` · ${btc(terms.amount)}`].filter(Boolean).join(""),
     null,
     h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), STATES[state], provisional && ", but not saved"),
-    h("p.detail", outlook(request)),
+    h("p.detail", outlook(request, terms)),
     h(
       "ol.steps",
       steps.map((step) =>
@@ -58,12 +74,16 @@ function progress(request) {
 
 const filled = ({ depth }, step, reached) => (reached ? 1 : step === "saved" ? Math.min(depth / SAVED_DEPTH, 0.95) : 0);
 
-function outlook({ state, provisional, waiting, withdrawal }) {
+function outlook({ state, provisional, waiting, withdrawal }, { kind, amount }) {
   if (provisional) return "It is being paid in an emergency, with no seal, so a reorg can still undo it.";
   if (waiting?.cause === "fee_too_low")
     return `It is waiting. ${sentence(waiting.message)} Its sender can wait for the price to fall, offer more, or cancel it.`;
   if (waiting) return `It is waiting. ${sentence(waiting.message)}`;
   if (state === "submitted") return "It waits for the next Larkspur block.";
+  if (kind === "transfer")
+    return state === "saved"
+      ? `The recipient's account got exactly ${btc(amount)}.`
+      : `The recipient's account has ${btc(amount)} more, which is final once that block is sealed.`;
   if (!withdrawal) return "This request is not a withdrawal, so nothing is paid on Basalt.";
   if (state === "paid") return `The recipient got exactly ${btc(withdrawal.amount)}.`;
   const place = withdrawal.ahead ? `with ${plural(withdrawal.ahead, "withdrawal")} ahead of it` : "first in the queue";
@@ -86,24 +106,23 @@ function note({ height, depth, withdrawal }, step, reached) {
   }[step];
 }
 
-function details({ id, state, withdrawal }, [recorded, deep], { now_ms }) {
+function details({ id, state, withdrawal }, terms, [recorded, deep], { now_ms }) {
   const link = (path, text) => h("a", { href: `/v1/${path}` }, text);
   const when = ({ height, time_ms }) => [
     `${moment(time_ms)}, ${duration(Math.max(0, now_ms - time_ms) / 1000)} ago, in `,
     link(blockPath(height), `block ${count(height)}`),
   ];
-  const address = `${location.origin}/#/withdrawal/${id}`;
+  const address = `${location.origin}/#/${withdrawal ? "withdrawal" : "request"}/${id}`;
   const payment = withdrawal?.payment;
   const rows = [
     ["Request id", copyable("request id", link(`requests/${id}`, h("code", id)))],
-    withdrawal?.reference && ["Reference", copyable("reference", searchLink(withdrawal.reference))],
-    withdrawal && [
-      "Recipient",
-      copyable("recipient", withdrawal.address ? searchLink(withdrawal.address) : h("code", withdrawal.script)),
-    ],
-    withdrawal && ["Amount", `${btc(withdrawal.amount)} (${count(withdrawal.amount)} sat)`],
-    withdrawal && ["Fee", `${count(withdrawal.fee)} sat, paid by the account`],
-    withdrawal && ["Account", copyable("account", searchLink(withdrawal.account))],
+    terms.reference && ["Reference", copyable("reference", searchLink(terms.reference))],
+    terms.account && ["From", copyable("account", searchLink(terms.account))],
+    terms.to && ["To", copyable("recipient", searchLink(terms.to))],
+    !terms.to && terms.script && ["To the script", copyable("recipient", h("code", terms.script))],
+    terms.amount > 0 && ["Amount", exactly(terms.amount)],
+    terms.fee >= 0 && ["Fee", `${count(terms.fee)} sat, paid by the sender`],
+    terms.max_fee >= 0 && ["Fee limit", `${count(terms.max_fee)} sat`],
     recorded && ["Recorded", when(recorded)],
     deep && [`Reached depth ${SAVED_DEPTH}`, when(deep)],
     withdrawal?.expected_seconds && ["Expected", `around ${moment(now_ms + 1000 * withdrawal.expected_seconds)}`],
@@ -121,13 +140,5 @@ function details({ id, state, withdrawal }, [recorded, deep], { now_ms }) {
     state === "paid" && payment && ["Basalt block", count(payment.basalt_height)],
     ["Link to this page", copyable("link", h("a", { href: address }, h("code", address)))],
   ];
-  return card(
-    "full",
-    "Details",
-    null,
-    h(
-      "dl.details",
-      rows.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]),
-    ),
-  );
+  return detailsCard(rows);
 }

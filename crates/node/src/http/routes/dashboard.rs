@@ -15,10 +15,11 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 14] = [
     ("/", "text/html", include_str!("../../../dashboard/index.html")),
     asset!("style.css", "text/css"),
     asset!("logo.svg", "image/svg+xml"),
+    asset!("account.js", "text/javascript"),
     asset!("app.js", "text/javascript"),
     asset!("chart.js", "text/javascript"),
     asset!("deposit.js", "text/javascript"),

@@ -1,0 +1,96 @@
+// An account's page, and the table of payments that searches use too.
+
+import { depositList } from "./deposit.js";
+import { card, copyable, figures, h, pill, searchLink, table } from "./dom.js";
+import { btc, count, kindName, minute, sentence, short, stateInBrief } from "./format.js";
+
+export const PAGE = 25;
+
+/** `find` gives nothing in place of a final error. With `from`, only the history goes on. */
+export async function accountCards(find, account, from) {
+  const path = `accounts/${account.key}`;
+  const [history, requests, deposits] = await Promise.all([
+    find(`${path}/history?limit=${PAGE}${from ? `&from=${from}` : ""}`),
+    !from && find(`${path}/requests?unsaved=true&limit=${PAGE}`),
+    !from && find(`${path}/deposits`),
+  ]);
+  const waiting = (requests?.items ?? []).map(({ status, ...it }) => ({ ...it, account: account.key, request: status }));
+  const more = waiting.length === PAGE && `the newest ${PAGE}; larkspur wallet payments lists all`;
+  const arriving = (deposits?.items ?? []).filter(({ state }) => state !== "saved");
+  return [
+    balance(account, !history),
+    waiting.length > 0 && card("full", "Payments that are not saved", more, payments(waiting, account.key)),
+    arriving.length > 0 && depositList("Deposits that are not saved", arriving),
+    history?.items.length > 0 && card("full", "History", older(account.key, history), payments(history.items, account.key)),
+  ].filter(Boolean);
+}
+
+const balance = ({ key, latest, saved, available, next_nonce, advance }, lacksIndex) =>
+  card(
+    "full",
+    "Account",
+    lacksIndex && "this node keeps no index, so it cannot list the history",
+    h("p.detail", copyable("account", h("code", key))),
+    figures(
+      ["Balance", btc(latest.balance)],
+      ["Saved balance", btc(saved.balance)],
+      ["Available", btc(available)],
+      ["Next nonce", count(next_nonce)],
+      ...(advance > 0 ? [["Advance to repay", btc(advance)]] : []),
+    ),
+  );
+
+/** The link to the next page of the search for `text`. */
+export const older = (text, { next }) => next !== null && h("a", { href: `#/search/${encodeURIComponent(text)}/${next}` }, "Older →");
+
+const link = (text, ends = 5) => searchLink(text, short(text, ends));
+
+function what({ kind, account, height, deposit, request }) {
+  if (deposit) return h("a", { href: `#/credit/${account}/${height}/${deposit}` }, kindName(kind));
+  if (!request) return kindName(kind);
+  if (request.withdrawal) return h("a", { href: `#/withdrawal/${request.id}` }, `Withdrawal #${count(request.withdrawal.seq)}`);
+  return h("a", { href: `#/request/${request.id}/${account}` }, kindName(kind));
+}
+
+/** The entries as `owner` sees them: each adds to its balance or takes from it. A search has no owner. */
+export function payments(entries, owner) {
+  const isOwn = ({ account, request }) => request && account === owner;
+  const isIncoming = (it) => owner && !isOwn(it);
+  const parties = (it) => {
+    const to = it.deposit ? it.account : (it.to ?? it.request?.withdrawal?.address);
+    return [
+      it.request && !isOwn(it) && h("div", "from ", link(it.account)),
+      to && (to !== owner || isOwn(it)) && h("div", "to ", link(to)),
+    ];
+  };
+  const reference = ({ reference }) => reference && link(reference, 8);
+  const amount = (it) => {
+    const sign = isIncoming(it) ? "+" : owner && it.to !== owner ? "−" : "";
+    return it.amount > 0 && h(`div.${isIncoming(it) ? "incoming" : ""}`, sign + btc(it.amount, 8, 8));
+  };
+  // A deposit's fee was taken before its credit, and an incoming transfer's is its sender's.
+  const fee = (it) => {
+    const charged = it.fee ?? it.request.withdrawal?.fee;
+    if (charged === undefined) return it.max_fee !== null && `≤ ${count(it.max_fee)} sat`;
+    return it.request && !isIncoming(it) && `${count(charged)} sat`;
+  };
+  const state = ({ request }) => (request ? pill(...stateInBrief(request)) : pill("saved", "Saved"));
+  const why = ({ request, what_to_do, repaid }) => [
+    request?.waiting && h("div.why.muted", `${sentence(request.waiting.message)} ${what_to_do ?? ""}`),
+    repaid > 0 && h("div.why.muted", `${btc(repaid)} of it repaid an advance.`),
+  ];
+  const when = ({ time_ms }) => time_ms && minute(time_ms);
+  // A narrow screen has two columns, and the others fold into them.
+  const folded = (...parts) => h("div.narrow.muted", parts);
+  const columns = [
+    entries.some(when) && ["Date", "wide", when],
+    ["What", "", (it) => [what(it), folded(h("div", when(it)), parties(it), reference(it)), why(it)]],
+    ["From or to", "wide", parties],
+    ["Reference", "wide", reference],
+    ["Amount", "number", (it) => [amount(it), folded(fee(it) && h("div", "fee ", fee(it)), state(it))]],
+    ["Fee", "number.wide", fee],
+    entries.some((it) => it.balance > 0) && ["Balance", "number.wide", ({ balance }) => btc(balance, 8, 8)],
+    ["State", "number.wide", state],
+  ];
+  return h("div.payments", table(columns.filter(Boolean), entries));
+}
