@@ -94,6 +94,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [search-index](search-index.md): an optional index that never has to undo anything.
 - [paying-by-name](paying-by-name.md): which of the clients' guards the rule on references replaced.
 - [paying-a-list](paying-a-list.md): lists, cold keys and statements.
+- [openapi](openapi.md): a document that generators and validators can use.
+- [account-page](account-page.md): the dashboard's account page and search.
 - [receipts](receipts.md): proving a payment, and checking a deposit address, without trusting a node.
 - [checks-on-spending](checks-on-spending.md): one check before every spend.
 - [errors-are-not-absence](errors-are-not-absence.md): a look that failed must not read as "there is none".

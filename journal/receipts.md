@@ -32,6 +32,17 @@ The first design gave a request its number by a proof against a state root. No r
 - **The checker's message never prints the hash that the receipt expects.** It names the height, since a user would paste the hash and so trust the forger.
 - **No burial is required.** The trusted block says what is mined, and the result gives its confirmations. For a deposit, even a handover that a reorg later undoes names an elected set.
 
+## Figures
+
+These are single runs of a debug build against the small demo, on a busy machine. In the second, Basalt mined 10,000 blocks at once, so the walk crossed a gap far beyond the limit of a jump.
+
+| Basalt's height | Receipt | Writing it | Checking it | `deposit --genesis`, first walk |
+|---|---|---|---|---|
+| 57, after ten epochs with hundreds of payments in a payout | 0.9 MB | 0.14 s | 0.03 s | 0.11 s, and then 0.05 s |
+| 10,051 | 2.4 MB | 0.34 s | 0.03 s | 0.16 s |
+
+We guessed that Basalt's headers would be most of a receipt. On a busy network the handovers and their parents are more, at 68 kB an epoch here, because a txid covers every payment in them.
+
 ## What is not covered
 
 A receipt proves a payment, never that there was none. A transfer has no receipt, since nothing on Basalt pays it. A wallet whose own server is weeks behind would accept the keys of that time.

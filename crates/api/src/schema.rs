@@ -67,6 +67,7 @@ pub enum Action {
 
 /// Some of one account's deposit addresses at one signer set.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Watch {
     /// The signer set.
     pub epoch: Epoch,

@@ -70,6 +70,7 @@ async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from
             .replace("{key}", &key)
             .replace("{id}", &"00".repeat(32))
             .replace("{txid}", &"00".repeat(32))
+            .replace("{address}", RECIPIENT)
             .replace("{seq}", "0")
             .replace("{epoch}", "0");
         let listed = methods["get"]["parameters"].as_array().into_iter().flatten();
@@ -152,9 +153,10 @@ async fn every_mistake_is_answered_in_the_one_format() {
         (Method::POST, "/v1/requests/lookup", too_many, ErrorCode::TooLarge),
         (Method::POST, "/v1/requests", " ".repeat(2 * chain::MAX_BLOCK_BYTES + 1025), ErrorCode::TooLarge),
     ] {
+        let expected = if method == Method::DELETE { 405 } else { code.http_status() };
         let (status, text) = call(method, network.url("device-1") + path, body).await;
         let error: api::Error = serde_json::from_str(&text).expect(&text);
-        assert_eq!((status, error.code, error.retryable), (code.http_status(), code, false), "{path}");
+        assert_eq!((status, error.code, error.retryable), (expected, code, false), "{path}");
     }
 }
 

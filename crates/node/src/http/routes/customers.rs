@@ -5,6 +5,7 @@ use api::{
 };
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
+use chain::Watch;
 use primitives::Bech32Key;
 
 use super::deposits::check_account;
@@ -33,6 +34,14 @@ pub(super) async fn deposit_addresses(
     let derive = move |customer| CustomerAddress::derive(&set, account, batch.max_fee, customer);
     let addresses = tokio::task::spawn_blocking(move || numbers.map(derive).collect());
     Ok(Json(AddressBatch { addresses: addresses.await.map_err(|_| crate::Stopped)?, next, ..batch }))
+}
+
+/// Whose a deposit address is: the watch of that one address, if this node has one that covers it.
+#[utoipa::path(get, path = "/deposit-addresses/{address}", tag = "deposits", params(("address" = String, Path)), responses((status = OK, body = api::schema::Watch)))]
+pub(super) async fn owner(State(app): State<App>, Path(address): Path<String>) -> Result<Json<Watch>> {
+    let script = api::script_of(&address)?;
+    let unknown = || HttpError::new(ErrorCode::NotFound, "this node watches no such deposit address");
+    app.read(move |view| view.watch_of(&script)).await?.map(Json).ok_or_else(unknown)
 }
 
 /// What it costs to have every node watch so many addresses of one signer set.

@@ -5,6 +5,7 @@ mod blocks;
 mod customers;
 mod dashboard;
 mod deposits;
+mod document;
 mod events;
 #[cfg(feature = "faults")]
 mod faults;
@@ -23,7 +24,6 @@ use axum::routing::get;
 use axum::{Json, Router, middleware};
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;
-use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouter};
 
 use super::limits::LONG_ANSWERS_AT_ONCE;
@@ -89,15 +89,15 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
         .routes(routes!(money::account))
         .routes(routes!(deposits::deposit_address))
         .routes(routes!(deposits::deposit_memo))
+        .routes(routes!(customers::owner))
         .routes(routes!(customers::watch_price))
         .routes(routes!(feed::deposit_feed_stream))
         .routes(routes!(money::quote))
         .routes(routes!(money::vault))
         .routes(routes!(signers::signers));
     let v1 = if port == Port::Operator { v1.merge(operator_routes()) } else { v1 };
-    let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi()).merge(v1).split_for_parts();
-    describe_outcomes(&mut document);
-    (router, serde_json::to_value(document).expect("the document has a JSON form"))
+    let (router, declared) = OpenApiRouter::with_openapi(Document::openapi()).merge(v1).split_for_parts();
+    (router, document::complete(serde_json::to_value(declared).expect("the document has a JSON form")))
 }
 
 /// The routes of a port, and the document that describes those under `/v1`.
@@ -132,19 +132,6 @@ fn operator_routes() -> OpenApiRouter<App> {
         .routes(routes!(operator::rejoining, operator::vouch))
         .routes(routes!(operator::confirm_disk))
         .routes(routes!(operator::pause, operator::set_pause))
-}
-
-/// Adds the responses that all calls share: a plain description of success, and the one error format.
-fn describe_outcomes(document: &mut openapi::OpenApi) {
-    let body = Content::new(Some(Ref::from_schema_name("Error")));
-    let failure = ResponseBuilder::new().description("Any failure").content("application/json", body).build();
-    let operations = document.paths.paths.values_mut().flat_map(|path| [&mut path.get, &mut path.post]);
-    for responses in operations.flatten().map(|operation| &mut operation.responses.responses) {
-        if let Some(RefOr::T(success)) = responses.get_mut("200") {
-            success.description = "Success".into();
-        }
-        responses.insert("default".into(), failure.clone().into());
-    }
 }
 
 #[cfg(test)]

@@ -1,9 +1,10 @@
 //! The addresses of many customers, and the price of having them watched.
 
 use api::{AddressBatch, AddressBatchQuery, DepositAddressQuery, WatchPrice, WatchPriceQuery};
-use bitcoin::TapNodeHash;
 use bitcoin::hashes::Hash;
+use bitcoin::{Script, TapNodeHash};
 use chain::Watch;
+use cosign::Address;
 use primitives::Key;
 use vault::{CUSTOMER_FEE_LIMIT, DepositAddresses, Vault};
 
@@ -34,6 +35,10 @@ impl View<'_> {
             next: None,
         };
         Ok((vault.deposit_addresses(), batch))
+    }
+
+    pub(in crate::http) fn watch_of(&self, script: &Script) -> Option<Watch> {
+        self.custody.watched(Address::of(script)?).map(|it| Watch::of(it.epoch, it.terms()))
     }
 
     pub(in crate::http) fn watch_price(
