@@ -56,7 +56,7 @@ A released store is copied into one segment in a directory beside it, and two re
 
 The sealed accounts were rows already, but [each state also held them all](storage.md#what-it-costs). Now a state holds only how it differs from those rows.
 Our first rule was to drop a difference once the sealed row equals it. That is wrong when a later sealed block changes the row and an unsealed one changes it back. So a seal tells all three states of each change, and each keeps its answer.
-The mempool reads its senders and payees at every block, so 32,768 accounts are cached. The accounts of genesis stay in memory. We have not run a node with a million accounts.
+The mempool reads its senders and payees at every block, so 32,768 accounts are cached. The accounts of genesis stay in memory.
 
 ## Catching up
 
@@ -86,12 +86,76 @@ most likely because a lookup by a random key visits each segment. A Bloom filter
 At this load, five years would take about 75 minutes by a straight line through these two sizes, and at 100,000 withdrawals a day several hours. **A new signer would not be ready within an hour.**
 We have not completed a run of the hard hour on a slow disk, nor measured the accounts' change or the pipeline alone.
 
+## The second round
+
+### Catching up
+
+We had blamed the books, and they were only half of it. In a profile of ten days, the replica's thread spent 44% of its time in reads of the store and 13% in writes. Connecting Basalt's blocks to the books took under 1%.
+The reads were accounts, and five lookups by a random key for each deposit, of which three all but never find anything. The thread also stood idle for a third of the run, waiting for round trips.
+
+| Change | Share of the thread before | After |
+|---|---|---|
+| Other threads read a batch's accounts, from a snapshot. | 14% | 3% |
+| An arrival looks for an earlier credit only if its height was read before. | 14% | 5% |
+| A credit looks for an earlier one only after a rewind, and its shares are found through fingerprints. | 18% | 8% |
+
+Those shares are of a thread that fell from 11.2 to 7.3 s of CPU, on a very busy machine, and we did not time the changes one by one. They include the store's own: fingerprints of two bytes in place of one,
+short bounds in inner pages, and a cache for those pages that leaves cannot empty. Basalt's blocks are now fetched ahead, and a batch is held until the next arrives, so that one is checked while the other is executed.
+
+The first shortcut for deposits is not exact: a deep reorg can mine a credited deposit again at a new height. So the list of pending deposits now checks each row as it is read.
+We weighed a Bloom filter in memory for each segment instead. It would have served a hundred days, but takes hundreds of MB at five busy years, where the shortcuts cost nothing.
+
+[docs/performance.md](../docs/performance.md#a-year-of-history) has the results. The builds alternated three times at ten days. At 100 days the release did not finish in the few minutes that we had left for it, so the factor of 3 is known only for ten.
+
+| Days | 10 | 30 | 100 | 300, on three cores of a very busy machine |
+|---|---|---|---|---|
+| Until the books have every payment, s for each day | 0.73 | 0.77 | 0.83 | 2.05 |
+| CPU of the replica's thread, s for each day | 0.53 | 0.62 | 0.67 | 1.23 |
+| CPU of the threads that check, s for each day | 1.16 | 1.21 | 1.15 | 1.23 |
+| Bytes written for each in the store | 3.4 | 3.8 | 4.3 | 5.9 |
+| A restart, s | 0.2 | 0.2 | 0.2 | 0.3 |
+
+The last column's checks cost what the others' did, so its replica's growth may be real. We did not profile it. Five years at this load would take 25 minutes at the rate of 100 days, and an hour at that of the last column.
+So a new signer may be ready within the hour at this load, and **is not at 100,000 withdrawals a day**. Strangers' transactions on Basalt come on top.
+
+We again did not skip old requests' signatures. The replica's thread is busy for four fifths of the run, so skipping could gain a fifth at most, for a new rule of trust. What remains on that thread is spread thin:
+inserting rows into the ordered map, the allocator, and decoding each block twice more. Ten times would take a second thread for the deposits' rows, and sorting rows only at the checkpoint.
+The pipeline costs about 10 MiB while a node catches up.
+
+### Votes and the disk
+
+A vote waited for the store and then for the record, because a power cut must not leave every device locked on a block that nobody has. But the record holds the newest seal itself, and every block that it names is 12 deep.
+So a device now syncs its store in the background every six blocks, and a vote waits for the store only if one of those blocks is not under the tip of a sync that has ended. An office, a settlement and a pledge still wait for both.
+Syncing the two files at once would have saved as much, but gives up the order.
+
+These are single runs at 20× speed on a quiet machine, with 100 ms added to each sync. All were cut off before their last withdrawals were paid, and none had broken a promise.
+
+| | Mean signing wait, ms | Nodes that lost their readiness |
+|---|---|---|
+| The hard hour with 8 producers, on a fast disk | 43 | not counted |
+| The same on the slow disk, before | 828 | not counted |
+| The same, after | 541 | 0 of 23 |
+| 100,000 transfers to new accounts, of which 83,000 were saved by the end | 655 | 0 of 19 |
+
+A seal needs three syncs of a record in a row: the proposer's, the prevotes and the precommits. We take the other two to be words in roll calls, which raise a device's marks, but did not trace them.
+The simulation keeps the record and the store on one disk, so only unit tests cover the order of the two.
+
+### A failed read
+
+A failed read still returns "absent" and latches the failure. Returning an error instead would have touched every rule of the chain, for a failure after which the node stops anyway. We tested the latch.
+One test fails each read of a vote in turn, and finds that no action leaves and that the record is as it was. Another fails 120 reads across a busy simulated network, with no panic and no broken promise.
+
+A thread now reads every segment daily, at 4 MiB a second. It reads through the operating system's cache, so it can miss damage under a page that stays cached.
+
+### A million accounts
+
+Five devices and two producers took a million transfers to new accounts at 100× speed. Every promise held, and the nodes peaked at 69 to 77 MiB, so nothing needed fixing.
+
 ## What is left
 
-- A vote still waits for two syncs in a row: the store's, if it has new writes, and then the record's. The order matters, since a power cut could otherwise leave every device locked on a block that nobody has.
+- The thread that votes still waits for the record, also for a word in a roll call.
 - A step that writes over 2 MiB, such as a snapshot of very large books, makes the next sync wait for a checkpoint.
-- Nothing reads old segments in the background, so damage there comes to light only when a client, a peer or a merge reads it.
-- A failed read still returns "absent" and latches the failure, which every caller must check before it answers.
-- The next batch is asked for only when the last has been executed, so a distant peer adds a round trip for each 256 blocks. Execution and the books share one thread.
-- A merge starts again from nothing after a restart, and merges have the same priority as votes.
-- Seals are about a third of the store, and a new node needs few of them.
+- A distant peer still adds a round trip for each 256 blocks. Execution and the books share one thread.
+- A merge starts again from nothing after a restart, and merges have the same priority as votes. Each sevenfold growth of the store writes every row once more.
+- Seals are the difference between 1.04 and 1.26 GB. A new node needs few of them, but the API shows them all, so we kept them.
+- The accounts of genesis stay in memory.
