@@ -1,0 +1,80 @@
+# What the network costs when nobody withdraws
+
+## The problem
+
+A device of release 0.1.0 used 7% of a core, sent 44 kB and woke 750 times a second while nothing happened. One eager reader at each of 24 nodes took it to about 30%, and a full mempool to 300 kB a second.
+
+A profile of the hard hour at 15× speed, on 45 processes, showed no hot function. Network threads had 49% of the samples and replica threads 33%. The kernel had 28%, the allocator about 8%, and signatures under 10%.
+So the cost is in messages and wakes, at roughly 100 µs each with cold caches. Every change below sends fewer, or sends them together.
+
+## The changes
+
+| Change | Before | After |
+|---|---|---|
+| Deadlines | A signer checked all its timers every 25 ms. | Each part names its next deadline, and a tick every 250 ms does what is in no hurry. Custody still ticks every 25 ms while it signs, since a round has a dozen timeouts that depend on each other. So does a node that is not ready, and a hostile one. |
+| Statuses | Signers sent each other 2.5 a second, each at its own moment. | All go once a second and together. Only a device that claims an older seal is told every 400 ms. A signer counts as live for 2.5 s instead of 2, so that one lost status changes nothing. |
+| One device is asked | A node kept to the first device that had answered, and each of those called all the others 100 times a second. | Of the devices that are about equally near, nodes ask the one in the middle seat. They try a better seat ever more seldom, since a hostile device could stall each try. |
+| One rate of roll calls | | A device adds 10 ms to its gap for each other device that keeps calling, up to 100 ms. |
+| Offers by tag | A node sent one peer 1,000 whole requests every second. | It sends 8 bytes of each signature, and the peer asks for what it lacks, once. A peer that needed nothing of a full offer misses up to seven turns. |
+| Rounds of gossip | Each request crossed each link in a packet of its own. | A busy node passes requests on every 100 ms. A quiet one does so at once. |
+
+A tag is part of the signature and not of the id, because a request that is signed again with a higher fee keeps its id, and only these offers spread it.
+
+## The figures
+
+`larkspur bench serving network --seconds 6`, three runs of each side in turn on a quiet machine, with 24 producers on 10 cores and 200 on 22. The sides are 4cb5b7f1 and the first five changes, before the fix to the tries that is described below.
+Each phase isolates one or two changes: idle has the deadlines and the statuses, the readers have the two about roll calls, and the mempool has the offers.
+
+| A device | 24 nodes, before | After | 200 nodes, before | After |
+|---|---|---|---|---|
+| Idle, % of a core | 2.4, 2.0, 2.6 | 1.3, 1.5, 1.3 | 3.5, 3.1, 3.6 | 1.8, 1.9, 1.8 |
+| Idle, kB sent a second | 24, 24, 24 | 14, 14, 13 | 40, 38, 39 | 22, 22, 21 |
+| Idle, wakes a second | 263, 258, 259 | 148, 157, 147 | 334, 336, 342 | 196, 185, 189 |
+| Eager readers, % of a core | 23, 21, 26 | 4.4, 4.5, 4.4 | 39, 38, 40 | 6.9, 7.4, 7.3 |
+| Their median read, ms | 10, 10, 10 | 52, 100, 60 | 20, 20, 21 | 100, 100, 100 |
+| Full mempool, kB sent a second | 842, 604, 570 | 96, 120, 134 | 1,134, 1,096, 862 | 773, 715, 1,195 |
+
+The last row is not the steady state. Six seconds are too few for 20,000 requests to reach every node, so it includes their first spreading, and most of all with 200 nodes.
+
+## The trade-off
+
+Sharing one rate makes a read slower when several devices are asked without pause: up to 100 ms instead of 10. We took that over a third of a core at every device, which anyone could cause with 15 connections.
+With 200 nodes it cannot be avoided, since most plain producers know just one device, and ask that. A device that is asked now and then answers at once.
+
+## What we rejected without building it
+
+| Option | Why not |
+|---|---|
+| One word for all the calls that wait at a device | It saves a signature of 38 µs, and none of the two messages around it, which cost several times that. Collecting calls would also delay each. |
+| Members ask eight devices themselves | That is 1,000 messages a second at each device. |
+| A count of hops in the status, so that plain nodes go round the devices | It would show which nodes are members. |
+| A short status that says "as before" | The tests' liars rewrite whole statuses, and would have had fewer to rewrite. It would save about half of what an idle device sends. |
+| Every node gossips a batch of its own | [We had tried that](gossip.md#batching-requests-at-every-hop-tried-and-dropped). Holding back gossipsub's verdict keeps each request's id, so duplicates still stop at the network's thread. |
+
+Blocks are still sent whole, although a peer's mempool has nearly all their requests. With full blocks that is most of what remains.
+
+## Wrong guesses
+
+- **Nodes would soon agree on a device.** A node tried a better seat after 16, 32 and 64 roll calls, in no order. But while the nodes were scattered, each had only ten roll calls a second, so the benchmark ended first and its reads took 50 to 100 ms. The first try now comes at once, and goes to the best seat.
+- **The last round trip shows how near a device is.** It includes that device's gap, so nodes would have fled from a busy device to an idle one. They compare the quickest answers.
+
+## What the new timing did to the simulation
+
+Message delays and Basalt's blocks come from one random stream, so a change in the number of messages redraws every story. Two such draws failed five and at least five of 328 stories, and only one story failed in both.
+To tell luck from harm, we ran the failing stories under other draws.
+
+| Story | Cause | What we did |
+|---|---|---|
+| `nor_does_it_close_the_emergency_path_if_the_third_device_never_returns` | **A real race.** One founder made the other two devices informed before they had founded. They signed its payout, so Basalt showed a signature, and neither could found any more. Of 15 devices, five to seven founders could do the same. | A device with a founding mark is not informed before the first seal or a deadline. |
+| `a_hostile_minority_adds_some_seconds` | It failed five of six draws **before** our changes, with longest waits of 2.7 to 5.1 s against its limit of 3 s. Two Basalt blocks often fall within one wait, and devices then rightly sign a padded payout. With our changes the longest waits were 3.0 to 4.2 s. | HOSTILE |
+| `a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk` | It failed five of six draws. The next set's deadline was no later than the first, or the leader still held attestations and sealed the pledged block. | It stages both conditions, and passes four of four. |
+| `a_payment_whose_node_was_wiped_is_credited_once_it_is_announced_to_another` | It failed three of six. The payment was forwarded, but no announcement was counted. We infer that the random host was a block behind, and took only the address. | It announces to a node that is at the tip, and passes four of four. |
+| `the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending` | The devices stayed cold. We infer that their operators vouched for a seal that the one intact disk had not received. | It waits for that seal, and passes four of four. |
+
+Three more failed in the first draw alone, and we did not find out why.
+
+- `nodes_answer_after_the_deadline_although_the_survivors_are_locked_and_nobody_withdraws` saw more payouts than its one.
+- `nor_does_a_lock_whose_block_a_miner_evicts_once_the_device_has_checked_it` could not evict its block, and then passed 12 of 12.
+- `a_device_whose_clock_stays_behind_seals_no_rival_while_the_producers_pause` got no seal within a minute at its end. That also happened in one of 12 other draws, with the restored device still waiting for a buried payout.
+
+Basalt should get a random stream of its own, so that a change to the messages leaves its blocks alone.
