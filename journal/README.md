@@ -68,6 +68,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [capacity](capacity.md): floods, memory and the ceiling.
 - [overload](overload.md): more requests than a machine can check, and why seals go on.
 - [serving](serving.md): more users at one node.
+- [network-costs](network-costs.md): what idle devices, eager readers and full mempools cost.
 - [serving-second-round](serving-second-round.md): profiles of reads, signed requests and floods, and what each repair gained.
 - [slow-devices](slow-devices.md): devices that take as long as hardware, and the hot key.
 - [signer-process](signer-process.md): the keys in a process with no listener, where to cut a node in two, and the pause.

@@ -66,10 +66,13 @@ To tell luck from harm, we ran the failing stories under other draws.
 | Story | Cause | What we did |
 |---|---|---|
 | `nor_does_it_close_the_emergency_path_if_the_third_device_never_returns` | **A real race.** One founder made the other two devices informed before they had founded. They signed its payout, so Basalt showed a signature, and neither could found any more. Of 15 devices, five to seven founders could do the same. | A device with a founding mark is not informed before the first seal or a deadline. |
-| `a_hostile_minority_adds_some_seconds` | It failed five of six draws **before** our changes, with longest waits of 2.7 to 5.1 s against its limit of 3 s. Two Basalt blocks often fall within one wait, and devices then rightly sign a padded payout. With our changes the longest waits were 3.0 to 4.2 s. | HOSTILE |
+| `a_hostile_minority_adds_some_seconds` | It failed five of six draws **before** our changes, with longest waits of 2.7 to 5.1 s against its limit of 3 s. Two Basalt blocks often fall within one wait, and devices then rightly sign a padded payout. With our changes the longest waits were 3.0 to 4.2 s. | Its Basalt blocks are now 3 s apart, and no padded payout was signed in six draws. **Its limit is still missed** in five of them, by up to 420 ms. See below. |
 | `a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk` | It failed five of six draws. The next set's deadline was no later than the first, or the leader still held attestations and sealed the pledged block. | It stages both conditions, and passes four of four. |
 | `a_payment_whose_node_was_wiped_is_credited_once_it_is_announced_to_another` | It failed three of six. The payment was forwarded, but no announcement was counted. We infer that the random host was a block behind, and took only the address. | It announces to a node that is at the tip, and passes four of four. |
 | `the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending` | The devices stayed cold. We infer that their operators vouched for a seal that the one intact disk had not received. | It waits for that seal, and passes four of four. |
+
+That story's 3 s are no bound of the design. We guessed that each Basalt block restarts the honest devices' wait, and carried the wait over, which changed nothing. A trace of its first 14 s showed that no honest device steps in at all.
+We take it that they believe the four leaders' reports that they are signing, which buy 1.5 s each. The gang pays before that, and so is never doubted. The wait is then whatever the attackers choose, up to about 6 s beyond the seal.
 
 Three more failed in the first draw alone, and we did not find out why.
 
