@@ -39,3 +39,4 @@ The simulation upgrades a network of seven devices one node at a time, to rules 
 - Approvals do not wait for older sets that only forward deposits. If such a set's members stay behind, its depositors must reclaim.
 - An old build that starts far behind may be unable to decode a batch that holds blocks from both sides of the change. It then never answers, but says only that it is catching up.
 - The test rules change which blocks are valid, and no format, since one binary plays both builds.
+- The oracle and the audit follow amendments. The judges in Python read the new formats, but hold a run to the limits of genesis, and no scenario amends.
