@@ -42,18 +42,18 @@ pub(crate) struct Args {
 enum SizeName {
     /// 7 devices and 4 producers, for two cores.
     Small,
-    /// 15 devices and 8 producers, for four cores.
+    /// 15 devices and 8 producers, for six cores.
     Medium,
-    /// 15 devices and 24 producers, for twelve cores.
+    /// 15 devices and 24 producers, for twenty cores.
     Large,
 }
 
 impl SizeName {
     fn for_this_machine() -> Self {
         match std::thread::available_parallelism().map_or(1, NonZero::get) {
-            ..4 => Self::Small,
-            4..12 => Self::Medium,
-            12.. => Self::Large,
+            ..6 => Self::Small,
+            6..20 => Self::Medium,
+            20.. => Self::Large,
         }
     }
 }
