@@ -60,6 +60,22 @@ Two more ways in lay outside the socket. The earlier runbook let the node's user
   The node now passes such a request on.
 - **A Unix socket's path holds 108 bytes,** and a lab's directory can be longer. Both ends go through `/proc/self/fd`.
 
+## What it costs
+
+We ran the `quiet` preset twice each way, alternately, with 15 devices and four producers, in a debug build on three cores of a busy machine. Every promise held.
+
+| | Embedded | Separate | Ratio |
+|---|---|---|---|
+| A device's peak memory, MiB | 48.6, 48.5 | 87.8, 88.0 | 1.8 |
+| All CPU, s | 355, 384 | 583, 550 | 1.4 to 1.6 |
+| Mean signing wait, ms | 194, 165 | 363, 399 | 1.9 to 2.4 |
+| p99 signing wait, ms | 658, 334 | 767, 991 | |
+
+The waits say little about real machines, since 38 processes shared cores that 19 had already kept over half busy. Each message gains one pass through a socket and two or three wake-ups of a thread at each end, which should be well
+under a millisecond. That is reasoning, and **the run on a quiet machine is still to be made.** In the small demo the nodes used 87 s of CPU and the signers 64 s. An operator who serves no clients could do without the node's replica, which we have not tried.
+
+The demo now needs six cores for its medium size and twenty for its large one, where it took four and twelve. Those follow from the ratio above. We ran only the small one, which kept two cores three quarters busy.
+
 ## The pause
 
 The pause is one time in the record, so it has the record's disk and anchor. It goes by the wall clock. The design said 432 Basalt blocks, but a signer that is
@@ -81,4 +97,6 @@ code is that a key file may have mode 0440 inside `$CREDENTIALS_DIRECTORY`, beca
   All 17 kinds of theft are refused on their merits. The test also requires that some wasteful transaction does get signed, or it would not show that the disguise works.
 - On real processes a test takes the node's place at the socket. It sends another genesis, a frame of 4 GiB, garbage and 5,000 peers, and then stops reading. It then kills and hangs the signer, and the network must pay through it.
   That test does not send the thefts, which reach a separate signer only in scenarios with `compromise`.
+- The runbook's whole rehearsal ran with debug builds of `larkspurd` and `larkspur-signer`, through a new device, a void election, an undone deposit and an emergency. That, the scenarios and the costs all predate the signed witnesses.
+- No test shows that a payout which a slow key is still signing is dropped at a pause, or that settings owned by another user are refused. Nobody else has attacked any of this yet.
 - The scenarios `reboots` and `hostile-minority` held every promise with `separate_signers`, once each, with four producer processes at speed 50.
