@@ -12,6 +12,9 @@ use vault::{Seat, SpendPath, Tier, Vault};
 use crate::protocol::context::Context;
 use crate::timeouts;
 
+/// A signer with no more failures than this is counted on again if no aggregate key does without it. One pause can spoil four sweeps.
+const FEW_FAILURES: u32 = 8;
+
 /// The signers that seemed to be there and did not deliver.
 #[derive(Default)]
 pub(super) struct Unresponsive(BTreeMap<Key, Record>);
@@ -49,7 +52,8 @@ impl Unresponsive {
     /// The cheapest spend path on the first of `tiers` that has a quorum without `absent`, and the script for the same signers.
     ///
     /// If there is no quorum without those who were left out, as few as it takes are counted on again, those with the best records. One
-    /// honest signer that was late would otherwise bring every saboteur back.
+    /// honest signer that was late would otherwise bring every saboteur back. The same goes for a quorum that has an aggregate key, or
+    /// that signer would send the rest of a recycle to the script.
     pub(super) fn spend_paths(
         &self,
         cx: &Context,
@@ -63,15 +67,17 @@ impl Unresponsive {
         if script(vault, tiers, &seats).is_none() {
             seats = live_seats(cx, vault, |_| true);
         }
-        for unwanted in left_out.into_iter().filter_map(|(key, _)| vault.signers().seat_of(key)) {
-            let rest = Vec::from_iter(seats.iter().copied().filter(|&seat| seat != unwanted));
-            if script(vault, tiers, &rest).is_some() {
-                seats = rest;
+        let mut best = SpendPaths::of(vault, tiers, &seats)?;
+        for (key, record) in left_out {
+            let unwanted = vault.signers().seat_of(key);
+            let rest = Vec::from_iter(seats.iter().copied().filter(|&seat| Some(seat) != unwanted));
+            let will_do =
+                |it: &SpendPaths| it.has_aggregate() || !best.has_aggregate() || record.failures > FEW_FAILURES;
+            if let Some(without) = SpendPaths::of(vault, tiers, &rest).filter(will_do) {
+                (seats, best) = (rest, without);
             }
         }
-        let script = script(vault, tiers, &seats)?;
-        let cheapest = (script.tier() == Tier::Normal).then(|| vault.cheapest_spend_path(seats)).flatten();
-        Some(SpendPaths { cheapest: cheapest.unwrap_or(script), script })
+        Some(best)
     }
 }
 
@@ -79,6 +85,18 @@ impl Unresponsive {
 pub(super) struct SpendPaths {
     pub(super) cheapest: SpendPath,
     pub(super) script: SpendPath,
+}
+
+impl SpendPaths {
+    fn of(vault: &Vault, tiers: &[Tier], seats: &[Seat]) -> Option<Self> {
+        let script = script(vault, tiers, seats)?;
+        let cheapest = (script.tier() == Tier::Normal).then(|| vault.cheapest_spend_path(seats.iter().copied()));
+        Some(Self { cheapest: cheapest.flatten().unwrap_or(script), script })
+    }
+
+    fn has_aggregate(self) -> bool {
+        !matches!(self.cheapest, SpendPath::Script { .. })
+    }
 }
 
 /// The smallest witness that `seats` can make, on the first of `tiers` where they have a quorum.

@@ -340,3 +340,19 @@ fn those_who_sign_with_two_keys_are_not_shown_as_withholding() {
     let answers = Vec::from_iter(bench.nodes[&device(0).key()].last_answers(bench.now));
     assert!(answers.len() > 11 && answers.iter().all(|it| !it.withholds), "{answers:?}");
 }
+
+#[test]
+fn a_member_that_was_late_once_is_asked_again_if_no_aggregate_key_does_without_it() {
+    let mut bench = Bench::with_committee(&POOLS, &[COIN; 400], COIN, Params::default());
+    bench.down = members([1, 3, 5, 7, 8, 10]);
+    bench.elect();
+    bench.run(Millis(50));
+    bench.hung = members([4]);
+    bench.mine(1);
+    bench.run(Millis(1_000));
+    bench.hung.clear();
+    bench.run(Millis(4_000));
+    let sweeps = Vec::from_iter(bench.signed.iter().skip(1).map(|tx| bench.spend_path_of(0, tx)));
+    let by_script = sweeps.iter().filter(|it| matches!(it, SpendPath::Script { .. })).count();
+    assert_eq!((sweeps.len(), by_script), (4, 1), "{sweeps:?}");
+}
