@@ -81,6 +81,18 @@ fn a_payout_takes_one_round_trip_because_its_nonces_were_sent_ahead() {
 }
 
 #[test]
+fn so_does_the_replacement_of_a_payout_with_as_many_inputs_as_a_handover() {
+    let mut bench = Bench::new(&[COIN; 60]);
+    bench.save(&[45 * COIN]);
+    bench.run(Millis(200));
+    bench.intercepts = Box::new(|_, message| matches!(message, Message::NonceRequest(_)));
+    bench.save(&[50_000; 20]);
+    let [_, replacement] = &bench.signed[..] else { panic!("{} were signed", bench.signed.len()) };
+    assert!(replacement.input.len() > 40);
+    assert_eq!(bench.spend_path_of(0, replacement), SpendPath::KeyPath);
+}
+
+#[test]
 fn the_next_nonces_are_asked_for_before_the_payout_is_signed() {
     let mut bench = Bench::new(&[COIN; 5]);
     bench.run(Millis(200));
