@@ -111,7 +111,7 @@ impl Reports {
         }
     }
 
-    fn is_doubted(&self, cx: &Context, device: Key) -> bool {
+    pub(super) fn is_doubted(&self, cx: &Context, device: Key) -> bool {
         self.doubted.get(&device).is_some_and(|doubt| doubt.is_running(cx.now))
     }
 

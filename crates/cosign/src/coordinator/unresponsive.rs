@@ -71,8 +71,9 @@ impl Unresponsive {
         for (key, record) in left_out {
             let unwanted = vault.signers().seat_of(key);
             let rest = Vec::from_iter(seats.iter().copied().filter(|&seat| Some(seat) != unwanted));
-            let will_do =
-                |it: &SpendPaths| it.has_aggregate() || !best.has_aggregate() || record.failures > FEW_FAILURES;
+            let will_do = |it: &SpendPaths| {
+                it.has_aggregate() || !best.has_aggregate() || record.failures > FEW_FAILURES
+            };
             if let Some(without) = SpendPaths::of(vault, tiers, &rest).filter(will_do) {
                 (seats, best) = (rest, without);
             }
@@ -90,7 +91,8 @@ pub(super) struct SpendPaths {
 impl SpendPaths {
     fn of(vault: &Vault, tiers: &[Tier], seats: &[Seat]) -> Option<Self> {
         let script = script(vault, tiers, seats)?;
-        let cheapest = (script.tier() == Tier::Normal).then(|| vault.cheapest_spend_path(seats.iter().copied()));
+        let cheapest =
+            (script.tier() == Tier::Normal).then(|| vault.cheapest_spend_path(seats.iter().copied()));
         Some(Self { cheapest: cheapest.flatten().unwrap_or(script), script })
     }
 

@@ -108,6 +108,22 @@ fn shrunk_witnesses_do_not_add_up_to_a_rate_above_the_band() {
     assert!(service.first_block_percent == 100 && service.percent_of_market <= 145, "{service:?}");
 }
 
+#[test]
+fn four_coordinators_in_a_row_cannot_put_a_payout_off_for_twice_as_long_as_one() {
+    let [one, four] = [1, 4].map(|idle| {
+        let mut bench = Bench::new(&[10 * COIN; 5]);
+        bench.hung = devices(0..idle);
+        bench.record(&[50_000]);
+        bench.network.seal_deep(&mut bench.chain);
+        let is_unpaid = |_: &_| {
+            bench.run(TICK);
+            bench.mempool_len() == 0
+        };
+        (0..200).take_while(is_unpaid).count()
+    });
+    assert!(one < four && four < 2 * one, "{one} and {four} ticks");
+}
+
 /// What a device says when `coordinator` proposes `terms`.
 pub(crate) fn verdict(bench: &mut Bench, coordinator: usize, terms: Terms) -> Result<(), Refusal> {
     let draft = cosign::testing::draft(bench.witness(), &bench.chain, terms).unwrap();

@@ -22,8 +22,9 @@ use crate::{Action, Event, PeerId, Rig, Verdict};
 
 const HELLO_INTERVAL: Millis = Millis(500);
 
-/// For each accomplice at the head of the line, a little less than the next coordinator waits before it steps in.
+/// A little less than a coordinator waits before it steps in, and what it adds for each further device ahead of it that it believes.
 const COORDINATOR_DELAY: Millis = Millis(280);
+const DELAY_PER_ACCOMPLICE: Millis = Millis(100);
 
 /// What has come of each attack on the vault.
 pub(crate) type Scores = BTreeMap<Attack, Score>;
@@ -198,7 +199,11 @@ impl Adversary {
         let hostile_devices = cx.hostile_devices();
         let in_front =
             node.chain.proposer_order().into_iter().take_while(|device| hostile_devices.contains(device));
-        let delay = COORDINATOR_DELAY.times(in_front.take(votes::max_faulty(node)).count() as u64);
+        let in_front = in_front.take(votes::max_faulty(node)).count() as u64;
+        // It cannot tell whether it is still believed, so it tries each way for a while.
+        let is_believed = (node.chain.sealed().height.0 / 20).is_multiple_of(2);
+        let behind_first = if is_believed { in_front.saturating_sub(1) } else { 0 };
+        let delay = COORDINATOR_DELAY.times(in_front.min(1)) + DELAY_PER_ACCOMPLICE.times(behind_first);
         for action in self.vault.step(&node.custody, &node.chain, now.steady, delay) {
             match action {
                 AdversaryAction::Send { from, to, message } => {
