@@ -22,13 +22,14 @@ use ledger::tx::refusal::{Refusal, require};
 use ledger::tx::spend::Spend;
 use ledger::view::chains::View;
 use ledger::view::mempool::MempoolView;
-use primitives::{BasaltHeight, FeeRate, Key, Sats, VBytes};
+use primitives::{BasaltHeight, FeeRate, Key, Millis, Sats, VBytes};
 use vault::{SpendPath, Tier};
 
 use super::answers::Duty;
 use super::unresponsive::{SpendPaths, Unresponsive};
 use super::{need, plan};
 use crate::protocol::context::Context;
+use crate::timeouts;
 
 /// A block can come before anyone has had time to sign, so one is too few.
 const STALLED_BLOCKS: u32 = 2;
@@ -47,8 +48,8 @@ pub(super) struct Thrift(BTreeMap<Duty, History>);
 struct History {
     began: BasaltHeight,
     progress: Progress,
-    /// The height of the first refusal since the last progress.
-    refused_at: Option<BasaltHeight>,
+    /// The height and the time of the first refusal since the last progress.
+    refused_at: Option<(BasaltHeight, Millis)>,
     devices: BTreeMap<Key, Conduct>,
 }
 
@@ -154,8 +155,13 @@ impl Thrift {
             || overpays
             || (excess > VBytes::ZERO && (may_inflate || conduct.excess_witness >= spare_witness))
         {
-            let since = *history.refused_at.get_or_insert(height);
-            require(height >= since.plus(STALLED_BLOCKS), Refusal::Wasteful)?;
+            let (since, at) = *history.refused_at.get_or_insert((height, cx.now));
+            // Blocks that came before anyone had a payout signed show no stall.
+            let is_on_its_way =
+                mempool.pending.is_some() && mempool.missed == 0 && !plan::is_underpaid(view, mempool);
+            let is_early =
+                duty == Duty::Payout && (is_on_its_way || cx.now.since(at) < timeouts::REFUSE_PAYOUT_FOR);
+            require(height >= since.plus(STALLED_BLOCKS) && !is_early, Refusal::Wasteful)?;
         }
         conduct.grant(duty, spend, excess, height);
         Ok(())

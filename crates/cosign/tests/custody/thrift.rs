@@ -235,6 +235,16 @@ fn a_lone_coordinator_gets_its_fee_once_two_blocks_have_paid_nobody() {
     for expected in [Err(Refusal::Wasteful), Err(Refusal::Wasteful), Ok(())] {
         assert_eq!(answer(&mut bench, 0, 2, 20_000), expected);
         bench.mine(1);
+        bench.run(Millis(3_000));
+    }
+}
+
+#[test]
+fn but_not_if_they_came_before_another_could_step_in() {
+    let mut bench = unpaid();
+    for _ in 0..3 {
+        assert_eq!(answer(&mut bench, 0, 2, 20_000), Err(Refusal::Wasteful));
+        bench.mine(1);
     }
 }
 
