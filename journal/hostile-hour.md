@@ -64,6 +64,28 @@ One run of `hard-hours` before these changes had the ideal payer's p99 of 3, and
 A payout made at most 128 fee outputs, whose sweeps fill 3.3 blocks, and the next round began about five blocks after the last. A payout now makes 384. Funding the next round while the last is still being mined would
 close the remaining gaps, but it changes which fee output moves which batch, and we did not build it.
 
+## Judged on real processes
+
+[docs/performance.md](../docs/performance.md#hostile-signers-peaks-and-large-recycles) has the rows. Our first try ran eight networks of 35 processes at once, and measured only its own overload: 86 to 90% in the first block, and 343 to 694 vB.
+A hostile hour needs about three cores on average and far more during its sweeps. The later runs had 23 processes each, so they cannot be compared with that one, and we have no figure for any of these changes alone on real processes.
+
+| What we saw | Cause | Change, and what it gains alone |
+|---|---|---|
+| For 15 s every payout waited 1 to 2.4 s, although no device stepped in. | The hostile leader puts its accomplices next in line. Each got 350 ms, so together they paid just inside 1.4 s. | Devices after the leader wait 100 ms apart, since one that steps in says so at once. Those whose word has proved false get no time. Four in a row now have 650 ms, or 350. |
+| After 30 sweeps by two keys, the rest went by the script, at twice the size. | An honest member was late once and was left out. Aggregate keys are planned for six absent members, and it was the seventh. | A signer with at most eight failures is asked again if no aggregate key does without it. In the test, one sweep of four takes the script. Before, the rest did too. |
+| In the simulation, the adversary with its shorter delay got `Pad` accepted. | It asked early, and two blocks came within 700 ms, before anyone had signed. Devices took that for a stall. | They refuse a payout for at least 3 s. That alone did not help: the request came again after 3 s, with a fair payout pending. So they also refuse while one waits for its first block. |
+
+We rejected two other answers to the first. Shuffling the order after the leader gives a slow payout a new first backup with each seal. Letting a device stand in for an hour leaves two coordinators at work after one hiccup.
+
+The misses had no further attempt, and these are their causes as far as we know them.
+
+- **Large recycles.** In a model of the fee outputs with instant signing and 220 vB an input, 24,000 UTXOs take the ideal 7 blocks and 80,000 take 21 for an ideal of 20, before the last fee outputs go home. So the rules allow the target.
+  At 60 times real speed a block's 40 sweeps take seconds to sign, and we suspect that the first blocks of each round go out part empty.
+- **Fee outputs are doubled while their sweeps only wait for room.** With 80,000 UTXOs each gets 70% of what the script needs, so after three blocks a payout sends 79 of twice the size. That uses up the day's limit.
+- **A short budget is spread too thinly.** In a rising market each batch got enough for the key path, which paid for 15 UTXOs by two keys. Sweeps must take half a batch for three blocks, so none was signed in those.
+  Funding fewer batches in full would be better. It changes what every signer builds, and we did not try it.
+- **In the worst hour, payouts stopped short** while sweeps were slow to bring funds to the new address. We could not tell the attack from the machine's overload.
+
 ## Wrong guesses
 
 - An independent attack showed that backing a rate is not enough. The rate that evicts a child from a small payout burns far more on a large one, so the fee beyond the market's must be backed too.
@@ -75,6 +97,7 @@ close the remaining gaps, but it changes which fee output moves which batch, and
 
 ## What is left
 
+- Four devices in a row that say they are signing get 6 s. They are doubted only if they then fail to pay, so they could keep that delay. It would cost 1% of withdrawals a block at real speed. No attack plays it.
 - A device can pad the witness of a fair payout and pin it, which costs five blocks. That works once a day for each device.
 - At a light load, a hostile device can alternate between the script and the key path, and gain a fifteenth each time up to the top of the band.
 - A hostile device can ask for the deepest leaf with aggregate keys. Signers cannot tell that from a coordinator that avoids saboteurs.

@@ -27,7 +27,8 @@ The CPU seconds are from alternating runs, and include about 0.6 s for deriving 
 The run of 377 s had a low priority, so it overstates the old CPU time. Without the fixed part, the step from 100,000 to a million now costs about 12 times as much, against a target of 11. We suspect the cache.
 We have not measured a whole node, where signing adds far more work, in a straight line. We did not time the four changes apart; only the first touches the quadratic term.
 
-The peaks include the store, which this benchmark keeps in memory: up to 90 MB of snapshot, and as much again of changes. So they do not yet show whether a node with a million fits in 256 MiB.
+The peaks include the store, which this benchmark keeps in memory: up to 90 MB of snapshot, and as much again of changes. A real node does not fit in 256 MiB either. With four devices and two producers, each kind peaked at 353 MiB
+by the time that 170,000 of a million UTXOs had moved. We have not found where that peak is.
 
 ## Options that we did not build
 

@@ -53,6 +53,12 @@ We made two runs at speed 1, with 15 devices of which four were dead, four produ
 - In the second, seven payouts of one input were signed during the sweeps. Their mean wait was 0.78 s.
 - In the first, nearly all of 300 withdrawals arrived while a handover of 49 inputs was pending. Each replacement took 10 to 13 s, and the mean wait was 10 s.
 
+Two later runs had the full size and a release build. [docs/performance.md](../docs/performance.md#slow-devices) has their figures. Their handovers had 9 and 6 inputs, since a few large UTXOs make up the float, and waits were
+2.3 and 1.2 s while those were pending. With one input the wait was 0.8 s, and a sweep took 21 to 22 s.
+
+Since those runs, the leader orders nonces ahead for the pending payout's inputs and two more, up to 64. That should halve the time of a large replacement. With a slow key it otherwise orders three in place of eight,
+which should give the sweeps back about 3%. A test shows that the replacement needs no first round, but we have timed neither gain.
+
 ## What we got wrong
 
 - **The simulated vault flatters us.** Its baton pays for everything, so its payouts have one input. Only the real run showed what a large pending handover costs.
@@ -64,8 +70,8 @@ We made two runs at speed 1, with 15 devices of which four were dead, four produ
 
 ## What is left
 
-- None of the three targets is confirmed at full size on real processes, and the payout of 721 inputs has run only in the simulation. No run has enough payouts to establish that 99% make the first block.
-- A pending payout with more than four inputs misses the mean wait of 1 s. A handover could take fewer UTXOs along, and nonces made ahead for the pending payout's size would halve its time.
+- The payout of 721 inputs has run only in the simulation. No run has enough payouts to establish that 99% make the first block.
+- A pending payout with more than four inputs misses the mean wait of 1 s. A handover could take fewer UTXOs along.
 - We did not get below 27 minutes. Spreading sweeps over all 15 devices could reach 11/15 of that, or 20 minutes, but gives up the key path. Nonces made in idle time could halve it, if signers kept thousands for hours.
 - A signer finishes work that its coordinator has given up. Shorter work goes first, so that delays sweeps and not small payouts.
 - A hostile leader that keeps paying can slow the sweeps fivefold for as long as it leads. The test's hostile device orders nonces, and none floods slow devices with proposals.
