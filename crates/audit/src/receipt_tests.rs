@@ -316,4 +316,10 @@ fn only_the_newest_sets_that_took_office_forward() {
     assert_eq!(forwarding(&walk), [0, 2, 3]);
     (4..=20).for_each(|to| hand_over(&mut walk, to, &[]));
     assert_eq!(forwarding(&walk), Vec::from_iter(21 - FORWARDING_SETS as u8..=20));
+
+    // A node can have the walk jump over the payouts that listed the other sets in parts. Any of those may have taken office.
+    hand_over(&mut walk, 25, &[(24, true)]);
+    assert_eq!(forwarding(&walk), [18, 19, 20, 25]);
+    hand_over(&mut walk, 60, &[(58, false), (59, true)]);
+    assert_eq!(forwarding(&walk), [58, 60]);
 }

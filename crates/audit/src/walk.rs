@@ -4,13 +4,14 @@
 //! only if it spends the last genuine baton, or spends from that baton's address while its signers still had to guard their keys.
 //! Honest signers put a commitment in nothing but a payout, and a later buyer of their keys cannot put a transaction into an old block.
 
+use std::iter;
 use std::ops::Range;
 
 use bitcoin::{OutPoint, Script, ScriptBuf, Transaction};
 use chain::Genesis;
 use ledger::books::coins::{FORWARDING_SETS, GUARD_KEYS_BLOCKS};
-use ledger::books::commitment::Commitment;
-use primitives::{BasaltHeight, BlockId, Seq};
+use ledger::books::commitment::{Commitment, Handover};
+use primitives::{BasaltHeight, BlockId, Epoch, Seq};
 use serde::{Deserialize, Serialize};
 
 /// How far a walk has come. The caller must know that each payout which it passes was mined at the height that it gives.
@@ -20,8 +21,10 @@ pub struct Walk {
     /// The height of the block that holds it.
     height: BasaltHeight,
     paid: Seq,
-    /// The newest addresses of sets that took office, oldest first. The last is the baton's.
-    addresses: Vec<ScriptBuf>,
+    /// The epoch of the baton's address.
+    holder: Epoch,
+    /// The newest sets that may have taken office, oldest first, with their addresses where a handover has shown them. The last is the baton's.
+    addresses: Vec<Option<ScriptBuf>>,
 }
 
 /// What a genuine payout commits to.
@@ -52,7 +55,7 @@ impl Walk {
     pub fn start(genesis: &Genesis, founding: &Transaction) -> Option<Self> {
         let (baton, height) = (genesis.basalt.baton, genesis.basalt.height);
         let address = script_at(founding, baton)?.into();
-        Some(Self { baton, height, paid: Seq::ZERO, addresses: vec![address] })
+        Some(Self { baton, height, paid: Seq::ZERO, holder: Epoch::ZERO, addresses: vec![Some(address)] })
     }
 
     /// Moves on to the baton that `payout` makes. Unless it spends this walk's own baton, it needs the `parent` of its first input.
@@ -71,15 +74,24 @@ impl Walk {
             spent if spent == self.baton => self.paid,
             spent => self.jump(height, spent, parent.ok_or(NotGenuine::LookAlike)?)?,
         };
-        if self.addresses.last() != Some(&next.script_pubkey) {
-            let skipped = commitment.handover.iter().flat_map(|it| &it.skipped).filter(|it| !it.has_lapsed);
-            self.addresses.extend(skipped.map(|it| it.address.script_pubkey()));
-            self.addresses.push(next.script_pubkey.clone());
+        if self.address() != Some(&next.script_pubkey) {
+            commitment.handover.iter().for_each(|handover| self.go_past_the_skipped(handover));
+            self.addresses.push(Some(next.script_pubkey.clone()));
             self.addresses.drain(..self.addresses.len().saturating_sub(FORWARDING_SETS));
         }
         (self.baton, self.height, self.paid) =
             (OutPoint::new(payout.compute_txid(), 0), height, commitment.paid);
         Ok(Passed { pays: first..commitment.paid, relies_on: commitment.relies_on })
+    }
+
+    /// Each epoch that `handover` leaves out counts as a set that took office, since a jump may have missed the payout that listed it.
+    /// Funds could be lost if an older set, whose keys may be sold, were still taken to forward.
+    fn go_past_the_skipped(&mut self, Handover { to, skipped, .. }: &Handover) {
+        let left_out = (to.0.saturating_sub(self.holder.0) as usize).saturating_sub(skipped.len() + 1);
+        self.addresses.extend(iter::repeat_n(None, left_out.min(FORWARDING_SETS)));
+        let seated = skipped.iter().filter(|it| !it.has_lapsed);
+        self.addresses.extend(seated.map(|it| Some(it.address.script_pubkey())));
+        self.holder = *to;
     }
 
     /// How many withdrawals were paid before a payout that has `spent` a later baton than this walk's.
@@ -113,13 +125,13 @@ impl Walk {
     }
 
     fn address(&self) -> Option<&Script> {
-        self.addresses.last().map(ScriptBuf::as_script)
+        self.addresses.last()?.as_deref()
     }
 
     /// Whether `vault` is the address of a set that forwards deposits. Funds are lost if the answer is used while [the baton](Self::baton)
     /// is spent, since the walk may then have stopped at keys that were sold long ago.
     pub fn forwards(&self, vault: &Script) -> bool {
-        self.addresses.iter().any(|it| it == vault)
+        self.addresses.iter().flatten().any(|it| it == vault)
     }
 }
 
