@@ -117,13 +117,22 @@ fn swept(tx: &BasaltTx, spent: &[Coin], addresses: &Addresses) -> Option<Coin> {
 
 /// What `tx`, which is no payout, has taken from the vault or from its depositors. It is zero for whatever honest signers make.
 ///
-/// Their forward spends no coin of the vault but a connector. Their sweep takes its coins to a later address, and burns only fee
-/// outputs. Any other spend counts in full even if the coins stay in the vault, since it can drop a claim or make a false one.
-pub(crate) fn stolen(tx: &BasaltTx, spent: &[Coin], made: &[Coin], addresses: &Addresses) -> Sats {
+/// Their forward spends no coin of the vault but a connector. Their sweep takes its coins to a later address, no further than the
+/// baton's at `home`, and burns only fee outputs. Any other spend counts in full even if the coins stay in the vault, since it can drop
+/// a claim or make a false one.
+pub(crate) fn stolen(
+    tx: &BasaltTx,
+    spent: &[Coin],
+    made: &[Coin],
+    addresses: &Addresses,
+    home: Address,
+) -> Sats {
     let total = |coins: &[Coin]| coins.iter().map(|coin| coin.amount).sum::<Sats>();
-    let is_earlier = |coin: &Coin, to: &Coin| addresses.place(coin.address) < addresses.place(to.address);
+    let place = |address| addresses.place(address);
+    let is_on_the_way =
+        |coin: &Coin, to: Address| place(coin.address) < place(to) && place(to) <= place(home);
     match (tx.outputs.len(), spent, made) {
-        (1, _, [to]) if spent.iter().all(|coin| is_earlier(coin, to)) => {
+        (1, _, [to]) if spent.iter().all(|coin| is_on_the_way(coin, to.address)) => {
             let whole = spent.iter().filter(|coin| coin.fee_output.is_none()).map(|coin| coin.amount);
             whole.sum::<Sats>().saturating_sub(to.amount)
         }

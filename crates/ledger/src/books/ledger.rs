@@ -669,8 +669,11 @@ impl BlockConnector<'_> {
         self.change += change(&spent, &made, baton.address);
         // A payout spends only coins whose deposits are credited, and any claim that it spent would be lost.
         let lost_claims = spent.iter().map(Coin::claimed).sum();
-        let stolen =
-            if is_payout { lost_claims } else { flow::stolen(tx, &spent, &made, &self.books.addresses) };
+        let stolen = if is_payout {
+            lost_claims
+        } else {
+            flow::stolen(tx, &spent, &made, &self.books.addresses, baton.address)
+        };
         self.entries.thefts.extend((stolen > Sats::ZERO).then_some((tx.txid, stolen)));
         self.entries.batons.extend(is_payout.then_some(baton));
         let is_forward = !is_payout && !spent.is_empty() && tx.outputs.len() > 1;
