@@ -8,6 +8,7 @@ from reader import taproot
 from reader.addresses import Leaf
 from reader.op_returns import Commitment
 
+from .committees import sets_in_a_part
 from .payments import least_apparent_depth, tip_at
 
 WAYS = ("key path", "one-key leaf", "two-key leaf", "normal leaf", "emergency leaf")
@@ -134,7 +135,8 @@ def judge_destination(run, tx, signers):
     elif tx.txid not in run.payouts and (len(tx.outputs) > 1 or to.epoch == signers.epoch):
         yield "not a sweep", f"{tx.txid} has no baton, and does more or less than move coins to a later epoch"
     elif tx.txid in run.payouts and not run.payouts[tx.txid].payments and to is signers and len(tx.inputs) == 1:
-        if not posts_a_price(run, tx) and not settles_a_block(run, tx, signers) and not any(coin in run.beside_batons for coin in tx.coins()):
+        lists_a_part = (said := Commitment.of(tx)) and len(said.skipped()) == sets_in_a_part(run)
+        if not lists_a_part and not posts_a_price(run, tx) and not settles_a_block(run, tx, signers) and not any(coin in run.beside_batons for coin in tx.coins()):
             yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers, funds a sweep, makes a connector, settles a block nor posts a new price"
     if tx.txid not in run.payouts:
         return
