@@ -140,9 +140,8 @@ fn nor_after_it_has_held_the_connector_for_those_blocks_unless_five_devices_need
     assert_eq!(verdicts[2..], [Err(Refusal::Wasteful), Ok(())]);
 }
 
-/// Its forward pays just under the market, and is too large for the key path to replace.
-#[test]
-fn nor_does_it_get_honest_devices_to_evict_its_own_forward_by_the_script() {
+/// What a large payment is charged after a hostile forward that pays just under the market, and is too large for the key path to replace.
+fn charge_after_a_pin(is_in_the_pin: bool) -> Sats {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     bench.set_market(40);
     let own = [(); 8].map(|()| {
@@ -153,7 +152,8 @@ fn nor_does_it_get_honest_devices_to_evict_its_own_forward_by_the_script() {
     let large = pay_as_customer(&mut bench, 5 * COIN);
     bench.mute = devices(0..15);
     mine(&mut bench, 1);
-    let pin = bench.signed_for(at_rate(&bench, &own, SpendPath::KeyPath, 39)).unwrap();
+    let pinned = Vec::from_iter(own.into_iter().chain(is_in_the_pin.then_some(large)));
+    let pin = bench.signed_for(at_rate(&bench, &pinned, SpendPath::KeyPath, 39)).unwrap();
     bench.ledger.submit(pin).unwrap();
     bench.mute.clear();
     for _ in 0..8 {
@@ -163,8 +163,22 @@ fn nor_does_it_get_honest_devices_to_evict_its_own_forward_by_the_script() {
 
     bench.set_market(35);
     mine(&mut bench, 4);
-    let charge = charged(&bench, &large).unwrap();
+    charged(&bench, &large).unwrap()
+}
+
+#[test]
+fn nor_does_it_get_honest_devices_to_evict_its_own_forward_by_the_script() {
+    let charge = charge_after_a_pin(false);
     assert!(charge < Sats(20_000), "{charge}");
+}
+
+/// A known risk. To honest devices that forward looks like one by the script which the market has left behind, and they must replace those.
+#[test]
+#[should_panic(expected = "it paid for the script")]
+fn nor_if_its_own_forward_holds_the_large_payment_too() {
+    let charge = charge_after_a_pin(true);
+    assert!(charge < Sats(60_000), "it paid more than the market asks for the script: {charge}");
+    assert!(charge < Sats(20_000), "it paid for the script: {charge}");
 }
 
 #[test]
