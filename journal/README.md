@@ -119,6 +119,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [promise-check](promise-check.md): every run of the outside check of the promises.
 - [attacking-the-anchor](attacking-the-anchor.md): an independent check of the rules for a device that restarts.
 - [attacking-the-segments-and-thrift](attacking-the-segments-and-thrift.md): an independent check of the store, and of the devices' refusal of waste.
+- [attacking-the-parts-receipts-and-supply](attacking-the-parts-receipts-and-supply.md): an independent check of the lists in parts, receipts, the costly forward and the supply.
 - [an-exchanges-day](an-exchanges-day.md): an exchange's deposits and withdrawals, played under faults.
 - [where-the-fixes-meet](where-the-fixes-meet.md) and [tests-that-were-changed](tests-that-were-changed.md): independent reviews of the fixes together, and of each test that they changed.
 - [last-review](last-review.md): one more independent review of the emergency, renewals and fresh answers.

@@ -31,4 +31,4 @@ Until now, no named address came after the baton's. We read every use of the boo
 - A deposit there could have repaid an advance twice, as a UTXO of the books and as a deposit ahead of the buried baton.
 - Devices could keep back the newest seating, so that the set in office is among those already named. The baton now waits for a later one.
 
-The oracle, the checker and the promise check accept a list in parts only in whole parts, in order, and below a set that took office. Both seeds pass unchanged. Nobody else has attacked this rule.
+The oracle, the checker and the promise check accept a list in parts only in whole parts, in order, and below a set that took office. Both seeds pass unchanged. The rule was then [checked independently](attacking-the-parts-receipts-and-supply.md), which found three more places that had assumed the same.

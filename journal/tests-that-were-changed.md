@@ -225,3 +225,18 @@ Every edit up to 4cb5b7f1 in `testing/oracle/src`, `testing/sim/src/check`, `tes
 | Lapsed flags, every header's `holder`, the newest set's handover, and a halt after a recovery | Stricter. None of these was judged before, or only at an election's last block. |
 | `formats_match_version`, and `every_boundary` without its test of the version | As strict. The first adds the extension's rules. Every genesis is of version 2 or later. |
 | `acts/upgrading.py` (fb8d86b0) | As strict. It still fails unless over half of the 8,000 UTXOs are left to sweep, and unless each node says that it has begun before it is killed. About half of the kills now hit the conversion of the files, and not the rows. The release must still exit with 1 and set no store aside, and must now name the version. |
+
+## From 4cb5b7f1 to 1abb161a
+
+Every edit in that range to the judges and to the tests on real processes was checked independently, by reading.
+
+| Change | Verdict |
+|---|---|
+| The list of skipped sets, in the oracle, the checker and the promise check | Looser only as the new rule forces: a payout that stays may list exactly the next whole part. A history without parts is judged as before, and a handover to a set that is already named is now a breach. They ask that a set beyond the part took office at some time in the run, not before the payout. None limits a handover to one part, since the release's may be longer. Only the checker has planted faults for this. |
+| A deposit's fee, in the oracle and the checker | As strict. It is still one exact amount, and the same one without parts. The promise check already went by the payout that names the address. |
+| The checker's `power_cuts` | Stricter. It drops only a second cut within one cold span, and the first demands more. |
+| The checker's "a payout for nothing" | **It was not taught the rule, and accused an honest part.** It now accepts a payout that lists exactly a whole part. That change has planted faults, and no second reader yet. |
+| The wait in `lists.rs` | Stricter. The old text also matched the plan, which is printed before the command follows any payment, so the nodes could be killed too early. The new line is always printed, because the last submission raises the count of tenths. Every assertion stands. |
+| `nor_does_it_leave_out_one_output_…` | Stricter. It holds the unjudged state for certain, any list at all fails it, and the later answer must still be the one from before the wipe. |
+| `lose_answers_to`, and `has_spare_rig` in `play.rs` | As strict. The proxy drops the same answers for its older caller, and the tests keep the rig that they had. |
+| The tests of receipts, of leading zeros, of the announcement and of the calm | New. They replace nothing. |
