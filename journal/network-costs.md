@@ -36,6 +36,20 @@ Each phase isolates one or two changes: idle has the deadlines and the statuses,
 
 The last row is not the steady state. Six seconds are too few for 20,000 requests to reach every node, so it includes their first spreading, and most of all with 200 nodes.
 
+With the tries fixed and the rounds added, 2fe61afd gave [the manual's figures](../docs/performance.md). The readers' median call fell to 21 ms with 24 nodes, which suggests that two devices were still being asked.
+
+We played one hard hour on each of two builds, side by side on 12 cores each, with `--epoch-blocks 300 --seed 527`. The later build has all other work since the release too, so we have no figure for the rounds alone.
+
+| | Release 0.1.0 | 2fe61afd |
+|---|---|---|
+| CPU time of devices, members and other producers, s | 459, 369, 618 | 363, 308, 479 |
+| Signing wait, mean and p99, ms | 65, 180 | 55, 114 |
+| Wait to be recorded, p99, blocks | 2 | 4 |
+| Paid in the first block, % | 99.6 | 97.8 |
+
+That saves a fifth, and not the half that we wanted. We expected the rounds to save more, and have not profiled since. The bytes that nodes send did not fall, so whole blocks and each device's own copy of a seal are the next suspects.
+The rounds are the likely cause of the longer wait to be recorded: at 100× speed each is a third of a block, and at real speed a 300th. Of the 224 withdrawals that missed their block, 193 were held by sealing. One run cannot show whether that is luck.
+
 ## The trade-off
 
 Sharing one rate makes a read slower when several devices are asked without pause: up to 100 ms instead of 10. We took that over a third of a core at every device, which anyone could cause with 15 connections.
