@@ -70,7 +70,8 @@ impl Chain {
 
     /// The same, as soon as those rules are approved.
     pub fn approved_unknown_rules(&self) -> Option<UnknownRules> {
-        self.unknown_in(self.amendments().next_back()?)
+        // Not only the newest, since a store may have been written by a newer build.
+        self.amendments().find_map(|it| self.unknown_in(it))
     }
 
     pub(super) fn unknown_in(&self, approved: &ApprovedAmendment) -> Option<UnknownRules> {

@@ -186,3 +186,25 @@ fn a_build_that_lacks_new_rules_stops_at_their_first_block_and_goes_on_once_it_i
     net.feed(&mut upgraded, [&first]);
     assert_eq!(upgraded.tip(), new.tip());
 }
+
+#[test]
+fn a_build_that_lacks_the_rules_in_force_stops_whatever_was_amended_after_them() {
+    let (net, store) = (Network::default(), MemoryStore::shared());
+    let mut new = net.open(store.clone());
+    new.know_test_rules();
+    approve(&net, &mut new, OF_RULES, &everyone());
+    net.grow(&mut new, run(0, 20));
+    let voters =
+        Vec::from_iter(everyone().into_iter().filter(|it| new.voters().seat_of(&it.key()).is_some()));
+    approve(&net, &mut new, Amendment { number: 2, ..OF_FEES }, &voters);
+    assert_eq!((new.rules(), new.amendments().count()), (TEST_RULES, 2));
+    net.grow(&mut new, run(0, 11));
+    net.seal_deep(&mut new);
+
+    // Its operator has gone back to the old build.
+    let mut old = net.open(store);
+    let unknown = UnknownRules { version: TEST_RULES, known: 1, after: Height(21) };
+    assert_eq!(old.unknown_rules(), Some(unknown));
+    let next = net.block(&old.tip_header(), 0, body([]));
+    assert_eq!(offer(&net, &mut old, &next), Err(BlockError::UnknownRules(unknown)));
+}
