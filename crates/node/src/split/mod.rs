@@ -28,12 +28,18 @@ pub(crate) use self::link::Link;
 use crate::Error;
 use crate::http::Threads;
 
-/// Fails if a user other than root and this one owns `file` or its directory, or if everyone may replace it.
+/// Fails if a user other than root and this one owns `file` or its directory, or could change or replace it.
 pub fn check_trusted(file: &Path) -> Result<(), Error> {
+    check_trusted_by(file, rustix::process::getegid().as_raw())
+}
+
+/// Only the signer's own group may write. The settings' group is as a rule the node's.
+fn check_trusted_by(file: &Path, own_group: u32) -> Result<(), Error> {
     const STICKY: u32 = 0o1000;
     for path in [file, &file.with_file_name(".")] {
         let found = fs::metadata(path).map_err(Error::System)?;
-        let is_open = found.mode() & (STICKY | 0o002) == 0o002;
+        let strangers_write = if found.gid() == own_group { 0o002 } else { 0o022 };
+        let is_open = found.mode() & strangers_write != 0 && !(found.is_dir() && found.mode() & STICKY != 0);
         if is_open || ![0, rustix::process::geteuid().as_raw()].contains(&found.uid()) {
             return Err(Error::Untrusted(path.into()));
         }
@@ -79,6 +85,22 @@ mod tests {
         };
 
         assert!(is_trusted(0o750, 0o640) && !is_trusted(0o750, 0o666) && !is_trusted(0o777, 0o640));
+    }
+
+    #[test]
+    fn a_signer_refuses_settings_that_the_nodes_group_can_change_or_replace() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("node.toml");
+        fs::write(&file, "").unwrap();
+        let group = fs::metadata(&file).unwrap().gid();
+        let is_trusted = |of_directory, of_file, own_group| {
+            fs::set_permissions(&directory, Permissions::from_mode(of_directory)).unwrap();
+            fs::set_permissions(&file, Permissions::from_mode(of_file)).unwrap();
+            check_trusted_by(&file, own_group).is_ok()
+        };
+
+        assert!(is_trusted(0o750, 0o640, group ^ 1) && is_trusted(0o770, 0o660, group));
+        assert!(!is_trusted(0o750, 0o660, group ^ 1) && !is_trusted(0o770, 0o640, group ^ 1));
     }
 
     #[test]
