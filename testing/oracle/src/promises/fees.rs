@@ -83,7 +83,7 @@ fn limit_in_use(
     );
     // It is counted in 144ths of a satoshi, so that nothing is lost to rounding.
     (0..).map(BasaltHeight).take(blocks).scan(0, move |in_use: &mut i128, height| {
-        if let Some(&new) = posted.get(&height).filter(|&&new| new != limit) {
+        if let Some(&new) = posted.get(&height).filter(|new| new.0 / 2 != limit.0 / 2) {
             (limit, *in_use) = (new, 0);
         }
         let spent = spending.get(&height).copied().unwrap_or(0);
