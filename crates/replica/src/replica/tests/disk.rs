@@ -5,14 +5,18 @@ use super::*;
 /// A device whose record has a file of its own, as in a real node.
 fn device_with_its_record() -> (Harness, Arc<MemoryStore>) {
     let (mut harness, record) = (Harness::new(vec![]), MemoryStore::shared());
-    let (genesis, id, keys) = (harness.network.genesis.clone(), PeerId([0; 32]), vec![device(0)]);
-    let config = Config { genesis, id, keys, rigs: vec![], self_vote_seconds: None, entropy: [0; 32] };
-    let storage = crate::Storage::in_stores(record.clone(), MemoryStore::shared());
-    harness.replica = Replica::open(config, harness.store.clone(), storage, harness.now).unwrap();
+    harness.replica = open_device(&harness, harness.store.clone(), record.clone());
     harness.replica.vouch_for_seal(SealNumber::ZERO);
     harness.step(Event::Connected(PEER));
     harness.meet_devices(1..=5);
     (harness, record)
+}
+
+fn open_device(harness: &Harness, store: Arc<MemoryStore>, record: Arc<MemoryStore>) -> Replica {
+    let (genesis, id, keys) = (harness.network.genesis.clone(), PeerId([0; 32]), vec![device(0)]);
+    let config = Config { genesis, id, keys, rigs: vec![], self_vote_seconds: None, entropy: [0; 32] };
+    let storage = crate::Storage::in_stores(record, MemoryStore::shared());
+    Replica::open(config, store, storage, harness.now).unwrap()
 }
 
 fn attestations(harness: &Harness) -> [Direct; 2] {
@@ -70,5 +74,35 @@ fn whichever_read_fails_nothing_leaves_the_device_and_its_record_stays_as_it_was
         };
         assert!(harness.replica.sync().is_err() && harness.replica.start_sync().is_err());
         assert_eq!(record.rows(), before, "after {reads} reads");
+    }
+}
+
+#[test]
+fn after_a_power_cut_a_device_gets_back_to_the_seal_that_it_stated_with_nobodys_help() {
+    for is_sync_of_a_fork in [false, true] {
+        let (mut harness, record) = device_with_its_record();
+        let fork = harness.network.branch(&harness.theirs.tip_header(), [1; 13]);
+        let blocks = harness.grow(13);
+        harness.feed(if is_sync_of_a_fork { fork } else { blocks.clone() });
+        harness.replica.start_sync().unwrap();
+        harness.feed(blocks);
+        for _ in 0..3 {
+            let next = harness.grow(1);
+            harness.feed(next);
+            let seal = harness.network.seal_deep(&mut harness.theirs);
+            harness.direct(PEER, &Direct::Seal(seal));
+        }
+        let asker = harness.replica.cx.peers.devices()[0];
+        let answers = sent(&harness.direct(asker, &Direct::RollCall(RollCall::Call(Digest([7; 32])))));
+        assert!(answers.iter().any(
+            |(_, it)| matches!(it, Direct::RollCall(RollCall::Word { word, .. }) if word.seal == SealNumber(3))
+        ));
+
+        let store = harness.store.after_crash();
+        let has_seals = harness.network.open(store.clone()).last_seal().is_some();
+        assert_eq!(has_seals, is_sync_of_a_fork);
+        let mut replica = open_device(&harness, store, record.after_crash());
+        replica.flush(harness.now).unwrap();
+        assert_eq!(replica.chain().last_seal(), harness.theirs.last_seal());
     }
 }
