@@ -71,6 +71,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [network-costs](network-costs.md): what idle devices, eager readers and full mempools cost.
 - [serving-second-round](serving-second-round.md): profiles of reads, signed requests and floods, and what each repair gained.
 - [slow-devices](slow-devices.md): devices that take as long as hardware, and the hot key.
+- [attack-amendments-and-the-signer](attack-amendments-and-the-signer.md): an independent attempt on amendments, the separate signer, the record's commit and the pause.
 - [signer-process](signer-process.md): the keys in a process with no listener, where to cut a node in two, and the pause.
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
 - [segments](segments.md): a store for five years, in sorted files that never change.
