@@ -12,7 +12,7 @@ Running a test alone shows nothing, and nor did 32 runs, 16 at a time on 16 core
 | Test | How often | Cause | Repair |
 |---|---|---|---|
 | `lists::each_row_is_paid_once…` | 3 of 128 | Killed devices came back cold. Another test's `keygen` had deleted their anchors as expired. | The product: it never deletes an anchor that is locked, and reads the clock after the file. |
-| `floods::long_answers_and_event_streams…` | 2 of 21 | An honest upload was evicted for an age that was the node's own delay. | The product: [uploads compete only with uploads](serving-second-round.md). |
+| `floods::long_answers_and_event_streams…` | 2 of 21 | An honest upload was evicted for an age that was the node's own delay. | The product: [uploads compete only with uploads](connection-limits.md#an-honest-upload-was-evicted-on-a-slow-machine). |
 | `reruns::withdrawing_all_under_a_reference_succeeds…` | 1 of 5 suites | A rival was recorded between the wallet's offer and its look, and `--wait` ended with "no such request". | The product: the wallet offers the request again, and so hears why. |
 
 All three were faults of the product, and each has a test that stages it and failed before the repair. The first could hit a real machine on which a key is made while a node runs.
