@@ -80,7 +80,7 @@ To tell luck from harm, we ran the failing stories under other draws.
 | Story | Cause | What we did |
 |---|---|---|
 | `nor_does_it_close_the_emergency_path_if_the_third_device_never_returns` | **A real race.** One founder made the other two devices informed before they had founded. They signed its payout, so Basalt showed a signature, and neither could found any more. Of 15 devices, five to seven founders could do the same. | A device with a founding mark is not informed before the first seal or a deadline. |
-| `a_hostile_minority_adds_some_seconds` | It failed five of six draws **before** our changes, with longest waits of 2.7 to 5.1 s against its limit of 3 s. Two Basalt blocks often fall within one wait, and devices then rightly sign a padded payout. With our changes the longest waits were 3.0 to 4.2 s. | Its Basalt blocks are now 3 s apart, and no padded payout was signed in six draws. **Its limit is still missed** in five of them, by up to 420 ms. See below. |
+| `a_hostile_minority_adds_some_seconds` | It failed five of six draws **before** our changes, with longest waits of 2.7 to 5.1 s against its limit of 3 s. Two Basalt blocks often fall within one wait, and devices then rightly sign a padded payout. With our changes the longest waits were 3.0 to 4.2 s. | We put its Basalt blocks 3 s apart, and **its limit was still missed** in five of six draws, by up to 420 ms. The spacing hid [a real fault](tests-that-failed-by-chance.md#stories-that-depend-on-their-draw), and is gone again. |
 | `a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk` | It failed five of six draws. The next set's deadline was no later than the first, or the leader still held attestations and sealed the pledged block. | It stages both conditions, and passes four of four. |
 | `a_payment_whose_node_was_wiped_is_credited_once_it_is_announced_to_another` | It failed three of six. The payment was forwarded, but no announcement was counted. We infer that the random host was a block behind, and took only the address. | It announces to a node that is at the tip, and passes four of four. |
 | `the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending` | The devices stayed cold. We infer that their operators vouched for a seal that the one intact disk had not received. | It waits for that seal, and passes four of four. |
@@ -95,3 +95,20 @@ Three more failed in the first draw alone, and we did not find out why.
 - `a_device_whose_clock_stays_behind_seals_no_rival_while_the_producers_pause` got no seal within a minute at its end. That also happened in one of 12 other draws, with the restored device still waiting for a buried payout.
 
 Basalt should get a random stream of its own, so that a change to the messages leaves its blocks alone.
+
+## Attacked independently
+
+Someone who wrote none of these changes made one attempt to break them, by reading alone. It found no break. The times below are worked out from the constants, and were not measured.
+
+| Attempt | Outcome |
+|---|---|
+| Make an answer rest on a word that is older than its question. | It fails. Only whom a node asks and how often has changed. A ticket still belongs to a roll call that begins after it, only the node's own challenge confirms it, and the node checks all eight words itself. The one device that is asked only carries them. |
+| Stop roll calls from the seat that all nodes prefer. | It only delays them. A silent device is late within about 750 ms, and goes to the back of the line. If several take turns, a node asks all its other peers after 1.5 s, which is half of a client's patience. |
+| Slow them from that seat. | **It works, within a bound.** A device that has once answered quickly keeps its place while it takes up to 200 ms longer, since honest spacing looks the same. Every node that is linked to it then waits that long for each read, and before this change would have turned to a quicker one. It can also fall silent again after each try that it wins. Seals and payouts do not ask it. |
+| Use up the shared rate by calling without pause. | Each such device adds 10 ms to the others' gap, which never exceeds 100 ms. A stranger's call is not counted. |
+| Hide a request behind another with its tag. | A tag is 64 bits of a signature's nonce. Matching one of 25,000 waiting requests takes about 2^49 tries, and gossip does not use tags at all. |
+| Keep a request from being offered. | A peer's backoff affects only that peer. But **whoever keeps 1,000 requests waiting makes all honest peers back off,** so a request that gossip missed can wait up to eight times as long for its offer. With 25 parts, each peer is offered it once in 200 laps, although different peers get it at different times. |
+| Fill memory, or get much for little. | An offer is charged for the scan of the mempool, is answered with no more tags than it had, and leaves nothing behind. A peer gets at most 1,000 requests for each offer that it was made. A round of gossip leaves at 64 messages. A peer still has four waiting challenges at most. |
+| Stall a node by a deadline that nobody names. | Every step does all that is due, and the tick is always among the deadlines, so a missed one costs 250 ms at most. A member that is also a device repeats its attestations only so. |
+| Make a node spin on a deadline in the past. | Those of sealing and downloads are left out once they have passed. Each of the others is renewed or dropped by the step that it causes. |
+| Use the late founder's rule. | It only withholds a permission, and ends at the first seal or a deadline. Such a device can still found, or be made warm by witnesses or its operator. |

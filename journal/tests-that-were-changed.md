@@ -240,3 +240,26 @@ Every edit in that range to the judges and to the tests on real processes was ch
 | `nor_does_it_leave_out_one_output_…` | Stricter. It holds the unjudged state for certain, any list at all fails it, and the later answer must still be the one from before the wipe. |
 | `lose_answers_to`, and `has_spare_rig` in `play.rs` | As strict. The proxy drops the same answers for its older caller, and the tests keep the rig that they had. |
 | The tests of receipts, of leading zeros, of the announcement and of the calm | New. They replace nothing. |
+
+## From 1abb161a to eaa34280
+
+Every edit in that range to an existing test or judge was checked independently, by reading. No rule was broken on purpose to see a restaged story fail. The golden OpenAPI file was not compared line by line.
+
+| Change | Verdict |
+|---|---|
+| `a_hostile_minority_adds_some_seconds` (21db4b11) | **Weaker, and restored** in 3ce20baf. Spacing its blocks changed the workload, and hid [a real fault](tests-that-failed-by-chance.md#stories-that-depend-on-their-draw). The story is again what it was. Its 3 s hold for its one draw, and are no bound of the design. |
+| The oracle's daily limit | **Weaker, and repaired** in edd15be1. It took any limit with the right halves, and began its count again whenever the number changed. So payouts could have posted an odd and an even limit in turn, and never been counted together. It now begins again only with an amendment that it has worked out itself. |
+| `a_payment_whose_node_was_wiped_…` | As strict. It announces to the other follower once that has read Basalt's tip, and both assertions stand. It no longer announces by chance to a node that is behind. |
+| `the_old_disks_of_both_layers_do_not_undo_a_seal_…` | As strict. The withdrawal's seal still survives on one store alone, and the others must still not answer without it. The wait only keeps a later seal from being lost with every copy, which was never its subject. |
+| `a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk` | As strict. It still waits for both pledges and for the end of the emergency, and asserts what it did. The pledges must now outlast a restart too. Its case of a lost machine asserts only that the device stays cold, and not why, as it did before. |
+| `spoil_lock` | As strict, and the change was needed. Testimony is now signed, so the liar signs its spoilt lock with its own key. Otherwise the lie would be dropped as a forgery, unheard. Every host that hides a lock is also a spoiler, so the reordered branches choose as before. |
+| The simulation crashes a host on `StoreError::Corrupt`, with no incident | As strict. In the simulation only `spoil_reads` can cause that error. A row that is missing or does not decode is `Unreadable`, and still fails the run. |
+| The simulation's excuse for a halt at unknown rules | As strict. It covers one reason, at a host that was not upgraded while another was. No older story upgrades any. |
+| The checker's "a payout for nothing" (b1251118) | Looser, as the rule of parts forces. It excuses only a list of exactly one whole part, and `handovers_name_every_set` then demands that it is the next part and was due. **That second check reads only mined payouts,** so an idle payout with a needless part that was never mined would pass. A part is 378 sets by default. |
+| `a_lone_coordinator_gets_its_fee_once_two_blocks_have_paid_nobody` (ea45661e) | As strict for the new rule, which also takes 3 s. Its second refusal comes after those 3 s, so it still shows that one block is too few. A new test shows that blocks alone are too. |
+| `nor_does_it_get_honest_devices_to_evict_its_own_forward_…` | As strict. It has the same staging and bound, and shares them with a new expected failure. |
+| Approvals in the checker's `devices.py` and the promise check's `replay.py` | As strict. Both still count every approval of a change of device, and leave out only those of amendments. Both judges hold every run to the daily limit of its genesis, so neither can judge a run that amends it. |
+| `http.rs` and `proxy.rs` | As strict. A wrong method must now get exactly 405. The proxy changes a status only if a test has turned the answer into an error. |
+| The lab | As strict. The time to start is longer only with separate signers. The benchmark of reads now waits for its follower before each fault, so a slow recovery from the last fault no longer shows in the next one's figures. |
+| The golden files of the store and the wire | Rows were added, and the record, the deltas and the messages of a cold device grew with their formats. No sample was dropped. |
+| The other edits to unit tests | As strict. They pass a new argument, fill a new field or share a helper. |
