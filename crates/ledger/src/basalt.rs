@@ -10,9 +10,6 @@ use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness};
 use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
 use vault::DepositAddress;
 
-use crate::books::commitment::Commitment;
-use crate::books::settlement;
-
 /// The confirmation target of [`Estimate::urgent`], in blocks.
 pub const URGENT_TARGET: u16 = 1;
 /// The confirmation target of [`Estimate::patient`]. It is far more than the sweeps that one payout's fee outputs
@@ -140,12 +137,7 @@ pub struct BasaltTx {
 
 impl BasaltTx {
     /// The largest witness that is kept, as it is encoded. No peer would read a settlement with a larger one.
-    pub const MAX_WITNESS_BYTES: usize = settlement::MAX_BYTES;
-
-    /// Whether it has the lock time and the commitment of an emergency payout. Anyone can make such a transaction, but no wallet does.
-    pub fn may_settle(&self) -> bool {
-        self.time_locked && Commitment::of(self).is_some()
-    }
+    pub const MAX_WITNESS_BYTES: usize = 100_000;
 }
 
 impl From<&Transaction> for BasaltTx {

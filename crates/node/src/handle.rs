@@ -15,9 +15,8 @@ use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::block_metrics::BlockMetrics;
 use crate::clock::Clock;
-use crate::http::Bulletin;
 use crate::role::Roles;
-use crate::split::Gateway;
+use crate::split::gateway::Gateway;
 use crate::{Identity, basalt};
 
 const MAX_CALLS: u32 = 256;
@@ -147,16 +146,6 @@ impl Handle {
     /// The network's genesis.
     pub(crate) fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
-    }
-
-    /// What the replica with the keys says of itself. `None` if that is a separate signer's, which is silent.
-    pub(crate) async fn bulletin(&self) -> Result<Option<Arc<Bulletin>>, Stopped> {
-        match (&self.gateway, self.clone()) {
-            (Some(gateway), _) => Ok(gateway.bulletin()),
-            (None, node) => {
-                self.call(move |replica, now| Some(Bulletin::of(replica, now, &node).into())).await
-            }
-        }
     }
 
     /// The node's clock.

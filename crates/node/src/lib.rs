@@ -6,6 +6,7 @@
 
 pub mod basalt;
 mod block_metrics;
+mod bulletin;
 mod clock;
 pub mod config;
 mod deriver;
@@ -21,6 +22,7 @@ mod record;
 mod role;
 mod run;
 mod split;
+mod threads;
 mod timeouts;
 mod usage;
 mod worker_pool;

@@ -1,10 +1,11 @@
-//! One waiting request, and the two classes of requests, each with its own capacity.
+//! The waiting requests by their places, and the two classes of requests, each with its own capacity.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use primitives::{Height, Sats};
+use primitives::{Height, Key, Sats};
 
-use crate::types::{CheckedRequest, Place, Request};
+use crate::types::{CheckedRequest, Claim, Place, Request};
 
 /// How many withdrawals the mempool takes from users: eight hours of the heaviest load.
 pub const MAX_PENDING_WITHDRAWALS: usize = 20_000;
@@ -63,4 +64,20 @@ impl Entry {
             self.understudy = Some(other);
         }
     }
+}
+
+pub(super) type Entries = imbl::OrdMap<Place, Entry>;
+
+/// An account's requests with nonces, by nonce.
+pub(super) fn numbered(entries: &Entries, account: Key) -> impl Iterator<Item = &Entry> {
+    entries.range((account, Claim::Nonce(0))..=(account, Claim::Nonce(u64::MAX))).map(|(_, entry)| entry)
+}
+
+/// Its named requests, in no useful order.
+pub(super) fn named(entries: &Entries, account: Key) -> impl Iterator<Item = &Entry> {
+    entries.range(named_places(account)).map(|(_, entry)| entry)
+}
+
+fn named_places(account: Key) -> RangeInclusive<Place> {
+    (account, Claim::Reference([0; 32]))..=(account, Claim::Reference([u8::MAX; 32]))
 }

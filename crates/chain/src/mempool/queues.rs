@@ -4,31 +4,13 @@
 //! reserves nothing against a named one that is ready, so it blocks none. Held requests do count against each other, so
 //! one balance backs at most twice what it can pay of named requests.
 
-use std::ops::RangeInclusive;
-
 use primitives::{Key, Sats};
 
-use super::entry::Entry;
+use super::entry::{Entries, Entry, named, numbered};
 use super::totals::Totals;
 use crate::rules::Admission;
 use crate::state::Account;
-use crate::types::{Claim, Place, Request};
-
-pub(super) type Entries = imbl::OrdMap<Place, Entry>;
-
-/// An account's requests with nonces, by nonce.
-pub(super) fn numbered(entries: &Entries, account: Key) -> impl Iterator<Item = &Entry> {
-    entries.range((account, Claim::Nonce(0))..=(account, Claim::Nonce(u64::MAX))).map(|(_, entry)| entry)
-}
-
-/// Its named requests, in no useful order.
-pub(super) fn named(entries: &Entries, account: Key) -> impl Iterator<Item = &Entry> {
-    entries.range(named_places(account)).map(|(_, entry)| entry)
-}
-
-fn named_places(account: Key) -> RangeInclusive<Place> {
-    (account, Claim::Reference([0; 32]))..=(account, Claim::Reference([u8::MAX; 32]))
-}
+use crate::types::Request;
 
 /// How many requests are ahead of a new named one, and what they leave for it to spend.
 pub(super) fn ahead_of_named(

@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use derive_more::{Add, Sub};
 use primitives::{Key, Sats};
 
-use super::entry::Entry;
-use super::queues::Entries;
+use super::entry::{Entries, Entry, named};
 use crate::types::{Claim, Request};
 
 /// The sum of some requests.
@@ -81,10 +80,7 @@ impl Totals {
     pub(super) fn named_besides(&self, entries: &Entries, request: &Request, is_held: bool) -> Total {
         let (account, group) = (request.account, Group::Named { is_held });
         let all = self.get(account, group);
-        debug_assert_eq!(
-            all,
-            Total::of(super::queues::named(entries, account).filter(|it| it.is_held == is_held))
-        );
+        debug_assert_eq!(all, Total::of(named(entries, account).filter(|it| it.is_held == is_held)));
         let rival = request.reference_key().and_then(|key| entries.get(&(account, Claim::Reference(key))));
         all - Total::of(rival.filter(|it| it.is_held == is_held))
     }

@@ -117,6 +117,13 @@ impl Commitment {
     }
 }
 
+impl BasaltTx {
+    /// Whether it has the lock time and the commitment of an emergency payout. Anyone can make such a transaction, but no wallet does.
+    pub fn may_settle(&self) -> bool {
+        self.time_locked && Commitment::of(self).is_some()
+    }
+}
+
 impl Handover {
     fn read(mut data: &[u8]) -> Option<Self> {
         let (to, elected_at) = BorshDeserialize::deserialize(&mut data).ok()?;

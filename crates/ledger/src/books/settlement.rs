@@ -11,6 +11,7 @@ use store::{Store, Table};
 
 use super::coins::Address;
 use super::commitment::Commitment;
+use crate::basalt::BasaltTx;
 
 /// By the block that each relies on.
 const SETTLEMENTS: Table<BlockId, Settlement> = Table::new("settlements");
@@ -19,7 +20,7 @@ const UNBURIED: Table<u64, Vec<Settlement>> = Table::new("settlements/unburied")
 
 /// No standard transaction has more inputs by the script, or larger outputs, or a larger witness for one input.
 const MAX_INPUTS: usize = 1_024;
-pub(crate) const MAX_BYTES: usize = 100_000;
+const MAX_BYTES: usize = BasaltTx::MAX_WITNESS_BYTES;
 
 /// As much of a mined emergency payout as it takes to check the signatures on its first input.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,27 +1,13 @@
-//! What only the replica with the keys knows. A separate signer tells its node, which shows it to clients and to monitoring.
+//! Reading a [`Bulletin`] from the replica with the keys.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use api::{Signers, Status, SyncState};
-use primitives::{Millis, Now};
+use primitives::Now;
 use replica::Replica;
-use serde::{Deserialize, Serialize};
 
 use super::view::View;
-use crate::Handle;
-
-const NO_SIGNER: &str = "this node does not hear from its signer; check that `larkspur-signer` runs, and can open `signer.socket`";
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Bulletin {
-    status: Status,
-    pub(super) signers: Signers,
-    /// Why a device does not do all of its work, although it has caught up.
-    pub(super) absence: Option<String>,
-    pub(super) needs_operator: bool,
-    pub(super) key_operations: BTreeMap<String, u64>,
-    pub(super) key_operation_time: Millis,
-}
+use crate::bulletin::Bulletin;
+use crate::handle::{Handle, Stopped};
 
 impl Bulletin {
     pub(crate) fn of(replica: &Replica, now: Now, node: &Handle) -> Self {
@@ -41,32 +27,14 @@ impl Bulletin {
     }
 }
 
-/// The status of a node and its signer together, which is ready only if both are. The chains and the queue stay the node's, since
-/// its answers rest on them.
-pub(super) fn with_signer(own: Status, bulletin: Option<&Bulletin>) -> Status {
-    let Some(Bulletin { status: signer, .. }) = bulletin else {
-        return Status {
-            sync_state: SyncState::CutOff,
-            reason: Some(NO_SIGNER.into()),
-            role: None,
-            peers: 0,
-            ..own
-        };
-    };
-    let behind = if signer.sync_state == SyncState::Ready { &own } else { signer };
-    let own_alarms = own.alarms.iter().filter(|own| signer.alarms.iter().all(|it| it.name != own.name));
-    Status {
-        sync_state: behind.sync_state,
-        reason: behind.reason.clone(),
-        role: signer.role.clone(),
-        alarms: signer.alarms.iter().chain(own_alarms).cloned().collect(),
-        basalt_problem: signer.basalt_problem.clone().or(own.basalt_problem.clone()),
-        delay: signer.delay.clone(),
-        deposit_delay: signer.deposit_delay.clone(),
-        bump: signer.bump.clone(),
-        costly_payouts: signer.costly_payouts.clone(),
-        // The node's own replica is one of the signer's peers.
-        peers: signer.peers.saturating_sub(1),
-        ..own
+impl Handle {
+    /// What the replica with the keys says of itself. `None` if that is a separate signer's, which is silent.
+    pub(crate) async fn bulletin(&self) -> Result<Option<Arc<Bulletin>>, Stopped> {
+        match (&self.gateway, self.clone()) {
+            (Some(gateway), _) => Ok(gateway.bulletin()),
+            (None, node) => {
+                self.call(move |replica, now| Some(Bulletin::of(replica, now, &node).into())).await
+            }
+        }
     }
 }

@@ -26,7 +26,6 @@ mod sponsor;
 mod stream_position;
 mod stream_writer;
 mod subscriber;
-mod threads;
 mod view;
 
 use std::sync::Arc;
@@ -41,7 +40,6 @@ use store::SharedStore;
 use tokio::net::{TcpListener, UnixListener};
 
 use self::app::{App, Port, Shared};
-pub(crate) use self::bulletin::Bulletin;
 pub(crate) use self::cookie::Cookie;
 pub use self::index::Index;
 use self::limits::ClientRateLimits;
@@ -49,7 +47,7 @@ pub(crate) use self::listener::listen;
 use self::monitor::Monitor;
 use self::signatures::Checker;
 use self::sponsor::Sponsor;
-pub(crate) use self::threads::Threads;
+use crate::threads::Threads;
 use crate::{Handle, config};
 use p2p::connection_limiter::ConnectionLimiter;
 

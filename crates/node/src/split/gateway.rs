@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use tracing::{info, warn};
 
 use super::frame::{self, FromNode, FromSigner, Hello};
-use crate::http::Bulletin;
+use crate::bulletin::Bulletin;
 use crate::{Error, timeouts};
 
 /// What one replica may have waiting for the other. More is dropped, as on any link.

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::frame::{self, FromNode, FromSigner, Hello};
-use crate::http::Bulletin;
+use crate::bulletin::Bulletin;
 use crate::{Handle, timeouts};
 
 /// Several times as many as a node admits.

@@ -12,7 +12,7 @@
 //! replica answers clients, and has the signer as its only peer.
 
 mod frame;
-mod gateway;
+pub(crate) mod gateway;
 mod link;
 
 use std::fs::{self, Permissions};
@@ -26,7 +26,7 @@ use api::SocketPath;
 pub(crate) use self::gateway::Gateway;
 pub(crate) use self::link::Link;
 use crate::Error;
-use crate::http::Threads;
+use crate::threads::Threads;
 
 /// Fails if a user other than root and this one owns `file` or its directory, or could change or replace it.
 pub fn check_trusted(file: &Path) -> Result<(), Error> {

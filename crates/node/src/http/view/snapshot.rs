@@ -10,8 +10,8 @@ use replica::{Scope, Unready};
 
 use super::queue::Queue;
 use super::{Snapshot, View};
+use crate::bulletin::with_signer;
 use crate::handle::{Handle, Stopped};
-use crate::http::bulletin::with_signer;
 use crate::http::deposit_feed::Mark;
 use crate::http::error::Result;
 

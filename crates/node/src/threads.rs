@@ -1,4 +1,4 @@
-//! The threads of the public port. The node's own runtime makes the calls to Basalt, which must not wait behind clients.
+//! Threads apart, for the public port and the link to a signer. The node's own runtime makes the calls to Basalt, which must not wait behind clients.
 
 use std::num::NonZero;
 use std::{io, thread};
@@ -20,7 +20,7 @@ impl Threads {
         )))
     }
 
-    pub(super) fn count(&self) -> usize {
+    pub(crate) fn count(&self) -> usize {
         self.0.as_ref().map_or(0, |runtime| runtime.metrics().num_workers())
     }
 

@@ -1,0 +1,50 @@
+//! What only the replica with the keys knows. A separate signer tells its node, which shows it to clients and to monitoring.
+
+use std::collections::BTreeMap;
+
+use api::{Signers, Status, SyncState};
+use primitives::Millis;
+use serde::{Deserialize, Serialize};
+
+const NO_SIGNER: &str = "this node does not hear from its signer; check that `larkspur-signer` runs, and can open `signer.socket`";
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Bulletin {
+    pub(crate) status: Status,
+    pub(crate) signers: Signers,
+    /// Why a device does not do all of its work, although it has caught up.
+    pub(crate) absence: Option<String>,
+    pub(crate) needs_operator: bool,
+    pub(crate) key_operations: BTreeMap<String, u64>,
+    pub(crate) key_operation_time: Millis,
+}
+
+/// The status of a node and its signer together, which is ready only if both are. The chains and the queue stay the node's, since
+/// its answers rest on them.
+pub(crate) fn with_signer(own: Status, bulletin: Option<&Bulletin>) -> Status {
+    let Some(Bulletin { status: signer, .. }) = bulletin else {
+        return Status {
+            sync_state: SyncState::CutOff,
+            reason: Some(NO_SIGNER.into()),
+            role: None,
+            peers: 0,
+            ..own
+        };
+    };
+    let behind = if signer.sync_state == SyncState::Ready { &own } else { signer };
+    let own_alarms = own.alarms.iter().filter(|own| signer.alarms.iter().all(|it| it.name != own.name));
+    Status {
+        sync_state: behind.sync_state,
+        reason: behind.reason.clone(),
+        role: signer.role.clone(),
+        alarms: signer.alarms.iter().chain(own_alarms).cloned().collect(),
+        basalt_problem: signer.basalt_problem.clone().or(own.basalt_problem.clone()),
+        delay: signer.delay.clone(),
+        deposit_delay: signer.deposit_delay.clone(),
+        bump: signer.bump.clone(),
+        costly_payouts: signer.costly_payouts.clone(),
+        // The node's own replica is one of the signer's peers.
+        peers: signer.peers.saturating_sub(1),
+        ..own
+    }
+}

@@ -1,0 +1,30 @@
+//! What only a test can do.
+
+use super::Replica;
+
+impl Replica {
+    /// Makes the node hostile until it is restarted.
+    pub fn compromise(&mut self) {
+        self.attacks.compromise(&self.cx.keys);
+    }
+
+    /// Makes the node hold its blocks back until it is restarted. In all else it stays honest.
+    pub fn withhold(&mut self) {
+        self.attacks.selfish_miner.get_or_insert_default();
+    }
+
+    /// What has come of its attacks on the vault, if the node is compromised.
+    pub fn attack_scores(&self) -> Option<&crate::hostile::Scores> {
+        self.attacks.scores()
+    }
+
+    /// The last seal of a private fork that it has sent to the honest nodes, if the node is compromised.
+    pub fn seal_of_private_fork(&self) -> Option<&chain::Seal> {
+        self.attacks.seal_of_private_fork()
+    }
+
+    /// Makes this a build that knows the version of the rules which exists only in tests.
+    pub fn know_test_rules(&mut self) {
+        self.cx.chain.know_test_rules();
+    }
+}

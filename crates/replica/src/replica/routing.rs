@@ -1,0 +1,174 @@
+//! Which part handles each event and each message.
+
+use primitives::Now;
+
+use super::{Replica, word};
+use crate::peers::{Peer, Usage};
+use crate::relay::{OfferRelay, Route, UndoneRelay, lingering};
+use crate::signing::Cosigning;
+use crate::sync::{self, LocalStatus};
+use crate::wire::{Direct, Gossip, Status, is_unknown};
+use crate::{Action, Event, Misbehaviour, PeerId, Verdict};
+
+impl Replica {
+    /// Takes in one event. What comes of it is returned by the next [`flush`](Self::flush).
+    pub fn handle(&mut self, event: Event, now: Now) {
+        self.advance_clock(now);
+        #[cfg(feature = "hostile")]
+        self.attacks.observe(&self.cx, &event, now);
+        match event {
+            Event::Connected(peer) => {
+                self.remove_peer(peer, now);
+                self.cx.peers.insert(peer, Peer::default());
+                self.presence.prove_keys(&mut self.cx, peer);
+            }
+            Event::Neighbour(peer) => _ = self.cx.peers.entry(peer).and_modify(|it| it.is_neighbour = true),
+            Event::Listed(peer) => _ = self.cx.peers.entry(peer).and_modify(|it| it.is_listed = true),
+            Event::Disconnected(peer) => self.remove_peer(peer, now),
+            Event::Gossip { from, id, bytes } => {
+                let outcome = self.handle_gossip(from, &bytes, now);
+                self.cx.outbox.push(Action::Verdict(id, outcome.unwrap_or(Verdict::Reject)));
+                self.ban_if(outcome.err(), from, now);
+            }
+            Event::Direct { from, bytes } => {
+                let outcome = self.handle_direct(from, &bytes, now);
+                self.ban_if(outcome.err(), from, now);
+            }
+            Event::Basalt(reply) => {
+                let is_block = matches!(reply, cosign::basalt::Reply::Block(_));
+                self.tell_custody(cosign::Event::Basalt(reply), now);
+                if is_block {
+                    self.cx.update_best_chain(
+                        &self.relay.polkas.preferred,
+                        self.relay.settlements.block(),
+                        now,
+                    );
+                }
+            }
+            Event::BasaltHeight(check, height) => self.tip_checks.handle(check, height),
+            Event::Done(done) => self.tell_custody(cosign::Event::Done(done), now),
+        }
+    }
+
+    fn handle_gossip(&mut self, from: PeerId, bytes: &[u8], now: Now) -> Result<Verdict, Misbehaviour> {
+        if !self.should_read(from, bytes, now)? || is_unknown::<Gossip>(bytes) {
+            return Ok(Verdict::Ignore);
+        }
+        let message = Gossip::decode(bytes)?;
+        if matches!(message, Gossip::Block(_)) {
+            self.hold_needed_blocks();
+        }
+        if matches!(message, Gossip::Polka { .. }) {
+            self.tick_soon(now);
+        }
+        let Self { cx, presence, tracker, relay, sealing, .. } = self;
+        match message {
+            Gossip::Block(block) => relay.blocks.handle(cx, presence, Route::Gossip(from), block, now),
+            Gossip::Seal(seal) => relay.seals.handle(cx, presence, tracker, Route::Gossip(from), seal, now),
+            Gossip::Polka { lock, .. } => {
+                let verdict = relay.polkas.handle(cx, from, &lock, now)?;
+                // A device that is locked in an earlier round must learn of it, or it would refuse every payout for that block.
+                sealing.handle(cx, presence, from, seal::Message::Lock(lock), now).map(|()| verdict)
+            }
+            Gossip::Requests { requests, .. } => relay.requests.handle_gossip(cx, from, requests, now),
+            Gossip::Deposits { announcements, .. } => {
+                self.tell_custody(cosign::Event::Announced(cosign::Sender(from.0), announcements), now);
+                Ok(Verdict::Ignore)
+            }
+        }
+    }
+
+    fn handle_direct(&mut self, from: PeerId, bytes: &[u8], now: Now) -> Result<(), Misbehaviour> {
+        if !self.should_read(from, bytes, now)? || is_unknown::<Direct>(bytes) {
+            return Ok(());
+        }
+        let message = Direct::decode(bytes)?;
+        if matches!(message, Direct::Block(_) | Direct::Batch(_)) {
+            self.hold_needed_blocks();
+        }
+        if matches!(message, Direct::Settlement(_)) {
+            self.tick_soon(now);
+        }
+        let Self { cx, presence, tracker, downloader, roll_calls, relay, sealing, rejoining, .. } = self;
+        cx.peers.entry(from).and_modify(|peer| peer.last_received = now.steady);
+        let route = Route::Direct(from);
+        match message {
+            Direct::Status(status) => self.handle_status(from, status, now)?,
+            Direct::Presence(proofs) => presence.handle_proofs(cx, from, &proofs, now)?,
+            Direct::GetBlocks(request) => sync::serve(cx, from, &request, now),
+            Direct::Batch(batch) => downloader.handle_batch(cx, tracker, from, batch, now)?,
+            Direct::Block(block) => _ = relay.blocks.handle(cx, presence, route, block, now)?,
+            Direct::Seal(seal) => _ = relay.seals.handle(cx, presence, tracker, route, seal, now)?,
+            Direct::Requests(requests) => relay.requests.handle_rebroadcast(cx, from, requests, now)?,
+            Direct::Inventory(message) => lingering::handle(cx, from, message, now),
+            Direct::Sealing(message) => {
+                self.equivocations.note(cx, from, &message, now);
+                sealing.handle(cx, presence, from, message, now)?;
+            }
+            Direct::Cosign { from: key, message } => {
+                Cosigning { tracker, presence, lock: sealing.lock() }
+                    .handle_message(cx, from, key, message, now);
+            }
+            Direct::Adversary(_) => {}
+            Direct::Settlement(settlement) => {
+                relay.settlements.handle(cx, &relay.polkas.preferred, from, settlement, now)
+            }
+            Direct::Offer(offer) => OfferRelay::handle(cx, from, offer, now),
+            Direct::Undone(message) => UndoneRelay::handle(cx, from, message, now),
+            Direct::RollCall(message) => {
+                roll_calls.handle(cx, &|cx, challenge| word(cx, sealing, challenge), from, message, now)
+            }
+            Direct::Recall(message) => rejoining.handle(cx, sealing, from, message, now),
+        }
+        Ok(())
+    }
+
+    fn handle_status(&mut self, from: PeerId, status: Status, now: Now) -> Result<(), Misbehaviour> {
+        if !sync::record_status(&mut self.cx, from, status, now)? {
+            return Ok(());
+        }
+        let seat = self.cx.peers.get(&from).and_then(|peer| peer.device);
+        if let Some(&device) = seat.and_then(|it| self.cx.chain.federation().devices().get(usize::from(it))) {
+            let own_run = self.cx.keys.owns(&device).then_some(self.cx.run);
+            own_run
+                .into_iter()
+                .chain([status.timestamp.run])
+                .for_each(|run| self.key_copies.note(device, run, now.steady));
+        }
+        if !status.knows_keys {
+            self.presence.prove_keys(&mut self.cx, from);
+        }
+        if status.wants_reply {
+            let has_lease = self.has_lease(now);
+            let local = LocalStatus { tracker: &self.tracker, presence: &self.presence, has_lease };
+            local.send(&mut self.cx, from, false, now);
+        }
+        Ok(())
+    }
+
+    /// Nothing is decoded for a peer that is over its rate limit, or whose connection has closed.
+    fn should_read(&mut self, from: PeerId, bytes: &[u8], now: Now) -> Result<bool, Misbehaviour> {
+        match self.cx.peers.get_mut(&from).map(|peer| peer.rate_limit.charge_message(bytes.len(), now.steady))
+        {
+            Some(Usage::WithinLimit) => Ok(true),
+            Some(Usage::OverLimit) | None => Ok(false),
+            Some(Usage::Flooding) => Err(Misbehaviour::Flooding),
+        }
+    }
+
+    fn ban_if(&mut self, misbehaviour: Option<Misbehaviour>, peer: PeerId, now: Now) {
+        // A node that lacks the rules in force cannot tell what is malformed.
+        if let Some(misbehaviour) =
+            misbehaviour.filter(|&it| it == Misbehaviour::Flooding || self.cx.chain.unknown_rules().is_none())
+        {
+            self.remove_peer(peer, now);
+            self.cx.outbox.push(Action::Ban(peer, misbehaviour));
+        }
+    }
+
+    fn remove_peer(&mut self, peer: PeerId, now: Now) {
+        self.cx.peers.remove(&peer);
+        self.cx.custody.forget_offer(cosign::Sender(peer.0));
+        self.downloader.remove_peer(peer, now.steady);
+    }
+}

@@ -1,0 +1,38 @@
+//! How a replica follows the clocks, and what it forgets after a pause.
+
+use chain::Peg;
+use primitives::{Millis, Now};
+
+use super::Replica;
+use crate::context::Context;
+use crate::peers::Peer;
+use crate::timeouts::PAUSE_THRESHOLD;
+
+impl Replica {
+    pub(super) fn advance_clock(&mut self, now: Now) {
+        let Context { chain, custody, genesis, .. } = &mut self.cx;
+        let sealed = chain.header(chain.sealed()).map_or(Millis::ZERO, |it| genesis.start_of(it.slot));
+        self.clock.advance(now, sealed, genesis.start_of(chain.tip_header().slot));
+        if let Some(buried) = custody.peg().buried() {
+            self.clock.follow_basalt(genesis, buried);
+        }
+        chain.doubt_clock(now.wall.since(self.clock.believed(now).wall));
+        if self.was_paused(now) {
+            self.resume(now);
+        }
+        self.cx.keys.signer.set_wall_time(now.wall);
+        self.stepped_at = now;
+    }
+
+    pub(super) fn was_paused(&self, now: Now) -> bool {
+        now.steady.since(self.stepped_at.steady) > PAUSE_THRESHOLD
+    }
+
+    /// After a start or a pause, nothing that the node believed about the present still holds.
+    pub(super) fn resume(&mut self, now: Now) {
+        self.tracker.reset(&self.cx, now);
+        self.roll_calls.reset();
+        self.cx.peers.values_mut().for_each(Peer::reset_after_pause);
+        self.miner.skip_to(self.clock.for_mining(now).wall);
+    }
+}
