@@ -26,6 +26,9 @@ The books read Basalt alone, so the first payout under a new limit posts it in i
 - **It holds for the posting payout itself.** The design had it hold from the next Basalt block. But the limit is raised when the old one is used up or too small for the market, and then the posting payout could not be afforded.
 - **A new limit starts full.** If the buckets kept their levels, a cut from 5 BTC to 0.02 BTC with full buckets would stop payments for 250 days. The price is one more limit at once for each amendment, which both layers have approved a week before.
 
+The judges in Python take a payout's limit from Larkspur's blocks and never from what it posts, so a forged or repeated posting refills nothing. Our first draft put that rule in their shared reader, where one mistake would have
+blinded both, so each now has its own. The formats page does not say that a change of one odd satoshi leaves both buckets as they are and is not posted. The judges took that from the oracle.
+
 ## A node that lacks the rules
 
 It refuses any block after the last one of the old rules, so it neither follows nor mines a branch of its own. It halts, and every answer names the version and the height. From then on it bans nobody for what it cannot decode.
@@ -39,4 +42,4 @@ The simulation upgrades a network of seven devices one node at a time, to rules 
 - Approvals do not wait for older sets that only forward deposits. If such a set's members stay behind, its depositors must reclaim.
 - An old build that starts far behind may be unable to decode a batch that holds blocks from both sides of the change. It then never answers, but says only that it is catching up.
 - The test rules change which blocks are valid, and no format, since one binary plays both builds.
-- The oracle and the audit follow amendments. The judges in Python read the new formats, but hold a run to the limits of genesis, and no scenario amends.
+- No scenario or act amends, so the two judges in Python have followed amendments only in made-up records.

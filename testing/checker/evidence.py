@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import basalt
 import formats
+from amendments import Amendments, KeptLimit, amendments_in
 from devices import with_devices
 from fees import fees_by_block
 from reader.basalt import Block, Outpoint, Output, Transaction
@@ -145,6 +146,21 @@ class Evidence:
     def signer_sets(self):
         """By the script of the address that each must have."""
         return {each.script: each for each in with_devices(self.genesis, self.larkspur, formats.elect(self.genesis, self.larkspur))}
+
+    @cached_property
+    def amendments(self) -> Amendments:
+        return amendments_in(self.genesis, self.larkspur)
+
+    @cached_property
+    def kept_limits(self) -> dict[str, KeptLimit]:
+        """The daily fee limit of each mined payout that has a commitment, by txid."""
+        commitments = {payout.tx.txid: commitment for payout in self.mined_payouts if (commitment := Commitment.of(payout.tx))}
+        return dict(zip(commitments, self.amendments.kept_limits(commitments.values())))
+
+    def fee_cap(self, payout: Transaction) -> int:
+        """In sat/kvB, the one in force at the block on which a payout relies."""
+        commitment = Commitment.of(payout)
+        return self.amendments.params_at(commitment.height if commitment else 0)["fee_cap"]
 
     @cached_property
     def first_deadline(self):

@@ -271,6 +271,12 @@ def the_baton_is_short(record):
     add_to(record.vault.payouts[-1], 0, -(10**11))
 
 
+@caught_by("posted_limits")
+def a_payout_posts_a_limit_that_nobody_approved(record):
+    last = record.vault.payouts[-1]
+    last.outs[1] = (0, commitment_of(last)._replace(daily_fee_limit=10**12).script().hex())
+
+
 @caught_by("credits_exact", "balances")
 def a_deposit_is_credited_twice(record):
     credit = next(credit for credit in record.ledger.credits if credit.amount)

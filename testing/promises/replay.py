@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from types import SimpleNamespace
 
+from amendments import DailyLimits
 from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, needed, weight_of
 from encoding import key_of, unhex
 from reader.op_returns import read_memo
@@ -81,7 +82,7 @@ def heaviest(weights):
 
 
 class Elections:
-    """The signer set of each epoch that has one, and the epochs whose elections were void."""
+    """The signer set of each epoch that has one, the epochs whose elections were void, and the limits that the voters approved."""
 
     def __init__(self, genesis, params, blocks):
         self.params, self.blocks = params, blocks
@@ -92,9 +93,11 @@ class Elections:
         self.rates = {0: 864 * params.winners_percent // params.block_seconds}
         # A change of device that waits for its election, with the slot in which it became complete.
         self.complete = None
+        self.limits = DailyLimits(params)
         self.seat(first, slot=0)
         for block in blocks:
             self.count_requests(block)
+            self.limits.apply(block, self.voters)
             if block.height % params.epoch_blocks == 0:
                 self.close(block)
                 self.closers.append(block)

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from .amendments import Amendment
 from .encoding import Reader, borsh_bytes, digest, le, prefixed
 from .watches import Watch
 
@@ -65,6 +66,7 @@ class Request:
     script: str | None = None
     keep: int | None = None
     change: DeviceChange | None = None
+    amendment: Amendment | None = None
     watch: Watch | None = None
     watch_fee: int = 0
 
@@ -103,8 +105,7 @@ class Request:
                 reader.take(68)  # The proof and the voters' epoch.
             case "amend":
                 self.kind = "approve"  # As nodes report it.
-                reader.take(14)  # Its number, last height and quorums.
-                reader.take(4 if reader.number(1) else 24)  # The version of the rules, or the fee settings.
+                self.amendment = Amendment.read(reader)
                 reader.take(4)  # The voters' epoch.
             case "stamp":
                 reader.take(8)

@@ -141,5 +141,5 @@ def judge_destination(run, tx, signers):
     if tx.txid not in run.payouts:
         return
     # The cap is in sat/kvB.
-    if 1000 * run.miners_fee(tx) > run.genesis["params"]["fee_cap"] * (priced_vbytes(tx, signers) + allowance(run, tx)):
+    if 1000 * run.miners_fee(tx) > run.fee_cap(tx) * (priced_vbytes(tx, signers) + allowance(run, tx)):
         yield "above the fee cap", f"{tx.txid} pays {run.miners_fee(tx)} sat for {tx.vbytes} vB"

@@ -1,0 +1,45 @@
+"""Works out the daily fee limit at each height from the approvals in the blocks, by the rules of docs/formats.md."""
+
+from types import SimpleNamespace
+
+from basalt_format import THRESHOLD, needed, weight_of
+from reader.amendments import Amendment, Fees
+from reader.blocks import Block
+
+
+class DailyLimits:
+    def __init__(self, params: SimpleNamespace) -> None:
+        self.params, self.amendments, self.voters_epoch = params, 0, 0
+        self.since = {0: params.daily_fee_limit}
+        self.approvals: dict[str, Amendment] = {}
+        # An amendment that waits to come into force, with the block in which it became complete.
+        self.complete: tuple[Amendment, Block] | None = None
+
+    def at(self, height: int) -> int:
+        return self.since[max(each for each in self.since if each <= height)]
+
+    def apply(self, block: Block, voters: SimpleNamespace) -> None:
+        if voters.epoch != self.voters_epoch:
+            self.voters_epoch, self.approvals = voters.epoch, {}
+        if self.complete:
+            self.bring_into_force(*self.complete, block)
+            return
+        self.approvals |= {request.account: request.amendment for request in block.requests if request.amendment}
+        for amendment in set(self.approvals.values()):
+            if amendment.number == self.amendments + 1 and block.height <= amendment.last_height and self.is_approved(amendment, voters):
+                self.complete = amendment, block
+
+    def is_approved(self, amendment: Amendment, voters: SimpleNamespace) -> bool:
+        devices = sum(self.approvals.get(key) == amendment for key in voters.devices)
+        weight = weight_of(member for member in voters.members if self.approvals.get(member[0]) == amendment)
+        share = (weight_of(voters.members) * amendment.weight_percent + 99) // 100
+        return devices >= max(THRESHOLD, amendment.devices) and weight >= max(needed(voters)[1], share)
+
+    def bring_into_force(self, amendment: Amendment, completed_in: Block, block: Block) -> None:
+        if block.height - completed_in.height < self.params.epoch_blocks:
+            return
+        if isinstance(amendment.change, Fees):
+            if block.slot - completed_in.slot < self.params.device_change_delay_seconds:
+                return
+            self.since[block.height] = amendment.change.daily_fee_limit
+        self.amendments, self.complete = self.amendments + 1, None
