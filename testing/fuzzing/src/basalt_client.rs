@@ -113,7 +113,11 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
             let mut custody = Custody::open(chain.genesis().clone(), MemoryStore::shared(), vec![device(0)]);
             basalt.show(&mut custody, chain);
             tell(&mut custody, chain, None, Event::Basalt(reply));
-            _ = (custody.pending(), custody.addresses(), custody.delay(chain, primitives::Now::default()));
+            _ = (
+                custody.payouts().pending(),
+                custody.addresses().statuses(),
+                custody.payouts().delay(chain, primitives::Now::default()),
+            );
         });
     }
     Outcome::taken_if(taken)

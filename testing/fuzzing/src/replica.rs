@@ -123,7 +123,7 @@ impl Story {
         _ = blocks.next().map(|block| ahead.replica.submit_block(block, start));
         _ = ahead.replica.flush(start);
         hosts[usize::from(HOSTS - 1)] = ahead.connected(HOSTS - 1);
-        story.converse(&mut hosts, |_| false, |_, host| host.custody().pending().is_some());
+        story.converse(&mut hosts, |_| false, |_, host| host.custody().payouts().pending().is_some());
         let Host { replica, now, .. } = &mut hosts[1];
         _ = blocks.next().map(|block| replica.submit_block(block, *now));
         _ = replica.submit(story.network.withdrawal(0, 1, Sats(70_000)));
@@ -190,7 +190,7 @@ impl Story {
         };
         let mut replica = Replica::open(config, self.disk.after_crash(), Default::default(), self.start)
             .expect("the disk is sound");
-        replica.allow_founding();
+        replica.operator().allow_founding();
         let mut host = Host { replica, basalt: self.basalt.clone(), now: self.start, jobs: 0 };
         host.flush();
         host

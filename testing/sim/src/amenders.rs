@@ -11,7 +11,9 @@ const SETTINGS: [(u64, u64, u64); 3] =
 
 /// The operator of `host` approves the amendment that is next on its chain.
 pub(crate) fn attend(cluster: &mut Cluster, host: HostId) {
-    let Some(replica) = cluster.replica(host).filter(|it| it.approved_amendment().is_none()) else { return };
+    let Some(replica) = cluster.replica(host).filter(|it| it.signers().approved_amendment().is_none()) else {
+        return;
+    };
     let number = replica.chain().next_amendment();
     let (cap, limit, target) = SETTINGS[number as usize % SETTINGS.len()];
     let fees = FeeSettings {
@@ -27,5 +29,5 @@ pub(crate) fn attend(cluster: &mut Cluster, host: HostId) {
         weight_percent: 50,
         change: Amended::Fees(fees),
     };
-    cluster.call(host, |replica, _| replica.approve_amendment(Some(amendment)));
+    cluster.call(host, |replica, _| replica.operator().approve_amendment(Some(amendment)));
 }

@@ -78,7 +78,7 @@ impl Depositors {
     pub fn pay(&mut self, cluster: &mut Cluster, host: HostId, lag: usize, amount: Sats, max_fee: Sats) {
         let number = FIRST_ACCOUNT + self.payments.len();
         let vault = cluster.replica(host).and_then(|replica| {
-            Vec::from_iter(replica.custody().forwarding(replica.chain()))
+            Vec::from_iter(replica.custody().deposits().forwarding(replica.chain()))
                 .into_iter()
                 .rev()
                 .take(lag + 1)

@@ -3,7 +3,7 @@
 use chain::BURIED_DEPTH;
 use cosign::Awaits;
 use primitives::{Millis, Sats};
-use replica::{Absence, Replica, Wait};
+use replica::{Absence, Wait};
 use vault::Federation;
 
 use crate::{Cluster, HostId, Users};
@@ -19,9 +19,9 @@ const GIVEN_UP_AFTER: Millis = Millis(60_000);
 /// The override would hide a recovery that hangs, so it is used only where the rules leave the device no other way.
 pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId, refusers: &[HostId]) {
     let Some(replica) = cluster.replica(host) else { return };
-    let Some(absence) = replica.absence().filter(|it| it.needs_operator) else { return };
+    let Some(absence) = replica.signers().absence().filter(|it| it.needs_operator) else { return };
     if absence.is_cold && absence.has_record && !cluster.is_restored(host) {
-        cluster.call(host, |replica, _| replica.confirm_disk());
+        cluster.call(host, |replica, _| replica.operator().confirm_disk());
         return;
     }
     // A restored disk asks for its operator at once, who gives the payout its time.
@@ -30,7 +30,7 @@ pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId, refusers: 
     if !is_early && has_no_other_way(cluster, replica.chain().federation(), &absence, refusers) {
         let newest = cluster.newest_seal;
         tracing::info!(at = cluster.now().0, host = host.0, ?absence, "override");
-        cluster.call(host, |replica, _| replica.vouch_for_seal(newest));
+        cluster.call(host, |replica, _| replica.operator().vouch_for_seal(newest));
     }
 }
 
@@ -62,8 +62,9 @@ fn has_no_other_way(
         }
         // Only a witness that knows its own frontier can show another device one.
         Wait::Rounds if !absence.is_cold => {
-            let unsure =
-                running().filter_map(Replica::absence).filter(|it| !it.is_cold && it.wait == Wait::Rounds);
+            let unsure = running()
+                .filter_map(|it| it.signers().absence())
+                .filter(|it| !it.is_cold && it.wait == Wait::Rounds);
             honest.len() - unsure.count() < meets_every_seal
         }
         _ => false,
@@ -91,7 +92,7 @@ impl Operators {
         let (awaits, deficit) = match custody.recovery() {
             Some(recovery) => (recovery.awaits, recovery.deficit),
             // A loss that the reserve can bear may still leave it at its floor, where sweeps stop and an alarm asks for a top-up.
-            None if custody.loss(chain) > Sats::ZERO && custody.is_at_floor(chain) => {
+            None if custody.reserve().loss(chain) > Sats::ZERO && custody.reserve().is_at_floor(chain) => {
                 (Awaits::TopUp, Sats::ZERO)
             }
             None => return,
@@ -100,14 +101,17 @@ impl Operators {
         let may_top_up = !self.has_topped_up
             && height >= self.undone.1 + BURIED_DEPTH
             && custody.basalt_block() == Some(cluster.ledger().tip());
-        match (awaits, custody.home()) {
+        match (awaits, custody.addresses().home()) {
             (Awaits::TopUp, Some(home)) if may_top_up => {
                 let (home, amount) = (home.clone(), deficit + NEW_RESERVE);
                 users.top_up(cluster, &home, amount);
                 self.has_topped_up = true;
             }
             (Awaits::Operator, _) => {
-                cluster.call(host, |replica, _| replica.accept_loss(replica.custody().loss(replica.chain())));
+                cluster.call(host, |replica, _| {
+                    let loss = replica.custody().reserve().loss(replica.chain());
+                    replica.operator().accept_loss(loss)
+                });
             }
             _ => {}
         }

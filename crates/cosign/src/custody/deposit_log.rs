@@ -1,16 +1,43 @@
-//! This node's part in getting watches and sightings into blocks, and in reading them back. It takes none of them on trust.
+//! How deposits become known: from clients, from peers, and from the watches and sightings in blocks. None is taken on trust.
 
-use bitcoin::Txid;
-use chain::{Chain, Extension, Peg, Watch};
+use bitcoin::{BlockHash, Transaction};
+use chain::{Chain, Extension, Peg};
+use ledger::books::coins::Address;
 use ledger::priority::Priority;
 use ledger::sender::Sender;
-use primitives::Key;
+use vault::{AddressTerms, Vault};
 
 use super::Custody;
+use crate::deposits::announcement::Announcement;
+use crate::deposits::records::Payment;
 use crate::protocol::context::{Action, Context};
 use crate::protocol::job::{Job, Task};
+use crate::status::deposits::forwards;
 
 impl Custody {
+    /// Looks for payments to a deposit address of `vault` from the next Basalt block on. Returns false if this node watches too many.
+    pub fn watch(&mut self, chain: &Chain, vault: &Vault, terms: AddressTerms) -> bool {
+        let Some(books) = self.follower.books() else { return false };
+        let address = Address(vault.deposit_addresses().output_key(terms));
+        self.tracker.watchlist.add(address, vault.epoch(), terms, |epoch| forwards(chain, books, epoch))
+    }
+
+    /// Takes on a payment that was mined before its address was [watched](Self::watch). The caller has seen it unspent with this many
+    /// `confirmations` while Basalt's tip was `tip`. Returns false if that is not this node's tip, and the caller should look again.
+    pub fn track(&mut self, announcement: Announcement, confirmations: u32, tip: BlockHash) -> bool {
+        let Some(books) = self.follower.books().filter(|books| books.block() == tip) else { return false };
+        let Some(mined) = self.tracker.records.source_at_depth(books, confirmations) else { return false };
+        let payment = Payment { announcement, mined, spent: None };
+        self.tracker.track(books, payment);
+        self.pool.add_own([announcement]);
+        true
+    }
+
+    /// Takes a transaction from a peer, if it is [wanted](super::Deposits::wanted_transactions).
+    pub fn add_undone_transaction(&mut self, tx: &Transaction) {
+        self.tracker.undone.handle_transaction(tx, &self.tracker.records);
+    }
+
     /// The free watches and the true sightings that this node would have the next block record.
     pub fn offer(&mut self, chain: &Chain) -> Extension {
         let basalt = self.follower.books().zip(self.follower.buried());
@@ -33,32 +60,7 @@ impl Custody {
         self.log.judge.hearsay.forget(from);
     }
 
-    /// Whether sealed watches name all the addresses of `watch`, and this node has derived them. They then outlast every disk.
-    pub fn is_covered(&self, watch: &Watch) -> bool {
-        self.tracker.watchlist.sealed.covers(watch)
-    }
-
-    /// How many of this node's watches and sightings no sealed block holds yet. They may be lost with its disk.
-    pub fn unsealed(&self) -> usize {
-        self.tracker.unsealed() as usize
-    }
-
-    /// Whether it has judged every sealed sighting that names `account`. Until then it may lack a payment that others call binding.
-    pub fn has_judged_account(&self, chain: &Chain, account: Key) -> bool {
-        self.log.has_judged(account.0, chain, &self.tracker)
-    }
-
-    /// The same for the outputs of a transaction.
-    pub fn has_judged_transaction(&self, chain: &Chain, txid: Txid) -> bool {
-        self.log.has_judged(*txid.as_ref(), chain, &self.tracker)
-    }
-
-    /// Whether it has judged all sealed sightings, derived all sealed watches, and looked for their payments in the last week's blocks.
-    pub fn has_read_deposit_log(&self, chain: &Chain) -> bool {
-        self.log.is_done(chain, &self.tracker)
-    }
-
-    /// Does a bounded part of that work.
+    /// Does a bounded part of [reading the log](super::Deposits::has_read_log).
     pub(super) fn read_deposit_log(&mut self, cx: &mut Context) {
         let Self { log, tracker, vaults, follower, .. } = self;
         log.feed.follow(cx.chain, &tracker.records);

@@ -55,7 +55,7 @@ impl Custody {
     }
 
     fn spend_of(&self, settlement: &Settlement) -> Option<Spend> {
-        let (books, home) = (self.follower.books()?, self.home()?);
+        let (books, home) = (self.follower.books()?, self.addresses().home()?);
         let vault = self.vaults.at(settlement.from).filter(|vault| vault.epoch() >= home.epoch())?;
         (books.height() >= vault.signers().deadline()).then(|| {
             let coins = Vec::from_iter(settlement.inputs.iter().map(|it| (it.outpoint, it.amount)));

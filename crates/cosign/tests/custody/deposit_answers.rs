@@ -18,7 +18,7 @@ use crate::forwarding::{LIMIT, mine, pay, reclaim, shop, state};
 use crate::recycling::finish;
 
 pub(crate) fn statuses(bench: &Bench, deposit: &Deposit) -> Vec<DepositStatus> {
-    bench.nodes[&shop()].deposits(&bench.chain, deposit.outpoint.txid)
+    bench.nodes[&shop()].deposits().of_transaction(&bench.chain, deposit.outpoint.txid)
 }
 
 pub(crate) fn wipe_the_shop(bench: &mut Bench) {
@@ -95,7 +95,10 @@ fn saved_payments_keep_their_amounts_after_their_forward_is_undone_and_another_i
         assert!(matches!(status.state, DepositState::Kept { amount, .. } if amount == had), "{status:?}");
         assert_eq!((status.repaid, status.paid), (Sats::ZERO, Some(deposit.amount)));
     }
-    assert_eq!(bench.nodes[&shop()].deposits_of(&bench.chain, account(1).key(), None, 10).0.len(), 2);
+    assert_eq!(
+        bench.nodes[&shop()].deposits().of_account(&bench.chain, account(1).key(), None, 10).0.len(),
+        2
+    );
 }
 
 #[test]
@@ -121,7 +124,7 @@ fn an_undone_forward_is_no_deposit_of_its_own() {
     let DepositState::Kept { output: forward, .. } = state(&bench, &deposit) else {
         panic!("it is not kept")
     };
-    let said = |bench: &Bench| bench.nodes[&shop()].deposits(&bench.chain, forward.txid);
+    let said = |bench: &Bench| bench.nodes[&shop()].deposits().of_transaction(&bench.chain, forward.txid);
     assert_eq!(said(&bench), []);
 
     for keeps_stale_blocks in [true, false] {
@@ -145,8 +148,11 @@ fn a_node_with_an_empty_disk_knows_a_saved_payment_whose_forward_a_deep_reorg_ha
 
     assert!(!statuses(&bench, &saved[0].0).is_empty(), "it has forgotten the payment");
     assert_eq!(said(&bench), before);
-    assert_eq!(bench.nodes[&shop()].deposits_of(&bench.chain, account(1).key(), None, 10).0.len(), 2);
-    assert_eq!(bench.nodes[&shop()].undone_deposits(), UndoneDeposits::Known);
+    assert_eq!(
+        bench.nodes[&shop()].deposits().of_account(&bench.chain, account(1).key(), None, 10).0.len(),
+        2
+    );
+    assert_eq!(bench.nodes[&shop()].deposits().undone(), UndoneDeposits::Known);
 }
 
 /// The credit names the block of the sweep, and the deposit lies in an earlier one.
@@ -170,7 +176,7 @@ fn a_node_with_an_empty_disk_lists_an_undone_deposit_that_had_waited_for_a_sweep
 
     wipe_the_shop(&mut bench);
 
-    let (listed, _) = bench.nodes[&shop()].deposits_of(&bench.chain, deposit.account, None, 10);
+    let (listed, _) = bench.nodes[&shop()].deposits().of_account(&bench.chain, deposit.account, None, 10);
     assert_eq!(
         Vec::from_iter(listed.into_iter().map(|it| (it.outpoint, it.state))),
         [(deposit.outpoint, before)]
@@ -180,13 +186,13 @@ fn a_node_with_an_empty_disk_lists_an_undone_deposit_that_had_waited_for_a_sweep
 #[test]
 fn a_node_whose_basalt_server_lacks_an_undone_forward_knows_that_it_cannot_deny_a_deposit() {
     let (mut bench, [(replaced, _), _]) = with_an_undone_forward();
-    assert_eq!(bench.nodes[&shop()].undone_deposits(), UndoneDeposits::Known);
+    assert_eq!(bench.nodes[&shop()].deposits().undone(), UndoneDeposits::Known);
     bench.keeps_stale_blocks = false;
 
     wipe_the_shop(&mut bench);
 
     assert_eq!(statuses(&bench, &replaced), []);
-    assert_eq!(bench.nodes[&shop()].undone_deposits(), UndoneDeposits::Missing);
+    assert_eq!(bench.nodes[&shop()].deposits().undone(), UndoneDeposits::Missing);
 }
 
 #[test]
@@ -203,8 +209,8 @@ fn a_node_with_an_empty_disk_knows_a_payment_that_was_reclaimed() {
     let after = statuses(&bench, &deposit);
     assert!(!after.is_empty(), "it has forgotten the payment");
     assert_eq!((&after[0].state, after[0].account), (&before, Some(deposit.account)));
-    assert_eq!(bench.nodes[&shop()].deposits_of(&bench.chain, deposit.account, None, 10).0, after);
-    assert!(bench.nodes[&shop()].has_read_reclaims());
+    assert_eq!(bench.nodes[&shop()].deposits().of_account(&bench.chain, deposit.account, None, 10).0, after);
+    assert!(bench.nodes[&shop()].deposits().has_read_reclaims());
 
     bench.ledger.reorg(BURIED_DEPTH).unwrap();
     (0..=BURIED_DEPTH).for_each(|_| _ = bench.ledger.mine_privately([]));
@@ -224,8 +230,8 @@ fn a_reclaim_from_another_networks_address_is_no_deposit() {
     bench.mine(BURIED_DEPTH);
     bench.run(Millis(10_000));
 
-    assert!(bench.nodes[&shop()].has_read_reclaims());
-    assert_eq!(bench.nodes[&shop()].deposits(&bench.chain, outpoint.txid), []);
+    assert!(bench.nodes[&shop()].deposits().has_read_reclaims());
+    assert_eq!(bench.nodes[&shop()].deposits().of_transaction(&bench.chain, outpoint.txid), []);
 }
 
 /// Basalt does not name the payment's account.
@@ -239,7 +245,7 @@ fn a_node_with_an_empty_disk_knows_a_payment_that_was_stolen() {
     wipe_the_shop(&mut bench);
     assert!(!statuses(&bench, &deposit).is_empty(), "it has forgotten the payment");
     assert_eq!(statuses(&bench, &deposit), before);
-    assert_eq!(bench.nodes[&shop()].deposits_of(&bench.chain, deposit.account, None, 10).0, before);
+    assert_eq!(bench.nodes[&shop()].deposits().of_account(&bench.chain, deposit.account, None, 10).0, before);
 }
 
 /// An open stream reads only what has changed since the last buried block.
@@ -252,7 +258,8 @@ fn a_theft_that_a_node_hears_of_late_is_among_its_newest_changes() {
     wipe_the_shop(&mut bench);
     let since = BasaltHeight(bench.ledger.height());
 
-    let (changed, _) = bench.nodes[&shop()].deposits_changed(&bench.chain, deposit.account, since, None, 10);
+    let (changed, _) =
+        bench.nodes[&shop()].deposits().changed(&bench.chain, deposit.account, since, None, 10);
     assert!(matches!(changed[..], [DepositStatus { state: DepositState::Stolen { .. }, .. }]), "{changed:?}");
 }
 
@@ -285,7 +292,7 @@ fn a_node_checks_a_payment_to_a_set_whose_vault_it_has_not_derived() {
     seal_offers(&mut bench, shop());
     outlast_forwarding(&mut bench);
     wipe_the_shop(&mut bench);
-    assert!(bench.nodes[&shop()].forwarding(&bench.chain).all(|vault| vault.epoch() > Epoch(1)));
+    assert!(bench.nodes[&shop()].deposits().forwarding(&bench.chain).all(|vault| vault.epoch() > Epoch(1)));
 
     assert!(matches!(state(&bench, &deposit), DepositState::NotForwarded { .. }));
     assert_eq!(statuses(&bench, &deposit)[0].announcement.unwrap().epoch, Epoch(1));
@@ -322,19 +329,19 @@ fn a_node_whose_basalt_server_lacks_an_undone_forward_gets_it_from_a_peer() {
     let (before, owner) = (said(&bench), account(1).key());
     bench.keeps_stale_blocks = false;
     wipe_the_shop(&mut bench);
-    let [txid] = Vec::from_iter(bench.nodes[&shop()].wanted_transactions())[..] else { panic!() };
-    let forward = bench.nodes[&peer()].undone_transaction(txid).unwrap();
+    let [txid] = Vec::from_iter(bench.nodes[&shop()].deposits().wanted_transactions())[..] else { panic!() };
+    let forward = bench.nodes[&peer()].deposits().undone_transaction(txid).unwrap();
     let mut forgery = forward.clone();
     forgery.input.swap(1, 2);
 
     let node = bench.nodes.get_mut(&shop()).unwrap();
     node.add_undone_transaction(&forgery);
-    assert!(node.lacks_a_deposit_of(owner) && !node.lacks_a_deposit_of(account(2).key()));
+    assert!(node.deposits().lacks_one_of(owner) && !node.deposits().lacks_one_of(account(2).key()));
     node.add_undone_transaction(&forward);
 
-    assert!(!node.lacks_a_deposit_of(owner));
+    assert!(!node.deposits().lacks_one_of(owner));
     assert_eq!(
-        (node.undone_deposits(), node.undone_transaction(txid)),
+        (node.deposits().undone(), node.deposits().undone_transaction(txid)),
         (UndoneDeposits::Known, Some(forward))
     );
     assert_eq!(said(&bench), before);
@@ -365,6 +372,6 @@ fn a_reclaims_witness_on_an_output_that_is_not_taproot_is_no_reclaim() {
     let witnesses = Witnesses { block, of_inputs: inputs.collect() };
     tell(&mut custody, &chain, None, Event::Basalt(Reply::Witnesses(Some(witnesses))));
 
-    let (listed, _) = custody.deposits_of(&chain, owner.key(), None, 10);
+    let (listed, _) = custody.deposits().of_account(&chain, owner.key(), None, 10);
     assert_eq!(Vec::from_iter(listed.iter().map(|it| it.outpoint)), [outpoints[0]]);
 }

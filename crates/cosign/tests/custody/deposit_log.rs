@@ -59,7 +59,7 @@ pub(crate) fn paid(
 }
 
 fn said_by(bench: &Bench, node: Key, deposit: &Deposit) -> Vec<DepositStatus> {
-    bench.nodes[&node].deposits(&bench.chain, deposit.outpoint.txid)
+    bench.nodes[&node].deposits().of_transaction(&bench.chain, deposit.outpoint.txid)
 }
 
 fn wipe_all(bench: &mut Bench) {
@@ -153,8 +153,8 @@ fn only_the_account_and_the_transaction_of_an_unjudged_sighting_wait_for_basalt_
         let node = &bench.nodes[&producer(2).key()];
         [deposit, other].map(|it| {
             (
-                node.has_judged_account(&bench.chain, it.account),
-                node.has_judged_transaction(&bench.chain, it.outpoint.txid),
+                node.deposits().has_judged_account(&bench.chain, it.account),
+                node.deposits().has_judged_transaction(&bench.chain, it.outpoint.txid),
             )
         })
     };
@@ -206,7 +206,7 @@ fn neither_a_peer_nor_a_miner_can_make_up_a_payment_or_a_theft_or_keep_out_a_tru
     bench.grow_with(of_sightings(&lies));
     seal_offers(&mut bench, peer());
     assert_eq!(said(&bench, peer()), [[], [], []]);
-    assert!(bench.nodes[&peer()].has_judged_account(&bench.chain, waiting.account));
+    assert!(bench.nodes[&peer()].deposits().has_judged_account(&bench.chain, waiting.account));
     assert!(statuses(&bench, &waiting)[0].is_provisional && statuses(&bench, &stolen)[0].is_provisional);
 
     bench.grow_with(of_sightings(&[&lies[..], &[theft, unspent, paid(&bench, &stolen)]].concat()));
@@ -251,7 +251,7 @@ fn a_miners_false_sighting_is_judged_ahead_of_its_seal_and_silences_nobody() {
     bench.mine(1);
     bench.save(&[]);
 
-    assert!(bench.nodes[&peer()].has_judged_account(&bench.chain, deposit.account));
+    assert!(bench.nodes[&peer()].deposits().has_judged_account(&bench.chain, deposit.account));
 }
 
 #[test]
@@ -268,7 +268,7 @@ fn a_sighting_is_offered_until_it_is_recorded_and_again_after_a_reorg_of_either_
     seal_offers(&mut bench, shop());
     let (tip, node) = (bench.ledger.tip(), bench.nodes.get_mut(&shop()).unwrap());
     assert!(node.track(Announcement { epoch: Epoch(0), deposit }, 1, tip));
-    assert_eq!((node.offer(&bench.chain), node.unsealed()), (Extension::default(), 0));
+    assert_eq!((node.offer(&bench.chain), node.deposits().unsealed()), (Extension::default(), 0));
 
     bench.ledger.reorg(1).unwrap();
     bench.run(Millis(500));
@@ -375,7 +375,10 @@ fn hundreds_of_thefts_keep_out_neither_their_own_payments_nor_a_smaller_one() {
     seal_offers(&mut bench, shop());
 
     assert!(!statuses(&bench, &smaller)[0].is_provisional);
-    assert_eq!((offer(&mut bench, shop()), bench.nodes[&shop()].unsealed()), (Extension::default(), 0));
+    assert_eq!(
+        (offer(&mut bench, shop()), bench.nodes[&shop()].deposits().unsealed()),
+        (Extension::default(), 0)
+    );
 }
 
 #[test]
@@ -398,7 +401,7 @@ fn a_paid_watch_outlasts_every_disk_although_strangers_fill_all_room_for_free_on
     let mut bench = Bench::with_connector(&[COIN; 5]);
     buy(&mut bench, customers(1..=5_000));
     (0..12).for_each(|number| bench.grow_with(flood(number)));
-    assert!(!bench.nodes[&shop()].is_covered(&customers(1..=1)));
+    assert!(!bench.nodes[&shop()].deposits().is_covered(&customers(1..=1)));
     bench.save(&[]);
     let deposits = [1, 4_097, 5_000, 5_001].map(|it| pay_unasked(&mut bench, 0, customer(it)));
     bench.ledger.mine();
@@ -407,7 +410,7 @@ fn a_paid_watch_outlasts_every_disk_although_strangers_fill_all_room_for_free_on
     mine(&mut bench, 2);
 
     assert_eq!(
-        [1..=5_000, 1..=5_001].map(|it| bench.nodes[&shop()].is_covered(&customers(it))),
+        [1..=5_000, 1..=5_001].map(|it| bench.nodes[&shop()].deposits().is_covered(&customers(it))),
         [true, false]
     );
     for deposit in &deposits[..3] {
@@ -429,10 +432,14 @@ fn a_watch_that_was_bought_ahead_counts_once_its_set_is_elected_and_after_a_rest
     });
 
     let mut key = bench.vault(1).deposit_addresses().output_key(customer(100));
-    let watched = bench.nodes[&shop()].watched(Address(key)).unwrap();
+    let watched = bench.nodes[&shop()].deposits().watched(Address(key)).unwrap();
     assert_eq!((watched.epoch, watched.terms()), (Epoch(1), customer(100)));
     key[31] ^= 1;
-    assert_eq!(bench.nodes[&shop()].watched(Address(key)), None, "it only begins like a watched address");
+    assert_eq!(
+        bench.nodes[&shop()].deposits().watched(Address(key)),
+        None,
+        "it only begins like a watched address"
+    );
 }
 
 /// A node keeps 16,384 in memory, and announces 4,096 after each block. Here each block spends those that it has announced.

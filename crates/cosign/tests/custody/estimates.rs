@@ -68,7 +68,7 @@ fn estimates_that_are_too_far_apart_for_a_quorum_show_in_the_status() {
     bench.save(&[50_000]);
     bench.run(Millis(600));
     let coordinator = &bench.nodes[&device(0).key()];
-    assert_eq!(coordinator.delay(&bench.chain, bench.now), Some(Delay::EstimatesDiffer));
+    assert_eq!(coordinator.payouts().delay(&bench.chain, bench.now), Some(Delay::EstimatesDiffer));
 
     bench.skew.clear();
     bench.run(Millis(2_000));
@@ -127,7 +127,7 @@ fn a_quorum_pays_around_signers_that_start_without_an_estimate_and_these_still_s
     bench.restart_all(|disk| disk.after_crash());
     bench.save(&[50_000]);
     bench.run(Millis(4_000));
-    assert!(bench.witness().pending().is_some());
+    assert!(bench.witness().payouts().pending().is_some());
     bench.mine(1);
     assert_eq!(bench.paid(), bench.requested);
 }
@@ -151,7 +151,7 @@ fn a_device_tells_who_withholds_a_payout_and_why_and_clears_them_once_they_sign(
     bench.save(&[50_000]);
     bench.run(Millis(10_000));
     let withheld = |bench: &Bench| {
-        let answers = bench.nodes[&device(0).key()].last_answers(bench.now);
+        let answers = bench.nodes[&device(0).key()].coordination().last_answers(bench.now);
         BTreeMap::from_iter(
             answers.filter(|it| it.withholds && it.duty == Duty::Payout).map(|it| (it.key, it.response)),
         )
@@ -159,7 +159,7 @@ fn a_device_tells_who_withholds_a_payout_and_why_and_clears_them_once_they_sign(
     let expected =
         [(0, Response::Invalid), (1, Response::Refused(Refusal::NoEstimate)), (3, Response::Silent)];
     assert_eq!(withheld(&bench), expected.map(|(rank, it)| (producer(rank).key(), it)).into());
-    let share = |rank| bench.nodes[&device(0).key()].share_signed(&producer(rank).key());
+    let share = |rank| bench.nodes[&device(0).key()].coordination().share_signed(&producer(rank).key());
     assert!(matches!([0, 1, 2, 3].map(share), [(1.., _), (1.., 0), (1.., 1..), (1.., 0)]));
 
     (bench.without_estimate, bench.hung, bench.garbled) = Default::default();

@@ -97,7 +97,7 @@ fn random_honest_histories_come_to_rest() {
             .filter(|&it| it > 5_000)
             .collect();
         let books = bench.balance();
-        let same = bench.nodes.values().all(|it| it.balance(&bench.chain) == Some(books));
+        let same = bench.nodes.values().all(|it| it.reserve().balance(&bench.chain) == Some(books));
         if bench.paid() != bench.requested
             || signed != bench.signed.len()
             || !old.is_empty()

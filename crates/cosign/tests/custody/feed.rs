@@ -15,7 +15,7 @@ use crate::forwarding::{LIMIT, mine, pay_to, shop};
 fn feed(bench: &Bench, node: Key) -> Vec<FeedItem> {
     let (mut items, mut from) = (Vec::new(), Some(FeedPlace::default()));
     while let Some(place) = from {
-        let part = bench.nodes[&node].feed(&bench.chain, account(1).key(), place, 1);
+        let part = bench.nodes[&node].deposits().feed(&bench.chain, account(1).key(), place, 1);
         from = part.has_more.then_some(part.next);
         assert_ne!(from, Some(place), "the feed is stuck");
         items.extend(part.items);
@@ -24,7 +24,7 @@ fn feed(bench: &Bench, node: Key) -> Vec<FeedItem> {
 }
 
 fn pending(bench: &Bench) -> Vec<bitcoin::OutPoint> {
-    let (deposits, _) = bench.nodes[&shop()].pending_deposits(&bench.chain, account(1).key(), None, 100);
+    let (deposits, _) = bench.nodes[&shop()].deposits().pending(&bench.chain, account(1).key(), None, 100);
     deposits.iter().map(|it| it.outpoint).collect()
 }
 

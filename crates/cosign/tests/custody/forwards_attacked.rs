@@ -194,7 +194,10 @@ fn an_old_set_gets_no_second_connector_and_none_at_another_address() {
     bench.mine(1);
     assert_eq!([0, 1].map(|epoch| bench.connector(epoch)), [Some(OutPoint::new(txid, 0)), home]);
     let balance = bench.balance();
-    assert_eq!((balance.held.0, bench.witness().coins(&bench.vault(0)).count()), (bench.held(), 1));
+    assert_eq!(
+        (balance.held.0, bench.witness().addresses().coins(&bench.vault(0)).count()),
+        (bench.held(), 1)
+    );
 }
 
 #[test]

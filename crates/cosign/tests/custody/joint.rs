@@ -31,7 +31,7 @@ fn undo(mut bench: Bench, handovers: usize) -> (Bench, Deposit) {
     bench.run(Millis(200));
     bench.record(&[]);
     bench.run(Millis(200));
-    assert!(bench.witness().loss(&bench.chain) > Sats(COIN / 2));
+    assert!(bench.witness().reserve().loss(&bench.chain) > Sats(COIN / 2));
     (bench, deposit)
 }
 
@@ -44,11 +44,11 @@ fn assert_comes_back(bench: &mut Bench) {
     let (baton, before) = (bench.witness().baton().copied(), bench.balance());
     // It can take several blocks for another coordinator to step in.
     for _ in 0..3 * BURIED_DEPTH {
-        if bench.witness().loss(&bench.chain) > LIMIT {
+        if bench.witness().reserve().loss(&bench.chain) > LIMIT {
             mine(bench, 1);
         }
     }
-    let loss = bench.witness().loss(&bench.chain);
+    let loss = bench.witness().reserve().loss(&bench.chain);
     assert!(loss <= LIMIT, "the loss is put at {loss}");
     assert_eq!(bench.witness().baton().copied(), baton);
     assert!(bench.balance().held + LIMIT >= before.held + Sats(COIN));
@@ -79,7 +79,10 @@ fn the_recovery_needs_no_top_up_and_the_depositor_is_credited_once() {
 
     bench.save(&[COIN]);
     finish(&mut bench);
-    assert_eq!((bench.paid(), bench.witness().home()), (bench.requested.clone(), Some(&bench.vault(1))));
+    assert_eq!(
+        (bench.paid(), bench.witness().addresses().home()),
+        (bench.requested.clone(), Some(&bench.vault(1)))
+    );
     assert!(
         matches!(
             state(&bench, &deposit),
@@ -239,7 +242,7 @@ fn one_that_is_kept_back_never_pays_a_set_that_is_safe_to_forget() {
         assert!(bench.witness().recovery().is_none());
 
         let is_forgettable = |bench: &Bench, epoch| {
-            bench.witness().safe_to_forget(&bench.chain).unwrap().contains(Epoch(epoch))
+            bench.witness().addresses().safe_to_forget(&bench.chain).unwrap().contains(Epoch(epoch))
         };
         let can_be_mined = |bench: &Bench| {
             kept_back.input.iter().all(|it| bench.ledger.confirmed(&it.previous_output).is_some())
@@ -268,8 +271,8 @@ fn one_that_the_undone_handover_overtakes_is_swept_and_credited() {
     let handover = bench.ledger.mempool().entries().find(|it| it.tx.input[0].previous_output == baton);
     bench.ledger.mine_privately([(*handover.unwrap().tx).clone(), late]);
     bench.mine(BURIED_DEPTH);
-    assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
-    assert!(bench.witness().loss(&bench.chain) <= LIMIT);
+    assert_eq!(bench.witness().addresses().home(), Some(&bench.vault(1)));
+    assert!(bench.witness().reserve().loss(&bench.chain) <= LIMIT);
 
     bench.mute.clear();
     bench.save(&[COIN]);
@@ -310,7 +313,7 @@ fn the_founders_connector_is_swept_like_any_other_before_its_set_is_safe_to_forg
         bench.elect();
         finish(&mut bench);
         assert_eq!(bench.connector(0), (handovers < cosign::FORWARDING_SETS).then_some(connector));
-        assert!(!bench.witness().safe_to_forget(&bench.chain).unwrap().contains(Epoch(0)));
+        assert!(!bench.witness().addresses().safe_to_forget(&bench.chain).unwrap().contains(Epoch(0)));
     }
     assert!(bench.ledger.confirmed(&connector).is_none());
 }

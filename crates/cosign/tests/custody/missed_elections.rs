@@ -25,11 +25,11 @@ fn miss(bench: &mut Bench, elections: u64) {
 }
 
 fn home(bench: &Bench) -> Epoch {
-    bench.witness().home().unwrap().epoch()
+    bench.witness().addresses().home().unwrap().epoch()
 }
 
 fn is_named(bench: &Bench, epoch: u64) -> bool {
-    bench.witness().named_address(&bench.chain, Epoch(epoch as u32)).is_some()
+    bench.witness().addresses().named(&bench.chain, Epoch(epoch as u32)).is_some()
 }
 
 fn deposit(bench: &mut Bench, to: &Vault, account: usize, sats: u64) -> bitcoin::OutPoint {
@@ -58,7 +58,7 @@ fn a_handover_lists_one_part_and_no_more() {
         for _ in 1..payouts {
             let early = bench.signed_for(Terms::Payout(bench.payout_terms()));
             assert_eq!(early.err(), Some(Refusal::Overdue));
-            assert!(bench.witness().held_for_overdue(&bench.chain).is_none());
+            assert!(bench.witness().payouts().held_for_overdue(&bench.chain).is_none());
             bench.mine(1);
             assert_eq!(
                 (home(&bench), is_named(&bench, PART), is_named(&bench, PART + 1)),
@@ -107,7 +107,7 @@ fn such_a_deposit_repays_an_advance_only_once_while_the_handover_is_not_buried()
     bench.ledger.mine_privately([handover]);
     bench.mine(1);
     assert_eq!(home(&bench), bench.chain.office().epoch());
-    assert_eq!(bench.witness().loss(&bench.chain).0.abs_diff(2 * COIN) / 100_000, 0);
+    assert_eq!(bench.witness().reserve().loss(&bench.chain).0.abs_diff(2 * COIN) / 100_000, 0);
 }
 
 #[test]

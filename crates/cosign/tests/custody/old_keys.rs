@@ -27,7 +27,7 @@ fn with_stolen_keys(reserve: u64, params: Params) -> Bench {
 }
 
 fn coins_at_the_old_address(bench: &Bench) -> (Vec<OutPoint>, u64) {
-    let coins = Vec::from_iter(bench.witness().coins(&bench.vault(0)));
+    let coins = Vec::from_iter(bench.witness().addresses().coins(&bench.vault(0)));
     (coins.iter().map(|it| it.0).collect(), coins.iter().map(|it| it.1.0).sum())
 }
 
@@ -159,7 +159,7 @@ fn nor_does_it_while_a_reorg_could_put_it_back_there() {
     let sweep = spend_as_old_signers(&bench, &coin, vec![bench.vault(8).output(Sats(2 * COIN - FEE))]);
     bench.ledger.mine_privately([sweep]);
     bench.mine(BURIED_DEPTH - 2);
-    assert_eq!(bench.witness().loss(&bench.chain), bench.chain.advanced());
+    assert_eq!(bench.witness().reserve().loss(&bench.chain), bench.chain.advanced());
     bench.mine(1);
-    assert_eq!(bench.witness().loss(&bench.chain), Sats::ZERO);
+    assert_eq!(bench.witness().reserve().loss(&bench.chain), Sats::ZERO);
 }

@@ -94,7 +94,7 @@ fn five_devices_that_sign_only_handovers_cannot_put_off_the_deadline_for_ever() 
     bench.save(&[50 * COIN, 50_000]);
     let mut hands_over_at = 0;
     while bench.ledger.height() < 10 * LONG_DEADLINE && bench.paid().len() < 2 {
-        let deadline = bench.witness().home().unwrap().signers().deadline().0;
+        let deadline = bench.witness().addresses().home().unwrap().signers().deadline().0;
         if bench.ledger.height() + 3 >= deadline && hands_over_at != deadline {
             hands_over_at = deadline;
             hand_over_twice(&mut bench);
@@ -133,11 +133,11 @@ fn the_baton_stays_from_the_block_in_which_a_withdrawal_is_overdue() {
     let overdue_from = overdue_from.plus(bench.chain.genesis().params.overdue_blocks());
     bench.mine(overdue_from.0 - 1 - bench.ledger.height());
     assert_eq!(verdicts(&bench), HANDS_OVER);
-    assert_eq!(bench.witness().held_for_overdue(&bench.chain), None);
+    assert_eq!(bench.witness().payouts().held_for_overdue(&bench.chain), None);
 
     bench.mine(1);
     assert_eq!(verdicts(&bench), STAYS);
-    assert_eq!(bench.witness().held_for_overdue(&bench.chain), Some(&bench.vault(0)));
+    assert_eq!(bench.witness().payouts().held_for_overdue(&bench.chain), Some(&bench.vault(0)));
 }
 
 /// Nobody has signed, a new set has taken office, and Basalt is at `height`.
@@ -202,7 +202,7 @@ fn with_an_unsealed_withdrawal(depth: u64) -> Bench {
 
 #[test]
 fn an_unsealed_withdrawal_holds_the_baton_only_in_an_emergency_and_only_once_it_can_be_paid() {
-    let is_held = |bench: &Bench| bench.witness().held_for_overdue(&bench.chain).is_some();
+    let is_held = |bench: &Bench| bench.witness().payouts().held_for_overdue(&bench.chain).is_some();
     let (mut deep, mut shallow) =
         (with_an_unsealed_withdrawal(SAVED_DEPTH), with_an_unsealed_withdrawal(SAVED_DEPTH - 1));
     assert!(!is_held(&deep));
@@ -214,7 +214,10 @@ fn an_unsealed_withdrawal_holds_the_baton_only_in_an_emergency_and_only_once_it_
 
     deep.down = devices(10..15);
     deep.mine_slowly(4);
-    assert_eq!((deep.paid(), deep.witness().home()), (deep.requested.clone(), Some(&deep.vault(1))));
+    assert_eq!(
+        (deep.paid(), deep.witness().addresses().home()),
+        (deep.requested.clone(), Some(&deep.vault(1)))
+    );
 }
 
 /// Each payout leaves a newer withdrawal at the head of the queue, and none of them is ever sealed.
@@ -227,7 +230,7 @@ fn a_stream_of_unsealed_withdrawals_does_not_keep_the_baton_from_the_set_in_offi
         bench.record(&[50_000]);
         bench.mine_slowly(1);
     }
-    assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
+    assert_eq!(bench.witness().addresses().home(), Some(&bench.vault(1)));
 }
 
 /// Its UTXOs may be at an address whose signers are gone, and the rest of the vault must not be left to the reduced thresholds for ever.
@@ -251,7 +254,7 @@ fn a_reduced_quorum_that_comes_long_after_the_deadline_still_pays_the_whole_queu
     bench.mine_slowly(5);
 
     assert_eq!(bench.paid(), bench.requested);
-    assert_eq!(bench.witness().home().unwrap().epoch(), bench.chain.office().epoch());
+    assert_eq!(bench.witness().addresses().home().unwrap().epoch(), bench.chain.office().epoch());
 }
 
 /// They would otherwise wait for the next deadline, although the emergency leaf is open.
@@ -283,7 +286,7 @@ fn a_long_queue_that_is_paid_at_full_speed_does_not_bring_the_deadline() {
     while bench.ledger.height() < LONG_DEADLINE + 5 {
         bench.elect();
         bench.mine_slowly(5);
-        let deadline = bench.witness().home().unwrap().signers().deadline();
+        let deadline = bench.witness().addresses().home().unwrap().signers().deadline();
         assert!(bench.ledger.height() < deadline.0, "every signer is honest, and the emergency leaf is open");
     }
     assert!(bench.paid().len() < bench.requested.len());
@@ -298,7 +301,7 @@ fn signers_that_stop_paying_a_long_queue_get_no_credit_for_their_earlier_speed()
     }
     bench.down = devices(10..15);
     bench.mine(1);
-    let home = bench.witness().home().unwrap().epoch();
+    let home = bench.witness().addresses().home().unwrap().epoch();
     bench.mine(bench.chain.genesis().params.overdue_blocks());
     bench.elect();
     bench.run(Millis(600));
@@ -323,7 +326,11 @@ fn nor_does_a_burst_of_payments_before_the_deadline_make_up_for_weeks_of_refusin
 
     let (paid, now) = (Seq(bench.paid().len() as u64), BasaltHeight(bench.ledger.height()));
     assert!(bench.chain.is_paid_at_full_speed(paid, now), "the burst paid only {paid:?} by {now:?}");
-    assert_eq!(bench.witness().home().unwrap().epoch(), Epoch::ZERO, "{paid:?} were paid by {now:?}");
+    assert_eq!(
+        bench.witness().addresses().home().unwrap().epoch(),
+        Epoch::ZERO,
+        "{paid:?} were paid by {now:?}"
+    );
 }
 
 /// Five devices sign for `paying` blocks in each `period`, and at any time whatever starts a new timelock.
@@ -338,7 +345,8 @@ fn no_rhythm_of_paying_and_refusing_holds_a_long_queue_under_full_speed_with_the
                 bench.elect();
             }
             bench.run(Millis(1_200));
-            let (home, paid) = (bench.witness().home().unwrap(), bench.witness().baton().unwrap().paid);
+            let (home, paid) =
+                (bench.witness().addresses().home().unwrap(), bench.witness().baton().unwrap().paid);
             if height >= home.signers().deadline().0 {
                 break;
             }

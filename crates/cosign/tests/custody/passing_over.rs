@@ -74,7 +74,7 @@ fn so_does_a_top_up_if_a_deep_reorg_undoes_the_handover_to_that_set() {
 /// A client asks where to pay when a handover has this many `confirmations`, and its set is then passed over.
 fn expect_a_deposit_to_outlast_a_handover_with(confirmations: u32, seating: Seating) {
     let mut bench = with_a_handover_that_has(confirmations);
-    let given_out = bench.witness().buried_home().unwrap().epoch();
+    let given_out = bench.witness().addresses().buried_home().unwrap().epoch();
     assert_eq!(given_out, Epoch((confirmations >= BURIED_DEPTH).into()));
     let deposit = bench.deposit(given_out.0 as usize, &chain::testing::device(20), COIN);
     pass_over(&mut bench, confirmations, seating);
@@ -87,7 +87,7 @@ fn expect_a_deposit_to_outlast_a_handover_with(confirmations: u32, seating: Seat
 /// The same for an operator, who asks again afterwards if it was told to wait.
 fn expect_a_top_up_to_outlast_a_handover_with(confirmations: u32, seating: Seating) {
     let top_up = |bench: &mut Bench| {
-        let output = bench.witness().home_for_top_ups()?.output(Sats(COIN));
+        let output = bench.witness().addresses().home_for_top_ups()?.output(Sats(COIN));
         Some(bench.send(&[output]))
     };
     let mut bench = with_a_handover_that_has(confirmations);
@@ -103,7 +103,7 @@ fn expect_a_top_up_to_outlast_a_handover_with(confirmations: u32, seating: Seati
 /// The payment was made when the handover had one confirmation.
 fn with_a_deposit_address_that_is_passed_over(seating: Seating) -> (Bench, Deposit) {
     let mut bench = with_a_handover_that_has(1);
-    let given_out = bench.witness().home().unwrap().epoch();
+    let given_out = bench.witness().addresses().home().unwrap().epoch();
     let deposit = pay(&mut bench, given_out.0 as usize, 1, COIN, LIMIT);
     pass_over(&mut bench, 1, seating);
     let announcement = Announcement { epoch: given_out, deposit };
@@ -114,7 +114,7 @@ fn with_a_deposit_address_that_is_passed_over(seating: Seating) -> (Bench, Depos
 fn with_a_handover_that_has(confirmations: u32) -> Bench {
     let mut bench = Bench::new(&[COIN; 3]);
     bench.hand_over();
-    assert_eq!(bench.witness().home().unwrap().epoch(), Epoch(1));
+    assert_eq!(bench.witness().addresses().home().unwrap().epoch(), Epoch(1));
     bench.mute = devices(0..15);
     bench.mine(confirmations - 1);
     bench
@@ -139,7 +139,10 @@ fn pass_over(bench: &mut Bench, confirmations: u32, seating: Seating) {
     bench.mute.clear();
     bench.mine_slowly(2 * BURIED_DEPTH);
 
-    assert_eq!((bench.witness().home().unwrap().epoch(), bench.witness().alarm()), (Epoch(2), None));
+    assert_eq!(
+        (bench.witness().addresses().home().unwrap().epoch(), bench.witness().alarm()),
+        (Epoch(2), None)
+    );
 }
 
 /// The baton goes past the winners of epoch 1, who sign nothing. Returns their vault, and a seating that the devices could have made.
@@ -152,7 +155,9 @@ fn with_a_lapsed_election() -> (Bench, Vault, Seal) {
     bench.elect();
     bench.run(Millis(1_000));
     finish(&mut bench);
-    assert!(bench.witness().is_vault((&lapsed).into()) && bench.chain.office_of(Epoch(1)).is_none());
+    assert!(
+        bench.witness().addresses().is_vault((&lapsed).into()) && bench.chain.office_of(Epoch(1)).is_none()
+    );
     (bench, lapsed, seating)
 }
 
@@ -164,7 +169,10 @@ fn six_lapsed_elections_end_no_sets_forwarding_and_forward_as_long_as_the_set_be
     bench.elect();
     bench.run(Millis(1_000));
     bench.mine(1);
-    assert_eq!((bench.chain.offices().len(), bench.witness().home().unwrap().epoch()), (2, Epoch(7)));
+    assert_eq!(
+        (bench.chain.offices().len(), bench.witness().addresses().home().unwrap().epoch()),
+        (2, Epoch(7))
+    );
     bench.mute = devices(0..15);
     for epoch in 1..7 {
         let terms = PayoutTerms { connector_for: Some(Epoch(epoch)), ..bench.payout_terms() };
@@ -178,7 +186,7 @@ fn six_lapsed_elections_end_no_sets_forwarding_and_forward_as_long_as_the_set_be
 
     bench.mute.clear();
     let forwarding =
-        |bench: &Bench| (0..7).filter_map(|it| bench.witness().forwarding_set(Epoch(it))).count();
+        |bench: &Bench| (0..7).filter_map(|it| bench.witness().deposits().forwarding_set(Epoch(it))).count();
     for _ in 1..FORWARDING_SETS {
         assert_eq!(forwarding(&bench), 7);
         bench.elect();
@@ -190,7 +198,7 @@ fn six_lapsed_elections_end_no_sets_forwarding_and_forward_as_long_as_the_set_be
 #[test]
 fn a_node_gives_out_no_address_of_winners_that_never_took_office() {
     let (bench, ..) = with_a_lapsed_election();
-    let forwarding = bench.witness().forwarding(&bench.chain).map(Vault::epoch);
+    let forwarding = bench.witness().deposits().forwarding(&bench.chain).map(Vault::epoch);
     assert_eq!(Vec::from_iter(forwarding), [Epoch(0), Epoch(2)]);
 }
 
@@ -215,20 +223,20 @@ fn a_strangers_small_coins_at_their_address_draw_nothing_but_the_dust_budget() {
 fn a_deposit_to_their_address_repays_no_advance_unless_they_turn_out_to_have_taken_office() {
     let (mut bench, lapsed, seating) = with_a_lapsed_election();
     lose_a_deposit(&mut bench, 3 * COIN);
-    let before = bench.witness().loss(&bench.chain);
+    let before = bench.witness().reserve().loss(&bench.chain);
     let account = bench.chain.advances().next().unwrap().0;
     let memo = chain::deposit_memo(&[(account, Sats(4 * COIN))]);
     bench.send(&[lapsed.output(Sats(4 * COIN)), TxOut { value: Amount::ZERO, script_pubkey: memo }]);
     bench.mine(BURIED_DEPTH + 1);
     assert_eq!(
-        bench.witness().loss(&bench.chain),
+        bench.witness().reserve().loss(&bench.chain),
         before,
         "coins that nobody can move have covered the loss"
     );
 
     bench.chain.add_seal(seating).unwrap();
     bench.run(Millis(1_000));
-    assert!(before > Sats::ZERO && bench.witness().loss(&bench.chain) == Sats::ZERO);
+    assert!(before > Sats::ZERO && bench.witness().reserve().loss(&bench.chain) == Sats::ZERO);
 }
 
 /// Anyone gets them a connector, by announcing a payment to one of their deposit addresses.
@@ -241,10 +249,17 @@ fn nor_does_a_gift_there_pass_for_a_top_up() {
     let deposit = Deposit { outpoint, amount, account, max_fee: LIMIT, customer: None };
     bench.tell_all(|| Event::Announced(STRANGER, vec![Announcement { epoch: Epoch(1), deposit }]));
     bench.mine_slowly(2);
-    assert!(bench.witness().addresses().iter().any(|it| it.epoch == Epoch(1) && it.connector.is_some()));
+    assert!(
+        bench
+            .witness()
+            .addresses()
+            .statuses()
+            .iter()
+            .any(|it| it.epoch == Epoch(1) && it.connector.is_some())
+    );
 
     lose_a_deposit(&mut bench, 3 * COIN);
-    let before = bench.witness().deficit(&bench.chain);
+    let before = bench.witness().reserve().deficit(&bench.chain);
     bench.send(&[lapsed.output(Sats(3 * COIN))]);
     bench.mine(2 * BURIED_DEPTH);
     let recovery = bench.witness().recovery().unwrap();

@@ -18,7 +18,7 @@ fn a_withdrawal_is_paid_when_it_is_sealed_and_not_before() {
     bench.run(Millis(50));
     bench.mine(1);
     assert_eq!(bench.paid(), bench.requested);
-    let payment = bench.witness().payout_of(Seq(1)).unwrap().payment(Seq(1)).unwrap();
+    let payment = bench.witness().payouts().of(Seq(1)).unwrap().payment(Seq(1)).unwrap();
     assert_eq!(bench.ledger.coin(&payment).unwrap().output, bench.requested[1]);
 }
 
@@ -63,13 +63,13 @@ fn payouts_that_a_basalt_reorg_undid_are_not_paid_again() {
     }
     bench.ledger.reorg(3).unwrap();
     bench.run(Millis(200));
-    assert_eq!(bench.witness().payout_of(Seq(0)).unwrap().mined_at, None);
+    assert_eq!(bench.witness().payouts().of(Seq(0)).unwrap().mined_at, None);
 
     bench.save(&[44_000]);
     bench.mine(2);
     assert_eq!(bench.paid(), bench.requested);
     for (seq, requested) in (0..).map(Seq).zip(&bench.requested) {
-        let payment = bench.witness().payout_of(seq).unwrap().payment(seq).unwrap();
+        let payment = bench.witness().payouts().of(seq).unwrap().payment(seq).unwrap();
         assert_eq!(&bench.ledger.coin(&payment).unwrap().output, requested);
     }
 }

@@ -349,7 +349,7 @@ fn those_who_sign_with_two_keys_are_not_shown_as_withholding() {
     bench.run(Millis(5_000));
 
     assert!(matches!(bench.spend_path_of(0, bench.signed.last().unwrap()), SpendPath::TwoKeys { .. }));
-    let answers = Vec::from_iter(bench.nodes[&device(0).key()].last_answers(bench.now));
+    let answers = Vec::from_iter(bench.nodes[&device(0).key()].coordination().last_answers(bench.now));
     assert!(answers.len() > 11 && answers.iter().all(|it| !it.withholds), "{answers:?}");
 }
 

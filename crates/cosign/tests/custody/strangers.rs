@@ -117,7 +117,7 @@ fn a_handover_to_an_address_that_nobody_has_paid_fetches_no_block_again() {
 
     bench.hand_over();
 
-    assert_eq!(bench.witness().home().map(vault::Vault::epoch), Some(primitives::Epoch(1)));
+    assert_eq!(bench.witness().addresses().home().map(vault::Vault::epoch), Some(primitives::Epoch(1)));
     assert!(bench.fetched.iter().all(|&height| height == bench.ledger.height()), "{:?}", bench.fetched);
 }
 

@@ -11,18 +11,19 @@ use crate::handle::{Handle, Stopped};
 
 impl Bulletin {
     pub(crate) fn of(replica: &Replica, now: Now, node: &Handle) -> Self {
-        let (view, absence) = (View::new(replica, now), replica.absence());
+        let (view, absence) = (View::new(replica, now), replica.signers().absence());
         Self {
             status: view.status_of(node),
             signers: view.signers(),
             needs_operator: absence.as_ref().is_some_and(|it| it.needs_operator),
             absence: absence.map(|it| format!("this node {it}")),
             key_operations: replica
+                .signers()
                 .key_operations()
                 .iter()
                 .map(|(it, &count)| (it.to_string(), count))
                 .collect(),
-            key_operation_time: replica.key_operation_time(),
+            key_operation_time: replica.signers().key_operation_time(),
         }
     }
 }

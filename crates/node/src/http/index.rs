@@ -163,13 +163,13 @@ impl Index {
     fn add_payouts(&self, custody: &Custody) -> bool {
         let (store, paid) = (&*self.store, custody.baton().map_or(Seq::ZERO, |baton| baton.paid));
         let mut next = PAID.get(store, &()).unwrap_or_default().min(paid);
-        while let Some(last) = next.0.checked_sub(1).and_then(|last| custody.payout_of(Seq(last)))
+        while let Some(last) = next.0.checked_sub(1).and_then(|last| custody.payouts().of(Seq(last)))
             && PAYOUTS.get(store, last.txid.as_byte_array()).is_none()
         {
             next = last.first;
         }
         for _ in 0..STEP {
-            let Some(payout) = custody.payout_of(next).filter(|_| next < paid) else { return true };
+            let Some(payout) = custody.payouts().of(next).filter(|_| next < paid) else { return true };
             PAYOUTS.put(store, payout.txid.as_byte_array(), &payout.first);
             PAID.put(store, &(), &payout.end);
             next = payout.end;
@@ -180,8 +180,8 @@ impl Index {
     /// The payout with this txid, if it is pending or on Basalt's best chain.
     pub(super) fn payout(&self, custody: &Custody, txid: Txid) -> Option<PayoutRecord> {
         let mined =
-            PAYOUTS.get(&*self.store, txid.as_byte_array()).and_then(|first| custody.payout_of(first));
-        mined.into_iter().chain(custody.pending()).find(|payout| payout.txid == txid)
+            PAYOUTS.get(&*self.store, txid.as_byte_array()).and_then(|first| custody.payouts().of(first));
+        mined.into_iter().chain(custody.payouts().pending()).find(|payout| payout.txid == txid)
     }
 
     /// The positions that `term` finds, from `from` downwards.

@@ -54,7 +54,7 @@ impl Sponsor {
         let overdue = Vec::from_iter(self.waiting().extract_if(.., |_, due| *due <= sealed).take(AT_ONCE));
         let mut failure = None;
         for &(watch, _) in &overdue {
-            if !replica.custody().is_covered(&watch) {
+            if !replica.custody().deposits().is_covered(&watch) {
                 match self.buy(replica, watch) {
                     Ok(()) => self.note(watch, tip),
                     Err(why) => failure = Some(why),

@@ -34,7 +34,7 @@ impl UndoneRelay {
             _ if !peer.rate_limit.has_room_for_download(now.steady) => {}
             Undone::Want(txids) => {
                 peer.rate_limit.charge(txids.len(), now.steady);
-                for tx in txids.into_iter().filter_map(|it| cx.custody.undone_transaction(it.0)) {
+                for tx in txids.into_iter().filter_map(|it| cx.custody.deposits().undone_transaction(it.0)) {
                     peer.rate_limit.charge(tx.total_size() / BYTES_PER_UNIT, now.steady);
                     cx.outbox.send([from], &Direct::Undone(Undone::Transaction(tx)));
                     if !peer.rate_limit.has_room_for_requests(now.steady) {
@@ -60,7 +60,7 @@ impl UndoneRelay {
         if !cx.custody.follows_basalt(now) {
             return;
         }
-        let wanted = cx.custody.wanted_transactions();
+        let wanted = cx.custody.deposits().wanted_transactions();
         self.wait(if is_caught_up { elapsed.min(PAUSE_THRESHOLD) } else { Millis::ZERO }, wanted.len());
         let awaits_last =
             now.steady < self.wanted_until && self.last_wanted.iter().any(|it| wanted.contains(it));

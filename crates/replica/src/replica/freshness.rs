@@ -12,7 +12,7 @@ impl Replica {
         match self.tracker.state(&self.cx) {
             SyncState::Ready if self.was_paused(now) => SyncState::CatchingUp,
             // Whoever waits for this device before rebooting the next must wait on.
-            SyncState::Ready if self.is_cold() => SyncState::CatchingUp,
+            SyncState::Ready if self.signers().is_cold() => SyncState::CatchingUp,
             state => state,
         }
     }
@@ -71,11 +71,11 @@ impl Replica {
 
     /// Whether it may say that `account` has no more deposits than it knows, apart from provisional ones.
     pub fn may_list_deposits(&self, account: Key) -> bool {
-        self.cx.custody.has_judged_account(&self.cx.chain, account)
+        self.cx.custody.deposits().has_judged_account(&self.cx.chain, account)
     }
 
     /// The same for the outputs of a transaction.
     pub fn may_list_outputs(&self, txid: bitcoin::Txid) -> bool {
-        self.cx.custody.has_judged_transaction(&self.cx.chain, txid)
+        self.cx.custody.deposits().has_judged_transaction(&self.cx.chain, txid)
     }
 }

@@ -189,9 +189,10 @@ impl Replica {
             (_, SyncState::CutOff) => Err(Unready::CutOff),
             _ if is_behind_basalt => Err(Unready::BehindBasalt),
             (_, SyncState::Ready) => self.has_lease(now).then_some(()).ok_or(Unready::NoWord),
-            (_, SyncState::CatchingUp | SyncState::Behind) => {
-                Err(self.absence().map_or(Unready::CatchingUp, |why| Unready::Absent(why.to_string())))
-            }
+            (_, SyncState::CatchingUp | SyncState::Behind) => Err(self
+                .signers()
+                .absence()
+                .map_or(Unready::CatchingUp, |why| Unready::Absent(why.to_string()))),
         }
     }
 

@@ -8,76 +8,91 @@ use signer::{Absence, Purpose};
 
 use super::Replica;
 
+/// How this node's signers stand.
+#[derive(Clone, Copy)]
+pub struct Signers<'a> {
+    replica: &'a Replica,
+}
+
 impl Replica {
+    /// How this node's signers stand.
+    pub fn signers(&self) -> Signers<'_> {
+        Signers { replica: self }
+    }
+}
+
+impl<'a> Signers<'a> {
     /// Whether this is a device that has been let back in since it started. Only then may it have voted or signed a payout.
-    pub fn has_rejoined(&self) -> bool {
-        self.rejoining.standing.may_have_signed
+    pub fn has_rejoined(self) -> bool {
+        self.replica.rejoining.standing.may_have_signed
     }
 
     /// Why this device does not do all of its work, if nothing else keeps it from being ready.
-    pub fn absence(&self) -> Option<Absence> {
-        self.cx
+    pub fn absence(self) -> Option<Absence> {
+        self.replica
+            .cx
             .keys
             .signer
-            .absence(&self.cx.chain, self.stepped_at.steady)
-            .filter(|_| self.tracker.is_caught_up())
+            .absence(&self.replica.cx.chain, self.replica.stepped_at.steady)
+            .filter(|_| self.replica.tracker.is_caught_up())
     }
 
     /// Whether this is a device that has started without its anchor, and has yet to become warm.
-    pub fn is_cold(&self) -> bool {
-        self.rejoining.standing.is_cold
+    pub fn is_cold(self) -> bool {
+        self.replica.rejoining.standing.is_cold
     }
 
     /// The wall time at which the operator's pause expires, while there is one.
-    pub fn paused_until(&self) -> Option<Millis> {
-        self.cx.keys.signer.paused_until()
+    pub fn paused_until(self) -> Option<Millis> {
+        self.replica.cx.keys.signer.paused_until()
     }
 
     /// The seats of the devices that are proved to have voted for two statements at once. Only a device hears of that.
-    pub fn seats_that_voted_twice(&self) -> Vec<u8> {
-        self.equivocations.seats()
+    pub fn seats_that_voted_twice(self) -> Vec<u8> {
+        self.replica.equivocations.seats()
     }
 
     /// The seats of the devices whose keys two running processes hold.
-    pub fn seats_in_use_twice(&self) -> Vec<u8> {
-        self.key_copies
-            .keys(self.stepped_at.steady)
-            .filter_map(|key| self.cx.chain.federation().index_of(&key))
+    pub fn seats_in_use_twice(self) -> Vec<u8> {
+        self.replica
+            .key_copies
+            .keys(self.replica.stepped_at.steady)
+            .filter_map(|key| self.replica.cx.chain.federation().index_of(&key))
             .collect()
     }
 
     /// How often they have been used since the start.
-    pub fn key_operations(&self) -> BTreeMap<Purpose, u64> {
-        self.cx.keys.signer.operations()
+    pub fn key_operations(self) -> BTreeMap<Purpose, u64> {
+        self.replica.cx.keys.signer.operations()
     }
 
     /// How long one use has lately taken.
-    pub fn key_operation_time(&self) -> Millis {
-        self.cx.keys.signer.operation_time()
+    pub fn key_operation_time(self) -> Millis {
+        self.replica.cx.keys.signer.operation_time()
     }
 
     /// Where the devices' agreement stands, if this node is one of them.
-    pub fn bft_status(&self) -> Option<seal::Status> {
-        self.sealing.voter()?.status()
+    pub fn bft_status(self) -> Option<seal::Status> {
+        self.replica.sealing.voter()?.status()
     }
 
     /// The block that this device has precommitted, while that seal is undecided.
-    pub fn lock(&self) -> Option<BlockId> {
-        self.sealing.lock()
+    pub fn lock(self) -> Option<BlockId> {
+        self.replica.sealing.lock()
     }
 
     /// This node's keys, and those of the ready signers that it has heard from lately. Only a device hears from members.
-    pub fn live(&self) -> &BTreeSet<Key> {
-        self.presence.live()
+    pub fn live(self) -> &'a BTreeSet<Key> {
+        self.replica.presence.live()
     }
 
     /// The change of device that this node's operator has approved, until it lapses, or it or another with its number is complete.
-    pub fn approved_proposal(&self) -> Option<DeviceProposal> {
-        self.approval.proposal(&self.cx, self.stepped_at)
+    pub fn approved_proposal(self) -> Option<DeviceProposal> {
+        self.replica.approval.proposal(&self.replica.cx, self.replica.stepped_at)
     }
 
     /// The amendment that this node's operator has approved, until it lapses, or it or another with its number is complete.
-    pub fn approved_amendment(&self) -> Option<Amendment> {
-        self.approval.amendment(&self.cx, self.stepped_at)
+    pub fn approved_amendment(self) -> Option<Amendment> {
+        self.replica.approval.amendment(&self.replica.cx, self.replica.stepped_at)
     }
 }

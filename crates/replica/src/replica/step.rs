@@ -135,7 +135,7 @@ impl Replica {
         if tracker.is_caught_up() && cx.custody.follows_basalt(now) {
             relay.offers.step(cx, now);
             self.has_read_deposits |=
-                cx.custody.has_read_deposit_log(&cx.chain) && !relay.undone.expects_more();
+                cx.custody.deposits().has_read_log(&cx.chain) && !relay.undone.expects_more();
         }
     }
 

@@ -15,7 +15,7 @@ use crate::presence::Presence;
 /// and the seals after it need anyway. Those who could put it off by lying could therefore also do so by keeping silent.
 pub(super) fn is_derived_by_quorums(cx: &Context, presence: &Presence, elected: &SignerSet) -> bool {
     let (chain, epoch) = (&cx.chain, Some(elected.epoch()));
-    if cx.custody.derived_up_to(chain) < epoch {
+    if cx.custody.addresses().derived_up_to(chain) < epoch {
         return false;
     }
     let peers = presence.live_peers(cx).filter(|peer| peer.derived() >= epoch);

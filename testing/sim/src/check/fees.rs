@@ -62,7 +62,7 @@ impl Checker {
             replica.custody().basalt_height().map(|height| height.0) == Some(cluster.ledger().height())
         };
         let replica = cluster.replica(host).filter(is_current);
-        let Some(safe) = replica.and_then(|it| it.custody().safe_to_forget(it.chain())) else {
+        let Some(safe) = replica.and_then(|it| it.custody().addresses().safe_to_forget(it.chain())) else {
             return Ok(());
         };
         for epoch in Vec::from_iter(self.offices.keys().copied().filter(|&epoch| safe.is_out_of_use(epoch))) {

@@ -225,7 +225,7 @@ impl Checker {
     ) -> Option<String> {
         // The faults wipe no device while one is cold, so one that stayed cold would silently end them.
         let replicas = cluster.honest_hosts().filter_map(|host| cluster.replica(host));
-        let cold = replicas.filter(|replica| replica.is_cold()).count();
+        let cold = replicas.filter(|replica| replica.signers().is_cold()).count();
         self.work_besides(cluster, users, epoch, &self.unowed_forwards(cluster, users, height))
             .or_else(|| (cold > 0).then(|| format!("{cold} devices are still cold")))
     }

@@ -72,6 +72,7 @@ fn books(replica: &Replica, cluster: &Cluster, users: &Users) -> Books {
         // A host that is current and has no books says, in effect, that the vault is empty.
         let (holdings, owed, reserve) = replica
             .custody()
+            .reserve()
             .balance(replica.chain())
             .map(|it| (it.held, it.owed, it.reserve))
             .unwrap_or_default();

@@ -11,7 +11,9 @@ pub(super) fn check(cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         let (deposit, outpoint) = (payment.deposit, payment.deposit.outpoint);
         let Some(mined) = cluster.ledger().locate(&outpoint.txid) else { continue };
         let told = Vec::from_iter(
-            hosts.iter().map(|(_, it)| it.custody().deposit(it.chain(), outpoint, deposit.account)),
+            hosts
+                .iter()
+                .map(|(_, it)| it.custody().deposits().of_output(it.chain(), outpoint, deposit.account)),
         );
         // A saved deposit whose block a deep reorg has undone may keep its old height.
         let is_kept = |it: &cosign::DepositStatus| matches!(it.state, cosign::DepositState::Kept { .. });

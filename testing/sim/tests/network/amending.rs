@@ -27,7 +27,10 @@ fn of_fees(cluster: &Cluster, change: impl FnOnce(&mut Params)) -> Amendment {
 
 fn approve(cluster: &mut Cluster, amendment: Amendment, hosts: impl IntoIterator<Item = HostId>) {
     for host in hosts {
-        cluster.call(host, |replica, _| replica.approve_amendment(Some(amendment))).unwrap().unwrap();
+        cluster
+            .call(host, |replica, _| replica.operator().approve_amendment(Some(amendment)))
+            .unwrap()
+            .unwrap();
     }
 }
 
@@ -119,8 +122,9 @@ fn neither_layer_can_amend_alone() {
 fn a_node_approves_neither_rules_that_it_lacks_nor_settings_that_would_freeze_the_vault() {
     let cluster = &mut busy_network(Topology::default()).cluster;
     let frozen = of_fees(cluster, |it| it.daily_fee_limit = Sats(10_000));
-    let [unsound, unknown] = [frozen, Amendment { change: Amended::Rules(TEST_RULES), ..frozen }]
-        .map(|it| cluster.call(HostId(0), |replica, _| replica.approve_amendment(Some(it))).unwrap());
+    let [unsound, unknown] = [frozen, Amendment { change: Amended::Rules(TEST_RULES), ..frozen }].map(|it| {
+        cluster.call(HostId(0), |replica, _| replica.operator().approve_amendment(Some(it))).unwrap()
+    });
     assert!(matches!(unsound, Err(Unapprovable::Unsound(_))), "{unsound:?}");
     assert_eq!(unknown, Err(Unapprovable::UnknownRules(TEST_RULES)));
 }
@@ -167,7 +171,7 @@ fn new_rules_come_node_by_node_with_no_pause_in_payments_and_stragglers_stop_and
         trial.cluster.upgrade(host);
         pay_promptly_until(&mut trial, |cluster| cluster.is_ready(host));
         if !trial.cluster.keys(host).is_empty() {
-            trial.cluster.call(host, |replica, _| replica.approve_amendment(Some(amendment)));
+            trial.cluster.call(host, |replica, _| replica.operator().approve_amendment(Some(amendment)));
         }
     }
     pay_promptly_until(&mut trial, |cluster| {

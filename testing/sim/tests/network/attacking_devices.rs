@@ -78,7 +78,9 @@ fn a_new_device_forwards_a_late_deposit_that_needs_the_restarted_retired_one() {
     Loss::Machine.strike(&mut trial.cluster, HostId(0), &MemoryStore::default());
     trial.cluster.start(HostId(0));
     for host in trial.cluster.hosts() {
-        trial.cluster.call(host, |it, _| it.refuse_coordinators(vec![device(2).key(), device(3).key()]));
+        trial
+            .cluster
+            .call(host, |it, _| it.operator().refuse_coordinators(vec![device(2).key(), device(3).key()]));
     }
     assert!(is_forwarded(&mut trial, &old, 0));
     let new = trial.checker.offices().next_back().unwrap().clone();
@@ -125,7 +127,8 @@ fn boundary(seed: u64, loss: Loss) -> Result<(), String> {
         && !trial.cluster.devices().filter_map(|it| trial.cluster.replica(it)).any(|it| {
             let seats =
                 |block| it.chain().newest_election(block).is_some_and(|set| set.seat_of(&new).is_some());
-            it.chain().federation().index_of(&new).is_some() || (at_the_lock && it.lock().is_some_and(seats))
+            it.chain().federation().index_of(&new).is_some()
+                || (at_the_lock && it.signers().lock().is_some_and(seats))
         })
     {
         trial.cluster.run_for(Millis(1));

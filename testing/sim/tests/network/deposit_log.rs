@@ -30,7 +30,8 @@ fn ring_around(federation: FederationSize) -> Cluster {
 }
 
 fn passes_readyz(cluster: &Cluster, host: HostId) -> bool {
-    cluster.is_ready(host) && cluster.replica(host).is_some_and(|it| it.has_read_deposits() && !it.is_cold())
+    cluster.is_ready(host)
+        && cluster.replica(host).is_some_and(|it| it.has_read_deposits() && !it.signers().is_cold())
 }
 
 fn wipe(cluster: &mut Cluster, host: HostId) {
@@ -50,7 +51,7 @@ fn give_out(cluster: &mut Cluster, host: HostId, max_fees: Range<u64>) -> Vec<Wa
 }
 
 fn covers(cluster: &Cluster, host: HostId, watches: &[Watch]) -> bool {
-    watches.iter().rev().all(|watch| cluster.replica(host).unwrap().custody().is_covered(watch))
+    watches.iter().rev().all(|watch| cluster.replica(host).unwrap().custody().deposits().is_covered(watch))
 }
 
 /// Mines so many payments to the address with no room for a fee.
@@ -81,7 +82,7 @@ fn announce(cluster: &mut Cluster, host: HostId, outpoint: OutPoint) {
 }
 
 fn told(cluster: &Cluster, host: HostId, txid: Txid) -> Vec<DepositStatus> {
-    cluster.replica(host).map_or(Vec::new(), |it| it.custody().deposits(it.chain(), txid))
+    cluster.replica(host).map_or(Vec::new(), |it| it.custody().deposits().of_transaction(it.chain(), txid))
 }
 
 fn binding(cluster: &Cluster, host: HostId, txid: Txid) -> usize {
@@ -91,7 +92,7 @@ fn binding(cluster: &Cluster, host: HostId, txid: Txid) -> usize {
 fn run_until_sealed(cluster: &mut Cluster) {
     cluster.run_for(seconds(2));
     run_until(cluster, |it| {
-        it.hosts().filter_map(|host| it.replica(host)).all(|it| it.custody().unsealed() == 0)
+        it.hosts().filter_map(|host| it.replica(host)).all(|it| it.custody().deposits().unsealed() == 0)
     });
 }
 
@@ -157,7 +158,9 @@ fn a_clients_address_is_sealed_although_a_stranger_has_thousands_waiting_at_ever
 
     run_until(cluster, |it| covers(it, shop, &clients));
     assert!(
-        cluster.hosts().all(|it| it == shop || cluster.replica(it).unwrap().custody().unsealed() > 1_000)
+        cluster
+            .hosts()
+            .all(|it| it == shop || cluster.replica(it).unwrap().custody().deposits().unsealed() > 1_000)
     );
 }
 
@@ -258,7 +261,9 @@ fn nor_is_it_denied_if_seven_devices_are_behind_and_an_eighth_loses_its_disk() {
     cluster.fail_lookups(&behind);
     wipe(cluster, wiped);
     run_until(cluster, |it| it.is_ready(wiped));
-    run_until(cluster, |it| it.devices().all(|device| it.replica(device).unwrap().lock().is_none()));
+    run_until(cluster, |it| {
+        it.devices().all(|device| it.replica(device).unwrap().signers().lock().is_none())
+    });
     cluster.devices().skip(8).for_each(|device| cluster.crash(device));
     cluster.run_for(seconds(30));
 
@@ -286,9 +291,9 @@ fn nor_is_it_if_four_devices_help_the_nodes_peers_to_hide_it() {
     run_until(cluster, |it| binding(it, shop, txid) == 1);
     cluster.producers().for_each(|producer| cluster.crash(producer));
     run_until(cluster, |it| {
-        it.devices()
-            .skip(4)
-            .all(|device| binding(it, device, txid) == 1 && it.replica(device).unwrap().lock().is_none())
+        it.devices().skip(4).all(|device| {
+            binding(it, device, txid) == 1 && it.replica(device).unwrap().signers().lock().is_none()
+        })
     });
     absent.iter().for_each(|&device| cluster.crash(device));
     cluster.hosts().filter(|it| !absent.contains(it)).for_each(|host| cluster.hold_back_seals(host));

@@ -11,7 +11,11 @@ const STEP: Millis = Millis(2_000);
 /// How many withdrawals Basalt has, mined or pending, by the device that is furthest along.
 fn sent(cluster: &Cluster) -> Seq {
     let custodies = cluster.devices().map(|host| cluster.replica(host).unwrap().custody());
-    custodies.filter_map(|it| it.pending_baton().or(it.baton().copied())).map(|it| it.paid).max().unwrap()
+    custodies
+        .filter_map(|it| it.payouts().pending_baton().or(it.baton().copied()))
+        .map(|it| it.paid)
+        .max()
+        .unwrap()
 }
 
 /// Derivations take `times`, host by host. Returns how long after its election the next set took office.
@@ -25,6 +29,7 @@ fn pay_across_a_boundary(times: impl Fn(HostId) -> u64) -> Millis {
         .replica(HostId(6))
         .unwrap()
         .custody()
+        .addresses()
         .home()
         .is_none_or(|it| it.epoch() == Epoch::ZERO)
     {

@@ -33,7 +33,7 @@ fn network_with_deadline(federation: FederationSize, emergency_delay_blocks: u32
 }
 
 fn is_locked(cluster: &Cluster, host: HostId) -> bool {
-    cluster.replica(host).unwrap().lock().is_some()
+    cluster.replica(host).unwrap().signers().lock().is_some()
 }
 
 /// Only a follower's Basalt server sees the block that buries a payout. A reorg then brings all servers to one height.
@@ -363,7 +363,7 @@ fn a_device_with_payouts_that_it_kept_back_silences_the_others_only_once_althoug
     let secrets = Vec::from_iter((0..4).map(device).chain((0..20).map(producer)));
     let lie = |cluster: &mut Cluster| {
         let (block, custody) = (chain(cluster, SHARED).tip(), cluster.replica(SHARED).unwrap().custody());
-        let payout = cosign::testing::withheld_payout(block, custody.home().unwrap(), &secrets);
+        let payout = cosign::testing::withheld_payout(block, custody.addresses().home().unwrap(), &secrets);
         cluster.claim_final(liar, block);
         start_and_meet(cluster, liar, &honest);
         honest.into_iter().for_each(|host| cluster.show_settlement_from(liar, host, payout.clone()));
@@ -391,7 +391,7 @@ fn nor_does_it_silence_them_for_good_by_showing_one_to_only_one_of_the_last_eigh
     for (liar, misled) in [(HostId(14), HostId(7)), (HostId(13), HostId(3))] {
         cluster.run_for(seconds(5));
         let (block, custody) = (chain(cluster, misled).tip(), cluster.replica(misled).unwrap().custody());
-        let payout = cosign::testing::withheld_payout(block, custody.home().unwrap(), &secrets);
+        let payout = cosign::testing::withheld_payout(block, custody.addresses().home().unwrap(), &secrets);
         cluster.claim_final(liar, block);
         start_and_meet(cluster, liar, &[misled]);
         cluster.show_settlement_from(liar, misled, payout);
@@ -449,7 +449,7 @@ fn so_they_do_if_it_is_wiped_before_the_deadline_when_seals_have_stopped() {
     cluster.devices().skip(SURVIVORS).for_each(|host| cluster.crash(host));
     Loss::Machine.strike(cluster, SHARED, &MemoryStore::default());
     cluster.start(SHARED);
-    run_until(cluster, |cluster| cluster.replica(SHARED).unwrap().has_rejoined());
+    run_until(cluster, |cluster| cluster.replica(SHARED).unwrap().signers().has_rejoined());
     assert!(!cluster.replica(SHARED).unwrap().is_emergency());
     while !cluster.replica(SHARED).unwrap().is_emergency() {
         cluster.run_for(seconds(1));

@@ -14,7 +14,8 @@ fn a_payment_whose_node_was_wiped_is_credited_once_it_is_announced_to_another() 
     let (cluster, depositors) = (&mut trial.cluster, &mut trial.users.depositors);
     let host = cluster.followers().next().unwrap();
     run_until(cluster, |cluster| {
-        cluster.replica(host).is_some_and(|it| it.custody().home().is_some()) && cluster.is_ready(host)
+        cluster.replica(host).is_some_and(|it| it.custody().addresses().home().is_some())
+            && cluster.is_ready(host)
     });
     depositors.pay(cluster, host, 0, Sats(1_000_000), Sats(50_000));
     cluster.swap_disk(host, &MemoryStore::default());
@@ -76,7 +77,7 @@ fn a_payment_to_a_set_that_the_baton_skipped_is_forwarded() {
     let mut trial = Trial::new(Topology { epoch_blocks: 40, ..Topology::default() }, 0);
     let (cluster, depositors) = (&mut trial.cluster, &mut trial.users.depositors);
     let host = cluster.followers().next().unwrap();
-    let home = |cluster: &Cluster| Some(cluster.replica(host)?.custody().home()?.epoch().0);
+    let home = |cluster: &Cluster| Some(cluster.replica(host)?.custody().addresses().home()?.epoch().0);
     cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(100_000)));
     run_until(cluster, |cluster| cluster.replica(host).is_some_and(|it| it.chain().office().epoch().0 >= 2));
     let height = cluster.ledger().height();
@@ -85,12 +86,12 @@ fn a_payment_to_a_set_that_the_baton_skipped_is_forwarded() {
     run_until(cluster, |cluster| home(cluster) > Some(0) && cluster.is_ready(host));
     let forwarding = |cluster: &Cluster| {
         let replica = cluster.replica(host).unwrap();
-        replica.custody().forwarding(replica.chain()).count()
+        replica.custody().deposits().forwarding(replica.chain()).count()
     };
     run_until(cluster, |cluster| forwarding(cluster) >= 3);
     let mined = (1..=cluster.ledger().height()).flat_map(|it| &cluster.ledger().block_at(it).unwrap().txdata);
     let replica = cluster.replica(host).unwrap();
-    let skipped = replica.custody().forwarding(replica.chain()).nth(1).unwrap();
+    let skipped = replica.custody().deposits().forwarding(replica.chain()).nth(1).unwrap();
     assert!(mined.flat_map(|tx| &tx.output).all(|it| *it.script_pubkey != *skipped.script_pubkey()));
 
     let lag = forwarding(cluster) - 2;

@@ -78,7 +78,7 @@ fn with_a_seal_undecided() -> (Trial, BlockId) {
     let federation = FederationSize { devices: 3, threshold: 3, emergency_threshold: 2 };
     let topology = Topology { federation, emergency_delay_blocks: 10, ..Topology::default() };
     let mut trial = busy_network(topology);
-    let lock = |cluster: &Cluster, host| cluster.replica(host).unwrap().lock();
+    let lock = |cluster: &Cluster, host| cluster.replica(host).unwrap().signers().lock();
     run_until(&mut trial.cluster, |cluster| {
         let is_level = |host| chain(cluster, host).sealed() == chain(cluster, LOCKED).sealed();
         lock(cluster, LOCKED).is_some()
@@ -149,7 +149,7 @@ fn expect_an_emergency_payout_to_outlast(attack: fn(&mut Cluster, BlockId)) {
     trial.cluster.crash(DYING);
     let pending = |cluster: &Cluster| {
         let custody = cluster.replica(LOCKED).unwrap().custody();
-        let (mined, next) = (custody.baton()?, custody.pending_baton()?);
+        let (mined, next) = (custody.baton()?, custody.payouts().pending_baton()?);
         (mined.by_emergency && next.relies_on.height > mined.relies_on.height).then_some(next.relies_on)
     };
     let limit = trial.cluster.now() + seconds(60);
@@ -179,7 +179,7 @@ fn with_a_dead_devices_polka(seed: u64) -> Option<Trial> {
     let cluster = &mut trial.cluster;
     cluster.hosts().for_each(|host| cluster.connect_to_all(host));
     cluster.run_for(seconds(2));
-    let lock = |cluster: &Cluster, host| cluster.replica(host)?.lock();
+    let lock = |cluster: &Cluster, host| cluster.replica(host)?.signers().lock();
     let (devices, loner) = (Vec::from_iter(cluster.devices()), cluster.producers().last().unwrap());
     let locked = |cluster: &Cluster| -> Vec<_> {
         let is_open = |block: BlockId| block.height > chain(cluster, loner).sealed().height;
@@ -252,7 +252,7 @@ fn with_a_settlement_that_rivals_a_polka(epoch_blocks: u64, is_undone: bool) -> 
     });
     trial.takes_deposits = false;
     let cluster = &mut trial.cluster;
-    let lock = |cluster: &Cluster, host| cluster.replica(host).unwrap().lock();
+    let lock = |cluster: &Cluster, host| cluster.replica(host).unwrap().signers().lock();
     run_until(cluster, |cluster| {
         let is_level =
             cluster.hosts().all(|it| chain(cluster, it).sealed() == chain(cluster, LOCKED).sealed());
@@ -351,7 +351,8 @@ fn a_device_cannot_make_a_fork_final_with_a_payout_that_it_kept_back() {
     run_until(cluster, |cluster| cluster.ledger().height() > deadline.0 + 1);
 
     let ours = chain(cluster, victim);
-    let (sealed, home) = (ours.sealed(), cluster.replica(victim).unwrap().custody().home().unwrap());
+    let (sealed, home) =
+        (ours.sealed(), cluster.replica(victim).unwrap().custody().addresses().home().unwrap());
     let fork = heavier_branch(cluster, victim, ours.header(sealed).unwrap(), 0);
     let secrets = Vec::from_iter((0..4).map(device).chain((0..20).map(producer)));
     let payout = cosign::testing::withheld_payout(fork[0].id(), home, &secrets);
@@ -383,7 +384,8 @@ fn a_settlement_that_was_buried_wins_against_a_higher_one_that_was_only_signed()
     let block = rival[rival.len() - 5].id();
     let secrets = Vec::from_iter((0..3).map(device).chain((0..20).map(producer)));
     let buried = honest.undone_settlement(chain(cluster, PRODUCER)).unwrap();
-    let only_signed = cosign::testing::relying_on(&buried, block, honest.home().unwrap(), &secrets);
+    let only_signed =
+        cosign::testing::relying_on(&buried, block, honest.addresses().home().unwrap(), &secrets);
     cluster.run_for(seconds(5));
     show(cluster, WIPED, &rival);
     cluster.show_settlement(WIPED, only_signed);
@@ -428,7 +430,7 @@ fn payments_resume_although_the_reorg_also_undid_a_handover() {
 fn with_a_polka_that_only_a_liar_has() -> (Trial, BlockId, [HostId; 2]) {
     let mut trial = busy_network(Topology { epoch_blocks: 10_000, ..Topology::default() });
     let cluster = &mut trial.cluster;
-    let lock = |cluster: &Cluster, host| cluster.replica(host).unwrap().lock();
+    let lock = |cluster: &Cluster, host| cluster.replica(host).unwrap().signers().lock();
     cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
     cluster.run_for(seconds(3));
     let order = chain(cluster, HostId(0)).proposer_order();
@@ -445,7 +447,7 @@ fn with_a_polka_that_only_a_liar_has() -> (Trial, BlockId, [HostId; 2]) {
 /// Of four devices, a cold one needs all the others as witnesses. Its operator stands in for the liar, whose lock it has heard by then.
 fn vouch_for(cluster: &mut Cluster, device: HostId) {
     let_them_try(cluster, &[device]);
-    cluster.call(device, |it, _| it.vouch_for_seal(primitives::SealNumber::ZERO));
+    cluster.call(device, |it, _| it.operator().vouch_for_seal(primitives::SealNumber::ZERO));
 }
 
 fn expect_a_seal_once_it_starts(cluster: &mut Cluster, device: HostId, above: BlockId) {
@@ -494,7 +496,7 @@ fn nor_does_a_lock_whose_block_a_miner_evicts_once_the_device_has_checked_it() {
     cluster.cut_off(&others, true);
     cluster.start(down);
     cluster.run_for(seconds(5));
-    assert!(chain(cluster, down).knows(block) && cluster.replica(down).unwrap().lock().is_none());
+    assert!(chain(cluster, down).knows(block) && cluster.replica(down).unwrap().signers().lock().is_none());
     let twins = twins(cluster, liar, block, &Vec::from_iter(20..32));
     cluster.pause(liar);
     cluster.run_for(seconds(1));

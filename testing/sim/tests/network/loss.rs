@@ -42,7 +42,7 @@ pub(crate) use for_each_loss;
 
 /// Whether the device is up to date, and has a say in roll calls.
 pub(crate) fn is_back(cluster: &Cluster, host: HostId) -> bool {
-    cluster.is_ready(host) && cluster.replica(host).unwrap().absence().is_none()
+    cluster.is_ready(host) && cluster.replica(host).unwrap().signers().absence().is_none()
 }
 
 /// Runs until the devices are back, or for longer than that would take if the rules allowed it.

@@ -26,11 +26,11 @@ pub(crate) fn is_saved_at(cluster: &Cluster, host: HostId, id: RequestId) -> boo
 }
 
 fn lock(cluster: &Cluster, host: HostId) -> Option<BlockId> {
-    cluster.replica(host)?.lock()
+    cluster.replica(host)?.signers().lock()
 }
 
 fn has_rejoined(cluster: &Cluster, host: HostId) -> bool {
-    cluster.replica(host).unwrap().has_rejoined()
+    cluster.replica(host).unwrap().signers().has_rejoined()
 }
 
 pub(crate) fn expect_another_seal(cluster: &mut Cluster, devices: &[HostId]) {
@@ -194,12 +194,12 @@ fn in_an_emergency_one_liar_does_not_make_a_node_deny_a_seal() {
     cluster.heal();
     cluster.cut_off(&[unaware, liar, absent], true);
     [liar, absent].into_iter().for_each(|host| cluster.start(host));
-    cluster.call(liar, |it, _| it.vouch_for_seal(SealNumber::ZERO));
+    cluster.call(liar, |it, _| it.operator().vouch_for_seal(SealNumber::ZERO));
     run_until(cluster, |cluster| is_back(cluster, liar));
     cluster.run_for(seconds(10));
     cluster.call(liar, |it, _| {
-        it.discard_record();
-        it.vouch_for_seal(SealNumber::ZERO);
+        it.operator().discard_record();
+        it.operator().vouch_for_seal(SealNumber::ZERO);
     });
     cluster.run_for(seconds(5));
     assert!(!answers(cluster, absent) || is_saved_at(cluster, absent, id), "one liar has hidden a seal");
@@ -451,7 +451,7 @@ fn expect_saved_to_survive_liars(loss: Loss, liars: usize) {
     cluster.hosts().for_each(|host| cluster.start(host));
     // A restored machine that is vouched for says what a liar would.
     for host in hosts(4..11).into_iter().take(liars) {
-        cluster.call(host, |replica, _| replica.vouch_for_seal(SealNumber(0)));
+        cluster.call(host, |replica, _| replica.operator().vouch_for_seal(SealNumber(0)));
     }
     cluster.run_for(seconds(12));
 
@@ -508,14 +508,14 @@ fn four_replaced_machines_wait_for_one_operator_while_four_other_devices_are_dea
         cluster.start(host);
     }
     cluster.run_for(seconds(10));
-    assert_eq!(cluster.replica(HostId(0)).unwrap().absence().unwrap().new_disks, [0, 1, 2, 3]);
+    assert_eq!(cluster.replica(HostId(0)).unwrap().signers().absence().unwrap().new_disks, [0, 1, 2, 3]);
 
     let newest = cluster
         .hosts()
         .filter_map(|host| Some(cluster.replica(host)?.chain().last_seal_number()))
         .max()
         .unwrap();
-    cluster.call(HostId(0), |replica, _| replica.vouch_for_seal(newest));
+    cluster.call(HostId(0), |replica, _| replica.operator().vouch_for_seal(newest));
     run_until(cluster, |cluster| {
         hosts(0..11).into_iter().all(|host| chain(cluster, host).last_seal_number() > newest)
     });
@@ -535,7 +535,7 @@ fn two_liars_and_five_empty_disks_that_come_back_one_by_one_do_not_undo_a_seal()
     cluster.cut_off(&hosts(0..4), true);
     for host in hosts((4..6).chain(11..15)) {
         cluster.start(host);
-        cluster.call(host, |replica, _| replica.vouch_for_seal(SealNumber(0)));
+        cluster.call(host, |replica, _| replica.operator().vouch_for_seal(SealNumber(0)));
     }
     // At its second start a disk is no longer empty, and must still count as new.
     for host in hosts((6..11).chain(6..11)) {
@@ -600,10 +600,12 @@ fn two_of_four_devices_that_are_wiped_before_the_first_seal_rejoin_by_themselves
 fn devices_that_are_all_wiped_before_the_first_seal_say_what_their_operators_must_do() {
     let cluster = &mut wiped_before_the_first_seal(Loss::Machine, &hosts(0..4)).cluster;
     cluster.run_for(seconds(10));
-    let absence = cluster.replica(HostId(0)).unwrap().absence().unwrap().to_string();
+    let absence = cluster.replica(HostId(0)).unwrap().signers().absence().unwrap().to_string();
     assert!(absence.contains(r#"post {"newest_seal": 0}"#), "{absence}");
 
-    hosts(0..3).into_iter().for_each(|host| _ = cluster.call(host, |it, _| it.vouch_for_seal(SealNumber(0))));
+    hosts(0..3)
+        .into_iter()
+        .for_each(|host| _ = cluster.call(host, |it, _| it.operator().vouch_for_seal(SealNumber(0))));
     run_until(cluster, |cluster| cluster.hosts().all(|host| chain(cluster, host).last_seal().is_some()));
 }
 
@@ -650,7 +652,9 @@ fn nor_do_three_that_first_meet_after_the_deadline_and_then_lose_power() {
 
     cluster.devices().for_each(|host| cluster.reboot(host));
     cluster.devices().for_each(|host| cluster.start(host));
-    hosts(0..3).into_iter().for_each(|host| cluster.call(host, |it, _| it.confirm_disk().unwrap()).unwrap());
+    hosts(0..3)
+        .into_iter()
+        .for_each(|host| cluster.call(host, |it, _| it.operator().confirm_disk().unwrap()).unwrap());
     expect_another_seal(cluster, &hosts(0..4));
 }
 
@@ -732,16 +736,18 @@ fn after_a_power_cut_eleven_devices_say_what_they_wait_for_and_go_on_when_eight_
     cluster.devices().for_each(|host| cluster.reboot(host));
     hosts(0..11).into_iter().for_each(|host| cluster.start(host));
     cluster.run_for(seconds(20));
-    let absence = cluster.replica(HostId(0)).unwrap().absence().unwrap();
+    let absence = cluster.replica(HostId(0)).unwrap().signers().absence().unwrap();
     assert!(
         absence.needs_operator && absence.to_string().contains("larkspur device confirm-disk"),
         "{absence}"
     );
     assert_eq!((absence.unheard, absence.new_disks), (vec![11, 12, 13, 14], vec![]));
 
-    hosts(0..7).into_iter().for_each(|host| cluster.call(host, |it, _| it.confirm_disk().unwrap()).unwrap());
+    hosts(0..7)
+        .into_iter()
+        .for_each(|host| cluster.call(host, |it, _| it.operator().confirm_disk().unwrap()).unwrap());
     let vouch = |cluster: &mut Cluster, seal| {
-        cluster.call(HostId(7), |it, _| it.vouch_for_seal(seal));
+        cluster.call(HostId(7), |it, _| it.operator().vouch_for_seal(seal));
         cluster.run_for(seconds(5));
     };
     vouch(cluster, newest.plus(2));
@@ -786,11 +792,14 @@ fn with_every_signer_of_a_seal_on(loss: Loss, disk: impl Fn(&Arc<MemoryStore>) -
 fn the_empty_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds() {
     let mut trial = with_every_signer_of_a_seal_on(Loss::Machine, |_| MemoryStore::shared());
     let cluster = &mut trial.cluster;
-    assert_eq!(cluster.replica(HostId(0)).unwrap().absence().unwrap().new_disks, Vec::from_iter(0..11));
+    assert_eq!(
+        cluster.replica(HostId(0)).unwrap().signers().absence().unwrap().new_disks,
+        Vec::from_iter(0..11)
+    );
 
     cluster.heal();
     let newest = cluster.hosts().map(|host| chain(cluster, host).last_seal_number()).max().unwrap();
-    cluster.devices().for_each(|host| _ = cluster.call(host, |it, _| it.vouch_for_seal(newest)));
+    cluster.devices().for_each(|host| _ = cluster.call(host, |it, _| it.operator().vouch_for_seal(newest)));
     cluster.run_for(seconds(10));
     expect_one_history(trial);
 }
@@ -897,14 +906,14 @@ fn expect_to_go_on_from_one_devices_seal(is_hostile: bool) {
     assert_eq!(cluster.is_ready(HostId(1)), !is_hostile);
     if is_hostile {
         assert!(matches!(
-            cluster.replica(HostId(1)).unwrap().absence().unwrap().wait,
+            cluster.replica(HostId(1)).unwrap().signers().absence().unwrap().wait,
             replica::Wait::BelowMarks(_)
         ));
         cluster.crash(HostId(0));
         for host in hosts(1..4) {
             cluster.call(host, |it, _| {
-                it.discard_record();
-                it.vouch_for_seal(SealNumber::ZERO);
+                it.operator().discard_record();
+                it.operator().vouch_for_seal(SealNumber::ZERO);
             });
         }
         expect_another_seal(cluster, &hosts(1..4));
@@ -939,7 +948,7 @@ fn leave_votes_on_their_way(
 ) -> ([Vec<HostId>; 3], SealNumber) {
     let is_idle = |cluster: &Cluster, host| chain(cluster, host).sealed() == chain(cluster, host).deep();
     run_until(cluster, |cluster| cluster.hosts().all(|host| is_idle(cluster, host)));
-    let status = cluster.replica(HostId(0)).unwrap().bft_status().unwrap();
+    let status = cluster.replica(HostId(0)).unwrap().signers().bft_status().unwrap();
     let FederationSize { devices, threshold, .. } = cluster.topology().federation;
     let mut voters = Vec::from_iter(cluster.devices());
     voters.rotate_left(status.leader.into());
@@ -987,7 +996,7 @@ fn with_votes_on_their_way(
     voters.iter().for_each(|&host| Loss::Machine.strike(cluster, host, &disks[usize::from(host.0)]));
     cluster.devices().for_each(|host| cluster.start(host));
     for &host in voters.iter().filter(|_| have_marks) {
-        cluster.call(host, |replica, _| replica.allow_founding()).unwrap();
+        cluster.call(host, |replica, _| replica.operator().allow_founding()).unwrap();
     }
     run_until(cluster, |cluster| voters.iter().all(|&host| has_rejoined(cluster, host)));
     let_them_try(cluster, &voters);
@@ -1056,7 +1065,7 @@ fn after_the_deadline_one_of_the_last_eight_devices_is_wiped_and_they_pay_with_n
 
     run_until(cluster, |cluster| is_back(cluster, wiped));
     // The frontier assumes that no device gets more than one round ahead of every quorum.
-    let round = |cluster: &Cluster| cluster.replica(HostId(0)).unwrap().bft_status().unwrap().round;
+    let round = |cluster: &Cluster| cluster.replica(HostId(0)).unwrap().signers().bft_status().unwrap().round;
     let given_up = round(cluster);
     let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
     cluster.run_for(seconds(15));
@@ -1079,7 +1088,10 @@ fn that_one_says_that_it_is_cold_until_a_later_payout_is_buried() {
     cluster.keep_back(1.0);
 
     let_them_try(cluster, &[wiped]);
-    assert_eq!(cluster.replica(wiped).unwrap().absence().unwrap().wait, replica::Wait::BuriedPayout);
+    assert_eq!(
+        cluster.replica(wiped).unwrap().signers().absence().unwrap().wait,
+        replica::Wait::BuriedPayout
+    );
     cluster.keep_back(0.0);
     run_until(cluster, |cluster| is_back(cluster, wiped));
 }
@@ -1170,11 +1182,11 @@ fn is_in_pending_payout(cluster: &Cluster, host: HostId, id: RequestId) -> bool 
     let Some(RequestStatus::Recorded { seq: Some(seq), .. }) = chain(cluster, host).request_status(id) else {
         return false;
     };
-    cluster.replica(host).unwrap().custody().pending_baton().is_some_and(|baton| baton.paid > seq)
+    cluster.replica(host).unwrap().custody().payouts().pending_baton().is_some_and(|baton| baton.paid > seq)
 }
 
 fn has_pending_payout(cluster: &Cluster, host: HostId) -> bool {
-    cluster.replica(host).unwrap().custody().pending_baton().is_some()
+    cluster.replica(host).unwrap().custody().payouts().pending_baton().is_some()
 }
 
 fn the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending(loss: Loss) {
@@ -1194,7 +1206,7 @@ fn the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending(loss:
     side.iter().for_each(|&host| loss.strike(cluster, host, &backups[usize::from(host.0)]));
     expect_no_answer_without(id, &side, cluster);
     assert_eq!(
-        cluster.replica(HostId(0)).unwrap().absence().is_some_and(|it| it.needs_operator),
+        cluster.replica(HostId(0)).unwrap().signers().absence().is_some_and(|it| it.needs_operator),
         loss == Loss::Machine
     );
 
@@ -1219,7 +1231,7 @@ fn expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(loss: Loss, 
     let backups = Vec::from_iter(cluster.devices().map(|host| cluster.backup(host)));
     let follower = cluster.followers().next().unwrap();
     run_until(cluster, |it| is_saved_at(it, follower, id) && has_pending_payout(it, HostId(0)));
-    assert!(cluster.replica(HostId(0)).unwrap().custody().pending_baton().unwrap().by_emergency);
+    assert!(cluster.replica(HostId(0)).unwrap().custody().payouts().pending_baton().unwrap().by_emergency);
     if is_mined {
         cluster.mine_mempool();
         let height = cluster.ledger().height();
@@ -1332,7 +1344,9 @@ fn survivors_go_on_after_a_power_cut_although_their_emergency_payout_is_stuck() 
 
     survivors.iter().for_each(|&host| cluster.reboot(host));
     survivors.iter().for_each(|&host| cluster.start(host));
-    survivors.iter().for_each(|&host| cluster.call(host, |it, _| it.confirm_disk().unwrap()).unwrap());
+    survivors
+        .iter()
+        .for_each(|&host| cluster.call(host, |it, _| it.operator().confirm_disk().unwrap()).unwrap());
     run_until(cluster, |cluster| survivors.iter().all(|&host| is_back(cluster, host)));
     cluster.run_for(seconds(3));
     assert!(has_pending_payout(cluster, HostId(0)) && answers(cluster, HostId(0)));
@@ -1351,7 +1365,9 @@ fn devices_go_on_after_a_power_cut_has_taken_the_seal_of_a_pending_payout_from_e
     cluster.hosts().for_each(|host| cluster.crash(host));
     disks.iter().for_each(|(host, disk)| Loss::Machine.strike(cluster, *host, disk));
     cluster.devices().for_each(|host| cluster.start(host));
-    cluster.devices().for_each(|host| cluster.call(host, |it, _| it.confirm_disk().unwrap()).unwrap());
+    cluster
+        .devices()
+        .for_each(|host| cluster.call(host, |it, _| it.operator().confirm_disk().unwrap()).unwrap());
     assert!(!cluster.devices().any(|host| is_saved_at(cluster, host, id)));
 
     run_until(cluster, |cluster| cluster.devices().all(|host| is_saved_at(cluster, host, id)));
@@ -1405,7 +1421,7 @@ fn a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk(loss: Loss) {
     assert!(!pledges(cluster, intact).is_empty());
     match loss {
         Loss::Disk => assert_eq!(pledges(cluster, wiped), pledges(cluster, intact)),
-        Loss::Machine => assert!(cluster.replica(wiped).unwrap().is_cold()),
+        Loss::Machine => assert!(cluster.replica(wiped).unwrap().signers().is_cold()),
     }
 }
 for_each_loss!(a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk);
@@ -1507,7 +1523,7 @@ fn a_wiped_device_seals_nothing_against_a_payout_that_it_signed_before_the_other
     run_until(cluster, |cluster| members.iter().all(|&host| !chain(cluster, host).on_best_chain(block)));
     cluster.producers().for_each(|host| cluster.crash(host));
     cluster.devices().for_each(|host| cluster.start(host));
-    cluster.call(late, |it, _| it.confirm_disk().unwrap());
+    cluster.call(late, |it, _| it.operator().confirm_disk().unwrap());
     let_them_try(cluster, &hosts(0..4));
     cluster.run_for(seconds(3));
     assert_eq!(pledges(cluster, wiped), []);
@@ -1518,7 +1534,7 @@ fn a_wiped_device_seals_nothing_against_a_payout_that_it_signed_before_the_other
     let_them_try(cluster, &[wiped]);
     Loss::Machine.strike(cluster, late, &after_it_signed);
     cluster.hosts().for_each(|host| cluster.start(host));
-    cluster.call(late, |it, _| it.confirm_disk().unwrap());
+    cluster.call(late, |it, _| it.operator().confirm_disk().unwrap());
     cluster.run_for(seconds(10));
     let sealed = chain(cluster, wiped).sealed();
     assert!(sealed.height < block.height, "a rival is sealed while Basalt could still mine the payout");
@@ -1881,7 +1897,7 @@ fn undo_the_credit(trial: &mut Trial, fork: u32) {
 fn accept_the_loss(cluster: &mut Cluster) {
     for host in cluster.hosts() {
         run_until(cluster, |it| it.replica(host).is_none_or(|it| it.custody().recovery().is_some()));
-        cluster.call(host, |replica, _| replica.accept_loss(Sats::MAX));
+        cluster.call(host, |replica, _| replica.operator().accept_loss(Sats::MAX));
     }
 }
 
@@ -1986,7 +2002,8 @@ fn a_device_is_still_cold_at_the_deadline_of_a_set_that_was_seated_before_its_st
     fn custody(cluster: &Cluster) -> &cosign::Custody {
         cluster.replica(HostId(1)).unwrap().custody()
     }
-    let buried = |cluster: &Cluster| custody(cluster).buried_office(chain(cluster, old)).unwrap().clone();
+    let buried =
+        |cluster: &Cluster| custody(cluster).addresses().buried_office(chain(cluster, old)).unwrap().clone();
     cluster.keep_back(1.0);
     // Forty Basalt blocks take as long on average as one wait may.
     run_until(cluster, |it| it.ledger().height() >= 20);
@@ -2006,7 +2023,7 @@ fn a_device_is_still_cold_at_the_deadline_of_a_set_that_was_seated_before_its_st
     run_until(cluster, |it| Some(buried(it).signers.deadline()) <= custody(it).basalt_height());
     cluster.run_for(seconds(1));
 
-    assert!(cluster.replica(old).unwrap().is_cold());
+    assert!(cluster.replica(old).unwrap().signers().is_cold());
 }
 
 /// A device and a follower are cut off after the first deadline, and their Basalt servers stall. The others seat the next set, and two of them sign a payout
@@ -2019,8 +2036,9 @@ fn a_handover_from_before_its_start_ends_no_doubt_although_the_device_had_not_se
     trial.work_for(seconds(10)).unwrap();
     let Trial { cluster, users, .. } = &mut trial;
     let (other, old, far, loner) = (HostId(0), HostId(1), HostId(3), cluster.producers().last().unwrap());
-    let buried =
-        |it: &Cluster| it.replica(old).unwrap().custody().buried_office(chain(it, old)).unwrap().epoch();
+    let buried = |it: &Cluster| {
+        it.replica(old).unwrap().custody().addresses().buried_office(chain(it, old)).unwrap().epoch()
+    };
     cluster.hosts().for_each(|host| cluster.connect_to_all(host));
     run_until(cluster, |it| it.devices().all(|host| it.replica(host).unwrap().is_emergency()));
     // A node that already waits for the next block gets it, even from a server that is held.
@@ -2081,7 +2099,7 @@ fn the_founders_of_a_network_that_is_really_new_reach_its_first_deadline_without
 
     run_until(cluster, |cluster| {
         let mut left = hosts(0..3).into_iter().map(|host| cluster.replica(host).unwrap());
-        assert!(!left.clone().any(|it| it.is_cold()), "a founder is cold");
+        assert!(!left.clone().any(|it| it.signers().is_cold()), "a founder is cold");
         left.all(|it| it.is_emergency())
     });
     expect_another_seal(cluster, &hosts(0..3));

@@ -10,7 +10,7 @@ use crate::lost_disks::{expect_another_seal, hosts, is_saved_at, quiet_network};
 use crate::{chain, run_until, seconds};
 
 fn is_cold(cluster: &Cluster, host: HostId) -> bool {
-    cluster.replica(host).unwrap().is_cold()
+    cluster.replica(host).unwrap().signers().is_cold()
 }
 
 fn in_an_emergency(federation: FederationSize, survivors: usize) -> Trial {
@@ -80,7 +80,7 @@ fn devices_that_a_payout_has_made_warm_vote_again_or_call_their_operators() {
 
     cluster.run_for(seconds(90));
     for host in rebooted {
-        let absence = cluster.replica(host).unwrap().absence();
+        let absence = cluster.replica(host).unwrap().signers().absence();
         assert!(absence.as_ref().is_none_or(|it| it.needs_operator), "{host} waits for ever: {absence:?}");
     }
 }
@@ -96,7 +96,7 @@ fn the_simulated_operators_override_no_device_whose_witnesses_could_sign_its_pay
 
     trial.watch_for(seconds(90)).unwrap();
 
-    let absence = trial.cluster.replica(replaced).unwrap().absence().expect("it was overridden");
+    let absence = trial.cluster.replica(replaced).unwrap().signers().absence().expect("it was overridden");
     assert_eq!((absence.wait, absence.needs_operator), (Wait::BuriedPayout, true));
     trial.cluster.keep_back(0.0);
     run_until(&mut trial.cluster, |cluster| !is_cold(cluster, replaced));

@@ -22,16 +22,20 @@ fn a_device_measures_its_key_and_gets_at_most_ten_operations_from_it_in_a_second
     cluster.run_for(seconds(20));
 
     let [device, member] = [0, 5].map(|host| cluster.replica(HostId(host)).unwrap());
-    assert_eq!([device.key_operation_time(), member.key_operation_time()], [Millis(100), Millis::ZERO]);
-    assert_eq!(device.key_operations()[&Purpose::Presence], 1);
-    assert!((2..=200).contains(&device.key_operations().values().sum::<u64>()));
+    assert_eq!(
+        [device.signers().key_operation_time(), member.signers().key_operation_time()],
+        [Millis(100), Millis::ZERO]
+    );
+    assert_eq!(device.signers().key_operations()[&Purpose::Presence], 1);
+    assert!((2..=200).contains(&device.signers().key_operations().values().sum::<u64>()));
 }
 
 #[test]
 fn a_client_that_never_stops_reading_uses_no_devices_key() {
     let mut cluster = Cluster::new(slow(FederationSize::FIVE), 0);
     cluster.run_for(seconds(15));
-    let operations = |cluster: &Cluster| Vec::from_iter(devices(cluster).map(Replica::key_operations));
+    let operations =
+        |cluster: &Cluster| Vec::from_iter(devices(cluster).map(|it| it.signers().key_operations()));
     let before = operations(&cluster);
 
     for host in Vec::from_iter(cluster.hosts()).repeat(20) {
@@ -81,7 +85,7 @@ impl Hour {
             assert!(
                 cluster.now() < began + limit,
                 "{:?}",
-                cluster.replica(HostId(0)).unwrap().key_operations()
+                cluster.replica(HostId(0)).unwrap().signers().key_operations()
             );
             let beat = (cluster.now().0 / BEAT.0) as usize;
             if beat.is_multiple_of(36) {
@@ -93,7 +97,8 @@ impl Hour {
             let deep = most(cluster, |it| Some(it.chain().recorded_at(it.chain().deep())?.0));
             unsent.extend((waits.len() + unsent.len()..deep as usize).map(|_| (now, height)));
             if !unsent.is_empty() {
-                let baton = |it: &Replica| it.custody().pending_baton().or(it.custody().baton().copied());
+                let baton =
+                    |it: &Replica| it.custody().payouts().pending_baton().or(it.custody().baton().copied());
                 let sent = (most(cluster, |it| Some(baton(it)?.paid.0)) as usize).saturating_sub(waits.len());
                 waits.extend(unsent.drain(..sent).map(|(then, below)| (now.since(then), height > below)));
             }
@@ -103,9 +108,11 @@ impl Hour {
 
     /// Has the first handover mined. Returns how long it then took to sign for every coin that was left behind, and the mean wait meanwhile.
     fn recycle(&mut self, mut meddle: impl FnMut(&mut Cluster)) -> (Millis, Millis) {
-        let has_handed_over = |it: &Replica| it.custody().home().is_some_and(|it| it.epoch() > Epoch::ZERO);
+        let has_handed_over =
+            |it: &Replica| it.custody().addresses().home().is_some_and(|it| it.epoch() > Epoch::ZERO);
         let is_handing_over = |it: &Replica| {
             it.custody()
+                .payouts()
                 .pending_baton()
                 .zip(it.custody().baton())
                 .is_some_and(|(a, b)| a.address != b.address)
@@ -127,7 +134,7 @@ impl Hour {
             waits.len()
         );
         println!("longest wait before that: {}", self.waits[..earlier].iter().max().unwrap().0);
-        println!("{:?}", self.trial.cluster.replica(HostId(0)).unwrap().key_operations());
+        println!("{:?}", self.trial.cluster.replica(HostId(0)).unwrap().signers().key_operations());
         (took, mean)
     }
 
@@ -166,7 +173,7 @@ fn least_time(inputs: u64) -> Millis {
 }
 
 fn operations(cluster: &Cluster, purpose: Purpose) -> u64 {
-    most(cluster, |it| it.key_operations().get(&purpose).copied())
+    most(cluster, |it| it.signers().key_operations().get(&purpose).copied())
 }
 
 fn expect_a_brisk_recycle(topology: Topology) -> Hour {

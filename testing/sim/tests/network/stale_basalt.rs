@@ -28,7 +28,8 @@ fn a_wiped_node_whose_basalt_server_is_still_syncing_gives_out_no_address_that_i
     trial.cluster.start(host);
     for _ in 0..600 {
         trial.cluster.run_for(Millis(50));
-        let shown = trial.cluster.replica(host).unwrap().custody().home().map(vault::Vault::epoch);
+        let shown =
+            trial.cluster.replica(host).unwrap().custody().addresses().home().map(vault::Vault::epoch);
         if let Some(shown) = shown.filter(|_| trusts_its_books(&mut trial.cluster, host)) {
             assert!(
                 trial.checker.forgotten().all(|epoch| epoch != shown),
@@ -74,7 +75,7 @@ fn nor_does_it_in_an_emergency_when_the_last_seal_is_old() {
     let mut trial = busy_network(topology);
     let cluster = &mut trial.cluster;
     run_until(cluster, |cluster| {
-        cluster.devices().all(|host| cluster.replica(host).unwrap().lock().is_none())
+        cluster.devices().all(|host| cluster.replica(host).unwrap().signers().lock().is_none())
     });
     cluster.devices().skip(2).for_each(|host| cluster.crash(host));
     while cluster.ledger().height() < 30 {
@@ -94,7 +95,7 @@ fn answers_after_a_settlement(stalled: usize) -> [bool; 2] {
     let mut trial = busy_network(topology);
     let cluster = &mut trial.cluster;
     run_until(cluster, |cluster| {
-        cluster.devices().all(|host| cluster.replica(host).unwrap().lock().is_none())
+        cluster.devices().all(|host| cluster.replica(host).unwrap().signers().lock().is_none())
     });
     cluster.devices().skip(8).for_each(|host| cluster.crash(host));
     let (ahead, behind) = (HostId(7), cluster.followers().next().unwrap());
@@ -172,7 +173,8 @@ fn expect_no_confirmation_to_be_denied(
         lagging.iter().all(|&host| read(cluster, host).is_some_and(|it| it.0 == height))
     });
     cluster.run_for(Millis(500));
-    let confirmed = |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().buried_payments();
+    let confirmed =
+        |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().payouts().buried_payments();
     run_until(cluster, |cluster| confirmed(cluster, ahead) > confirmed(cluster, behind));
     assert!(answers(cluster, ahead));
 
@@ -212,7 +214,7 @@ fn a_node_without_basalt_denies_no_settlement_although_seven_devices_lag() {
         Topology { federation, emergency_delay_blocks: 20, epoch_blocks: 10_000, ..Topology::default() };
     let mut trial = busy_network(topology);
     let cluster = &mut trial.cluster;
-    run_until(cluster, |it| it.devices().all(|host| it.replica(host).unwrap().lock().is_none()));
+    run_until(cluster, |it| it.devices().all(|host| it.replica(host).unwrap().signers().lock().is_none()));
     // A device gathers the words itself. Any other node gets only those that have satisfied a device.
     let (ahead, behind) = (HostId(0), HostId(14));
     let lagging = Vec::from_iter(cluster.devices().skip(8));

@@ -38,7 +38,7 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     metrics.gauge(
         "unsealed_deposit_records",
         "This node's watches and sightings that no sealed block holds yet",
-        app.node.call(|replica, _| replica.custody().unsealed()).await? as f64,
+        app.node.call(|replica, _| replica.custody().deposits().unsealed()).await? as f64,
     );
     if let Some(bulletin) = bulletin {
         metrics.keys(&bulletin.key_operations, bulletin.key_operation_time);

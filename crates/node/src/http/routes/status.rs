@@ -73,7 +73,7 @@ pub(super) async fn why_not_ready(app: &App, status: &Status) -> Result<Option<S
     }
     // An operator who restarts or wipes one node after another must not go on while this one cannot vouch for the next, or lacks its addresses.
     let (absence, has_read) =
-        app.node.call(|replica, _| (replica.absence(), replica.has_read_deposits())).await?;
+        app.node.call(|replica, _| (replica.signers().absence(), replica.has_read_deposits())).await?;
     let of_signer = app.node.gateway.as_ref().and_then(|it| it.bulletin()?.absence.clone());
     let reading = (!has_read)
         .then(|| "this node is still reading deposit addresses, their payments or undone deposits".into());

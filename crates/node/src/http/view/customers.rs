@@ -28,7 +28,7 @@ impl View<'_> {
             epoch,
             max_fee,
             good_for_seconds: self.forwards_for_seconds(epoch),
-            watched: self.custody.is_covered(&watch),
+            watched: self.custody.deposits().is_covered(&watch),
             internal_key: vault.internal_key(),
             merkle_root: TapNodeHash::from_byte_array(vault.merkle_root()),
             addresses: Vec::new(),
@@ -38,14 +38,14 @@ impl View<'_> {
     }
 
     pub(in crate::http) fn watch_of(&self, script: &Script) -> Option<Watch> {
-        self.custody.watched(Address::of(script)?).map(|it| Watch::of(it.epoch, it.terms()))
+        self.custody.deposits().watched(Address::of(script)?).map(|it| Watch::of(it.epoch, it.terms()))
     }
 
     pub(in crate::http) fn watch_price(
         &self,
         WatchPriceQuery { addresses, epoch }: WatchPriceQuery,
     ) -> Result<WatchPrice> {
-        let home = || self.or_hurry(self.custody.home()).map(Vault::epoch);
+        let home = || self.or_hurry(self.custody.addresses().home()).map(Vault::epoch);
         let epoch = epoch.or_else(home).ok_or_else(HttpError::no_address)?;
         Ok(WatchPrice { epoch, addresses, fee: self.chain.watch_price(epoch, addresses)? })
     }

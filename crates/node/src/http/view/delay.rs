@@ -64,11 +64,12 @@ impl View<'_> {
             return None;
         }
         // While there is an obstacle, no fee is being raised and no pin evicted either.
-        if let Some(delay) = self.custody.home().and_then(|home| self.obstacle(home.signers(), Duty::Payout))
+        if let Some(delay) =
+            self.custody.addresses().home().and_then(|home| self.obstacle(home.signers(), Duty::Payout))
         {
             return Some(delay);
         }
-        let Some(delay) = self.custody.delay(self.chain, self.now) else {
+        let Some(delay) = self.custody.payouts().delay(self.chain, self.now) else {
             let message = "the next payout is still waiting for signatures".into();
             return is_unsigned.then_some(Delay { cause: DelayCause::AwaitingSignatures, message });
         };
@@ -94,7 +95,7 @@ impl View<'_> {
 
     /// The sets whose deposits are waiting for a forward that something holds up.
     pub(super) fn stalled_forwards(&self) -> impl Iterator<Item = (Epoch, Delay)> {
-        self.custody.open_duties().filter_map(|duty| {
+        self.custody.coordination().open_duties().filter_map(|duty| {
             let Duty::Forward(epoch) = duty else { return None };
             Some((epoch, self.obstacle(&self.chain.office_of(epoch)?.signers, duty)?))
         })
@@ -106,7 +107,7 @@ impl View<'_> {
     }
 
     fn rejected(&self, duty: Duty) -> Option<Delay> {
-        let reason = self.custody.rejection(self.now, duty)?;
+        let reason = self.custody.coordination().rejection(self.now, duty)?;
         let message = format!(
             "the signers have signed, but this device's Basalt server rejects the transaction: {reason}"
         );
@@ -121,7 +122,7 @@ impl View<'_> {
 
     fn too_many_withhold(&self, set: &SignerSet, duty: Duty) -> Option<Delay> {
         let counts = |it: &LastAnswer| it.withholds && it.duty == duty && self.live.contains(&it.key);
-        let withheld = Vec::from_iter(self.custody.last_answers(self.now).filter(counts));
+        let withheld = Vec::from_iter(self.custody.coordination().last_answers(self.now).filter(counts));
         let answer_of = |key: &Key| withheld.iter().find(|it| it.key == *key);
         let (lacking, layer, figures) = self
             .shortfall(set, "willing to sign", |key| self.live.contains(key) && answer_of(key).is_none())?;

@@ -18,9 +18,10 @@ impl View<'_> {
     /// The vaults of the sets that still forward, or only that of `epoch`.
     fn forwarding(&self, epoch: Option<Epoch>) -> Result<Vec<Vault>> {
         let is_asked = |vault: &&Vault| epoch.is_none_or(|epoch| epoch == vault.epoch());
-        let vaults = Vec::from_iter(self.custody.forwarding(self.chain).filter(is_asked).cloned());
+        let vaults = Vec::from_iter(self.custody.deposits().forwarding(self.chain).filter(is_asked).cloned());
         if epoch.is_none() || vaults.is_empty() {
-            self.or_hurry(self.custody.vaults(self.chain).map(drop)).ok_or_else(HttpError::no_address)?;
+            self.or_hurry(self.custody.addresses().in_use(self.chain).map(drop))
+                .ok_or_else(HttpError::no_address)?;
         }
         match epoch {
             _ if !vaults.is_empty() => Ok(vaults),
@@ -35,7 +36,7 @@ impl View<'_> {
 
     /// The same for a payment that has been made. The devices may have kept back the seating of a set whose address was given out.
     pub(in crate::http) fn forwarding_payments(&self, epoch: Option<Epoch>) -> Result<Vec<Vault>> {
-        let named = epoch.and_then(|epoch| self.custody.forwarding_set(epoch));
+        let named = epoch.and_then(|epoch| self.custody.deposits().forwarding_set(epoch));
         named.map_or_else(|| self.forwarding(epoch), |vault| Ok(vec![vault.clone()]))
     }
 
@@ -47,7 +48,7 @@ impl View<'_> {
     ) -> Result<(Vault, AddressTerms)> {
         let vault = match query.epoch {
             Some(_) => self.forwarding(query.epoch)?.pop(),
-            None => self.or_hurry(self.custody.home()).cloned(),
+            None => self.or_hurry(self.custody.addresses().home()).cloned(),
         };
         let suggested = || {
             self.custody.forward_fees(self.chain).and_then(|fees| {
@@ -68,7 +69,7 @@ impl View<'_> {
         terms @ AddressTerms { account, max_fee, customer }: AddressTerms,
     ) -> Option<DepositAddress> {
         let script = vault.deposit_addresses().script_of(terms);
-        let copied = self.custody.is_covered(&Watch::of(vault.epoch(), terms));
+        let copied = self.custody.deposits().is_covered(&Watch::of(vault.epoch(), terms));
         let address = api::address_of(&script)?;
         Some(DepositAddress {
             account,
@@ -80,7 +81,7 @@ impl View<'_> {
             customer,
             minimum: Sats(max_fee.0.saturating_add(1)),
             good_for_seconds: self.forwards_for_seconds(vault.epoch()),
-            watched: copied || self.custody.watched(Address::of(&script)?).is_some(),
+            watched: copied || self.custody.deposits().watched(Address::of(&script)?).is_some(),
             copied,
             script,
             internal_key: vault.internal_key(),
@@ -101,7 +102,7 @@ impl View<'_> {
     }
 
     pub(in crate::http) fn deposit_memo(&self, account: Key, amount: Sats) -> Option<DepositMemo> {
-        let home = self.or_hurry(self.custody.buried_home())?;
+        let home = self.or_hurry(self.custody.addresses().buried_home())?;
         let memo = chain::deposit_memo(&[(account, amount)]);
         Some(DepositMemo {
             account,

@@ -16,7 +16,7 @@ impl View<'_> {
             weight: voters.weight_of(seats),
             weight_needed: voters.weight_needed(Tier::Normal),
         };
-        let buried = self.custody.buried_federation(self.chain);
+        let buried = self.custody.addresses().buried_federation(self.chain);
         let is_unburied =
             |it: &chain::ApprovedChange| buried.and_then(|at| at.index_of(&it.change.key)).is_none();
         Federation {

@@ -20,9 +20,10 @@ impl View<'_> {
             ));
         }
         let limit = query.length();
-        let part = self.custody.feed(self.chain, account, FeedPlace { height, record, share }, limit);
+        let part =
+            self.custody.deposits().feed(self.chain, account, FeedPlace { height, record, share }, limit);
         let (pending, pending_next) =
-            self.custody.pending_deposits(self.chain, account, query.pending_from, limit);
+            self.custody.deposits().pending(self.chain, account, query.pending_from, limit);
         Ok(FeedPage {
             items: part.items.into_iter().map(entry).collect(),
             cursor: cursor(part.next),

@@ -58,7 +58,7 @@ impl<'a> View<'a> {
             genesis: chain.genesis(),
             chain,
             custody: replica.custody(),
-            live: replica.live(),
+            live: replica.signers().live(),
             now,
         }
     }

@@ -34,19 +34,20 @@ impl View<'_> {
         is_current: bool,
     ) -> Result<(), HttpError> {
         let Some(address) = Address::of(script) else { return Ok(()) };
-        if self.custody.is_vault(address) {
+        if self.custody.addresses().is_vault(address) {
             return Err(HttpError::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
         }
         if !is_current && self.replica.may_have_missed_an_office(self.now) {
             return Err(Unready::NoWord.into());
         }
-        let knows_all = self.custody.office_addresses(self.chain).len() == self.chain.offices().len();
+        let knows_all = self.custody.addresses().of_offices(self.chain).len() == self.chain.offices().len();
         knows_all.then_some(()).ok_or_else(HttpError::no_address)
     }
 
     pub(in crate::http) fn vault(&self) -> Option<VaultSummary> {
-        let vaults = self.or_hurry(self.custody.vaults(self.chain))?;
-        let (balance, home) = (self.custody.known_balance(self.chain)?, self.custody.home()?.epoch());
+        let vaults = self.or_hurry(self.custody.addresses().in_use(self.chain))?;
+        let (balance, home) =
+            (self.custody.reserve().known_balance(self.chain)?, self.custody.addresses().home()?.epoch());
         let describe = |(vault, status): (&Vault, cosign::AddressStatus)| VaultAddress {
             epoch: status.epoch,
             role: match status.epoch.cmp(&home) {
@@ -61,29 +62,30 @@ impl View<'_> {
             coins_worth_sweeping: status.worth_sweeping,
             deadline: vault.signers().deadline(),
         };
-        let in_use = vaults.zip(self.custody.addresses());
+        let in_use = vaults.zip(self.custody.addresses().statuses());
         let in_use =
             in_use.filter(|(_, status)| status.coins > 0 || status.epoch == self.chain.office().epoch());
-        let (limit_left_for_payouts, limit_left_for_sweeps) = self.custody.fee_limit_left(self.chain)?;
+        let (limit_left_for_payouts, limit_left_for_sweeps) =
+            self.custody.reserve().fee_limit_left(self.chain)?;
         Some(VaultSummary {
             holdings: balance.held,
             owed: balance.owed + balance.uncredited,
             reserve: balance.reserve,
-            secure_reserve: self.custody.secure_reserve(self.chain)?,
+            secure_reserve: self.custody.reserve().secure(self.chain)?,
             fee_outputs: balance.fee_outputs,
             market_rate: self.custody.market_rate(),
             deposit_fee: self.custody.baton()?.prices.deposit_fee,
             forward_fee: self.custody.forward_fees(self.chain)?.alone,
-            forwarding: self.custody.forwarding(self.chain).map(Vault::epoch).collect(),
+            forwarding: self.custody.deposits().forwarding(self.chain).map(Vault::epoch).collect(),
             limit_left_for_payouts,
             limit_left_for_sweeps,
-            safe_to_forget: describe_safe_to_forget(self.custody.safe_to_forget(self.chain)?),
+            safe_to_forget: describe_safe_to_forget(self.custody.addresses().safe_to_forget(self.chain)?),
             deposits: self.custody.credits(),
             deposits_credited: self.chain.last_credit().map_or(0, |credit| credit.number.saturating_add(1)),
             baton: self.custody.baton()?.outpoint,
-            pending_payouts: self.custody.pending().iter().len(),
+            pending_payouts: self.custody.payouts().pending().iter().len(),
             addresses: in_use.map(describe).collect(),
-            recycle: self.custody.recycle().map(|it| api::Recycle {
+            recycle: self.custody.addresses().recycle().map(|it| api::Recycle {
                 coins: it.coins,
                 swept: it.swept,
                 done_at: it.done_at,
@@ -92,23 +94,27 @@ impl View<'_> {
     }
 
     pub(in crate::http) fn coins(&self, epoch: Epoch, page: PageQuery) -> Result<Page<Coin>, HttpError> {
-        let address =
-            self.custody.named_address(self.chain, epoch).map_or_else(|| self.office_address(epoch), Ok)?;
-        Ok(Page::cut(self.custody.coins(address), page).map(|(outpoint, value)| Coin { outpoint, value }))
+        let address = self
+            .custody
+            .addresses()
+            .named(self.chain, epoch)
+            .map_or_else(|| self.office_address(epoch), Ok)?;
+        Ok(Page::cut(self.custody.addresses().coins(address), page)
+            .map(|(outpoint, value)| Coin { outpoint, value }))
     }
 
     fn office_address(&self, epoch: Epoch) -> Result<Address, HttpError> {
         let place = self.chain.offices().iter().position(|office| office.epoch() == epoch);
         let place = place
             .ok_or_else(|| HttpError::new(ErrorCode::NotFound, format!("{epoch} has not been in office")))?;
-        let address = self.or_hurry(self.custody.office_addresses(self.chain).get(place).copied());
+        let address = self.or_hurry(self.custody.addresses().of_offices(self.chain).get(place).copied());
         address.ok_or_else(HttpError::no_address)
     }
 
     /// Passes on what needs a derived address. If that is missing, the client will ask again, so it is wanted soon.
     pub(super) fn or_hurry<T>(&self, found: Option<T>) -> Option<T> {
         if found.is_none() {
-            self.custody.hurry();
+            self.custody.addresses().hurry();
         }
         found
     }

@@ -55,8 +55,8 @@ impl View<'_> {
             }
         };
         let paid = self.custody.baton().copied().map_or(0, agreed);
-        let pending = self.custody.pending_baton().map_or(0, agreed);
-        let confirmed = self.custody.buried_payments().unwrap_or_default().0.min(paid);
+        let pending = self.custody.payouts().pending_baton().map_or(0, agreed);
+        let confirmed = self.custody.payouts().buried_payments().unwrap_or_default().0.min(paid);
         Counts { recorded, saved, accepted: pending.max(paid), paid, confirmed }
     }
 
@@ -87,7 +87,7 @@ impl View<'_> {
             is_unmined: self.is_unmined(counts),
             basalt_height: self.basalt_height(),
             mined: self.custody.baton().map_or(Seq::ZERO, |baton| baton.paid),
-            pending: self.custody.pending(),
+            pending: self.custody.payouts().pending(),
         }
     }
 }

@@ -97,8 +97,8 @@ impl View<'_> {
                 .then(|| self.stalled_forwards().next())
                 .flatten()
                 .map(|it| it.1),
-            bump: self.custody.bump().map(describe),
-            costly_payouts: self.custody.costly_payouts().map(costly).collect(),
+            bump: self.custody.payouts().bump().map(describe),
+            costly_payouts: self.custody.payouts().costly().map(costly).collect(),
             peers: self.replica.peers().count(),
             independent_peers: independent.peers,
             configured_peers: independent.configured,
@@ -122,7 +122,7 @@ impl View<'_> {
             withdrawals,
             oldest_wait_seconds: oldest.map_or(0.0, |since| self.age(&since).0 as f64 / 1000.0),
             oldest_wait_blocks: oldest.map_or(0, |since| self.basalt_blocks_since(&since)),
-            coins_to_sweep: self.custody.addresses().iter().map(|it| it.worth_sweeping).sum(),
+            coins_to_sweep: self.custody.addresses().statuses().iter().map(|it| it.worth_sweeping).sum(),
         }
     }
 
@@ -138,13 +138,13 @@ impl View<'_> {
             _ => None,
         });
         let fees = fees.or_else(|| {
-            let covered = self.custody.outgrown_rescue_rate(self.chain)?;
+            let covered = self.custody.reserve().outgrown_rescue_rate(self.chain)?;
             let message = format!(
                 "the reserve can pay to evict a pin only up to {covered}, and the market is higher; a plain payment to the vault tops it up"
             );
             Some(alarm("reserve_low", message, false))
         });
-        let floor = self.custody.is_at_floor(self.chain).then(|| {
+        let floor = self.custody.reserve().is_at_floor(self.chain).then(|| {
             let message =
                 "sweeps have stopped at the reserve's floor; a plain payment to the vault tops it up";
             alarm("reserve_floor", message.into(), false)
@@ -160,7 +160,8 @@ impl View<'_> {
         // A node that is catching up passes elections that were dealt with long ago.
         let void = elections::warning(self.chain).filter(|_| self.is_ready_on_larkspur());
         let void = void.map(|message| alarm("election_void", message, false));
-        let overdue = self.custody.held_for_overdue(self.chain).filter(|_| self.knows_why_it_is_late());
+        let overdue =
+            self.custody.payouts().held_for_overdue(self.chain).filter(|_| self.knows_why_it_is_late());
         let overdue = overdue.map(|home| {
             let (epoch, deadline) = (home.epoch(), home.signers().deadline().0);
             let message = format!(
@@ -170,12 +171,13 @@ impl View<'_> {
             alarm("withdrawal_overdue", message, false)
         });
         let clock = self.seal_from_the_future().map(|message| alarm("clock_behind", message, false));
-        let copied = Some(self.replica.seats_in_use_twice()).filter(|seats| !seats.is_empty()).map(|seats| {
+        let copied = Some(self.replica.signers().seats_in_use_twice()).filter(|seats| !seats.is_empty()).map(|seats| {
 let message = format!("two running nodes hold the key of each device in seats {seats:?}; stop the copy, or replace the device");
 alarm("key_in_use_elsewhere", message, false)
 });
-        let twice =
-            Some(self.replica.seats_that_voted_twice()).filter(|seats| !seats.is_empty()).map(|seats| {
+        let twice = Some(self.replica.signers().seats_that_voted_twice())
+            .filter(|seats| !seats.is_empty())
+            .map(|seats| {
                 alarm(
                     "conflicting_votes",
                     format!("each device in seats {seats:?} has signed two conflicting votes; replace it"),

@@ -14,14 +14,14 @@ fn two_processes_with_one_devices_key_are_noticed_even_under_one_identity() {
     let mut harness = Harness::new(vec![device(0)]);
     harness.meet_devices(0..=2);
     for _ in 0..10 {
-        assert!(!harness.replica.seats_in_use_twice().contains(&1));
+        assert!(!harness.replica.signers().seats_in_use_twice().contains(&1));
         harness.now = harness.now + Millis(1_000);
         for (seat, run) in [(0, 1), (1, 1), (1, 2), (2, 1)] {
             let status = Status { timestamp: Timestamp { run, at: harness.now.steady }, ..harness.status() };
             harness.direct(peer_of(&harness, seat), &Direct::Status(status));
         }
     }
-    let mut seats = harness.replica.seats_in_use_twice();
+    let mut seats = harness.replica.signers().seats_in_use_twice();
     seats.sort();
     assert_eq!(seats, [0, 1]);
 }
@@ -32,7 +32,7 @@ fn two_conflicting_votes_convict_their_signer_at_every_device_and_no_forgery_or_
     first.meet_devices([2]);
     second.meet_devices([0]);
     let mut prevote = |key, round, statement: Option<u8>| {
-        assert!(first.replica.seats_that_voted_twice().is_empty());
+        assert!(first.replica.signers().seats_that_voted_twice().is_empty());
         let statement = statement.map(|byte| StatementId([byte; 32]));
         let vote = Vote::sign(
             first.network.id(),
@@ -50,7 +50,7 @@ fn two_conflicting_votes_convict_their_signer_at_every_device_and_no_forgery_or_
     for (_, message) in sent(&prevote(3, 1, Some(4))) {
         second.direct(peer_of(&second, 0), &message);
     }
-    assert_eq!([&first, &second].map(|it| it.replica.seats_that_voted_twice()), [[3], [3]]);
+    assert_eq!([&first, &second].map(|it| it.replica.signers().seats_that_voted_twice()), [[3], [3]]);
 
     let genesis = first.network.genesis.clone();
     let config = Config {
@@ -63,5 +63,5 @@ fn two_conflicting_votes_convict_their_signer_at_every_device_and_no_forgery_or_
     };
     let record = crate::Storage::in_stores(MemoryStore::shared(), MemoryStore::shared());
     let restarted = Replica::open(config, first.store.clone(), record, first.now).unwrap();
-    assert_eq!(restarted.seats_that_voted_twice(), [3]);
+    assert_eq!(restarted.signers().seats_that_voted_twice(), [3]);
 }

@@ -16,7 +16,7 @@ fn nodes_that_send_their_signers_every_attack_in_an_honest_devices_name_get_no_t
     let thief = trial.cluster.keys(THIEF);
     // Whatever a signer judges on its merits has therefore come under the false name.
     for host in Vec::from_iter(trial.cluster.hosts()) {
-        trial.cluster.call(host, |it, _| it.refuse_coordinators(thief.clone()));
+        trial.cluster.call(host, |it, _| it.operator().refuse_coordinators(thief.clone()));
     }
     trial.cluster.compromise(THIEF);
     trial.cluster.hack_nodes(THIEF, POSED);

@@ -20,7 +20,7 @@ fn network(emergency_delay_blocks: u32) -> Trial {
 }
 
 fn pause(cluster: &mut Cluster, hosts: impl IntoIterator<Item = HostId>) {
-    hosts.into_iter().for_each(|host| cluster.call(host, |it, now| it.pause(now)).unwrap());
+    hosts.into_iter().for_each(|host| cluster.call(host, |it, now| it.operator().pause(now)).unwrap());
 }
 
 fn withdraw(trial: &mut Trial) {
@@ -28,7 +28,7 @@ fn withdraw(trial: &mut Trial) {
 }
 
 fn paid(cluster: &Cluster) -> u64 {
-    cluster.replica(WATCHER).unwrap().custody().newest_baton().map_or(0, |baton| baton.paid.0)
+    cluster.replica(WATCHER).unwrap().custody().payouts().newest_baton().map_or(0, |baton| baton.paid.0)
 }
 
 #[test]
@@ -48,13 +48,13 @@ fn a_blocking_share_of_either_layer_keeps_a_withdrawal_unsaved_through_a_restart
         assert!(chain.recorded_at(chain.deep()).unwrap() > saved && trial.cluster.saved() == saved);
         assert!(answers(&mut trial.cluster, WATCHER), "{is_devices} {:?}", locks(&trial.cluster));
 
-        hosts.iter().for_each(|&host| trial.cluster.call(host, |it, _| it.unpause()).unwrap());
+        hosts.iter().for_each(|&host| trial.cluster.call(host, |it, _| it.operator().unpause()).unwrap());
         assert_eq!(trial.finish().unwrap().emergency_payouts, 0);
     }
 }
 
 fn locks(cluster: &Cluster) -> Vec<BlockId> {
-    cluster.devices().filter_map(|host| cluster.replica(host)?.lock()).collect()
+    cluster.devices().filter_map(|host| cluster.replica(host)?.signers().lock()).collect()
 }
 
 /// The first device's lock shows a polka, and the others' precommits are then still to come.
@@ -63,7 +63,7 @@ fn a_pause_in_the_middle_of_a_seal_leaves_no_lock_behind_to_silence_the_nodes() 
     let mut trial = network(100_000);
     run_until(&mut trial.cluster, |cluster| locks(cluster).is_empty());
     run_until(&mut trial.cluster, |cluster| locks(cluster).len() == 1);
-    let is_unlocked = |host: &HostId| trial.cluster.replica(*host).unwrap().lock().is_none();
+    let is_unlocked = |host: &HostId| trial.cluster.replica(*host).unwrap().signers().lock().is_none();
     let hosts = Vec::from_iter(trial.cluster.devices().filter(is_unlocked).take(2));
     pause(&mut trial.cluster, hosts);
     trial.watch_for(seconds(5)).unwrap();
@@ -91,7 +91,10 @@ fn paused_devices_refuse_the_payout_of_a_withdrawal_that_is_already_saved() {
 
     trial.watch_for(seconds(10)).unwrap();
     let has_heard_why = |it: &mut Replica, now| {
-        it.custody().last_answers(now).any(|answer| answer.response == Response::Refused(Refusal::Paused))
+        it.custody()
+            .coordination()
+            .last_answers(now)
+            .any(|answer| answer.response == Response::Refused(Refusal::Paused))
     };
     assert!(hosts.iter().any(|&host| trial.cluster.call(host, has_heard_why).unwrap()));
     run_until(&mut trial.cluster, |cluster| paid(cluster) > 0);
@@ -105,7 +108,7 @@ fn a_pause_that_is_never_lifted_cannot_keep_the_emergency_leaf_shut() {
     withdraw(&mut trial);
 
     assert!(trial.finish().unwrap().emergency_payouts > 0);
-    assert!(trial.cluster.replica(HostId(0)).unwrap().paused_until().is_some());
+    assert!(trial.cluster.replica(HostId(0)).unwrap().signers().paused_until().is_some());
 }
 
 #[test]
@@ -113,7 +116,9 @@ fn a_pause_that_is_not_renewed_ends_by_itself() {
     let mut trial = network(100_000);
     let almost = trial.cluster.genesis().real_time(3 * DAY_SLOTS).since(seconds(10));
     for host in [HostId(0), HostId(1)] {
-        trial.cluster.call(host, |it, now| it.pause(primitives::Now { wall: now.wall.since(almost), ..now }));
+        trial.cluster.call(host, |it, now| {
+            it.operator().pause(primitives::Now { wall: now.wall.since(almost), ..now })
+        });
     }
     let saved = trial.cluster.saved();
     withdraw(&mut trial);

@@ -1,0 +1,74 @@
+//! Answers to "is the money all there?".
+
+use chain::Chain;
+use ledger::books::records::Balance;
+use ledger::tx::budget::{self, FeeBudget};
+use ledger::tx::fee_outputs::Planner;
+use primitives::{FeeRate, Sats};
+
+use super::Custody;
+use crate::status::diagnosis::sweeps_lack;
+
+/// The balance sheet, and what the reserve can pay for.
+#[derive(Clone, Copy)]
+pub struct Reserve<'a> {
+    custody: &'a Custody,
+}
+
+impl Custody {
+    /// The balance sheet, and what the reserve can pay for.
+    pub fn reserve(&self) -> Reserve<'_> {
+        Reserve { custody: self }
+    }
+}
+
+impl Reserve<'_> {
+    /// What deep reorgs of Basalt have cost the reserve. See [`Books::loss`](ledger::books::ledger::Books::loss).
+    pub fn loss(self, chain: &Chain) -> Sats {
+        self.custody.follower.loss(chain)
+    }
+
+    /// What a top-up must exceed.
+    pub fn deficit(self, chain: &Chain) -> Sats {
+        super::recovery::deficit(chain, &self.custody.follower)
+    }
+
+    /// The balance sheet.
+    pub fn balance(self, chain: &Chain) -> Option<Balance> {
+        Some(self.custody.follower.books()?.balance(self.loss(chain)))
+    }
+
+    /// The same for a client. `None` while it might count a deposit behind an undone handover as lost.
+    pub fn known_balance(self, chain: &Chain) -> Option<Balance> {
+        self.balance(chain).filter(|_| self.custody.has_looked_ahead(chain))
+    }
+
+    /// The reserve, less what was paid to an old address and has not been swept. Only this much can pay fees.
+    pub fn secure(self, chain: &Chain) -> Option<Sats> {
+        Some(self.custody.follower.books()?.secure_reserve(self.loss(chain)))
+    }
+
+    /// What is left of the daily limit: for the fees of payouts, and for sweeps.
+    pub fn fee_limit_left(self, chain: &Chain) -> Option<(Sats, Sats)> {
+        let books = self.custody.follower.books()?;
+        let limit = books.limit().under(chain.params_at(chain.sealed().height).daily_fee_limit);
+        Some((limit.left_for_payouts(), limit.left_for_sweeps()))
+    }
+
+    /// The highest market fee rate at which the reserve could evict any pin, if the market is above that.
+    pub fn outgrown_rescue_rate(self, chain: &Chain) -> Option<FeeRate> {
+        let params = chain.params_at(chain.sealed().height);
+        let covered = budget::highest_rescue_rate(self.balance(chain)?.reserve, &params);
+        (self.custody.market_rate()? > covered).then_some(covered)
+    }
+
+    /// Whether coins that are worth sweeping stay at an old address because the reserve is at its floor.
+    pub fn is_at_floor(self, chain: &Chain) -> bool {
+        self.custody.follower.books().is_some_and(|books| {
+            let params = chain.params_at(chain.sealed().height);
+            let budget = FeeBudget::of(books, self.loss(chain), &params).sweeps;
+            budget < books.limit().under(params.daily_fee_limit).left_for_sweeps()
+                && sweeps_lack(&Planner::as_posted(&self.custody.genesis, books), budget)
+        })
+    }
+}
