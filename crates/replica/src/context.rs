@@ -76,7 +76,7 @@ impl Context {
 
     /// Whether the deadline of the set in office has passed, and Basalt shows no later set.
     pub(crate) fn is_emergency(&self) -> bool {
-        self.custody.is_emergency(&self.chain)
+        self.custody.basalt().is_emergency(&self.chain)
     }
 
     /// Whether the block is unknown, and could still join our chain.
@@ -94,7 +94,7 @@ impl Context {
     /// The block that the mined baton relies on, if this node lacks it. Both layers have signed for it, so it exists.
     pub(crate) fn missing_payout_block(&self) -> Option<BlockId> {
         let is_missing = |&block: &BlockId| block.height > self.chain.sealed().height && self.lacks(block);
-        self.custody.preferred().filter(is_missing)
+        self.custody.finality().preferred().filter(is_missing)
     }
 
     /// Adds a block to the chain, and returns whether it was new.
@@ -159,7 +159,8 @@ impl Context {
     ///
     /// If the others went round the set that is in office here, that set attests nothing more, and only Basalt can vouch for their blocks.
     fn settle_if_paid_from(&mut self, block: BlockId) -> bool {
-        let paid_from = self.custody.paid_from().and_then(|top| self.chain.ancestor(top, block.height));
+        let paid_from =
+            self.custody.finality().paid_from().and_then(|top| self.chain.ancestor(top, block.height));
         paid_from == Some(block) && self.chain.settle(block).map(|update| self.report_update(update)).is_ok()
     }
 
@@ -186,13 +187,14 @@ impl Context {
         self.report_update(update);
         let preferred = self.block_to_prefer(polka);
         // Devices may be locked on a polka's block, and can then pay from no other, even if a deep reorg has parked it.
-        if let Some(block) = preferred.filter(|_| preferred != self.custody.preferred()) {
+        if let Some(block) = preferred.filter(|_| preferred != self.custody.finality().preferred()) {
             self.endorse(block, now);
         }
         let settled = settled.filter(|&block| self.may_follow(polka, block) && !self.chain.is_parked(block));
         let update = self.chain.prefer(settled.or(preferred));
         self.report_update(update);
-        if let Some(block) = self.custody.settled().filter(|block| block.height > self.chain.sealed().height)
+        if let Some(block) =
+            self.custody.finality().settled().filter(|block| block.height > self.chain.sealed().height)
         {
             self.settle(block);
         }
@@ -211,8 +213,8 @@ impl Context {
     }
 
     fn block_to_prefer(&self, polka: &PreferredPolka) -> Option<BlockId> {
-        let basalt_height = self.custody.basalt_height().unwrap_or_default();
-        polka.block_to_prefer(self.custody.preferred(), basalt_height, &self.chain)
+        let basalt_height = self.custody.basalt().height().unwrap_or_default();
+        polka.block_to_prefer(self.custody.finality().preferred(), basalt_height, &self.chain)
     }
 
     /// Whether fork choice may follow a peer's settlement of `block`. Its payout may never have been mined, so the mined baton and the

@@ -142,7 +142,7 @@ impl Rules {
     }
 
     fn votes_for(&self, Node { chain, custody, .. }: &Node, motion: Motion) -> bool {
-        let (seal, must_agree) = (self.fixture.seal(motion), &custody.must_agree(chain));
+        let (seal, must_agree) = (self.fixture.seal(motion), &custody.finality().must_agree(chain));
         let world = seal::World {
             is_derived: &|_| true,
             chain,
@@ -176,11 +176,11 @@ impl Rules {
             preferred.handle_lock(&fixture.lock(polka), &chain).expect("the polka is genuine");
         }
         chain.prefer(preferred.block_to_prefer(
-            custody.preferred(),
-            custody.basalt_height().unwrap_or_default(),
+            custody.finality().preferred(),
+            custody.basalt().height().unwrap_or_default(),
             &chain,
         ));
-        _ = custody.settled().map(|block| chain.settle(block));
+        _ = custody.finality().settled().map(|block| chain.settle(block));
         testing::tell(&mut custody, &chain, None, Event::Tick);
         Node { signer, chain, custody }
     }

@@ -56,7 +56,11 @@ fn has_no_other_way(
         Wait::BuriedPayout => {
             let can_seal = honest.len() >= federation.threshold()
                 && running().all(|it| {
-                    it.custody().must_agree(it.chain()).iter().all(|&block| it.chain().on_best_chain(block))
+                    it.custody()
+                        .finality()
+                        .must_agree(it.chain())
+                        .iter()
+                        .all(|&block| it.chain().on_best_chain(block))
                 });
             !can_seal && honest.iter().filter(|host| !refusers.contains(host)).count() < meets_every_seal
         }
@@ -100,7 +104,7 @@ impl Operators {
         // They wait for the deposits that are mined again, and read the figures at a node that is at Basalt's tip.
         let may_top_up = !self.has_topped_up
             && height >= self.undone.1 + BURIED_DEPTH
-            && custody.basalt_block() == Some(cluster.ledger().tip());
+            && custody.basalt().block() == Some(cluster.ledger().tip());
         match (awaits, custody.addresses().home()) {
             (Awaits::TopUp, Some(home)) if may_top_up => {
                 let (home, amount) = (home.clone(), deficit + NEW_RESERVE);

@@ -197,7 +197,7 @@ impl Users {
     /// a commitment, and one payment more. Only its descent tells it from a real one. False if there is nothing to copy.
     pub fn forge_baton(&mut self, cluster: &mut Cluster) -> bool {
         let custody = cluster.hosts().find_map(|host| Some(cluster.replica(host)?.custody()));
-        let Some(baton) = custody.and_then(|custody| custody.baton()) else { return false };
+        let Some(baton) = custody.and_then(|custody| custody.basalt().baton()) else { return false };
         // The payment is the faucet's change.
         let mut commitment = b"LKB".to_vec();
         commitment.extend(baton.paid.next().0.to_le_bytes());

@@ -40,7 +40,7 @@ impl<'a> Payouts<'a> {
 
     /// The payout in Basalt's mempool.
     pub fn pending(self) -> Option<PayoutRecord> {
-        let (first, next) = (self.custody.baton()?.paid, self.pending_baton()?);
+        let (first, next) = (self.custody.basalt().baton()?.paid, self.pending_baton()?);
         Some(PayoutRecord { txid: next.outpoint.txid, first, end: next.paid, mined_at: None })
     }
 
@@ -63,14 +63,14 @@ impl<'a> Payouts<'a> {
 
     /// How the pending payout was last bumped, if it was.
     pub fn bump(self) -> Option<Bump> {
-        self.custody.mempool.bump(self.custody.baton()?.outpoint)
+        self.custody.mempool.bump(self.custody.basalt().baton()?.outpoint)
     }
 
     /// Why a saved withdrawal cannot be paid now even if all signers are there, if that is so. A device also knows when the reserve
     /// is too small for the spend path that is left.
     pub fn delay(self, chain: &Chain, now: Now) -> Option<Delay> {
         let custody = self.custody;
-        let Some((view, mempool)) = custody.view(chain).filter(|_| custody.follows_basalt(now)) else {
+        let Some((view, mempool)) = custody.view(chain).filter(|_| custody.basalt().is_followed(now)) else {
             return Some(Delay::BasaltUnreachable);
         };
         if mempool.estimate.is_none() {

@@ -4,7 +4,7 @@ use chain::Chain;
 use ledger::books::records::Balance;
 use ledger::tx::budget::{self, FeeBudget};
 use ledger::tx::fee_outputs::Planner;
-use primitives::{FeeRate, Sats};
+use primitives::{FeeRate, Now, Sats};
 
 use super::Custody;
 use crate::status::diagnosis::sweeps_lack;
@@ -26,6 +26,11 @@ impl Reserve<'_> {
     /// What deep reorgs of Basalt have cost the reserve. See [`Books::loss`](ledger::books::ledger::Books::loss).
     pub fn loss(self, chain: &Chain) -> Sats {
         self.custody.follower.loss(chain)
+    }
+
+    /// Whether this node follows Basalt, and has read the deposits behind an undone handover. Until then those count as lost.
+    pub fn knows_its_loss(self, chain: &Chain, now: Now) -> bool {
+        self.custody.basalt().is_followed(now) && self.custody.has_looked_ahead(chain)
     }
 
     /// What a top-up must exceed.
@@ -59,7 +64,7 @@ impl Reserve<'_> {
     pub fn outgrown_rescue_rate(self, chain: &Chain) -> Option<FeeRate> {
         let params = chain.params_at(chain.sealed().height);
         let covered = budget::highest_rescue_rate(self.balance(chain)?.reserve, &params);
-        (self.custody.market_rate()? > covered).then_some(covered)
+        (self.custody.basalt().market_rate()? > covered).then_some(covered)
     }
 
     /// Whether coins that are worth sweeping stay at an old address because the reserve is at its floor.

@@ -24,7 +24,7 @@ pub(crate) fn statuses(bench: &Bench, deposit: &Deposit) -> Vec<DepositStatus> {
 pub(crate) fn wipe_the_shop(bench: &mut Bench) {
     bench.restart(producer(3), MemoryStore::shared());
     bench.run(Millis(2_000));
-    assert_eq!(bench.nodes[&shop()].basalt_block(), Some(bench.ledger.tip()));
+    assert_eq!(bench.nodes[&shop()].basalt().block(), Some(bench.ledger.tip()));
 }
 
 pub(crate) fn peer() -> Key {

@@ -116,7 +116,7 @@ fn nobody_pays_the_last_estimate_once_the_servers_have_none_or_stop_showing_thei
         (bench.without_estimate, bench.hides_mempool) = Default::default();
         bench.mine_slowly(1);
         assert_eq!(bench.paid(), bench.requested);
-        assert!(bench.witness().baton().unwrap().prices.rate <= FeeRate::from_sat_per_vb(4));
+        assert!(bench.witness().basalt().baton().unwrap().prices.rate <= FeeRate::from_sat_per_vb(4));
     }
 }
 

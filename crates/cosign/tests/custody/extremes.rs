@@ -31,7 +31,7 @@ fn extreme_terms_and_parameters_cause_no_panic() {
                     Terms::Sweep(SweepTerms { from: Epoch(0), batch: number as u16, spend_path, fee });
                 for terms in [payout, sweep] {
                     let (basalt_height, basalt_block) =
-                        (bench.witness().basalt_height().unwrap(), bench.ledger.tip());
+                        (bench.witness().basalt().height().unwrap(), bench.ledger.tip());
                     let txid = bitcoin::hashes::Hash::all_zeros();
                     let proposal = cosign::Proposal { basalt_height, basalt_block, txid, terms };
                     assert!(

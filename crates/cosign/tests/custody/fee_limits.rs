@@ -32,7 +32,7 @@ fn the_limit_that_is_suggested_in_a_quiet_market_outlasts_a_rise_to_sixty_sat_pe
     bench.set_market(1);
     bench.save(&[50_000]);
     bench.mine(1);
-    let suggested = bench.witness().forward_fees(&bench.chain).unwrap().suggested_limit;
+    let suggested = bench.witness().basalt().forward_fees(&bench.chain).unwrap().suggested_limit;
 
     bench.set_market(60);
     bench.save(&[50_000]);

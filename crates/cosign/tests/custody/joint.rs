@@ -41,7 +41,7 @@ fn behind_an_undone_handover() -> (Bench, Deposit) {
 
 #[track_caller]
 fn assert_comes_back(bench: &mut Bench) {
-    let (baton, before) = (bench.witness().baton().copied(), bench.balance());
+    let (baton, before) = (bench.witness().basalt().baton().copied(), bench.balance());
     // It can take several blocks for another coordinator to step in.
     for _ in 0..3 * BURIED_DEPTH {
         if bench.witness().reserve().loss(&bench.chain) > LIMIT {
@@ -50,7 +50,7 @@ fn assert_comes_back(bench: &mut Bench) {
     }
     let loss = bench.witness().reserve().loss(&bench.chain);
     assert!(loss <= LIMIT, "the loss is put at {loss}");
-    assert_eq!(bench.witness().baton().copied(), baton);
+    assert_eq!(bench.witness().basalt().baton().copied(), baton);
     assert!(bench.balance().held + LIMIT >= before.held + Sats(COIN));
 }
 
@@ -267,7 +267,7 @@ fn one_that_the_undone_handover_overtakes_is_swept_and_credited() {
     let (mut bench, deposit) = behind_an_undone_handover();
     bench.mute = devices(0..15);
     let late = signed(&bench, deposit);
-    let baton = bench.witness().baton().unwrap().outpoint;
+    let baton = bench.witness().basalt().baton().unwrap().outpoint;
     let handover = bench.ledger.mempool().entries().find(|it| it.tx.input[0].previous_output == baton);
     bench.ledger.mine_privately([(*handover.unwrap().tx).clone(), late]);
     bench.mine(BURIED_DEPTH);

@@ -90,7 +90,7 @@ fn a_deposit_to_a_listed_set_waits_for_the_baton_to_pass_and_is_then_credited() 
         bench.mine_slowly(1);
     }
     bench.mine_slowly(BURIED_DEPTH);
-    assert_eq!((bench.witness().credits(), bench.witness().alarm()), (1, None));
+    assert_eq!((bench.witness().basalt().credits(), bench.witness().alarm()), (1, None));
 }
 
 #[test]

@@ -346,7 +346,7 @@ fn no_rhythm_of_paying_and_refusing_holds_a_long_queue_under_full_speed_with_the
             }
             bench.run(Millis(1_200));
             let (home, paid) =
-                (bench.witness().addresses().home().unwrap(), bench.witness().baton().unwrap().paid);
+                (bench.witness().addresses().home().unwrap(), bench.witness().basalt().baton().unwrap().paid);
             if height >= home.signers().deadline().0 {
                 break;
             }

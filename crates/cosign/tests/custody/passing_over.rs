@@ -37,11 +37,11 @@ fn a_small_one_waits_for_the_next_dust_budget() {
     let mut bench = with_a_handover_that_has(BURIED_DEPTH);
     bench.deposit(1, &chain::testing::device(20), 50_000);
     pass_over(&mut bench, BURIED_DEPTH, Seating::IsLost);
-    assert_eq!(bench.witness().credits(), 0);
+    assert_eq!(bench.witness().basalt().credits(), 0);
 
     bench.hand_over();
     bench.mine_slowly(BURIED_DEPTH);
-    assert_eq!(bench.witness().credits(), 1);
+    assert_eq!(bench.witness().basalt().credits(), 1);
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn a_payment_to_a_deposit_address_is_forwarded_although_its_set_is_then_passed_o
         let (mut bench, deposit) = with_a_deposit_address_that_is_passed_over(seating);
         crate::forwarding::mine(&mut bench, 2 * BURIED_DEPTH);
         assert!(bench.ledger.confirmed(&deposit.outpoint).is_none(), "the payment is never forwarded");
-        assert_eq!(bench.witness().credits(), 1);
+        assert_eq!(bench.witness().basalt().credits(), 1);
     }
 }
 
@@ -81,7 +81,11 @@ fn expect_a_deposit_to_outlast_a_handover_with(confirmations: u32, seating: Seat
 
     let mut blocks = (1..=bench.ledger.height()).map(|height| bench.ledger.block_at(height).unwrap());
     assert!(blocks.any(|block| block.txdata.iter().any(|tx| tx.compute_txid() == deposit.txid)));
-    assert_eq!(bench.witness().credits(), 1, "the deposit lies at an address that is not the vault's");
+    assert_eq!(
+        bench.witness().basalt().credits(),
+        1,
+        "the deposit lies at an address that is not the vault's"
+    );
 }
 
 /// The same for an operator, who asks again afterwards if it was told to wait.

@@ -64,10 +64,10 @@ impl Story {
         let outputs = vec![output(&wallet(1).0, COIN), commitment(Seq::ZERO, Sats::ZERO, prices, &[])];
         let (height, baton) = self.mine(vec![self.network.genesis.basalt.baton], outputs);
         let (node, fetched) = self.read();
-        assert_eq!(node.baton().unwrap().outpoint, baton);
+        assert_eq!(node.basalt().baton().unwrap().outpoint, baton);
         (
             fetched.into_iter().skip_while(|&it| it != height).filter(|&it| it < height).collect(),
-            node.credits(),
+            node.basalt().credits(),
         )
     }
 }

@@ -102,7 +102,7 @@ fn a_withdrawal_to_a_past_present_or_future_address_of_the_vault_is_swept() {
     bench.hand_over();
     finish(&mut bench);
 
-    assert_eq!((bench.vault(3), bench.witness().baton().unwrap().paid.0), (rehearsal.vault(3), 4));
+    assert_eq!((bench.vault(3), bench.witness().basalt().baton().unwrap().paid.0), (rehearsal.vault(3), 4));
     assert_eq!((0..3).flat_map(|epoch| bench.coins_at(epoch)).count(), 0);
     let balance = bench.balance();
     assert_eq!(balance.held.0, bench.held());
@@ -149,5 +149,5 @@ fn a_rescan_that_is_sent_a_block_of_another_branch_starts_again() {
             }));
         }
     }
-    assert_eq!((times_asked, node.credits()), (3, 1));
+    assert_eq!((times_asked, node.basalt().credits()), (3, 1));
 }

@@ -161,7 +161,7 @@ impl Index {
     /// A payout spends the one before it and is indexed after it. So after a reorg it is enough to step back to the
     /// newest payout that is both mined and indexed.
     fn add_payouts(&self, custody: &Custody) -> bool {
-        let (store, paid) = (&*self.store, custody.baton().map_or(Seq::ZERO, |baton| baton.paid));
+        let (store, paid) = (&*self.store, custody.basalt().baton().map_or(Seq::ZERO, |baton| baton.paid));
         let mut next = PAID.get(store, &()).unwrap_or_default().min(paid);
         while let Some(last) = next.0.checked_sub(1).and_then(|last| custody.payouts().of(Seq(last)))
             && PAYOUTS.get(store, last.txid.as_byte_array()).is_none()

@@ -72,7 +72,7 @@ pub(super) fn statement(cx: &AttackContext, block: BlockId) -> Statement {
         sitting,
         office: chain.newest_election(block).map_or(sitting, SignerSet::epoch).max(sitting),
         proposer_order: chain.proposer_order(),
-        basalt_height: cx.node.custody.basalt_height().unwrap_or_default(),
+        basalt_height: cx.node.custody.basalt().height().unwrap_or_default(),
     }
 }
 

@@ -46,7 +46,7 @@ impl SettlementRelay {
             |block: BlockId| block.height >= cx.chain.sealed().height && cx.may_follow(polka, block);
         self.received.take_if(|it| !it.block().is_some_and(is_followed));
         show(cx, self.received.clone(), |status| status.tip);
-        show(cx, cx.custody.undone_settlement(&cx.chain).map(Arc::new), |status| status.sealed);
+        show(cx, cx.custody.finality().undone_settlement(&cx.chain).map(Arc::new), |status| status.sealed);
     }
 
     /// One that does not check out is no proof of a forgery, since this node may have yet to derive its address.
@@ -64,17 +64,19 @@ impl SettlementRelay {
             return;
         }
         cx.peers.charge(from, settlement.cost(), now);
-        if !cx.custody.is_signed(&settlement, now) {
+        if !cx.custody.finality().is_signed(&settlement, now) {
             return;
         }
         // If Basalt has since paid from a rival, two histories are final, and the nodes that hold the undone one halt.
         let agrees = |paid| cx.chain.relation(paid, block) == Relation::Compatible;
-        if cx.custody.preferred().is_some_and(agrees) && cx.custody.was_buried(Sender(from.0), &settlement) {
+        if cx.custody.finality().preferred().is_some_and(agrees)
+            && cx.custody.was_buried(Sender(from.0), &settlement)
+        {
             cx.custody.keep_settlement(&settlement);
             return cx.settle(block);
         }
         let holder = cx.peers.get(&from).filter(|peer| peer.status.is_some_and(|it| it.sealed == block));
-        if !cx.custody.awaits_settlement_at(block.height)
+        if !cx.custody.finality().awaits_settlement_at(block.height)
             && holder.and_then(|peer| peer.device).is_some_and(|seat| self.believed.insert(seat))
         {
             cx.custody.await_settlement_at(block.height);

@@ -57,7 +57,7 @@ impl UndoneRelay {
 
     pub(crate) fn step(&mut self, cx: &mut Context, is_caught_up: bool, now: Now) {
         let elapsed = now.steady.since(std::mem::replace(&mut self.last_step, now.steady));
-        if !cx.custody.follows_basalt(now) {
+        if !cx.custody.basalt().is_followed(now) {
             return;
         }
         let wanted = cx.custody.deposits().wanted_transactions();

@@ -55,7 +55,7 @@ impl Replica {
     pub fn knows_the_recovery(&self, ticket: Ticket, now: Now) -> bool {
         self.tracker.is_caught_up()
             && !self.was_paused(now)
-            && self.cx.custody.knows_its_loss(&self.cx.chain, now)
+            && self.cx.custody.reserve().knows_its_loss(&self.cx.chain, now)
             && self.roll_calls.abreast() >= ticket
     }
 

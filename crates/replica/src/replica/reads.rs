@@ -182,7 +182,7 @@ impl Replica {
     ///
     /// A replica that has lost Basalt or the devices stays [ready](SyncState::Ready), so that Larkspur goes on recording requests.
     pub fn check_sync(&self, scope: Scope, now: Now) -> Result<(), Unready> {
-        let is_behind_basalt = !self.custody().follows_basalt(now);
+        let is_behind_basalt = !self.custody().basalt().is_followed(now);
         match (scope, self.sync_state(now)) {
             (Scope::Node, _) | (Scope::Larkspur, SyncState::Ready) => Ok(()),
             (_, SyncState::Halted) => Err(Unready::Halted(self.halt_reason().unwrap_or_default())),
@@ -218,7 +218,7 @@ impl Replica {
     }
 
     fn finality(&self) -> Finality {
-        let (chain, basalt) = (self.chain(), self.custody().basalt_height());
+        let (chain, basalt) = (self.chain(), self.custody().basalt().height());
         Finality { basalt, settled: chain.settled_height(), office: chain.office().epoch() }
     }
 }

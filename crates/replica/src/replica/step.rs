@@ -132,7 +132,7 @@ impl Replica {
     fn relay_deposits(&mut self, now: Now) {
         let Self { cx, relay, tracker, .. } = self;
         relay.undone.step(cx, tracker.is_caught_up(), now);
-        if tracker.is_caught_up() && cx.custody.follows_basalt(now) {
+        if tracker.is_caught_up() && cx.custody.basalt().is_followed(now) {
             relay.offers.step(cx, now);
             self.has_read_deposits |=
                 cx.custody.deposits().has_read_log(&cx.chain) && !relay.undone.expects_more();

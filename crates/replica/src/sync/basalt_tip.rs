@@ -34,7 +34,7 @@ impl TipChecks {
 
     pub(crate) fn step(&mut self, cx: &mut Context) {
         while let Some(reached) =
-            self.ahead.first_entry().filter(|it| Some(*it.key()) <= cx.custody.basalt_height())
+            self.ahead.first_entry().filter(|it| Some(*it.key()) <= cx.custody.basalt().height())
         {
             self.passed = self.passed.max(reached.remove());
         }

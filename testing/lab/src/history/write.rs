@@ -106,7 +106,7 @@ impl Writer<'_> {
         Written {
             blocks: self.chain.tip().height.0,
             offices: self.chain.offices().len() - 1,
-            withdrawals: self.basalt.custody.baton().map_or(0, |baton| baton.paid.0),
+            withdrawals: self.basalt.custody.basalt().baton().map_or(0, |baton| baton.paid.0),
             deposits: self.chain.last_credit().map_or(0, |credit| credit.number + 1),
             basalt_blocks: self.basalt.height(),
         }

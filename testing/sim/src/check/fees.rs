@@ -59,7 +59,7 @@ impl Checker {
     pub(super) fn observe_forgettable(&mut self, cluster: &Cluster, host: HostId) -> Result<(), Violation> {
         // A host that is behind does not know of the newest late deposits.
         let is_current = |replica: &&replica::Replica| {
-            replica.custody().basalt_height().map(|height| height.0) == Some(cluster.ledger().height())
+            replica.custody().basalt().height().map(|height| height.0) == Some(cluster.ledger().height())
         };
         let replica = cluster.replica(host).filter(is_current);
         let Some(safe) = replica.and_then(|it| it.custody().addresses().safe_to_forget(it.chain())) else {

@@ -67,7 +67,7 @@ fn committee(vault: &Vault) -> Committee {
 }
 
 fn books(replica: &Replica, cluster: &Cluster, users: &Users) -> Books {
-    let is_current = replica.custody().basalt_height() == Some(BasaltHeight(cluster.ledger().height()));
+    let is_current = replica.custody().basalt().height() == Some(BasaltHeight(cluster.ledger().height()));
     let totals = is_current.then(|| {
         // A host that is current and has no books says, in effect, that the vault is empty.
         let (holdings, owed, reserve) = replica

@@ -6,7 +6,7 @@ use crate::{Cluster, Users};
 pub(super) fn check(cluster: &Cluster, users: &Users) -> Result<(), Violation> {
     let hosts = cluster.honest_hosts().filter_map(|host| Some((host, cluster.replica(host)?)));
     let hosts =
-        Vec::from_iter(hosts.filter(|(_, it)| it.custody().basalt_block() == Some(cluster.ledger().tip())));
+        Vec::from_iter(hosts.filter(|(_, it)| it.custody().basalt().block() == Some(cluster.ledger().tip())));
     for payment in &users.depositors.payments {
         let (deposit, outpoint) = (payment.deposit, payment.deposit.outpoint);
         let Some(mined) = cluster.ledger().locate(&outpoint.txid) else { continue };

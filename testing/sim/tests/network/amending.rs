@@ -49,7 +49,7 @@ fn pass(trial: &mut Trial, amendment: Amendment) {
 }
 
 fn paid(cluster: &Cluster) -> Seq {
-    cluster.replica(observer(cluster)).unwrap().custody().baton().unwrap().paid
+    cluster.replica(observer(cluster)).unwrap().custody().basalt().baton().unwrap().paid
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn pay_promptly_until(trial: &mut Trial, done: impl Fn(&Cluster) -> bool) {
         trial.work_for(Millis(50)).unwrap();
         let cluster = &trial.cluster;
         let custody = cluster.hosts().filter_map(|host| Some(cluster.replica(host)?.custody()));
-        let paid = custody.filter_map(|it| Some(it.baton()?.paid)).max().unwrap();
+        let paid = custody.filter_map(|it| Some(it.basalt().baton()?.paid)).max().unwrap();
         waiting.push((cluster.saved(), cluster.now(), cluster.ledger().height()));
         waiting.retain(|&(saved, ..)| saved > paid);
         let is_late = |&(_, at, height): &(_, Millis, u32)| {

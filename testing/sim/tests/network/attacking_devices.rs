@@ -24,7 +24,7 @@ fn approve(trial: &mut Trial, seat: u8) {
 }
 
 fn paid(cluster: &Cluster) -> primitives::Seq {
-    cluster.replica(observer(cluster)).unwrap().custody().baton().unwrap().paid
+    cluster.replica(observer(cluster)).unwrap().custody().basalt().baton().unwrap().paid
 }
 
 /// Pays a deposit address of `vault`, and returns whether it is credited within 40 Basalt blocks.

@@ -75,7 +75,8 @@ fn announce(cluster: &mut Cluster, host: HostId, outpoint: OutPoint) {
     let mined = cluster.ledger().locate(&outpoint.txid).unwrap().height;
     let deposit = Deposit::new(outpoint, DUST, AddressTerms::plain(owner(), Sats(0)));
     let is_taken = cluster.call(host, |replica, _| {
-        let (height, tip) = replica.custody().basalt_height().zip(replica.custody().basalt_block()).unwrap();
+        let (height, tip) =
+            replica.custody().basalt().height().zip(replica.custody().basalt().block()).unwrap();
         replica.track_deposit(Announcement { epoch: Epoch::ZERO, deposit }, height.0 + 1 - mined, tip)
     });
     assert_eq!(is_taken, Some(true));

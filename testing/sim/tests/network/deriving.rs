@@ -12,7 +12,7 @@ const STEP: Millis = Millis(2_000);
 fn sent(cluster: &Cluster) -> Seq {
     let custodies = cluster.devices().map(|host| cluster.replica(host).unwrap().custody());
     custodies
-        .filter_map(|it| it.payouts().pending_baton().or(it.baton().copied()))
+        .filter_map(|it| it.payouts().pending_baton().or(it.basalt().baton().copied()))
         .map(|it| it.paid)
         .max()
         .unwrap()

@@ -45,7 +45,7 @@ fn a_node_does_not_report_a_settlement_that_a_reorg_has_kept_from_the_devices() 
     cluster.devices().skip(SURVIVORS).for_each(|host| cluster.crash(host));
     let (witness, other) = (cluster.followers().next().unwrap(), HostId(0));
     let has_unsettled_payout = |cluster: &Cluster| {
-        let baton = cluster.replica(other).unwrap().custody().baton();
+        let baton = cluster.replica(other).unwrap().custody().basalt().baton();
         baton.is_some_and(|it| it.by_emergency && it.relies_on.height > chain(cluster, other).sealed().height)
     };
     while !has_unsettled_payout(&trial.cluster) {
@@ -487,7 +487,8 @@ fn a_device_that_crashes_just_after_a_settlement_still_has_it() {
     let (cluster, device) = (&mut trial.cluster, HostId(7));
     run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
     cluster.devices().skip(SURVIVORS).for_each(|host| cluster.crash(host));
-    while !trial.cluster.replica(device).unwrap().custody().baton().is_some_and(|it| it.by_emergency) {
+    while !trial.cluster.replica(device).unwrap().custody().basalt().baton().is_some_and(|it| it.by_emergency)
+    {
         assert!(trial.cluster.now() < seconds(600), "no emergency payout was mined");
         trial.work_for(Millis(100)).unwrap();
     }
@@ -521,7 +522,8 @@ fn nodes_answer_after_the_deadline_although_the_survivors_are_locked_and_nobody_
     assert_eq!(locked.count(), SURVIVORS);
 
     let follower = cluster.followers().next().unwrap();
-    let payouts = |cluster: &Cluster| cluster.replica(follower).unwrap().custody().baton().unwrap().number;
+    let payouts =
+        |cluster: &Cluster| cluster.replica(follower).unwrap().custody().basalt().baton().unwrap().number;
     let (before, deadline) = (payouts(cluster), chain(cluster, follower).office().signers.deadline());
     while cluster.ledger().height() < deadline.0 + 30 {
         cluster.run_for(seconds(1));

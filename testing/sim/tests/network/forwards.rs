@@ -24,7 +24,7 @@ fn a_payment_whose_node_was_wiped_is_credited_once_it_is_announced_to_another() 
     run_until(cluster, |cluster| cluster.ledger().height() > height + 1);
     // A node that is a block behind takes only the address, and the payment is then found without the announcement.
     let other = cluster.followers().last().unwrap();
-    let height_read = |cluster: &Cluster| Some(cluster.replica(other)?.custody().basalt_height()?.0);
+    let height_read = |cluster: &Cluster| Some(cluster.replica(other)?.custody().basalt().height()?.0);
     run_until(cluster, |it| it.is_ready(other) && height_read(it) == Some(it.ledger().height()));
     depositors.announce(cluster, other);
 

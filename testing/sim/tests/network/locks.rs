@@ -93,7 +93,8 @@ fn with_a_seal_undecided() -> (Trial, BlockId) {
 
 #[track_caller]
 fn assert_that_payments_go_on_from(block: BlockId, mut trial: Trial) {
-    let paid = |trial: &Trial| trial.cluster.replica(PRODUCER).unwrap().custody().baton().unwrap().paid;
+    let paid =
+        |trial: &Trial| trial.cluster.replica(PRODUCER).unwrap().custody().basalt().baton().unwrap().paid;
     trial.work_for(seconds(30)).unwrap();
     let halfway = paid(&trial);
     trial.work_for(seconds(30)).unwrap();
@@ -149,7 +150,7 @@ fn expect_an_emergency_payout_to_outlast(attack: fn(&mut Cluster, BlockId)) {
     trial.cluster.crash(DYING);
     let pending = |cluster: &Cluster| {
         let custody = cluster.replica(LOCKED).unwrap().custody();
-        let (mined, next) = (custody.baton()?, custody.payouts().pending_baton()?);
+        let (mined, next) = (custody.basalt().baton()?, custody.payouts().pending_baton()?);
         (mined.by_emergency && next.relies_on.height > mined.relies_on.height).then_some(next.relies_on)
     };
     let limit = trial.cluster.now() + seconds(60);
@@ -162,7 +163,7 @@ fn expect_an_emergency_payout_to_outlast(attack: fn(&mut Cluster, BlockId)) {
     // If Basalt's next block were slow, the signers would rightly replace the payout with one from the miner's fork.
     trial.cluster.mine_mempool();
     run_until(&mut trial.cluster, |cluster| {
-        cluster.replica(LOCKED).unwrap().custody().preferred() == Some(block)
+        cluster.replica(LOCKED).unwrap().custody().finality().preferred() == Some(block)
     });
 
     assert_that_payments_go_on_from(block, trial);
@@ -285,7 +286,7 @@ fn with_a_settlement_that_rivals_a_polka(epoch_blocks: u64, is_undone: bool) -> 
 
 #[track_caller]
 fn assert_that_payments_resume(mut trial: Trial) {
-    let paid = |trial: &Trial| trial.cluster.replica(DYING).unwrap().custody().baton().unwrap().paid;
+    let paid = |trial: &Trial| trial.cluster.replica(DYING).unwrap().custody().basalt().baton().unwrap().paid;
     trial.work_for(seconds(15)).unwrap();
     let before = paid(&trial);
     trial.work_for(seconds(45)).unwrap();
@@ -383,7 +384,7 @@ fn a_settlement_that_was_buried_wins_against_a_higher_one_that_was_only_signed()
     let rival = heavier_branch(cluster, WIPED, ours.header(ours.sealed()).unwrap(), 0);
     let block = rival[rival.len() - 5].id();
     let secrets = Vec::from_iter((0..3).map(device).chain((0..20).map(producer)));
-    let buried = honest.undone_settlement(chain(cluster, PRODUCER)).unwrap();
+    let buried = honest.finality().undone_settlement(chain(cluster, PRODUCER)).unwrap();
     let only_signed =
         cosign::testing::relying_on(&buried, block, honest.addresses().home().unwrap(), &secrets);
     cluster.run_for(seconds(5));

@@ -850,8 +850,9 @@ fn expect_pledges_to_be_kept(is_server_behind: bool) {
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
     let (intact, wiped) = (HostId(0), HostId(1));
-    let pledges =
-        |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().must_agree(chain(cluster, host));
+    let pledges = |cluster: &Cluster, host| {
+        cluster.replica(host).unwrap().custody().finality().must_agree(chain(cluster, host))
+    };
     hosts(2..4).into_iter().for_each(|host| cluster.crash(host));
     let before_the_deadline = chain(cluster, intact).office().signers.deadline().0 - 1;
     // Basalt never sees the payout, so only the pledges show that it exists.
@@ -1049,7 +1050,7 @@ fn nor_does_it_sign_an_emergency_payout_that_could_contradict_that_seal() {
     users.withdraw(cluster, leader, 0, AMOUNT).unwrap();
     cluster.run_for(seconds(15));
     assert!(chain(cluster, leader).last_seal_number() < number);
-    assert_eq!(cluster.replica(leader).unwrap().custody().must_agree(chain(cluster, leader)), []);
+    assert_eq!(cluster.replica(leader).unwrap().custody().finality().must_agree(chain(cluster, leader)), []);
 }
 
 /// Eight devices can end no round, so the other seven must give theirs up.
@@ -1392,8 +1393,9 @@ fn lock_on_a_change_of_office(
 fn a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk(loss: Loss) {
     let mut trial = busy_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
-    let pledges =
-        |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().must_agree(chain(cluster, host));
+    let pledges = |cluster: &Cluster, host| {
+        cluster.replica(host).unwrap().custody().finality().must_agree(chain(cluster, host))
+    };
     // The next deadline follows from Basalt's height at the election, and must come well after this one.
     while cluster.ledger().height() < 12 {
         cluster.mine_mempool();
@@ -1499,8 +1501,9 @@ fn a_wiped_device_seals_nothing_against_a_payout_that_it_signed_before_the_other
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
     let (late, wiped, loner) = (HostId(0), HostId(1), cluster.producers().last().unwrap());
-    let pledges =
-        |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().must_agree(chain(cluster, host));
+    let pledges = |cluster: &Cluster, host| {
+        cluster.replica(host).unwrap().custody().finality().must_agree(chain(cluster, host))
+    };
     run_until(cluster, |cluster| cluster.devices().all(|host| lock(cluster, host).is_none()));
     hosts(2..4).into_iter().for_each(|host| cluster.crash(host));
     run_until(cluster, |cluster| cluster.replica(wiped).unwrap().is_emergency());
@@ -1599,7 +1602,7 @@ fn restore_a_signer_of_an_emergency_payout(loss: Loss, witness: Witness) {
     users.withdraw(cluster, loner, 1, AMOUNT).unwrap();
     users.withdraw(cluster, old, 0, AMOUNT).unwrap();
     run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
-    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+    let block = cluster.replica(old).unwrap().custody().finality().must_agree(chain(cluster, old))[0];
 
     cluster.crash(other);
     if witness == Witness::Mempool {
@@ -1668,7 +1671,7 @@ fn restore_a_signer_behind_a_stalled_server(loss: Loss, learns: Learns) {
     run_until(cluster, |cluster| cluster.replica(old).unwrap().is_emergency());
     users.withdraw(cluster, old, 0, AMOUNT).unwrap();
     run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
-    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+    let block = cluster.replica(old).unwrap().custody().finality().must_agree(chain(cluster, old))[0];
 
     loss.strike(cluster, old, &before);
     let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
@@ -1753,7 +1756,7 @@ fn a_payout_from_before_its_start_ends_no_doubt() {
     cluster.steer(loner, Some(Hashrate::NETWORK), None);
     users.withdraw(cluster, old, 1, AMOUNT).unwrap();
     run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
-    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+    let block = cluster.replica(old).unwrap().custody().finality().must_agree(chain(cluster, old))[0];
 
     cluster.crash(other);
     Loss::Machine.strike(cluster, old, &before);
@@ -1811,7 +1814,7 @@ fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
     cluster.steer(loner, Some(Hashrate::NETWORK), None);
     users.withdraw(cluster, old, 1, AMOUNT).unwrap();
     run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
-    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+    let block = cluster.replica(old).unwrap().custody().finality().must_agree(chain(cluster, old))[0];
 
     cluster.crash(other);
     Loss::Machine.strike(cluster, old, &before);
@@ -1922,7 +1925,7 @@ fn during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotte
     let cluster = &mut trial.cluster;
     accept_the_loss(cluster);
     run_until(cluster, |cluster| [other, forgetful].iter().all(|&host| has_pending_payout(cluster, host)));
-    let block = cluster.replica(other).unwrap().custody().must_agree(chain(cluster, other))[0];
+    let block = cluster.replica(other).unwrap().custody().finality().must_agree(chain(cluster, other))[0];
 
     cluster.crash(other);
     loss.strike(cluster, forgetful, &before);
@@ -2007,7 +2010,7 @@ fn a_device_is_still_cold_at_the_deadline_of_a_set_that_was_seated_before_its_st
     cluster.keep_back(1.0);
     // Forty Basalt blocks take as long on average as one wait may.
     run_until(cluster, |it| it.ledger().height() >= 20);
-    run_until(cluster, |it| Some(buried(it).signers.deadline()) < custody(it).basalt_height());
+    run_until(cluster, |it| Some(buried(it).signers.deadline()) < custody(it).basalt().height());
     run_until(cluster, |it| chain(it, old).office().epoch() > buried(it).epoch());
     let first = buried(cluster).epoch();
     cluster.crash(HostId(3));
@@ -2020,7 +2023,7 @@ fn a_device_is_still_cold_at_the_deadline_of_a_set_that_was_seated_before_its_st
     cluster.keep_back(0.0);
     cluster.replay_all();
     run_until(cluster, |it| buried(it).epoch() > first);
-    run_until(cluster, |it| Some(buried(it).signers.deadline()) <= custody(it).basalt_height());
+    run_until(cluster, |it| Some(buried(it).signers.deadline()) <= custody(it).basalt().height());
     cluster.run_for(seconds(1));
 
     assert!(cluster.replica(old).unwrap().signers().is_cold());
@@ -2059,7 +2062,7 @@ fn a_handover_from_before_its_start_ends_no_doubt_although_the_device_had_not_se
     cluster.steer(loner, Some(Hashrate::NETWORK), None);
     users.withdraw(cluster, old, 0, AMOUNT).unwrap();
     run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
-    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+    let block = cluster.replica(old).unwrap().custody().finality().must_agree(chain(cluster, old))[0];
 
     cluster.crash(other);
     Loss::Machine.strike(cluster, old, &before);
@@ -2128,7 +2131,7 @@ fn restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one()
     cluster.steer(loner, Some(Hashrate::NETWORK), None);
     users.withdraw(cluster, old, 0, AMOUNT).unwrap();
     run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
-    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+    let block = cluster.replica(old).unwrap().custody().finality().must_agree(chain(cluster, old))[0];
 
     cluster.crash(other);
     restored.into_iter().for_each(|host| Loss::Machine.strike(cluster, host, &MemoryStore::default()));
@@ -2190,7 +2193,7 @@ fn founders_seal_no_rival_if_a_device_sees_the_deadline_only_after_it_has_answer
     run_until(cluster, |cluster| cluster.replica(old).unwrap().is_emergency());
     users.withdraw(cluster, old, 0, AMOUNT).unwrap();
     run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
-    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+    let block = cluster.replica(old).unwrap().custody().finality().must_agree(chain(cluster, old))[0];
 
     for &host in members.iter().chain(&[other, old]) {
         Loss::Machine.strike(cluster, host, &MemoryStore::default());

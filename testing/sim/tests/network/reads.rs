@@ -11,12 +11,12 @@ type Heights = (Height, Option<BasaltHeight>);
 
 fn read_heights() -> Read<Result<Heights, Unready>> {
     Read::of(Scope::BothChains, |replica, _| {
-        (replica.chain().sealed().height, replica.custody().basalt_height())
+        (replica.chain().sealed().height, replica.custody().basalt().height())
     })
 }
 
 fn basalt_height(cluster: &Cluster, host: HostId) -> Option<BasaltHeight> {
-    cluster.replica(host).unwrap().custody().basalt_height()
+    cluster.replica(host).unwrap().custody().basalt().height()
 }
 
 fn begin<T>(cluster: &mut Cluster, host: HostId, read: Read<T>) -> Read<T> {

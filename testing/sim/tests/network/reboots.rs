@@ -72,7 +72,7 @@ fn devices_that_a_payout_has_made_warm_vote_again_or_call_their_operators() {
     cluster.run_for(seconds(20));
     cluster.keep_back(0.0);
     run_until(cluster, |it| {
-        it.replica(dying).unwrap().custody().baton().unwrap().relies_on.height
+        it.replica(dying).unwrap().custody().basalt().baton().unwrap().relies_on.height
             > chain(it, dying).sealed().height
     });
     cluster.crash(dying);

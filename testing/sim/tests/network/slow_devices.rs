@@ -97,8 +97,9 @@ impl Hour {
             let deep = most(cluster, |it| Some(it.chain().recorded_at(it.chain().deep())?.0));
             unsent.extend((waits.len() + unsent.len()..deep as usize).map(|_| (now, height)));
             if !unsent.is_empty() {
-                let baton =
-                    |it: &Replica| it.custody().payouts().pending_baton().or(it.custody().baton().copied());
+                let baton = |it: &Replica| {
+                    it.custody().payouts().pending_baton().or(it.custody().basalt().baton().copied())
+                };
                 let sent = (most(cluster, |it| Some(baton(it)?.paid.0)) as usize).saturating_sub(waits.len());
                 waits.extend(unsent.drain(..sent).map(|(then, below)| (now.since(then), height > below)));
             }
@@ -114,7 +115,7 @@ impl Hour {
             it.custody()
                 .payouts()
                 .pending_baton()
-                .zip(it.custody().baton())
+                .zip(it.custody().basalt().baton())
                 .is_some_and(|(a, b)| a.address != b.address)
         };
         self.run_until(seconds(1_800), |it| devices(it).any(|it| is_handing_over(it) || has_handed_over(it)));
@@ -215,7 +216,7 @@ fn a_payout_of_over_720_inputs_is_signed_in_190_s_although_basalt_finds_blocks_m
         users.withdraw(cluster, HostId(0), account, Sats(1_437_400_000)).unwrap();
     }
     let large = |it: &Cluster| {
-        let baton = it.replica(HostId(0))?.custody().baton()?.outpoint;
+        let baton = it.replica(HostId(0))?.custody().basalt().baton()?.outpoint;
         Some(it.ledger().mempool().spender(&baton)?.tx.input.len()).filter(|&inputs| inputs > 720)
     };
     hour.run_until(seconds(1_200), |it| {
@@ -254,7 +255,7 @@ fn no_device_steps_in_while_the_leader_replaces_a_payout_of_sixty_inputs() {
     let (before, end) = (operations(cluster, Purpose::Payout), cluster.now() + seconds(900));
     let mut inputs = BTreeMap::<bitcoin::Txid, u64>::new();
     hour.run_until(seconds(901), |it| {
-        let baton = it.replica(HostId(0)).unwrap().custody().baton().unwrap().outpoint;
+        let baton = it.replica(HostId(0)).unwrap().custody().basalt().baton().unwrap().outpoint;
         inputs.extend(it.ledger().mempool().spender(&baton).map(|it| (it.txid, it.tx.input.len() as u64)));
         it.now() >= end || inputs.values().filter(|&&count| count > 50).count() == 4
     });

@@ -10,7 +10,7 @@ use crate::{answers, busy_network, chain, run_until, seconds};
 /// Whether the node takes its books to be current, so that it may answer from them and sign on them.
 fn trusts_its_books(cluster: &mut Cluster, host: HostId) -> bool {
     cluster.is_ready(host)
-        && cluster.call(host, |replica, now| replica.custody().follows_basalt(now)).unwrap()
+        && cluster.call(host, |replica, now| replica.custody().basalt().is_followed(now)).unwrap()
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn answers_after_a_settlement(stalled: usize) -> [bool; 2] {
     cluster.devices().skip(8).for_each(|host| cluster.crash(host));
     let (ahead, behind) = (HostId(7), cluster.followers().next().unwrap());
     let has_unsettled_payout = |cluster: &Cluster| {
-        let baton = cluster.replica(behind).unwrap().custody().baton();
+        let baton = cluster.replica(behind).unwrap().custody().basalt().baton();
         baton.is_some_and(|it| it.relies_on.height > chain(cluster, behind).sealed().height)
     };
     while !has_unsettled_payout(&trial.cluster) {
@@ -168,7 +168,7 @@ fn expect_no_confirmation_to_be_denied(
     let (height, backup) = (cluster.ledger().height() + 1, cluster.backup(ahead));
     let lagging = Vec::from_iter(cluster.devices().take(stalled).chain([behind]));
     lagging.iter().for_each(|&host| cluster.hold_server_at(host, Some(height)));
-    let read = |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().basalt_height();
+    let read = |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().basalt().height();
     run_until(cluster, |cluster| {
         lagging.iter().all(|&host| read(cluster, host).is_some_and(|it| it.0 == height))
     });

@@ -51,7 +51,7 @@ impl View<'_> {
             None => self.or_hurry(self.custody.addresses().home()).cloned(),
         };
         let suggested = || {
-            self.custody.forward_fees(self.chain).and_then(|fees| {
+            self.custody.basalt().forward_fees(self.chain).and_then(|fees| {
                 let mut limits = api::usual_fee_limits();
                 limits.clone().find(|&limit| limit >= fees.suggested_limit).or(limits.next_back())
             })
@@ -76,7 +76,7 @@ impl View<'_> {
             epoch: vault.epoch(),
             uri: format!("bitcoin:{address}"),
             address,
-            fee: self.custody.forward_fees(self.chain)?.alone,
+            fee: self.custody.basalt().forward_fees(self.chain)?.alone,
             max_fee,
             customer,
             minimum: Sats(max_fee.0.saturating_add(1)),
@@ -112,7 +112,7 @@ impl View<'_> {
             amount,
             memo_data: DepositMemo::data_in(&memo),
             memo,
-            fee: self.custody.baton()?.prices.deposit_fee,
+            fee: self.custody.basalt().baton()?.prices.deposit_fee,
             confirmations: BURIED_DEPTH,
         })
     }

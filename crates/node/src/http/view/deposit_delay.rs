@@ -24,7 +24,7 @@ impl DepositDelays {
             of_seals: view.missing_quorum().or_else(|| view.missing_seal()).or_else(|| view.missing_blocks()),
             of_credits: view.late_seal(),
             of_forwards: view.stalled_forwards().collect(),
-            lacks_estimate: view.replica.is_device() && view.custody.market_rate().is_none(),
+            lacks_estimate: view.replica.is_device() && view.custody.basalt().market_rate().is_none(),
         }
     }
 

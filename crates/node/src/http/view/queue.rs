@@ -54,7 +54,7 @@ impl View<'_> {
                 baton.paid.0.min(saved)
             }
         };
-        let paid = self.custody.baton().copied().map_or(0, agreed);
+        let paid = self.custody.basalt().baton().copied().map_or(0, agreed);
         let pending = self.custody.payouts().pending_baton().map_or(0, agreed);
         let confirmed = self.custody.payouts().buried_payments().unwrap_or_default().0.min(paid);
         Counts { recorded, saved, accepted: pending.max(paid), paid, confirmed }
@@ -72,7 +72,7 @@ impl View<'_> {
     }
 
     pub(in crate::http) fn basalt_height(&self) -> Option<BasaltHeight> {
-        self.custody.basalt_height()
+        self.custody.basalt().height()
     }
 
     pub(in crate::http) fn queue(&self) -> Queue<'_> {
@@ -86,7 +86,7 @@ impl View<'_> {
             delay: self.delay(counts),
             is_unmined: self.is_unmined(counts),
             basalt_height: self.basalt_height(),
-            mined: self.custody.baton().map_or(Seq::ZERO, |baton| baton.paid),
+            mined: self.custody.basalt().baton().map_or(Seq::ZERO, |baton| baton.paid),
             pending: self.custody.payouts().pending(),
         }
     }

@@ -29,9 +29,9 @@ impl View<'_> {
 
     /// A call that failed counts only once the node lacks what it was for, or payments are late.
     fn basalt_problem(&self, basalt: &basalt::Client, is_late: bool) -> Option<String> {
-        let lacks_estimate = self.custody.market_rate().is_none();
+        let lacks_estimate = self.custody.basalt().market_rate().is_none();
         let needs = [
-            (Need::Blocks, !self.custody.follows_basalt(self.now)),
+            (Need::Blocks, !self.custody.basalt().is_followed(self.now)),
             (Need::Mempool, lacks_estimate || is_late),
             (Need::Estimate, lacks_estimate),
             (Need::Settings, true),
@@ -43,7 +43,7 @@ impl View<'_> {
     /// what is saved, but it can still report the cause, and that is when people need it.
     pub(in crate::http) fn knows_why_it_is_late(&self) -> bool {
         self.is_ready_on_larkspur()
-            && self.custody.follows_basalt(self.now)
+            && self.custody.basalt().is_followed(self.now)
             && (self.replica.is_device() || self.replica.has_lease(self.now))
     }
 
@@ -79,7 +79,7 @@ impl View<'_> {
             seal_number: self.chain.last_seal_number(),
             leader: self.chain.proposer_order().first().copied().unwrap_or(0),
             office: self.chain.office().epoch(),
-            basalt_height: self.custody.basalt_height(),
+            basalt_height: self.custody.basalt().height(),
             withdrawals,
             prices: super::accounts::prices(self.chain),
             alarms: self.alarms(delay.as_ref()),
@@ -109,7 +109,7 @@ impl View<'_> {
     /// The sample, unless it could hide a wait or show a false one. Whatever else a node lacks, what Basalt has not paid is waiting.
     pub(in crate::http) fn telling_sample(&self) -> Option<Sample> {
         let shows_a_wait =
-            |it: &Sample| it.oldest_wait_seconds > 0.0 && self.custody.follows_basalt(self.now);
+            |it: &Sample| it.oldest_wait_seconds > 0.0 && self.custody.basalt().is_followed(self.now);
         Some(self.sample()).filter(|it| self.knows_why_it_is_late() || shows_a_wait(it))
     }
 
@@ -228,7 +228,7 @@ alarm("key_in_use_elsewhere", message, false)
     /// A header records the Basalt height that was buried when it was made, which gives away Basalt's tip then.
     pub(super) fn basalt_blocks_since(&self, header: &Header) -> u32 {
         let then = header.basalt_height.plus(BURIED_DEPTH - 1);
-        self.custody.basalt_height().map_or(0, |now| now.0.saturating_sub(then.0))
+        self.custody.basalt().height().map_or(0, |now| now.0.saturating_sub(then.0))
     }
 }
 
