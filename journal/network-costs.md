@@ -50,6 +50,27 @@ We played one hard hour on each of two builds, side by side on 12 cores each, wi
 That saves a fifth, and not the half that we wanted. We expected the rounds to save more, and have not profiled since. The bytes that nodes send did not fall, so whole blocks and each device's own copy of a seal are the next suspects.
 The rounds are the likely cause of the longer wait to be recorded: at 100× speed each is a third of a block, and at real speed a 300th. Of the 224 withdrawals that missed their block, 193 were held by sealing. One run cannot show whether that is luck.
 
+## The hard hour on 32 cores
+
+To tell luck from harm, we played `larkspur bench hard-hour --epoch-blocks 300` on the release (4e7d5a0f) and on 58cc66d9 in turn, one run at a time on 32 quiet cores. The seeds were new, and all six runs exited with 0.
+
+| Seed | Build | First block, % | Signing wait: mean, p99, longest, ms | Recording wait: p99, longest | Recycle, blocks | vB a UTXO | CPU of devices, members, producers, s | Late, by cause |
+|---|---|---|---|---|---|---|---|---|
+| 731 | Release | 99.07 | 40, 135, 1,299 | 2, 4 | 5 | 273 | 445, 344, 565 | not reported |
+| 731 | 58cc66d9 | 99.23 | 34, 83, 98 | 4, 5 | 4 | 273 | 366, 291, 477 | 76 sealing |
+| 732 | Release | 99.62 | 47, 180, 1,009 | 2, 4 | 4 | 279 | 488, 416, 580 | not reported |
+| 732 | 58cc66d9 | 99.99 | 39, 90, 128 | 3, 6 | 4 | 274 | 392, 350, 506 | 1 crowded out |
+| 733 | Release | 99.64 | 41, 121, 382 | 3, 5 | 4 | 300 | 460, 380, 554 | not reported |
+| 733 | 58cc66d9 | 99.21 | 36, 68, 124 | 4, 4 | 4 | 296 | 367, 319, 464 | 19 sealing, 59 signing |
+
+Every run had a p99 wait of 1 block and a longest wait of 2, over about 10,000 withdrawals.
+
+- **The fall in the first block's share did not recur.** The means are 99.44% and 99.48%. A payout carries dozens of withdrawals, so one or two that just miss a block decide a run's share. We did not repeat the run on 12 cores.
+- **The longer recording wait did,** by one or two Larkspur blocks on every seed. We still blame the rounds, and still have not run without them. If they are the cause, the cost at real speed is at most 100 ms a hop against blocks of 30 s, so we kept them.
+- **The peak memory of the nodes rose.** A member's went from 51 to 54 MiB up to 58 to 60, and another producer's from 49 to 52 up to 53 to 56.
+
+The manual's earlier figures were from 765a2c68 on seeds 111 to 113: p99 waits of 2, 1 and 1 blocks, p99 signing waits of 88 to 109 ms, and about 245 vB a UTXO. The vB are higher now on both builds, and we have not looked for the cause.
+
 ## The trade-off
 
 Sharing one rate makes a read slower when several devices are asked without pause: up to 100 ms instead of 10. We took that over a third of a core at every device, which anyone could cause with 15 connections.
