@@ -4,6 +4,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the bugs tha
 
 ## Suspected from reading
 
+[Two seeds with reboots](seed-2101909.md) still fail, and have no test of their own.
+
 These were each seen once, and not traced:
 
 - `upgrade::a_deposit_to_an_address_from_before…` failed at a load of about 550 on 32 cores, and its message was lost. It has passed every run since.
