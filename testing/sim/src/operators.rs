@@ -28,7 +28,7 @@ pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId, refusers: 
     let is_early =
         absence.wait == Wait::BuriedPayout && absence.has_record && cluster.time_up(host) < GIVEN_UP_AFTER;
     if !is_early && has_no_other_way(cluster, replica.chain().federation(), &absence, refusers) {
-        let newest = cluster.newest_seal;
+        let newest = cluster.newest_seal();
         tracing::info!(at = cluster.now().0, host = host.0, ?absence, "override");
         cluster.call(host, |replica, _| replica.operator().vouch_for_seal(newest));
     }

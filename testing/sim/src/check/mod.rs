@@ -122,6 +122,8 @@ impl Checker {
             self.observe(host, replica.chain())
         });
         answer.unwrap_or(Ok(()))?;
+        let shown = cluster.replica(host).map(|replica| replica.chain().last_seal_number());
+        cluster.shown_seal = shown.into_iter().fold(cluster.shown_seal, Ord::max);
         self.observe_forgettable(cluster, host)
     }
 

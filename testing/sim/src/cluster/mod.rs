@@ -49,8 +49,8 @@ pub struct Cluster {
     keeps_back_forwards: bool,
     /// The most withdrawals that any host has had under a seal.
     saved: Seq,
-    /// The newest seal that any host has held.
-    pub(crate) newest_seal: primitives::SealNumber,
+    /// The newest seal that any host has shown to a client.
+    pub(crate) shown_seal: primitives::SealNumber,
     incidents: Vec<Incident>,
     fingerprint: DefaultHasher,
 }
@@ -118,7 +118,7 @@ impl Cluster {
             kept_back_share: 0.0,
             keeps_back_forwards: false,
             saved: Seq::ZERO,
-            newest_seal: primitives::SealNumber(0),
+            shown_seal: primitives::SealNumber(0),
             incidents: Vec::new(),
             fingerprint: DefaultHasher::new(),
         };

@@ -1,12 +1,13 @@
 //! A fork does not freeze the funds, even if it orphans a block that devices have voted for or paid from.
 
 use chain::testing::{device, producer};
-use chain::{Block, Body, Hashrate, Header, Request};
-use primitives::{BlockId, Millis, Sats, SecretKey, Slot};
+use chain::{Block, Body, Hashrate, Header, Request, RequestStatus};
+use primitives::{BlockId, Height, Millis, Sats, SecretKey, Slot};
 use sim::{Cluster, FederationSize, HostId, LinkConditions, Operators, Topology, Trial};
 use store::MemoryStore;
 
 use crate::loss::{Loss, let_them_try};
+use crate::lost_disks::{is_saved_at, quiet_network};
 use crate::{busy_network, chain, run_until, seconds};
 
 const LOCKED: HostId = HostId(0);
@@ -113,6 +114,42 @@ fn producers_return_to_the_block_that_a_surviving_device_is_locked_on() {
     run_until(&mut trial.cluster, |cluster| !chain(cluster, LOCKED).on_best_chain(block));
 
     assert_that_payments_go_on_from(block, trial);
+}
+
+/// A payout waits for no disk, so it can outlast its seal. Here every lock is lost too, and only Basalt names the block.
+#[test]
+fn overridden_devices_seal_no_rival_of_a_mined_payout_whose_seal_no_disk_holds() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    let id = users.withdraw(cluster, LOCKED, 0, Sats(50_000)).unwrap().id();
+    let recorded_in = |cluster: &Cluster, host| match chain(cluster, host).request_status(id) {
+        Some(RequestStatus::Recorded { block, .. }) => Some(block),
+        _ => None,
+    };
+    run_until(cluster, |it| it.hosts().all(|host| recorded_in(it, host).is_some()));
+    cluster.hosts().for_each(|host| cluster.call(host, |it, _| it.sync().unwrap()).unwrap());
+    let disks = Vec::from_iter(cluster.hosts().map(|host| (host, cluster.backup(host))));
+    let paid_from = |cluster: &Cluster| {
+        cluster.replica(LOCKED).unwrap().custody().basalt().baton().map(|it| it.relies_on)
+    };
+    let block = recorded_in(cluster, LOCKED).unwrap();
+    run_until(cluster, |it| paid_from(it).unwrap().height >= block.height);
+    let relied_on = paid_from(cluster).unwrap();
+    let blocks = (block.height.0..=relied_on.height.0).map(|it| chain(cluster, LOCKED).block_at(Height(it)));
+    let blocks = Vec::from_iter(blocks.map(Option::unwrap));
+
+    disks.iter().for_each(|(host, disk)| Loss::Machine.strike(cluster, *host, disk));
+    cluster.hosts().for_each(|host| cluster.start(host));
+    assert!(!cluster.hosts().any(|host| is_saved_at(cluster, host, id)));
+    cluster.hosts().for_each(|host| show(cluster, host, &blocks));
+    show_twins(cluster, block, &[30]);
+    let newest = cluster.hosts().map(|host| chain(cluster, host).last_seal_number()).max().unwrap();
+    cluster.devices().for_each(|host| _ = cluster.call(host, |it, _| it.operator().vouch_for_seal(newest)));
+    run_until(cluster, |it| chain(it, LOCKED).sealed().height >= relied_on.height);
+
+    assert!(chain(cluster, LOCKED).on_best_chain(relied_on), "a rival of the paid block is final");
+    trial.work_for(seconds(5)).unwrap();
+    trial.finish().unwrap();
 }
 
 #[test]
