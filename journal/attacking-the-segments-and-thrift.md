@@ -61,7 +61,24 @@ We later ran that, and found a cheaper way too. Both are closed, and have tests 
 - **Holding the connector** worked as read. Devices now sign a forward that charges the higher limit for the script only once five have asked for one. The usual way out after two blocks without progress does not apply, because one deposit that cannot pay is enough to stage such a stall.
   Where the sessions really fail, honest devices step in one after another, and the test of that case kept its timing.
 - **Pinning the connector** needs one forward of eight own deposits, at just under the market. The key path is too small to pay for evicting it within the band. After six blocks the *honest* devices fell back on the script, and charged the large deposit 47,056 sat where the key path takes under 20,000.
-  A coordinator now uses the higher limit for the script only if every forward that it replaces holds that deposit.
+  Our first fix spared a deposit that was outside the pin. The device then only had to put the large deposit into it.
+
+### The rule that was wrong
+
+The band bounds a fee *rate*, so a larger transaction may pay a larger fee. Coordinators tried the script whenever the key path could not be built, and so used the script's size as room for an eviction. Who was in the pin was beside the point.
+Now the script may charge a higher limit only if **the key path, with as many deposits, could have paid for the same eviction within the band.** A rival is then never the reason for the script.
+That does not apply while no aggregate key can sign, or once the device has itself signed such a forward of that connector, because the script is then what the rival needed too.
+
+| Option | Verdict |
+|---|---|
+| The reserve pays for the script's extra weight. | Not built. A forward spends nothing of the reserve's, which is why it is harmless to sign one at any time. |
+| Devices refuse a forward that pays under their estimate. | Not built. A pin at exactly the market does the same after the smallest rise. |
+| Allow the higher limit only after a session has failed. | Broken on paper. The device adds deposits of its own that can pay for the key path and for no larger aggregate spend path, and spoils the session. The next try again has only the script. |
+| Never replace by the script at the higher limit. | Tried. An honest forward by the script that the market leaves behind then stays stuck, and `a_forward_that_needed_the_script_is_replaced_when_the_market_leaves_it_behind` fails. |
+| Tell the two rivals apart by the sequence of 6, from the mempool. | Not built. Every device would fetch each pending sweep and forward whole. Its own signature tells it the same. |
+
+A restart forgets that signature. If every device that signed restarts while such a forward is stuck, it waits until the market falls, or rises so far that the key path can evict it.
+The judges of the two chains are unchanged, since no charge that they allow has changed. The simulation's hostile coordinator must now also get no forward mined with a sequence of 6.
 
 We considered having devices refuse a forward that leaves out an older deposit. They would have to agree on what can pay, and a hostile device need not announce its own. So it can still delay a lone deposit, for as long as it pays for a forward in each block.
 

@@ -17,7 +17,7 @@ These leads are settled:
 | Lead | Outcome |
 |---|---|
 | A higher fee with an earlier last height displaced a named request, and short-lived ones could multiply gossip 25 times. | Both were real, and are [fixed](references.md#attacked-independently). |
-| One hostile device could make a large deposit pay for a forward by the script. | Two ways are [closed](attacking-the-segments-and-thrift.md#the-costly-forward), and a third is an [open risk](../docs/security.md#open-risks). |
+| One hostile device could make a large deposit pay for a forward by the script. | All three ways are [closed](attacking-the-segments-and-thrift.md#the-costly-forward). |
 | `Trial::finish` had a stale checker, and proofs of conflicting votes were not stored. | Both are fixed and tested. Nobody has seen those two tests fail. |
 | A small demo said that a new deposit address was good for 7 s. | Its genesis had the lab's spare rig, with 30 times the hashrate. The demo stages no forks, so it now has none, and says 224 s. |
 | A wiped device passed `/readyz` while it still voted nil for its blank pledge. | [The anchor](anchor.md) replaced blank pledges, and `/readyz` now asks the function that permits votes. |

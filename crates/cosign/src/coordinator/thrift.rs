@@ -41,7 +41,11 @@ const FORGIVEN_AFTER_BLOCKS: u32 = 144;
 const MAX_SCRIPTS: usize = 256;
 
 #[derive(Default)]
-pub(super) struct Thrift(BTreeMap<Duty, History>);
+pub(super) struct Thrift {
+    duties: BTreeMap<Duty, History>,
+    /// The connector of each set's last forward for which this device let a deposit's higher limit pay for the script.
+    costly_scripts: BTreeMap<Duty, OutPoint>,
+}
 
 /// What the devices have asked for one duty.
 #[derive(Default)]
@@ -81,8 +85,9 @@ struct Ask {
 impl Thrift {
     /// Takes note of what Basalt has mined and accepted.
     pub(super) fn update(&mut self, view: &View, mempool: &MempoolView) {
-        self.0.retain(|_, history| view.books.height() < history.began.plus(FORGIVEN_AFTER_BLOCKS));
-        for (&duty, history) in &mut self.0 {
+        self.duties.retain(|_, history| view.books.height() < history.began.plus(FORGIVEN_AFTER_BLOCKS));
+        self.costly_scripts.retain(|_, connector| view.books.holds(connector));
+        for (&duty, history) in &mut self.duties {
             history.follow(view, duty);
             // A hostile device could otherwise ask in a quiet time, and pass that off as a stall.
             history.refused_at.take_if(|_| match duty {
@@ -107,6 +112,18 @@ impl Thrift {
         }
     }
 
+    /// Takes note that this device has agreed to sign `spend`.
+    pub(super) fn granted(&mut self, terms: &Terms, spend: &Spend) {
+        if let Some(connector) = spend.tx.input.first().filter(|_| forward::is_costly_script(spend)) {
+            self.costly_scripts.insert(Duty::of(terms), connector.previous_output);
+        }
+    }
+
+    /// Whether this device has agreed that a forward of `connector` needs the script, at the expense of a higher limit.
+    pub(super) fn has_granted_script(&self, connector: &OutPoint) -> bool {
+        self.costly_scripts.values().any(|it| it == connector)
+    }
+
     /// Whether to sign `spend`, which the policy has approved. `mempool` has the range of the devices' estimates.
     pub(super) fn check(
         &mut self,
@@ -122,7 +139,8 @@ impl Thrift {
         let own = Unresponsive::default().spend_paths(cx, &spend.vault, tiers, &[]);
         let Some(own) = own.filter(|_| can_judge) else { return Ok(()) };
 
-        let history = self.0.entry(duty).or_insert_with(|| History { began: height, ..History::default() });
+        let history =
+            self.duties.entry(duty).or_insert_with(|| History { began: height, ..History::default() });
         history.follow(view, duty);
         let rate = FeeRate::of(spend.fee, spend.size);
         let contested = spend.tx.input.first().map_or(OutPoint::null(), |input| input.previous_output);

@@ -96,7 +96,7 @@ impl SpendPaths {
         Some(Self { cheapest: cheapest.flatten().unwrap_or(script), script })
     }
 
-    fn has_aggregate(self) -> bool {
+    pub(super) fn has_aggregate(self) -> bool {
         !matches!(self.cheapest, SpendPath::Script { .. })
     }
 }

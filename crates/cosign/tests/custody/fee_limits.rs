@@ -172,13 +172,37 @@ fn nor_does_it_get_honest_devices_to_evict_its_own_forward_by_the_script() {
     assert!(charge < Sats(20_000), "{charge}");
 }
 
-/// A known risk. To honest devices that forward looks like one by the script which the market has left behind, and they must replace those.
 #[test]
-#[should_panic(expected = "it paid for the script")]
 fn nor_if_its_own_forward_holds_the_large_payment_too() {
     let charge = charge_after_a_pin(true);
-    assert!(charge < Sats(60_000), "it paid more than the market asks for the script: {charge}");
     assert!(charge < Sats(20_000), "it paid for the script: {charge}");
+}
+
+/// The key path cannot pay for evicting that forward within the band, and nobody is hostile.
+#[test]
+fn a_forward_that_needed_the_script_is_replaced_when_the_market_leaves_it_behind() {
+    for sessions_recover in [false, true] {
+        let mut bench = Bench::with_connector(&[COIN; 5]);
+        bench.stall_every_session();
+        bench.set_market(40);
+        let large = pay_as_customer(&mut bench, 5 * COIN);
+        wait_for_the_script(&mut bench, 6);
+        assert!(bench.ledger.mempool().spender(&large.outpoint).is_some());
+
+        if sessions_recover {
+            bench.intercepts = Box::new(|_, _| false);
+        }
+        bench.set_market(60);
+        wait_for_the_script(&mut bench, 3);
+        assert!(charged(&bench, &large) > Some(Sats(60_000)), "{sessions_recover}");
+    }
+}
+
+fn wait_for_the_script(bench: &mut Bench, blocks: usize) {
+    for _ in 0..blocks {
+        bench.mine(1);
+        bench.run(primitives::Millis(70_000));
+    }
 }
 
 #[test]
@@ -189,10 +213,7 @@ fn where_only_the_script_can_be_signed_a_large_payment_waits_that_long_and_holds
     let deposits = [pay(&mut bench, 0, 2, COIN, Sats(COIN)), pay_as_customer(&mut bench, 5 * COIN)];
 
     for (blocks, are_forwarded) in [(6, [true, false]), (2, [true, true])] {
-        for _ in 0..blocks {
-            bench.mine(1);
-            bench.run(primitives::Millis(70_000));
-        }
+        wait_for_the_script(&mut bench, blocks);
         assert_eq!(deposits.each_ref().map(|it| charged(&bench, it).is_some()), are_forwarded);
     }
 }

@@ -69,6 +69,10 @@ fn a_hostile_coordinator_can_hog_the_connector_and_steal_no_deposit() {
     assert!(scores[&Attack::BurnLimit].was_refused(Refusal::FeeTooHigh));
     assert!(scores[&Attack::Redirect].was_refused(Refusal::DifferentTransaction));
     assert!(scores[&Attack::HogConnector].succeeded > 0);
+    let ledger = trial.cluster.ledger();
+    let mined = (1..=ledger.height()).flat_map(|it| &ledger.block_at(it).unwrap().txdata);
+    let mut inputs = mined.flat_map(|tx| &tx.input);
+    assert!(inputs.all(|it| it.sequence.0 != 6), "a higher limit has paid for the script");
 }
 
 /// The closing audit must accept a connector at an address that never had the baton.
