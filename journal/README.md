@@ -72,6 +72,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [serving-second-round](serving-second-round.md): profiles of reads, signed requests and floods, and what each repair gained.
 - [slow-devices](slow-devices.md): devices that take as long as hardware, and the hot key.
 - [attack-amendments-and-the-signer](attack-amendments-and-the-signer.md): an independent attempt on amendments, the separate signer, the record's commit and the pause.
+- [posing-as-basalt](posing-as-basalt.md): what a lying Basalt server can get signed, why the signer asks who runs it, and the memory that a hacked node can use.
 - [signer-process](signer-process.md): the keys in a process with no listener, where to cut a node in two, and the pause.
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
 - [segments](segments.md): a store for five years, in sorted files that never change.

@@ -41,7 +41,7 @@ The judges' other edits for amendments are as strict as before. The Python judge
 
 ## What is left
 
-- **A hacked node could pose as the Basalt server** by taking its port on the same machine while that server is down. The signer would believe its deposits. HTTPS to the server should prevent that, and the shipped settings use HTTP. The node's unit now denies it those ports, which we have not tried under systemd.
-- One batch from a hacked node can ask for 256 batches of blocks, since each invented peer has its own rate limit. By our reckoning the signer then holds some hundreds of megabytes until it hangs up. We did not measure it.
+A hacked node could also pose as the Basalt server, and make its signer hold 328 MiB. Both are [closed](posing-as-basalt.md).
+
 - The check of the settings looks at the file and its directory, and not at the directories above.
 - A pause goes by the wall clock, so one that is set while the clock is a year ahead lasts until its operator ends it.

@@ -9,7 +9,7 @@ use bitcoin::absolute::LockTime;
 use bitcoin::block::Header;
 use bitcoin::consensus::Decodable;
 use bitcoin::consensus::encode::Error;
-use bitcoin::{BlockHash, Transaction, TxIn, VarInt, io, merkle_tree};
+use bitcoin::{BlockHash, OutPoint, Transaction, TxIn, VarInt, io, merkle_tree};
 use cosign::basalt::{BasaltBlock, BasaltTx};
 
 /// Where a transaction's count of inputs would be, this says that it has witnesses.
@@ -52,6 +52,10 @@ impl Decoder {
         // Repeating the last transactions can leave the merkle root as it was (CVE-2012-2459).
         if transactions.iter().map(|tx| tx.txid).collect::<BTreeSet<_>>().len() < transactions.len() {
             return Err(Error::ParseFailed("a transaction is repeated"));
+        }
+        // Two hashes of the tree can be made to read as a transaction of 64 bytes, but not as a coinbase.
+        if transactions.first().is_none_or(|tx| tx.inputs != [OutPoint::null()]) {
+            return Err(Error::ParseFailed("the first transaction is no coinbase"));
         }
         Ok(BasaltBlock { hash, parent: header.prev_blockhash, transactions })
     }
@@ -187,6 +191,14 @@ mod tests {
         let mut block = block(3);
         block.txdata.push(block.txdata[2].clone());
         assert!(block.check_merkle_root());
+        assert_eq!(decode(&serialize(&block), 500), None);
+    }
+
+    #[test]
+    fn a_block_without_a_coinbase_is_refused_since_its_transactions_could_be_inner_hashes() {
+        let mut block = block(3);
+        block.txdata[0].input[0].previous_output.vout = 0;
+        block.header.merkle_root = block.compute_merkle_root().unwrap();
         assert_eq!(decode(&serialize(&block), 500), None);
     }
 

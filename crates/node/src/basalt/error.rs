@@ -40,6 +40,14 @@ pub enum Error {
         "the Basalt server's certificate is not trusted: {0}; a node takes its authority as `basalt.ca_cert`, and a command as SSL_CERT_FILE"
     )]
     Untrusted(String),
+    /// A user who is not trusted with it listens on the server's port.
+    #[error(
+        "the Basalt server's port on this machine is held by user {0}, whom the signer does not trust; if that user runs Bitcoin Core and not the node, set `basalt.user = \"{0}\"`"
+    )]
+    Impostor(u32),
+    /// The kernel did not say who listens there.
+    #[error("cannot tell which user runs the Basalt server: {0}; allow the signer AF_NETLINK, or use HTTPS")]
+    UnknownOwner(String),
     /// The server belongs to another network.
     #[error("the Basalt server is on a chain that genesis does not name")]
     OtherChain,
@@ -136,7 +144,11 @@ impl From<reqwest::Error> for Error {
             return Self::Untrusted(problem);
         }
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
-        Self::Unreachable(causes.last().map(ToString::to_string).unwrap_or_default())
+        let cause = causes.last().unwrap_or(&error);
+        match cause.downcast_ref() {
+            Some(&Self::Impostor(user)) => Self::Impostor(user),
+            _ => Self::Unreachable(cause.to_string()),
+        }
     }
 }
 

@@ -8,6 +8,7 @@ mod health;
 mod history;
 mod mempool;
 mod outputs;
+mod owner;
 mod peer;
 mod peer_connection;
 mod requirements;
@@ -58,8 +59,12 @@ impl Client {
 
     /// The client of a node of the network `genesis`.
     pub(crate) fn for_node(settings: &Settings, genesis: &Genesis) -> Result<Self, Error> {
-        let network = Network { params: genesis.params.clone(), start: Some(genesis.basalt) };
-        Self::of(settings, network, RETRIES_OF_A_NODE)
+        Self::of(settings, Network::of(genesis), RETRIES_OF_A_NODE)
+    }
+
+    /// The same for a separate signer, which [distrusts the other users](owner) of its machine.
+    pub(crate) fn for_signer(settings: &Settings, genesis: &Genesis) -> Result<Self, Error> {
+        Self::of(settings, Network { checks_owners: true, ..Network::of(genesis) }, RETRIES_OF_A_NODE)
     }
 
     /// A client for a command, once the server has answered. The `url` may lack its scheme.

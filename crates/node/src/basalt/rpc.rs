@@ -9,9 +9,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
+use tower::util::AndThenLayer;
 
 use super::abridged::Abridger;
 use super::error::Error;
+use super::owner::Owners;
 use crate::timeouts;
 
 /// The limit on what is kept of a response, which is far above the 4 MB of a full block.
@@ -54,6 +56,7 @@ impl Rpc {
         url: &str,
         cookie: Option<PathBuf>,
         authority: Option<&Path>,
+        owners: Option<Owners>,
         retries: u32,
     ) -> Result<Self, Error> {
         let url = Url::parse(url)
@@ -78,6 +81,13 @@ impl Rpc {
             .read_timeout(timeouts::BASALT_RPC_READ)
             .timeout(timeouts::BASALT_RPC_TOTAL)
             .pool_max_idle_per_host(4);
+        // Over HTTPS, the certificate says who answers.
+        let http = match owners.filter(|_| url.scheme() == "http") {
+            Some(owners) => {
+                http.connector_layer(AndThenLayer::new(move |connection| owners.admit(connection)))
+            }
+            None => http,
+        };
         Ok(Self { http: http.build()?, url, cookie, retries })
     }
 

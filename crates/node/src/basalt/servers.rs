@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Instant;
 
 use bitcoin::BlockHash;
-use chain::{BasaltStart, Params};
+use chain::{BasaltStart, Genesis, Params};
 use cosign::basalt::Fetched;
 use futures::future::join_all;
 use primitives::BasaltHeight;
@@ -22,6 +22,7 @@ use self::read_ahead::ReadAhead;
 use super::blocks::{self, Tip};
 use super::error::Error;
 use super::health::{Health, Need};
+use super::owner::Owners;
 use super::peer::Peer;
 use super::rpc::Rpc;
 use super::settings::Settings;
@@ -45,6 +46,14 @@ pub(super) struct Servers {
 pub(super) struct Network {
     pub(super) params: Params,
     pub(super) start: Option<BasaltStart>,
+    /// Whether a server on this machine must be run by one of its [`Owners`].
+    pub(super) checks_owners: bool,
+}
+
+impl Network {
+    pub(super) fn of(genesis: &Genesis) -> Self {
+        Self { params: genesis.params.clone(), start: Some(genesis.basalt), checks_owners: false }
+    }
 }
 
 pub(super) struct Server {
@@ -68,13 +77,17 @@ impl Servers {
     /// A call that a full queue turns away is made again `retries` times.
     pub(super) fn new(settings: &Settings, network: Network, retries: u32) -> Result<Arc<Self>, Error> {
         let urls = settings.url.all();
-        if urls.len() < settings.cookie_file.all().len().max(settings.p2p.all().len()).max(1) {
+        let lengths =
+            [1, settings.cookie_file.all().len(), settings.p2p.all().len(), settings.user.all().len()];
+        if lengths.into_iter().any(|it| it > urls.len()) {
             return Err(Error::BadSetting(
-                "`basalt.url` must list a server, and one for each `cookie_file` and `p2p`".into(),
+                "`basalt.url` must list a server, and one for each `cookie_file`, `p2p` and `user`".into(),
             ));
         }
         let server = |(place, url): (usize, &String)| {
-            let rpc = Rpc::new(url, settings.cookie_file.of(place), settings.ca_cert.as_deref(), retries)?;
+            let owners = network.checks_owners.then(|| Owners::with(settings.user.of(place).as_deref()));
+            let (cookie, authority) = (settings.cookie_file.of(place), settings.ca_cert.as_deref());
+            let rpc = Rpc::new(url, cookie, authority, owners.transpose()?, retries)?;
             let (peer, health) = (settings.p2p.of(place).map(Peer::new).transpose()?, Health::of(rpc.name()));
             let (checked_at, failed_at, read_ahead) = Default::default();
             Ok(Server { rpc, peer, health, checked_at, failed_at, read_ahead })

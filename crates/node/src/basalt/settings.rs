@@ -15,6 +15,10 @@ pub struct Settings {
     pub cookie_file: PerServer<PathBuf>,
     /// A PEM file with the only certificate authorities to trust for `https://` URLs. The default is the system's.
     pub ca_cert: Option<PathBuf>,
+    /// The user who runs the server, if it is on this machine. The default is `bitcoin`. Over plain HTTP, a separate signer believes only
+    /// that user, root and its own.
+    #[serde(default, skip_serializing_if = "PerServer::is_empty")]
+    pub user: PerServer<String>,
     /// The same server's `HOST:PORT` for peers. Blocks are fetched there without their witnesses, which is far quicker.
     // With sites 80 ms apart, it cut a full block's fetch from 397-584 ms to 82-84 ms, and the p99 signing wait from 943-1,198 ms
     // to 489-633 ms. The wait in blocks did not improve. It is off because it needs a second port, and has never met a real
@@ -37,7 +41,8 @@ impl Settings {
     /// One server at `url`, whose port for peers is `p2p`.
     pub fn one(url: impl Into<String>, p2p: Option<std::net::SocketAddr>) -> Self {
         let p2p = p2p.map(|it| it.to_string().into()).unwrap_or_default();
-        Self { url: PerServer::One(url.into()), cookie_file: PerServer::default(), ca_cert: None, p2p }
+        let (cookie_file, user) = Default::default();
+        Self { url: PerServer::One(url.into()), cookie_file, ca_cert: None, user, p2p }
     }
 
     /// Resolves its relative paths against `directory`.

@@ -2,7 +2,7 @@
 //!
 //! The node may be hostile. It can keep the signer from its peers, but it cannot use up the signer's memory, or make its replica wait.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
@@ -10,12 +10,12 @@ use std::path::PathBuf;
 use api::SocketPath;
 use p2p::Command;
 use p2p::inbox::{Input, Priority};
-use p2p::queue_limit::{Capacity, Permit, QueueLimit};
+use p2p::queue_limit::Capacity;
 use replica::{Event, PeerId, Replica};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
@@ -27,7 +27,9 @@ use crate::{Handle, timeouts};
 const MAX_PEERS: usize = 4_096;
 /// A longer batch is handed to the replica in parts.
 const MAX_BATCH: Capacity = Capacity { bytes: 8 << 20, messages: 256 };
-/// A node that leaves this much unread loses its link.
+/// The replica is given nothing more while this much waits for the node. A request of 100 bytes can ask for 500 kB.
+const PAUSE_AT_BYTES: usize = 4 << 20;
+/// The replica also speaks unasked, so a node that leaves this much unread loses its link.
 const MAX_UNSENT: Capacity = Capacity { bytes: 64 << 20, messages: 1 << 16 };
 
 pub(crate) struct Link {
@@ -41,8 +43,9 @@ pub(crate) struct Link {
 
 /// The frames that wait for the node to read them.
 struct Unsent {
-    queue: mpsc::UnboundedSender<(Vec<u8>, Permit)>,
-    limit: QueueLimit,
+    queue: mpsc::UnboundedSender<Vec<u8>>,
+    /// The [`cost`] of them all.
+    backlog: watch::Sender<usize>,
 }
 
 impl Link {
@@ -63,9 +66,9 @@ impl Link {
             let gone = std::mem::take(&mut self.peers).into_iter().map(Event::Disconnected).collect();
             let signer = self.signer.clone();
             self.discard_commands_during(async {
-                _ = hand_over(&signer, gone).await;
+                _ = hand_over(&signer, gone, usize::MAX).await;
                 // It comes after the flush of those events, so no verdict on the last link's gossip can reach the next.
-                _ = hand_over(&signer, Vec::new()).await;
+                _ = on_replica(&signer, |_, _| ()).await;
                 sleep(timeouts::REDIAL_NODE).await;
             })
             .await;
@@ -99,12 +102,12 @@ impl Link {
     async fn serve(&mut self, socket: UnixStream) -> io::Error {
         let Self { signer, commands, in_federation, peers, .. } = self;
         let ((reader, writer), (queue, queued)) = (socket.into_split(), mpsc::unbounded_channel());
-        let unsent = Unsent { queue, limit: QueueLimit::new(MAX_UNSENT) };
+        let unsent = Unsent { queue, backlog: watch::Sender::new(0) };
         let Err(error) = tokio::select! {
             ended = receive(reader, signer, peers, &unsent) => ended,
             ended = pass_commands(commands, in_federation, &unsent) => ended,
             ended = post_bulletins(signer, &unsent) => ended,
-            ended = send(writer, queued) => ended,
+            ended = send(writer, queued, &unsent) => ended,
         };
         error
     }
@@ -114,10 +117,20 @@ impl Unsent {
     fn push(&self, frames: impl IntoIterator<Item = FromSigner>) -> io::Result<()> {
         let mut bytes = Vec::new();
         frames.into_iter().try_for_each(|it| frame::write(&mut bytes, &it))?;
-        let permit =
-            self.limit.try_acquire(bytes.len()).ok_or_else(|| io::Error::other("the node does not read"))?;
-        self.queue.send((bytes, permit)).map_err(io::Error::other)
+        self.backlog.send_modify(|it| *it += cost(&bytes));
+        if *self.backlog.borrow() > MAX_UNSENT.bytes as usize {
+            return Err(io::Error::other("the node does not read"));
+        }
+        self.queue.send(bytes).map_err(io::Error::other)
     }
+
+    async fn wait_for_room(&self) {
+        drop(self.backlog.subscribe().wait_for(|&it| it < PAUSE_AT_BYTES).await);
+    }
+}
+
+fn cost(frames: &[u8]) -> usize {
+    frames.len().max((MAX_UNSENT.bytes / MAX_UNSENT.messages) as usize)
 }
 
 async fn receive(
@@ -134,14 +147,18 @@ async fn receive(
             (bytes, has_ended) = (bytes + length, matches!(frame, FromNode::EndOfBatch));
             events.extend(frame.into_event());
         }
-        for event in &events {
-            match event {
-                Event::Connected(peer) => _ = peers.insert(*peer),
-                Event::Disconnected(peer) => _ = peers.remove(peer),
-                _ => {}
-            }
+        let is_connected = BTreeMap::from_iter(events.iter().filter_map(|event| match event {
+            Event::Connected(peer) => Some((*peer, true)),
+            Event::Disconnected(peer) => Some((*peer, false)),
+            _ => None,
+        }));
+        // The link can end in the middle of a batch, and `peers` must then hold all that the replica knows of.
+        peers.extend(is_connected.keys());
+        while !events.is_empty() {
+            unsent.wait_for_room().await;
+            events = hand_over(signer, events, PAUSE_AT_BYTES).await?;
         }
-        hand_over(signer, events).await?;
+        is_connected.iter().filter(|(_, is)| !**is).for_each(|(peer, _)| _ = peers.remove(peer));
         if peers.len() > MAX_PEERS {
             return Err(io::Error::other("the node claims too many peers"));
         }
@@ -181,17 +198,28 @@ async fn post_bulletins(signer: &Handle, unsent: &Unsent) -> io::Result<Infallib
 
 async fn send(
     mut socket: OwnedWriteHalf,
-    mut queued: mpsc::UnboundedReceiver<(Vec<u8>, Permit)>,
+    mut queued: mpsc::UnboundedReceiver<Vec<u8>>,
+    unsent: &Unsent,
 ) -> io::Result<Infallible> {
     loop {
-        let (bytes, _permit) = queued.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
+        let bytes = queued.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
         socket.write_all(&bytes).await?;
+        unsent.backlog.send_modify(|it| *it -= cost(&bytes));
     }
 }
 
-/// Returns once the replica has taken the events in.
-async fn hand_over(signer: &Handle, events: Vec<Event>) -> io::Result<()> {
-    on_replica(signer, |replica, now| events.into_iter().for_each(|event| replica.handle(event, now))).await
+/// Has the replica take events in until it has `most` bytes to send, and returns the rest.
+async fn hand_over(signer: &Handle, events: Vec<Event>, most: usize) -> io::Result<Vec<Event>> {
+    let take_in = move |replica: &mut Replica, now| {
+        let mut events = events.into_iter();
+        while replica.unsent_bytes() < most
+            && let Some(event) = events.next()
+        {
+            replica.handle(event, now);
+        }
+        events.collect()
+    };
+    on_replica(signer, take_in).await
 }
 
 async fn on_replica<T: Send + 'static>(

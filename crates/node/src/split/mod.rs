@@ -14,6 +14,8 @@
 mod frame;
 pub(crate) mod gateway;
 mod link;
+#[cfg(test)]
+mod link_tests;
 
 use std::fs::{self, Permissions};
 use std::io;

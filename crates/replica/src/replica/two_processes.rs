@@ -16,6 +16,11 @@ impl Replica {
         self.presence.rename(id);
     }
 
+    /// The length of the messages that wait for the next [`flush`](Self::flush). Rate limits do not bound it if a node invents peers.
+    pub fn unsent_bytes(&self) -> usize {
+        self.cx.outbox.bytes()
+    }
+
     /// Says that its only peer will be its own node's signer. It is then ready whenever it is level with that, and that is ready.
     /// The signer's rigs mine for `targets`.
     pub fn follow_signer(&mut self, targets: Vec<Key>) {

@@ -88,7 +88,7 @@ async fn a_server_whose_settings_will_fail_later_is_followed_and_the_setting_is_
         // A test network may have chosen those limits itself.
         let params =
             Params { max_cluster_size: primitives::VBytes(rules.max_cluster_vbytes), ..Params::default() };
-        let network = Network { params: params.clone(), start: None };
+        let network = Network { params: params.clone(), ..Network::default() };
         let client = Client::of(&Settings::one(format!("http://{address}"), None), network, 0).unwrap();
         block(&client, 0, None).await;
         assert_eq!(client.trouble(Need::Settings).is_none(), params != Params::default());

@@ -14,6 +14,8 @@ use super::*;
 
 mod conditions;
 mod failover;
+#[cfg(target_os = "linux")]
+mod impostors;
 mod no_index;
 mod peer_port;
 mod reclaims;

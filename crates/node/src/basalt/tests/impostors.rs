@@ -1,0 +1,70 @@
+//! A separate signer says nothing to a server that another user of its machine runs.
+
+use std::net::Ipv4Addr;
+
+use rustix::process::geteuid;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+
+use super::*;
+use crate::basalt::owner::Owners;
+
+/// A call by a client that trusts root and every user but the one who runs this test.
+async fn call_as_another_user(server: SocketAddr) -> Error {
+    let owners = Owners([0, 1].into_iter().filter(|&it| it != geteuid().as_raw()).collect());
+    let rpc = Rpc::new(&format!("http://user:password@{server}"), None, None, Some(owners), 0).unwrap();
+    rpc.calls([("getblockcount", json!([]))]).await.err().unwrap()
+}
+
+fn signers_client(url: String, user: &str) -> Result<Client, Error> {
+    let settings = Settings { user: user.to_owned().into(), ..Settings::one(url, None) };
+    Client::for_signer(&settings, &chain::testing::Setup::default().genesis())
+}
+
+#[tokio::test]
+async fn another_users_server_is_named_and_is_not_even_sent_the_password() {
+    for ip in [Ipv4Addr::LOCALHOST, Ipv4Addr::new(127, 0, 0, 2)] {
+        let listener = TcpListener::bind((ip, 0)).await.unwrap();
+        let heard = async { listener.accept().await.unwrap().0.read(&mut [0]).await.unwrap() };
+
+        let (error, heard) = tokio::join!(call_as_another_user(listener.local_addr().unwrap()), heard);
+
+        assert!(matches!(error, Error::Impostor(user) if user == geteuid().as_raw()), "{error}");
+        assert_eq!(heard, 0);
+    }
+}
+
+/// The kernel may show root as the user of either socket.
+#[tokio::test]
+async fn a_connection_that_is_never_accepted_or_is_answered_and_closed_at_once_is_nobodys() {
+    let try_with = async |is_accepted| {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let connection = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        if is_accepted {
+            listener.accept().await.unwrap().0.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
+        }
+        futures::poll!(std::pin::pin!(Owners::with(None).unwrap().admit(connection))).is_pending()
+    };
+
+    assert_eq!([try_with(false).await, try_with(true).await], [true; 2]);
+}
+
+#[tokio::test]
+async fn a_server_of_the_signers_own_user_needs_no_setting() {
+    let directory = tempfile::tempdir().unwrap();
+    let server =
+        Server::bind(Config { data_dir: directory.path().into(), ..Config::default() }).await.unwrap();
+    let client = signers_client(format!("http://{}", server.address()), "").unwrap();
+    tokio::spawn(server.serve());
+
+    assert_eq!(client.height().await.unwrap(), BasaltHeight(1));
+}
+
+#[test]
+fn a_user_is_given_by_name_or_by_number() {
+    let named = |user| Owners::with(Some(user)).unwrap().0[2];
+    assert_eq!([named("root"), named("4321")], [0, 4321]);
+
+    let error = signers_client("http://127.0.0.1:1".into(), "roo").err().unwrap();
+    assert!(error.to_string().contains("`basalt.user`"), "{error}");
+}
