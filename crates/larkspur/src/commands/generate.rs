@@ -80,6 +80,9 @@ pub(super) struct Size {
     /// Each node has its keys in a signer process of its own.
     #[arg(long)]
     separate_signers: bool,
+    /// Every producer is behind a SOCKS5 proxy that adds this many real milliseconds each way.
+    #[arg(long, value_name = "MS")]
+    proxy_delay_ms: Option<u32>,
     /// Deals the nodes over this many regions.
     #[arg(long, value_name = "COUNT", requires = "round_trip_ms")]
     regions: Option<NonZeroUsize>,
@@ -192,6 +195,7 @@ impl Size {
             disk_sync_ms: self.disk_sync_ms,
             device_operation_ms: self.device_operation_ms,
             separate_signers: self.separate_signers,
+            proxy_delay_ms: self.proxy_delay_ms,
             regions: regions.or(generated.scenario.machines.regions),
         };
         generated.scenario.validate().context("these settings make no scenario")?;

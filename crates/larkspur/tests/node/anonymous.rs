@@ -6,47 +6,16 @@ use std::net::Ipv4Addr;
 use std::process::Stdio;
 use std::sync::{Arc, Mutex};
 
-use lab::cluster::NodeId;
+use lab::cluster::{Connect, NodeId};
 use p2p::Host;
 use tempfile::TempDir;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::io::copy_bidirectional;
 use tokio::net::{TcpStream, UnixListener, UnixStream};
 use tokio::process::Command;
 
 use crate::network::{BINARY, Network};
 
 const PROXY_PORT: u16 = 9050;
-
-/// What a client asked of the proxy.
-#[derive(Clone)]
-struct Connect {
-    user: Vec<u8>,
-    name: Option<Vec<u8>>,
-    port: u16,
-}
-
-async fn counted_bytes(client: &mut UnixStream) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; client.read_u8().await?.into()];
-    client.read_exact(&mut bytes).await.map(|_| bytes)
-}
-
-/// The server's side of RFC 1928 and RFC 1929. It takes any password, as Tor does.
-async fn socks_handshake(client: &mut UnixStream) -> io::Result<Connect> {
-    client.read_u8().await?;
-    counted_bytes(client).await?;
-    client.write_all(&[5, 2]).await?;
-    client.read_u8().await?;
-    let user = counted_bytes(client).await?;
-    counted_bytes(client).await?;
-    client.write_all(&[1, 0]).await?;
-    let name = match client.read_u32().await?.to_be_bytes() {
-        [5, 1, 0, 3] => Some(counted_bytes(client).await?),
-        _ => client.read_u32().await.map(|_| None)?,
-    };
-    let port = client.read_u16().await?;
-    client.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).await?;
-    Ok(Connect { user, name, port })
-}
 
 async fn join(mut client: UnixStream, port: u16) -> io::Result<()> {
     let mut server = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?;
@@ -84,7 +53,8 @@ async fn a_member_behind_a_proxy_signs_and_sends_no_packet_but_to_the_proxy_and_
     serve(&exits, PROXY_PORT, move |mut client| {
         let noted = noted.clone();
         async move {
-            let connect = socks_handshake(&mut client).await?;
+            let connect = Connect::read(&mut client).await?;
+            Connect::reply(&mut client, true).await?;
             noted.lock().unwrap().push(connect.clone());
             join(client, connect.port).await
         }
@@ -106,7 +76,7 @@ async fn a_member_behind_a_proxy_signs_and_sends_no_packet_but_to_the_proxy_and_
     let allowed = [PROXY_PORT, basalt].map(|port| format!("127.0.0.1:{port}"));
     assert_eq!(destinations.lines().map(String::from).collect::<BTreeSet<_>>(), allowed.into());
     let connects = connects.lock().unwrap();
-    assert!(connects.iter().any(|it| it.name.as_deref() == Some(b"device.invalid")));
+    assert!(connects.iter().any(|it| it.host == "device.invalid"));
     let circuits: BTreeSet<_> = connects.iter().map(|it| &it.user).collect();
     assert_eq!(circuits.len(), connects.len());
 }

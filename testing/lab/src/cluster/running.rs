@@ -12,6 +12,7 @@ use primitives::{Key, RequestId};
 use super::founding::HashrateScale;
 use super::managed::ManagedNode;
 use super::ports::Ports;
+use super::proxy::Proxy;
 use super::service::{DATA_DIR, Service};
 use super::{Condition, Keyring, NodeId, ProcessId, Usage};
 
@@ -33,6 +34,7 @@ pub struct Cluster {
     pub(super) sides: Vec<Vec<NodeId>>,
     pub(super) cut_is_silent: bool,
     pub(super) replaced: BTreeMap<RequestId, api::Replacement>,
+    pub(super) _proxy: Option<Proxy>,
     /// Last, so that the ports are given up only once nothing listens on them.
     pub(super) ports: Ports,
 }

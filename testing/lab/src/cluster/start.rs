@@ -22,6 +22,7 @@ use super::layout::{Layout, Site};
 use super::managed::{self, GENESIS_FILE, ManagedNode, Wiring};
 use super::ports::Ports;
 use super::process::Group;
+use super::proxy::Proxy;
 use super::running::ACCEPTANCE_LOG;
 use super::service::{DATA_DIR, Program, Service};
 use super::{Cluster, Keyring, NodeBinary, NodeId, Options, Past, first_release};
@@ -99,14 +100,7 @@ impl Cluster {
         let keyring = Keyring { seed: options.seed };
         let Founding { mut genesis, basalt_outputs } = Founding::new(scenario, keyring, options.speed)?;
         let group = Arc::new(Group::new().context("starting /bin/sh")?);
-        let service = |program, name: &str, site: Site| -> anyhow::Result<Service> {
-            if !site.is_here {
-                return Ok(Service::elsewhere(group.clone(), dir.join(name)));
-            }
-            let service = Service::new(group.clone(), program, dir.join(name))?;
-            let Some(layout) = layout else { return Ok(service) };
-            Ok(service.with_log(layout.logs.join(name).with_extension("log")))
-        };
+        let service = |program, name: &str, site| service(&group, program, (&dir, name), site, layout);
         let mut ports = Ports::default();
 
         let sockets @ [site, for_peers] = match layout {
@@ -128,7 +122,9 @@ impl Cluster {
         let faults = if testing { opening_faults(scenario, options)? } else { Faults::default() };
         let mut nodes = Vec::new();
         let sites = sites(scenario, options, layout, &mut ports)?;
-        for (id, at, wiring) in wire(scenario, options, &sites, keyring, &source, testing, &faults) {
+        let proxy = proxy(scenario, &mut ports).await.context("starting the proxy")?;
+        let servers = (&source, proxy.as_ref());
+        for (id, at, wiring) in wire(scenario, options, &sites, keyring, servers, testing, &faults) {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
             let service =
@@ -159,6 +155,7 @@ impl Cluster {
             sides: Vec::new(),
             cut_is_silent: false,
             replaced: BTreeMap::new(),
+            _proxy: proxy,
             ports,
         })
     }
@@ -167,6 +164,22 @@ impl Cluster {
         tokio::time::sleep(self.genesis.start_ms.since(crate::time::now()).into()).await;
         Ok(self.control.resume().await?)
     }
+}
+
+/// The process that has the directory `name` in `dir`, if its `site` is on this machine.
+fn service(
+    group: &Arc<Group>,
+    program: Program,
+    (dir, name): (&Path, &str),
+    site: Site,
+    layout: Option<&Layout>,
+) -> anyhow::Result<Service> {
+    if !site.is_here {
+        return Ok(Service::elsewhere(group.clone(), dir.join(name)));
+    }
+    let service = Service::new(group.clone(), program, dir.join(name))?;
+    let Some(layout) = layout else { return Ok(service) };
+    Ok(service.with_log(layout.logs.join(name).with_extension("log")))
 }
 
 /// What runs the nodes, whether it has fault controls, and Basalt's port for peers if it can use that.
@@ -187,6 +200,12 @@ fn signer(scenario: &Scenario, node: &Program) -> Option<Program> {
         Some(_) => subcommand(&node.binary, "node-signer"),
         None => Program { binary: node.binary.with_file_name("larkspur-signer"), subcommand: None },
     })
+}
+
+/// The proxy of this machine's producers, if they have one.
+async fn proxy(scenario: &Scenario, ports: &mut Ports) -> std::io::Result<Option<Proxy>> {
+    let Some(millis) = scenario.machines.proxy_delay_ms else { return Ok(None) };
+    Proxy::start(ports.take()?, Duration::from_millis(millis.into())).await.map(Some)
 }
 
 fn subcommand(binary: &Path, name: &'static str) -> Program {
@@ -285,7 +304,7 @@ fn wire(
     options: &Options,
     sites: &[(NodeId, [Site; 3])],
     keyring: Keyring,
-    basalt: &Basalt,
+    (basalt, proxy): (&Basalt, Option<&Proxy>),
     testing: bool,
     faults: &Faults,
 ) -> Vec<(NodeId, Site, Wiring)> {
@@ -309,7 +328,9 @@ fn wire(
         let device_operation_ms = Some(scenario.machines.device_operation_ms)
             .filter(|&millis| millis > 0 && matches!(id, NodeId::Device(_)));
         let bootstrap = managed::bootstrap(place, &founders, &producers);
-        let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone(), ..P2p::default() };
+        let proxy = proxy.filter(|_| matches!(id, NodeId::Producer(_))).map(|it| it.address);
+        let p2p =
+            P2p { listen: p2p.listen, bootstrap, federation: federation.clone(), proxy, ..P2p::default() };
         let basalt =
             Basalt { url: format!("{}/?client={place}", basalt.url.all()[0]).into(), ..basalt.clone() };
         let elections =

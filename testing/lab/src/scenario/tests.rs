@@ -183,13 +183,20 @@ fn slow_disks_and_regions_survive_being_written() {
     file["disk_sync_ms"] = json!(100);
     file["separate_signers"] = json!(true);
     file["device_operation_ms"] = json!(70);
+    file["proxy_delay_ms"] = json!(500);
     file["regions"] = json!({"count": 5, "round_trip_ms": 300});
     let Parsed { scenario, ignored } = parse(&file).unwrap();
     assert!(ignored.is_empty());
     let regions = Some(Regions { count: 5.try_into().unwrap(), round_trip_ms: 300 });
     assert_eq!(
         scenario.machines,
-        Machines { disk_sync_ms: 100, device_operation_ms: 70, separate_signers: true, regions }
+        Machines {
+            disk_sync_ms: 100,
+            device_operation_ms: 70,
+            separate_signers: true,
+            proxy_delay_ms: Some(500),
+            regions
+        }
     );
 
     let mut written = Vec::new();

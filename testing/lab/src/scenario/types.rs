@@ -82,6 +82,9 @@ pub struct Machines {
     /// Whether each device and each producer process has its keys in a signer process of its own. A fault hits both.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub separate_signers: bool,
+    /// If there is one, every producer reaches its peers through a SOCKS5 proxy that adds this many real milliseconds each way.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proxy_delay_ms: Option<u32>,
     /// Where the machines are, if not all in one place.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub regions: Option<Regions>,

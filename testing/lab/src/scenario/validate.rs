@@ -82,6 +82,7 @@ impl Scenario {
         let delay = || format!("must be 0 to {MAX_DELAY_MS}");
         require(self.machines.disk_sync_ms <= MAX_DELAY_MS, "disk_sync_ms", delay)?;
         require(self.machines.device_operation_ms <= MAX_DELAY_MS, "device_operation_ms", delay)?;
+        require(self.machines.proxy_delay_ms <= Some(MAX_DELAY_MS), "proxy_delay_ms", delay)?;
         let round_trip_ms = self.machines.regions.map_or(0, |regions| regions.round_trip_ms);
         require(round_trip_ms <= MAX_DELAY_MS, "regions.round_trip_ms", delay)?;
         require(self.min_rate_percent <= 100, "min_rate_percent", || "must be 0 to 100".into())?;
