@@ -1,11 +1,13 @@
 //! Nodes whose keys are in a second process. One network serves for all of it, since it has twice the processes.
 
 use std::fs;
+use std::path::PathBuf;
 
 use api::{ClientError, ErrorCode, RoleKind, SyncState};
 use chain::Request;
 use lab::cluster::{Half, NodeId};
 use primitives::Bech32Key;
+use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::process::Command;
@@ -37,6 +39,7 @@ async fn a_signer_outlasts_a_hostile_node_and_the_loss_of_either_process_and_obe
     assert!(signer(&network, "status").await.contains("is paused"));
     assert!(signer(&network, "resume").await.contains("is not paused"));
 
+    an_amendment_is_approved_at_the_signers_sockets(&network).await;
     a_free_advertisement_reaches_the_rig_behind_a_node(&mut network).await;
 
     // Every seal and every payout now needs this signer.
@@ -82,6 +85,41 @@ async fn play_a_hacked_node(network: &Network) {
         links.push(link);
     }
     assert!(signer(network, "pause").await.contains("is paused"));
+}
+
+/// Three devices and the heavier member are a bare quorum, so it takes the approval of each.
+async fn an_amendment_is_approved_at_the_signers_sockets(network: &Network) {
+    let propose = async || amendment(network, DEVICE, &["propose", "--fee-cap", "2000"]).await.ok();
+    let proposed = eventually("an amendment is proposed", propose).await;
+    let proposal = proposed["proposal"].as_str().unwrap();
+    let approve = async |node, data_dir: PathBuf| {
+        amendment(network, node, &["approve", proposal, "--data-dir", data_dir.to_str().unwrap()]).await
+    };
+
+    let at_node =
+        async || approve(DEVICE, network.config(DEVICE).data_dir).await.unwrap_err().find("own socket");
+    eventually("the node refers its operator to the signer", at_node).await;
+
+    for node in [0, 1, 2].map(NodeId::Device).into_iter().chain([NodeId::Producer(0)]) {
+        let at_signer = async || approve(node, network.config(node).signer.unwrap().data_dir).await.ok();
+        eventually(&format!("the signer of {node} approves"), at_signer).await;
+    }
+    let bystander = network.cluster.client(NodeId::Producer(1)).unwrap();
+    let approved =
+        eventually("it is approved", async || bystander.amendments().await.ok()?.approved.pop()).await;
+    assert_eq!(serde_json::to_value(approved.amendment).unwrap(), proposed["amendment"]);
+    assert_eq!(approved.in_force_at, None);
+}
+
+async fn amendment(network: &Network, node: NodeId, args: &[&str]) -> Result<Value, String> {
+    let mut command = Command::new(BINARY);
+    let port = network.config(node).operator.listen.to_string();
+    let output =
+        command.arg("amendment").args(args).args(["--json", "--node", &port]).output().await.unwrap();
+    match output.status.success() {
+        true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
+        false => Err(String::from_utf8([output.stdout, output.stderr].concat()).unwrap()),
+    }
 }
 
 async fn a_free_advertisement_reaches_the_rig_behind_a_node(network: &mut Network) {
