@@ -110,6 +110,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 
 - [basalt](basalt.md): keeping the simulated Bitcoin out of the measurement.
 - [lab](lab.md), [stories](stories.md) and [several-machines](several-machines.md): faults on real processes.
+- [power-loss-and-regions](power-loss-and-regions.md): the two questions that took separate machines.
 - [checker](checker.md): a judge that shares no code with the system.
 - [oracle](oracle.md): one check of the promises for the lab and the simulation.
 - [simulation](simulation.md), [model](model.md) and [fuzzing](fuzzing.md): the rare orderings and the odd inputs.
