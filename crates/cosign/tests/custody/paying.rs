@@ -99,6 +99,16 @@ fn a_backlog_fills_one_payout_a_block_and_drains_in_order() {
 }
 
 #[test]
+fn a_handover_in_a_backlog_takes_along_what_the_next_payout_needs_before_any_sweep() {
+    let mut bench = Bench::new(&[COIN; 100]);
+    bench.record(&[80_000; 4_000]);
+    bench.hand_over();
+    assert!(bench.paid().len() > 2_250);
+    bench.mine(1);
+    assert_eq!(bench.paid().len(), bench.requested.len());
+}
+
+#[test]
 fn a_withdrawal_that_needs_more_inputs_than_fit_is_paid_in_full_and_in_its_turn() {
     let mut bench = Bench::new(&[COIN; 4_000]);
     bench.save(&[20_000, 3_900 * COIN, 20_000]);

@@ -266,7 +266,7 @@ impl<'a> Builder<'a> {
         if fee_outputs.is_empty() {
             fee_outputs = top_ups::plan(planner, self.budget.urgent_sweeps.min(cash), false);
         }
-        let (mut draft, mut delay) = self.pay(self.bare().with_fee_outputs(&fee_outputs), queue);
+        let (mut draft, mut delay) = self.pay_beside_float(self.bare().with_fee_outputs(&fee_outputs), queue);
         let mut cannot_sweep = false;
         if let (0, Some(Delay::AwaitingSweeps), Some(next)) = (draft.payments, delay, queue.first())
             && fee_outputs.is_empty()
@@ -416,6 +416,16 @@ impl<'a> Builder<'a> {
             self.view.genesis.params.max_tx_size.0 / input_size(self.from, self.terms.spend_path).0.max(1);
         let few = self.inputs.iter().take((fit as usize / 3).clamp(1, SPARE_COINS));
         half(few.map(|(_, amount)| amount.saturating_sub(self.input_fee)).sum())
+    }
+
+    /// A backlog would leave a handover no room for its float, just when the next payouts need it most. The float then goes first, unless
+    /// it would displace over a quarter of the payments.
+    fn pay_beside_float(&self, bare: Draft, queue: &[Withdrawal]) -> (Draft, Option<Delay>) {
+        let (full, delay) = self.pay(bare, queue);
+        (delay == Some(Delay::Full) && self.terms.to != self.from.epoch())
+            .then(|| self.pay(self.add_spare_coins(bare), queue))
+            .filter(|(it, _)| 4 * it.payments >= 3 * full.payments)
+            .unwrap_or((full, delay))
     }
 
     /// Adds the longest run of `queue` that fits, is funded and can be afforded, and says why that is not all of it.
