@@ -28,12 +28,16 @@ struct Service {
     percent_of_market: u64,
 }
 
-/// Plays the peak load while the first four coordinators play `attacks`. If they `take_turns`, only one does so before each block.
-fn peak(gaps: &[usize], attacks: &[Attack], take_turns: bool) -> Service {
-    let mut bench = Bench::with_committee(&POOLS, &[10 * COIN; 5], COIN, Params::default());
-    bench.network = Network::with(Genesis { speed: 20, ..Genesis::clone(&bench.network.genesis) });
+fn sped_up(mut bench: Bench, speed: u32) -> Bench {
+    bench.network = Network::with(Genesis { speed, ..Genesis::clone(&bench.network.genesis) });
     bench.chain = bench.network.chain();
     bench.restart_all(|_| MemoryStore::shared());
+    bench
+}
+
+/// Plays the peak load while the first four coordinators play `attacks`. If they `take_turns`, only one does so before each block.
+fn peak(gaps: &[usize], attacks: &[Attack], take_turns: bool) -> Service {
+    let mut bench = sped_up(Bench::with_committee(&POOLS, &[10 * COIN; 5], COIN, Params::default()), 20);
     compromise(&mut bench, HOSTILE_MEMBERS.map(producer), &[]);
     let record = |bench: &mut Bench| {
         (0..WITHDRAWALS_A_SEAL).for_each(|_| bench.request(open_script(0).to_p2wsh(), 50_000));
@@ -122,6 +126,33 @@ fn four_coordinators_in_a_row_cannot_put_a_payout_off_for_twice_as_long_as_one()
         (0..200).take_while(is_unpaid).count()
     });
     assert!(one < four && four < 2 * one, "{one} and {four} ticks");
+}
+
+/// How many ticks a payout takes at 100 times the real speed, while the first `liars` devices only say that they are making it. Basalt
+/// mines the payout before it after `block_at` ticks.
+fn ticks_behind(liars: usize, block_at: usize) -> usize {
+    let mut bench = sped_up(Bench::new(&[10 * COIN; 5]), 100);
+    bench.save(&[50_000]);
+    bench.run(Millis(1_000));
+    compromise(&mut bench, (0..liars).map(device), &[Attack::FalseReport]);
+    bench.signed.clear();
+    bench.save(&[50_000]);
+    let is_unpaid = |&tick: &_| {
+        if tick == block_at {
+            bench.ledger.mine();
+        }
+        bench.run(TICK);
+        bench.signed.is_empty()
+    };
+    (0..400).take_while(is_unpaid).count()
+}
+
+#[test]
+fn nor_can_four_that_say_they_are_signing_although_a_block_comes_meanwhile() {
+    let one = ticks_behind(1, usize::MAX);
+    for four in [usize::MAX, one / 2, one].map(|block_at| ticks_behind(4, block_at)) {
+        assert!(one < four && four < 2 * one, "{one} and {four} ticks");
+    }
 }
 
 /// What a device says when `coordinator` proposes `terms`.
