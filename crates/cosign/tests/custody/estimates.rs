@@ -50,6 +50,19 @@ fn coordinators_whose_estimates_are_too_low_for_basalt_bid_over_those_of_the_oth
 }
 
 #[test]
+fn a_coordinator_that_is_the_first_to_see_a_rise_bumps_a_full_payout_once_the_others_report_it_too() {
+    let mut bench = with_a_bare_quorum();
+    bench.mute = devices(1..15);
+    bench.save(&[10_000; 3_000]);
+    bench.skew = devices(1..15).into_iter().map(|key| (key, 91)).collect();
+    bench.set_market(55);
+    bench.skew.clear();
+    bench.run(Millis(600));
+    bench.mine(1);
+    assert!(bench.paid().len() > 2_000);
+}
+
+#[test]
 fn devices_that_have_not_seen_a_payout_yet_wait_half_a_minute_for_it_and_no_longer() {
     let mut bench = Bench::new(&[COIN; 5]);
     bench.lagging = devices(1..15);
