@@ -22,7 +22,8 @@ const UNSEEN_CHILDREN: VBytes = VBytes(500);
 pub(crate) fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend: &Spend) -> Sats {
     let (params, size, highest) = (&view.params(), spend.size, mempool.highest_urgent);
     let mempool = &MempoolView { market: highest.into(), lowest_urgent: highest, ..*mempool };
-    let bid = bid::payout_rate(mempool, params).scaled(33, 32).fee_for(size);
+    let ahead = bid::ahead_of_market(view, mempool, size).unwrap_or_default();
+    let bid = bid::payout_rate(mempool, params).max(ahead).scaled(33, 32).fee_for(size);
     let is_rescue = plan::is_underpaid(view, mempool);
     let Some(pending) = mempool.pending.filter(|it| is_rescue || does_more(spend, it)) else { return bid };
 
@@ -36,7 +37,7 @@ pub(crate) fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId,
     let to_replace =
         bid::replacement_fee([(pending.chunk_rate, pending.with_descendants.fee)], unshrunk, params);
     let to_replace = (FeeRate::of(to_replace, unshrunk) + ROUNDING).fee_for(size);
-    let task = Task { relies_on, refused: 0, ends_silence: false };
+    let task = Task::up_to(relies_on);
     let most =
         plan::highest_offer(view, mempool, size, plan::allowance(view, mempool, task, size, is_rescue));
     (to_replace + unseen).min(most).max(bid)

@@ -21,12 +21,7 @@ pub(crate) struct Diagnosis {
 
 /// It plans by the key path, since the question is what would hold a payout up with all signers there.
 pub(crate) fn diagnose(view: &View, mempool: &MempoolView, relies_on: BlockId) -> Option<Delay> {
-    let plan = || match plan::best(
-        view,
-        mempool,
-        plan::Task { relies_on, refused: 0, ends_silence: false },
-        SpendPath::KeyPath,
-    ) {
+    let plan = || match plan::best(view, mempool, plan::Task::up_to(relies_on), SpendPath::KeyPath) {
         Ok(plan) => plan.delay.filter(|_| plan.paid <= mempool.newest_baton.paid),
         Err(delay) => delay,
     };

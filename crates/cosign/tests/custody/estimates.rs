@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use chain::Params;
+use basalt::Rate;
 use chain::testing::{device, producer};
+use chain::{BURIED_DEPTH, Params};
 use cosign::{Delay, Duty, Refusal, Response};
 use primitives::{FeeRate, Millis};
 
@@ -87,6 +88,53 @@ fn estimates_that_are_too_far_apart_for_a_quorum_show_in_the_status() {
     bench.run(Millis(2_000));
     bench.mine(1);
     assert_eq!((bench.paid(), bench.delay()), (bench.requested.clone(), None));
+}
+
+/// A full payout is pending, and the market has risen from 50 to 58 sat/vB since the buried price was posted.
+fn backlog_after_a_rise(skew_of_a_member: u64) -> Bench {
+    let mut bench = with_a_bare_quorum();
+    bench.mine(BURIED_DEPTH);
+    bench.save(&[10_000]);
+    bench.mine(1);
+    bench.skew = members([1]).into_iter().map(|key| (key, skew_of_a_member)).collect();
+    bench.set_market(58);
+    bench.save(&[10_000; 3_000]);
+    bench
+}
+
+fn pending_sat_per_vb(bench: &Bench) -> u64 {
+    bench.ledger.mempool().entries().next().unwrap().rate().sat_per_kvb() / 1_000
+}
+
+#[test]
+fn a_large_payout_keeps_ahead_of_a_rising_market_and_is_mined_before_anyone_has_seen_the_next_rise() {
+    let mut bench = backlog_after_a_rise(100);
+    bench.set_market(67);
+    bench.ledger.set_market_rate(Rate::from_sat_per_vb(77));
+    bench.mine(1);
+    assert!(bench.paid().len() > 2_000);
+    assert!(bench.answers.iter().all(|(_, answer)| answer.is_ok()));
+}
+
+#[test]
+fn a_small_payout_does_not_and_nor_does_a_large_one_once_the_market_has_settled() {
+    let mut bench = backlog_after_a_rise(100);
+    assert_eq!(pending_sat_per_vb(&bench), 69);
+    bench.mine(2);
+    bench.save(&[10_000; 100]);
+    assert_eq!(pending_sat_per_vb(&bench), 59);
+    bench.mine(BURIED_DEPTH);
+    bench.save(&[10_000; 1_000]);
+    assert_eq!(pending_sat_per_vb(&bench), 59);
+}
+
+#[test]
+fn a_needed_signer_that_finds_that_bid_too_high_costs_no_block() {
+    let mut bench = backlog_after_a_rise(85);
+    bench.run(Millis(1_200));
+    assert!(bench.answers.iter().any(|&(_, answer)| answer == Err(Refusal::FeeTooHigh)));
+    bench.mine(1);
+    assert!(bench.paid().len() > 2_000);
 }
 
 fn pinned_with_one_estimate_at(percent: u64) -> Bench {

@@ -3,7 +3,7 @@
 //! A block shows no fee rate that a node could trust: nodes read blocks without the coins that they spend, and a miner
 //! can pay any fee to itself. So the signers post the price, and the baton carries it to everyone who reads Basalt.
 
-use chain::Params;
+use chain::{BURIED_DEPTH, Params};
 use primitives::{FeeRate, VBytes};
 use vault::{SpendPath, Vault};
 
@@ -29,6 +29,11 @@ pub fn at(rate: FeeRate, vault: &Vault, params: &Params) -> Prices {
 /// then worth its fee.
 pub fn is_stale(mined: FeeRate, new: FeeRate) -> bool {
     new > fee_outputs::planned_rate(mined) || (new < mined && new <= mined.scaled(1, 2))
+}
+
+/// The price as of the newest buried block.
+pub fn buried(view: &View) -> Option<FeeRate> {
+    Some(view.books.baton_at_depth(BURIED_DEPTH as usize)?.prices.rate)
 }
 
 /// The price for users when the market fee rate is `rate`.
