@@ -151,6 +151,8 @@ fn print_waits(figures: &Figures) {
         line(&format!("held_by_{}", late.cause), Some(late.withdrawals));
         line(&format!("mean_blocks_lost_to_{}", late.cause), Some(format!("{:.3}", late.mean_blocks)));
     }
+    line("reachable_wait_blocks_mean", figures.reachable_wait_blocks.map(|wait| format!("{:.3}", wait.mean)));
+    line("reachable_wait_blocks_p99", figures.reachable_wait_blocks.map(|wait| wait.p99));
     line("ideal_wait_blocks_mean", ideal_wait_blocks.map(|wait| format!("{:.3}", wait.mean)));
     line("mean_wait_blocks", wait_blocks.map(|wait| format!("{:.3}", wait.mean)));
     line("ideal_wait_blocks_p99", ideal_wait_blocks.map(|wait| wait.p99));

@@ -42,6 +42,11 @@ impl WithdrawalOutcome {
         Some(self.comparison.as_ref()?.ideal.0.saturating_sub(self.depth12?.1.0).into())
     }
 
+    /// The same without the empty blocks of a reorg.
+    pub fn reachable_wait_blocks(&self) -> Option<i64> {
+        Some(self.comparison.as_ref()?.reachable.0.saturating_sub(self.depth12?.1.0).into())
+    }
+
     /// Submission to recorded. A reorg can record a request below the height at which it was made, so it is at least 1.
     pub fn recording_wait_blocks(&self) -> Option<i64> {
         i64::try_from(self.recorded?.1.since(self.submitted?).max(1)).ok()

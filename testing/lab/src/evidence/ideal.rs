@@ -84,6 +84,8 @@ pub(super) struct Payout {
 pub struct Comparison {
     /// The block in which the ideal payer pays it.
     pub ideal: BasaltHeight,
+    /// The same if it has no room in the blocks that a reorg brought, which came empty.
+    pub reachable: BasaltHeight,
     /// Why it missed that block and each later one, until it was mined or the run ended.
     pub missed: Vec<Cause>,
 }
@@ -101,8 +103,11 @@ impl Comparison {
 ///
 /// A withdrawal that has no room in a block, only because earlier ones are late, takes its cause from them.
 pub(super) fn compare(queue: &[Queued], blocks: &[Option<Moment>], room: u64) -> Vec<Comparison> {
+    let is_from_reorg =
+        |height: BasaltHeight| matches!(blocks.get(height.0 as usize), Some(Some(it)) if it.is_from_reorg);
+    let heights = ideal_heights(queue, room, |_| false).zip(ideal_heights(queue, room, is_from_reorg));
     let mut all =
-        Vec::from_iter(ideal_heights(queue, room).map(|ideal| Comparison { ideal, missed: Vec::new() }));
+        Vec::from_iter(heights.map(|(ideal, reachable)| Comparison { ideal, reachable, missed: Vec::new() }));
     let (mut paid, mut causes) = (0, Vec::new());
     for (height, moment) in (0..).map(BasaltHeight).zip(blocks) {
         let sizes = queue.iter().skip(paid).scan(0, |sum, it| {
@@ -126,10 +131,17 @@ pub(super) fn compare(queue: &[Queued], blocks: &[Option<Moment>], room: u64) ->
     all
 }
 
-fn ideal_heights(queue: &[Queued], room: u64) -> impl Iterator<Item = BasaltHeight> {
+fn ideal_heights(
+    queue: &[Queued],
+    room: u64,
+    is_closed: impl Fn(BasaltHeight) -> bool,
+) -> impl Iterator<Item = BasaltHeight> {
     queue.iter().scan((BasaltHeight::ZERO, 0), move |(height, used), it| {
         if it.due > *height || *used + it.vbytes > room {
             (*height, *used) = (it.due.max(height.plus(1)), 0);
+        }
+        while is_closed(*height) {
+            *height = height.plus(1);
         }
         *used += it.vbytes;
         Some(*height)
@@ -201,8 +213,17 @@ mod tests {
     #[test]
     fn the_ideal_payer_pays_in_order_as_soon_as_there_is_room_and_saves_none_up() {
         let queue = [1, 1, 1, 1, 1, 2, 2, 7, 9, 9, 9].map(|due| queued(due, 99));
-        let heights = Vec::from_iter(ideal_heights(&queue, ROOM).map(|height| height.0));
+        let heights = Vec::from_iter(ideal_heights(&queue, ROOM, |_| false).map(|height| height.0));
         assert_eq!(heights, [1, 1, 2, 2, 3, 3, 4, 7, 9, 9, 10]);
+    }
+
+    #[test]
+    fn the_ideal_payer_uses_the_empty_blocks_of_a_reorg_and_the_reachable_wait_does_without_them() {
+        let queue = [1, 2, 2, 3, 4, 7].map(|due| queued(due, 99));
+        let mut blocks = [Some(MOMENT); 5];
+        blocks[2..4].fill(Some(Moment { is_from_reorg: true, ..MOMENT }));
+        let heights = compare(&queue, &blocks, ROOM).into_iter().map(|it| (it.ideal.0, it.reachable.0));
+        assert_eq!(Vec::from_iter(heights), [(1, 1), (2, 4), (2, 4), (3, 5), (4, 5), (7, 7)]);
     }
 
     #[test]

@@ -28,7 +28,9 @@ pub struct Figures {
     pub wait_blocks: Option<Percentiles>,
     /// The same for the ideal payer, on this run's blocks and queue.
     pub ideal_wait_blocks: Option<Percentiles>,
-    /// What held those that waited longer than that.
+    /// The same if it has no room in the empty blocks of a staged reorg, which no real payer has.
+    pub reachable_wait_blocks: Option<Percentiles>,
+    /// What held those that waited longer than with the ideal payer.
     pub late: Vec<Lateness>,
     /// The part of their seals that round 0 decided. The newest seal is read four times a second, so a fast run has only a sample.
     pub share_of_seals_in_round_0: Option<f64>,
@@ -178,6 +180,9 @@ impl Figures {
             share_in_first_block: waits.map(|it| it.share_in_first_block),
             wait_blocks: waits.map(|it| it.wait_blocks),
             ideal_wait_blocks: waits.map(|it| it.ideal_wait_blocks),
+            reachable_wait_blocks: Percentiles::of(
+                measured.iter().filter_map(|it| it.mined.and(it.reachable_wait_blocks())).collect(),
+            ),
             late: Lateness::all(&measured),
             share_of_seals_in_round_0: share_of_seals_in_round_0(evidence, &measured),
             signing_wait_ms: waits.map(|it| it.signing_wait_ms),
