@@ -22,6 +22,8 @@ pub(super) struct Reports {
     received: BTreeMap<Key, (Report, Timer)>,
     sent: Option<(Report, Timer)>,
     doubted: BTreeMap<Key, Timer>,
+    /// The devices whose last payout this one has just refused as wasteful.
+    refused: BTreeMap<Key, Timer>,
     /// Our last payout that Basalt accepted.
     pub(super) own_payout: Option<ReportedPayout>,
     /// How long our key takes for a nonce or a signature.
@@ -111,8 +113,19 @@ impl Reports {
         }
     }
 
+    /// A payout that devices refuse is not worth waiting for, so its coordinator's word counts for nothing until it asks for a fair one.
+    pub(super) fn judged_payout(&mut self, now: Millis, device: Key, is_fair: bool) {
+        self.refused.retain(|&key, doubt| key != device && doubt.is_running(now));
+        if !is_fair {
+            self.refused.insert(device, Timer::started(now, timeouts::TAKEOVER_WHILE_SIGNING));
+        }
+    }
+
     pub(super) fn is_doubted(&self, cx: &Context, device: Key) -> bool {
-        self.doubted.get(&device).is_some_and(|doubt| doubt.is_running(cx.now))
+        [&self.doubted, &self.refused]
+            .iter()
+            .filter_map(|it| it.get(&device))
+            .any(|doubt| doubt.is_running(cx.now))
     }
 
     fn believed<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (Key, &'a Report)> {

@@ -174,9 +174,10 @@ impl Thrift {
             || (excess > VBytes::ZERO && (may_inflate || conduct.excess_witness >= spare_witness))
         {
             let (since, at) = *history.refused_at.get_or_insert((height, cx.now));
-            // Blocks that came before anyone had a payout signed show no stall.
-            let is_on_its_way =
-                mempool.pending.is_some() && mempool.missed == 0 && !plan::is_underpaid(view, mempool);
+            // Blocks that came before anyone had a payout signed show no stall, and nor does the first after it.
+            let is_on_its_way = mempool.pending.is_some()
+                && mempool.missed < STALLED_BLOCKS
+                && !plan::is_underpaid(view, mempool);
             let is_early =
                 duty == Duty::Payout && (is_on_its_way || cx.now.since(at) < timeouts::REFUSE_PAYOUT_FOR);
             require(height >= since.plus(STALLED_BLOCKS) && !is_early, Refusal::Wasteful)?;

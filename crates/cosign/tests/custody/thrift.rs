@@ -128,13 +128,13 @@ fn four_coordinators_in_a_row_cannot_put_a_payout_off_for_twice_as_long_as_one()
     assert!(one < four && four < 2 * one, "{one} and {four} ticks");
 }
 
-/// How many ticks a payout takes at 100 times the real speed, while the first `liars` devices only say that they are making it. Basalt
-/// mines the payout before it after `block_at` ticks.
-fn ticks_behind(liars: usize, block_at: usize) -> usize {
+/// How many ticks a payout takes at 100 times the real speed, while the first `liars` devices say that they are making it, and play
+/// `attacks`. Basalt mines the payout before it after `block_at` ticks.
+fn ticks_behind(liars: usize, attacks: &[Attack], block_at: usize) -> usize {
     let mut bench = sped_up(Bench::new(&[10 * COIN; 5]), 100);
     bench.save(&[50_000]);
     bench.run(Millis(1_000));
-    compromise(&mut bench, (0..liars).map(device), &[Attack::FalseReport]);
+    compromise(&mut bench, (0..liars).map(device), &[&[Attack::FalseReport], attacks].concat());
     bench.signed.clear();
     bench.save(&[50_000]);
     let is_unpaid = |&tick: &_| {
@@ -149,10 +149,15 @@ fn ticks_behind(liars: usize, block_at: usize) -> usize {
 
 #[test]
 fn nor_can_four_that_say_they_are_signing_although_a_block_comes_meanwhile() {
-    let one = ticks_behind(1, usize::MAX);
-    for four in [usize::MAX, one / 2, one].map(|block_at| ticks_behind(4, block_at)) {
+    let one = ticks_behind(1, &[], usize::MAX);
+    for four in [usize::MAX, one / 2, one].map(|block_at| ticks_behind(4, &[], block_at)) {
         assert!(one < four && four < 2 * one, "{one} and {four} ticks");
     }
+}
+
+#[test]
+fn those_whose_payouts_are_refused_as_wasteful_get_less_time_than_one_that_asks_for_none() {
+    assert!(ticks_behind(4, &[Attack::Pad], usize::MAX) < ticks_behind(1, &[], usize::MAX) / 2);
 }
 
 /// What a device says when `coordinator` proposes `terms`.
@@ -277,6 +282,18 @@ fn but_not_if_they_came_before_another_could_step_in() {
         assert_eq!(answer(&mut bench, 0, 2, 20_000), Err(Refusal::Wasteful));
         bench.mine(1);
     }
+}
+
+#[test]
+fn nor_if_a_fair_payout_came_just_too_late_for_the_second() {
+    let mut bench = unpaid();
+    assert_eq!(answer(&mut bench, 0, 2, 20_000), Err(Refusal::Wasteful));
+    bench.mine(1);
+    let empty = bench.ledger.plan_block(u32::MAX - 9);
+    bench.ledger.submit(bench.signed_for(Terms::Payout(bench.payout_terms())).unwrap()).unwrap();
+    bench.ledger.adopt(&empty).unwrap();
+    bench.run(Millis(3_000));
+    assert_eq!(answer(&mut bench, 0, 2, 20_000), Err(Refusal::Wasteful));
 }
 
 #[test]
