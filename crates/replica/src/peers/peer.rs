@@ -7,7 +7,7 @@ use vault::Federation;
 
 use super::rate_limit::RateLimit;
 use crate::timeouts::{
-    DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE, LONGEST_ROLL_CALL_GAP, ROLL_CALL_RETRY,
+    DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE, LONGEST_ROLL_CALL_GAP, ROLL_CALL_HEDGE, ROLL_CALL_RETRY,
     ROLL_CALL_SAME_DISTANCE, ROLL_CALL_STUCK,
 };
 use crate::wire::{Status, Timestamp};
@@ -84,6 +84,8 @@ pub(crate) struct PeerRollCalls {
     round_trip: Option<Millis>,
     /// How long its quickest took.
     least_round_trip: Option<Millis>,
+    /// How long its slowest took, less an eighth for each answer since.
+    usual_round_trip: Millis,
     last_asked: Option<Millis>,
     /// How often it was asked only because its seat is better.
     pub(crate) tries: u32,
@@ -185,15 +187,17 @@ impl PeerRollCalls {
     pub(crate) fn record_answer(&mut self, round_trip: Millis) {
         (self.unanswered, self.round_trip) = (None, Some(round_trip));
         self.least_round_trip = Some(self.least_round_trip.map_or(round_trip, |least| least.min(round_trip)));
+        self.usual_round_trip = round_trip.max(Millis(self.usual_round_trip.times(7).0 / 8));
     }
 
     pub(crate) fn record_call(&mut self, now: Millis) {
         self.calls = [Some(now), self.calls[0]];
     }
 
-    /// Whether it is a device that holds one roll call after another.
-    pub(crate) fn keeps_calling(&self, now: Millis) -> bool {
-        self.calls[1].is_some_and(|at| now < at + LONGEST_ROLL_CALL_GAP.times(3))
+    /// How far apart its roll calls are, if it is a device that holds one after another.
+    pub(crate) fn calling_interval(&self, now: Millis) -> Option<Millis> {
+        let (last, before) = (self.calls[0]?, self.calls[1]?);
+        (now < before + LONGEST_ROLL_CALL_GAP.times(3)).then(|| last.since(before).max(now.since(last)))
     }
 
     pub(crate) fn was_asked_lately(&self, now: Millis) -> bool {
@@ -204,6 +208,17 @@ impl PeerRollCalls {
     fn overdue(&self, now: Millis) -> Option<Millis> {
         let (_, last) = self.unanswered?;
         (self.is_late(now) && (self.round_trip.is_none() || now < last + LEASE)).then_some(last)
+    }
+
+    /// What its present silence has left of the [patience](Self::patience).
+    pub(crate) fn patience_left(&self, now: Millis) -> Option<Millis> {
+        let first = self.unanswered.map_or(now, |(first, _)| first);
+        Some((first + self.patience()?).since(now))
+    }
+
+    /// How long it may be silent before another peer is asked as well. That is unknown until it has answered.
+    pub(crate) fn patience(&self) -> Option<Millis> {
+        self.round_trip.map(|_| ROLL_CALL_HEDGE + self.usual_round_trip.times(2))
     }
 
     fn is_late(&self, now: Millis) -> bool {

@@ -3,12 +3,15 @@
 //! A device's roll call costs every other device a message and a signature, whether it serves one challenge or a thousand. So nodes
 //! that have the choice all ask the same device, and devices that are asked at the same time share one rate of roll calls between them.
 
-use primitives::Millis;
+use primitives::{Height, Millis};
 
 use crate::PeerId;
 use crate::context::Context;
 use crate::peers::Peer;
-use crate::timeouts::{LONGEST_ROLL_CALL_GAP, ROLL_CALL_GAP};
+use crate::timeouts::{
+    BUSY_ROLL_CALL_GAP, DEVICE_ROLL_CALL_GAP, LONGEST_ROLL_CALL_GAP, ROLL_CALL_GAP, ROLL_CALL_REST,
+    ROLL_CALL_RETRY,
+};
 
 /// How many peers are asked at once after a roll call has gone unanswered, if none is reliable.
 const PEERS_ON_RETRY: usize = 3;
@@ -22,6 +25,8 @@ const MOST_BETWEEN_TRIES: u32 = 2_048;
 pub(super) struct Asking {
     since_try: u32,
     between_tries: u32,
+    /// After how long a second peer is to be asked, if the last roll call went to one alone.
+    hedge: Option<Millis>,
 }
 
 impl Asking {
@@ -42,7 +47,13 @@ impl Asking {
         line.sort_by_cached_key(|(_, peer)| peer.roll_calls.rank(seat_order(cx, peer), now));
         let tried = if is_retry { None } else { self.try_better_seat(cx, &mut line) };
         let asks_several = is_retry && !line.first().is_some_and(|(_, it)| it.roll_calls.is_reliable(now));
-        let others = line.split_off(line.len().min(if asks_several { PEERS_ON_RETRY } else { 1 }));
+        let first = line.first().filter(|_| line.len() > 1 && !asks_several).map(|(_, it)| &it.roll_calls);
+        let patience =
+            first.and_then(|it| if tried.is_some() { it.patience() } else { it.patience_left(now) });
+        self.hedge = patience.filter(|&left| left > Millis::ZERO);
+        let count =
+            if asks_several { PEERS_ON_RETRY } else { 1 + usize::from(patience == Some(Millis::ZERO)) };
+        let others = line.split_off(line.len().min(count));
         line.extend(others.into_iter().filter(|(_, it)| is_stuck && !it.roll_calls.was_asked_lately(now)));
         let chosen = Vec::from_iter(line.into_iter().map(|(&id, _)| id));
         for &id in &chosen {
@@ -50,6 +61,11 @@ impl Asking {
         }
         tried.and_then(|id| cx.peers.get_mut(&id)).into_iter().for_each(|peer| peer.roll_calls.tries += 1);
         chosen
+    }
+
+    /// How long the peers that were chosen last may stay silent before the roll call is repeated.
+    pub(super) fn retry_gap(&self) -> Millis {
+        self.hedge.map_or(ROLL_CALL_RETRY, |hedge| hedge.clamp(ROLL_CALL_GAP, ROLL_CALL_RETRY))
     }
 
     /// Now and then puts a device with a better seat at the head of the `line`. It stays there if it answers about as soon.
@@ -71,10 +87,37 @@ impl Asking {
     }
 }
 
-/// The least time between two of this node's roll calls.
-pub(super) fn gap(cx: &Context, now: Millis) -> Millis {
-    let others = cx.peers.values().filter(|peer| peer.roll_calls.keeps_calling(now)).count();
-    ROLL_CALL_GAP.times(1 + others as u64).min(LONGEST_ROLL_CALL_GAP)
+/// How often a node holds a roll call. All times here are steady times.
+#[derive(Default)]
+pub(super) struct Pace {
+    /// How many challenges its last one served.
+    pub(super) challenges: usize,
+    /// The tip's height, and when the node reached it.
+    tip: (Height, Millis),
+}
+
+impl Pace {
+    /// The least time between the last roll call and the next. Call it at every step.
+    pub(super) fn gap(&mut self, cx: &Context, now: Millis) -> Millis {
+        if !cx.keys.is_device() {
+            return ROLL_CALL_GAP;
+        }
+        if self.tip.0 != cx.chain.tip().height {
+            self.tip = (cx.chain.tip().height, now);
+        }
+        let alone = DEVICE_ROLL_CALL_GAP + Millis(self.challenges.saturating_sub(1) as u64);
+        let gap = share(cx, alone.min(BUSY_ROLL_CALL_GAP), now);
+        if now < self.tip.1 + ROLL_CALL_REST { gap.max(ROLL_CALL_REST) } else { gap }
+    }
+}
+
+/// A device's gap, if it would be `alone` but for the others' roll calls. It takes the time that those leave, and at least an equal share.
+fn share(cx: &Context, alone: Millis, now: Millis) -> Millis {
+    let intervals = || cx.peers.values().filter_map(|peer| peer.roll_calls.calling_interval(now));
+    let percent_taken: u64 = intervals().map(|it| 100 * BUSY_ROLL_CALL_GAP.0 / it.0.max(1)).sum();
+    let in_the_rest = (100 * alone.0).checked_div(100_u64.saturating_sub(percent_taken));
+    let equal = BUSY_ROLL_CALL_GAP.times(1 + intervals().count() as u64);
+    in_the_rest.map_or(Millis::MAX, Millis).min(equal).min(LONGEST_ROLL_CALL_GAP)
 }
 
 fn claims_lease(peer: &Peer) -> bool {

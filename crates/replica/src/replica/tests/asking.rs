@@ -64,29 +64,80 @@ fn it_leaves_a_device_that_slows_down_by_degrees() {
     assert!(asked.iter().rev().take(20).filter(|&&seat| seat == 7).count() <= 1, "{asked:?}");
 }
 
-#[test]
-fn devices_that_are_all_asked_share_one_rate_of_roll_calls() {
-    let calls_in_a_second = |others: usize| {
-        let mut harness = Harness::new(vec![device(0)]);
-        harness.meet_devices(1..=14);
-        let (devices, mut calls) = (harness.replica.cx.peers.devices(), 0);
-        for step in 0..150 {
-            harness.now = harness.now + Millis(10);
-            for &from in devices.iter().take(others).filter(|_| step % 10 == 0) {
-                let bytes = Direct::RollCall(RollCall::Call(Digest([step; 32]))).encode();
-                harness.replica.handle(Event::Direct { from, bytes }, harness.now);
-            }
-            harness.replica.call_roll(harness.now);
-            for (_, message) in sent(&harness.replica.flush(harness.now).unwrap()) {
-                let Direct::RollCall(RollCall::Call(challenge)) = message else { continue };
-                calls += usize::from(step >= 50);
-                for (seat, &from) in (1..=7).zip(&devices) {
-                    let word = word(&harness, (seat, seat.into()), challenge, 0);
-                    harness.direct(from, &Direct::RollCall(RollCall::Word { challenge, word }));
-                }
+/// The seats that each roll call goes to, and when, if one client waits for this long and no device answers.
+fn unanswered(harness: &mut Harness, millis: u64) -> Vec<(u64, Vec<u8>)> {
+    let mut calls = Vec::new();
+    harness.replica.call_roll(harness.now);
+    for waited in 0..millis {
+        for (to, message) in sent(&harness.replica.flush(harness.now).unwrap()) {
+            if let Direct::RollCall(RollCall::Ask(_)) = message {
+                calls
+                    .push((waited, to.iter().filter_map(|id| harness.replica.cx.peers[id].device).collect()));
             }
         }
-        calls
-    };
-    assert_eq!([0, 1, 4, 14].map(calls_in_a_second), [100, 50, 20, 10]);
+        harness.now = harness.now + Millis(1);
+    }
+    calls
+}
+
+#[test]
+fn when_its_device_falls_silent_it_soon_asks_a_second_and_then_no_more_often_than_ever() {
+    let mut harness = latecomer();
+    seats_asked(&mut harness, 200, |_| Millis(10));
+
+    let calls = unanswered(&mut harness, 1_000);
+
+    let second = calls.iter().position(|(_, seats)| seats != &[7]).unwrap();
+    assert!(calls[second].0 <= 80 && calls[second].1.len() == 2, "{calls:?}");
+    assert!(calls[second..].is_sorted_by(|a, b| a.0 + 250 <= b.0), "{calls:?}");
+}
+
+/// How many roll calls a device holds in a second, if it is asked without pause and answered at once. The `others` each call at their
+/// interval, and `meanwhile` runs every millisecond.
+fn calls_in_a_second(others: &[u64], mut meanwhile: impl FnMut(&mut Harness, u64)) -> usize {
+    let mut harness = Harness::new(vec![device(0)]);
+    harness.meet_devices(1..=14);
+    let (devices, mut calls) = (harness.replica.cx.peers.devices(), 0);
+    for step in 0..1_500 {
+        harness.now = harness.now + Millis(1);
+        for (&from, _) in devices.iter().zip(others).filter(|&(_, interval)| step % interval == 0) {
+            let bytes = Direct::RollCall(RollCall::Call(Digest([0; 32]))).encode();
+            harness.replica.handle(Event::Direct { from, bytes }, harness.now);
+        }
+        meanwhile(&mut harness, step);
+        harness.replica.call_roll(harness.now);
+        for (_, message) in sent(&harness.replica.flush(harness.now).unwrap()) {
+            let Direct::RollCall(RollCall::Call(challenge)) = message else { continue };
+            calls += usize::from(step >= 500);
+            for (seat, &from) in (1..=7).zip(&devices) {
+                let word = word(&harness, (seat, seat.into()), challenge, 0);
+                harness.direct(from, &Direct::RollCall(RollCall::Word { challenge, word }));
+            }
+        }
+    }
+    calls
+}
+
+/// Fourteen peers ask, besides the device's own client.
+fn many_ask(harness: &mut Harness, step: u64) {
+    for from in harness.replica.cx.peers.devices().into_iter().filter(|_| step.is_multiple_of(5)) {
+        let bytes = Direct::RollCall(RollCall::Ask(Digest([0; 32]))).encode();
+        harness.replica.handle(Event::Direct { from, bytes }, harness.now);
+    }
+}
+
+#[test]
+fn devices_that_are_all_asked_share_one_rate_of_roll_calls() {
+    let others: [&[u64]; 4] = [&[], &[20], &[50; 4], &[100; 14]];
+    assert_eq!(others.map(|others| calls_in_a_second(others, many_ask)), [100, 50, 20, 10]);
+}
+
+#[test]
+fn a_device_that_seldom_calls_leaves_the_rest_of_that_rate_and_an_eager_one_takes_only_half() {
+    assert_eq!([100, 1].map(|interval| calls_in_a_second(&[interval], many_ask)), [91, 50]);
+}
+
+#[test]
+fn a_device_with_one_challenge_to_serve_calls_twice_as_often() {
+    assert_eq!(calls_in_a_second(&[], |_, _| {}), 200);
 }
