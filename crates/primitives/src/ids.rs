@@ -47,10 +47,12 @@ macro_rules! counter {
 macro_rules! hash {
     ($(#[$attribute:meta])* $name:ident) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
         #[serde(transparent)]
         pub struct $name(#[serde(with = "hex")] pub [u8; 32]);
+
+        crate::byte_order::ordered_by_bytes!($name);
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

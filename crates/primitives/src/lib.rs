@@ -4,6 +4,7 @@
 
 mod backoff;
 mod bech32_keys;
+mod byte_order;
 pub mod codec;
 mod ids;
 mod keys;
