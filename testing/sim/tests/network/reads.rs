@@ -28,9 +28,15 @@ fn begin<T>(cluster: &mut Cluster, host: HostId, read: Read<T>) -> Read<T> {
 
 /// Stops every Basalt server where Basalt is now, and returns that height once Basalt has gone on.
 fn hold_all_servers(cluster: &mut Cluster) -> u32 {
-    let height = cluster.ledger().height();
-    cluster.hosts().for_each(|host| cluster.hold_server_at(host, Some(height)));
-    cluster.run_for(seconds(2));
+    let mut hold = || {
+        let height = cluster.ledger().height();
+        cluster.hosts().for_each(|host| cluster.hold_server_at(host, Some(height)));
+        cluster.run_for(seconds(2));
+        height
+    };
+    // A poll that was open already can still bring the next block.
+    hold();
+    let height = hold();
     run_until(cluster, |it| it.ledger().height() > height);
     height
 }
