@@ -50,7 +50,7 @@ pub use frontier::Frontier;
 pub use hot_key::Certificate;
 pub use marks::Marks;
 pub use meter::{Hardware, Purpose};
-pub use nonces::{MAX_SESSION_INPUTS, Nonces, NoncesId, PartialSignatures, SecretNonces};
+pub use nonces::{MAX_SESSION_INPUTS, Nonces, NoncesId, PartialSignatures, SecretNonces, SpareNonce};
 pub use permit::{Act, Wait};
 pub use record::MAX_RECORD_BYTES;
 pub use recovery::{Basalt, LEASE};

@@ -36,6 +36,18 @@ pub struct PartialSignatures(
     #[borsh(deserialize_with = "codec::bounded::<MAX_SESSION_INPUTS, _, _>")] pub Vec<PartialSignature>,
 );
 
+/// A nonce that was made before anyone asked for it. It is boxed, so that moving it leaves no copy behind.
+pub struct SpareNonce {
+    pub(crate) key: Key,
+    pub(crate) pair: Box<(SecretNonce, PublicNonce)>,
+}
+
+impl fmt::Debug for SpareNonce {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SpareNonce({})", self.key)
+    }
+}
+
 /// One key's nonces for one transaction, of up to as many inputs.
 pub struct SecretNonces {
     key: Key,

@@ -10,7 +10,7 @@ use vault::musig::{AggregateNonce, NonceSource, PublicNonce, SecretNonce};
 
 use crate::keys::Selection;
 use crate::meter::{Meter, Purpose};
-use crate::nonces::{Nonces, NoncesId, NoncesInUse, PartialSignatures, SecretNonces};
+use crate::nonces::{Nonces, NoncesId, NoncesInUse, PartialSignatures, SecretNonces, SpareNonce};
 
 /// Making nonces.
 #[derive(Debug)]
@@ -36,6 +36,21 @@ impl NonceWork {
         self.draw(&mut NonceSource::new(fresh));
     }
 
+    /// Makes one nonce for later work. **`fresh` must never serve another step or run, or a key can leak.**
+    pub fn into_spare(mut self, fresh: [u8; 32]) -> Option<SpareNonce> {
+        let key = self.next_key()?;
+        self.step(fresh);
+        Some(SpareNonce { key, pair: self.made.pop()?.into() })
+    }
+
+    /// Takes as many of `spares` as it can use. Each saves an operation.
+    pub fn take_from(&mut self, spares: &mut Vec<SpareNonce>) {
+        self.made.reserve_exact(self.left());
+        while let Some(spare) = spares.pop_if(|it| Some(it.key) == self.next_key()) {
+            self.made.push(*spare.pair);
+        }
+    }
+
     /// The nonces follow from `fresh` and the keys alone. **The same bytes for two runs can leak a key.**
     pub fn run(mut self, fresh: [u8; 32]) -> Vec<(SecretNonces, Nonces)> {
         let mut source = NonceSource::new(fresh);
@@ -45,6 +60,10 @@ impl NonceWork {
             .iter()
             .map(|secret| SecretNonces::of(secret.key(), made.by_ref().take(self.count)))
             .collect()
+    }
+
+    fn next_key(&self) -> Option<Key> {
+        self.keys.next(self.made.len(), self.count).map(SecretKey::key)
     }
 
     fn draw(&mut self, source: &mut NonceSource) {

@@ -3,7 +3,7 @@
 //! Coordinators share the key by start-time fair queueing: each operation puts its coordinator further back in line. Strict priority for
 //! payouts would let one hostile device stop all sweeps, since it can propose valid payouts without end. So a payout has two limited
 //! advantages instead. It gets a head start if its coordinator has lately used less than its share, and it costs less if it is that
-//! coordinator's turn to pay.
+//! coordinator's turn to pay and its [demands](super::demands) are modest.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,8 @@ use primitives::{Key, Millis};
 /// What an operation costs, against 1 for the payouts of the leading coordinator. Those leave sweeps every fifth operation.
 const COST: u64 = 4;
 const HEAD_START: u64 = 32 * COST;
-/// A vote is soon followed by another, or by a payout. Sweeps pause for this many operations' time, so that those find the key free.
+/// A new block is soon followed by a vote, and a vote by another or by a payout. Sweeps pause for this many operations' time, so that
+/// those find the key free.
 const PAUSE: u64 = 3;
 /// A pause is earned by this many operations, or endless rounds of votes would stop all forwards.
 const OPERATIONS_PER_PAUSE: u32 = 12;
@@ -33,8 +34,8 @@ pub(super) struct Turns<T> {
     places: BTreeMap<Key, u64>,
     /// The furthest place that has been served.
     front: u64,
-    /// How many votes the key had signed when we last looked.
-    votes: u64,
+    /// How far sealing had come when we last looked.
+    sealing: u64,
     pause: Timer,
     earned: u32,
 }
@@ -42,15 +43,19 @@ pub(super) struct Turns<T> {
 impl<T> Turns<T> {
     pub(super) fn new() -> Self {
         let (waiting, places, pause) = Default::default();
-        Self { waiting, places, front: HEAD_START, votes: 0, pause, earned: 0 }
+        Self { waiting, places, front: HEAD_START, sealing: 0, pause, earned: 0 }
     }
 
-    /// Takes the number of votes that the key has signed so far, and how long each takes.
-    pub(super) fn note_votes(&mut self, now: Millis, votes: u64, operation: Millis) {
-        if std::mem::replace(&mut self.votes, votes) < votes && self.earned >= OPERATIONS_PER_PAUSE {
+    /// Takes a count that grows with each block to seal and each vote that the key signs, and how long a vote takes.
+    pub(super) fn note_sealing(&mut self, now: Millis, count: u64, operation: Millis) {
+        if std::mem::replace(&mut self.sealing, count) < count && self.earned >= OPERATIONS_PER_PAUSE {
             self.earned -= OPERATIONS_PER_PAUSE;
             self.pause.start(now, operation.times(PAUSE));
         }
+    }
+
+    pub(super) fn is_paused(&self, now: Millis) -> bool {
+        self.pause.is_running(now)
     }
 
     /// Removes the task that gets the next operation. Of one coordinator's, a payout goes first, and then the shortest, so that a
@@ -63,7 +68,7 @@ impl<T> Turns<T> {
             let best = self.front - if it.priority == Priority::Payout { HEAD_START } else { 0 };
             self.places.get(&it.coordinator).map_or(best, |&place| place.max(best))
         };
-        let may_go = |it: &Waiting<T>| it.priority == Priority::Payout || !self.pause.is_running(now);
+        let may_go = |it: &Waiting<T>| it.priority == Priority::Payout || !self.is_paused(now);
         let candidates = self.waiting.iter().enumerate().filter(|(_, it)| may_go(it));
         let (place, .., index) =
             candidates.map(|(index, it)| (place(it), it.priority, it.operations, index)).min()?;
@@ -130,7 +135,7 @@ mod tests {
     fn sweeps_pause_after_a_vote_but_endless_votes_do_not_stop_them() {
         let (mut turns, operation) = (sweeping(), Millis(100));
         let after_each_vote = (1..=40).map(|votes| {
-            turns.note_votes(operation.times(votes), votes, operation);
+            turns.note_sealing(operation.times(votes), votes, operation);
             serve(&mut turns, operation.times(votes), 1).len()
         });
         let served = Vec::from_iter(after_each_vote);

@@ -8,3 +8,4 @@ mod kills;
 mod pause;
 mod record;
 mod recovery;
+mod spare_nonces;

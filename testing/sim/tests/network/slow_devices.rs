@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use chain::Hashrate;
-use primitives::{Epoch, Millis, Sats};
+use cosign::{Message, NonceRequest, PayoutTerms, SessionId, Terms};
+use primitives::{Digest, Epoch, FeeRate, Millis, Sats, VBytes};
 use replica::{Purpose, Replica};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
+use vault::{SpendPath, Tier};
 
 use crate::{answers, chain, seconds};
 
@@ -107,8 +109,7 @@ impl Hour {
         cluster.now().since(began)
     }
 
-    /// Has the first handover mined. Returns how long it then took to sign for every coin that was left behind, and the mean wait meanwhile.
-    fn recycle(&mut self, mut meddle: impl FnMut(&mut Cluster)) -> (Millis, Millis) {
+    fn await_handover(&mut self) {
         let has_handed_over =
             |it: &Replica| it.custody().addresses().home().is_some_and(|it| it.epoch() > Epoch::ZERO);
         let is_handing_over = |it: &Replica| {
@@ -119,6 +120,11 @@ impl Hour {
                 .is_some_and(|(a, b)| a.address != b.address)
         };
         self.run_until(seconds(1_800), |it| devices(it).any(|it| is_handing_over(it) || has_handed_over(it)));
+    }
+
+    /// Has the first handover mined. Returns how long it then took to sign for every coin that was left behind, and the mean wait meanwhile.
+    fn recycle(&mut self, mut meddle: impl FnMut(&mut Cluster)) -> (Millis, Millis) {
+        self.await_handover();
         self.trial.cluster.mine_mempool();
         let earlier = self.waits.len() + self.unsent.len();
         let took = self.run_until(seconds(3_600), |cluster| {
@@ -168,53 +174,118 @@ fn the_hard_hour_with_8_000_coins() {
     Hour::begin(topology, 0, &[1, 4, 7, 10]).recycle(|_| ());
 }
 
-/// A nonce and a signature for each input.
-fn least_time(inputs: u64) -> Millis {
-    Millis(200).times(inputs)
+fn time_for(operations: u64) -> Millis {
+    Millis(100).times(operations)
 }
 
 fn operations(cluster: &Cluster, purpose: Purpose) -> u64 {
     most(cluster, |it| it.signers().key_operations().get(&purpose).copied())
 }
 
-fn expect_a_brisk_recycle(topology: Topology) -> Hour {
-    let mut hour = Hour::begin(topology, 0, &[]);
+/// The sweeps may take a ninth longer than this many operations for each input do. A withdrawal needs four, and may find the key busy.
+fn expect_a_brisk_recycle(hour: &mut Hour, for_each_input: u64) {
     let (took, mean_wait) = hour.recycle(|_| ());
     let signed = operations(&hour.trial.cluster, Purpose::Sweep);
     assert!((800..=1_020).contains(&signed), "each input is signed once");
-    assert!(took.times(27) <= least_time(signed).times(30) + seconds(10));
-    assert!(mean_wait <= seconds(1));
-    hour
+    assert!(took.times(27) <= time_for(for_each_input * signed).times(30) + seconds(10));
+    assert!(mean_wait < time_for(6));
+}
+
+fn small_recycle() -> Hour {
+    Hour::begin(recycling(FederationSize::FIVE, 1_000), 0, &[])
 }
 
 #[test]
-fn withdrawals_wait_under_a_second_while_sweeps_take_the_rest_of_the_devices_time() {
-    expect_a_brisk_recycle(recycling(FederationSize::FIVE, 1_000)).audit();
+fn withdrawals_wait_half_a_second_while_sweeps_take_the_rest_of_the_devices_time() {
+    let mut hour = small_recycle();
+    expect_a_brisk_recycle(&mut hour, 1);
+    hour.audit();
 }
 
 #[test]
 fn so_they_do_if_a_quick_device_leads_slow_ones() {
-    expect_a_brisk_recycle(Topology { quick_devices: 1, ..recycling(FederationSize::FIVE, 1_000) });
+    let topology = Topology { quick_devices: 1, ..recycling(FederationSize::FIVE, 1_000) };
+    expect_a_brisk_recycle(&mut Hour::begin(topology, 0, &[]), 1);
 }
 
+fn lose_spare_nonces(cluster: &mut Cluster) {
+    cluster.crash(HostId(1));
+    cluster.start(HostId(1));
+}
+
+#[test]
+fn so_they_do_if_a_device_has_just_lost_its_spare_nonces() {
+    let mut hour = small_recycle();
+    hour.await_handover();
+    lose_spare_nonces(&mut hour.trial.cluster);
+    let then = hour.trial.cluster.now() + seconds(3);
+    hour.run_until(seconds(4), |it| it.now() >= then);
+    expect_a_brisk_recycle(&mut hour, 2);
+    assert!(
+        hour.trial.cluster.replica(HostId(1)).unwrap().signers().key_operations()[&Purpose::Sweep] >= 800
+    );
+}
+
+fn leader(cluster: &Cluster) -> HostId {
+    HostId(chain(cluster, HostId(0)).proposer_order()[0])
+}
+
+/// They are never used.
+fn order_nonces(cluster: &mut Cluster, from: HostId) {
+    let signers = chain(cluster, from).federation().devices().to_vec();
+    for count in [8, 64, 2_048] {
+        let request = NonceRequest { session: SessionId(Digest([0; 32])), signers: signers.clone(), count };
+        cluster.pester(from, Message::NonceRequest(request));
+    }
+}
+
+/// It also takes the spare nonces of so small a vault.
 #[test]
 fn a_device_that_orders_nonces_without_end_delays_no_payout_and_takes_half_from_the_sweeps() {
-    let mut hour = Hour::begin(recycling(FederationSize::FIVE, 1_000), 0, &[]);
-    let flood =
-        |it: &mut Cluster| [8, 64, 2_048].into_iter().for_each(|count| it.order_nonces(HostId(2), count));
-    let (took, mean_wait) = hour.recycle(flood);
-    assert!(took > least_time(1_500), "the orders were not served");
-    assert!(took <= least_time(2_400) && mean_wait <= seconds(1));
+    let (took, mean_wait) = small_recycle().recycle(|it| order_nonces(it, HostId(2)));
+    assert!(took > time_for(3_000), "the orders were not served");
+    assert!(took <= time_for(4_200) && mean_wait <= seconds(1));
 }
 
 #[test]
-fn a_payout_of_over_720_inputs_is_signed_in_190_s_although_basalt_finds_blocks_meanwhile() {
+fn the_leader_takes_no_more_by_that() {
+    let (took, _) = small_recycle().recycle(|it| order_nonces(it, leader(it)));
+    assert!((time_for(3_000)..=time_for(4_200)).contains(&took));
+}
+
+#[test]
+fn nor_does_it_by_proposing_payouts_without_end() {
+    let mut hour = small_recycle();
+    let (took, _) = hour.recycle(|cluster| {
+        let it = cluster.replica(leader(cluster)).unwrap();
+        let members = it.custody().addresses().home().unwrap().leaf(Tier::Normal).fewest_members() as u8;
+        let terms = PayoutTerms {
+            relies_on: it.chain().sealed(),
+            to: cosign::testing::destination(it.custody(), it.chain()).unwrap(),
+            spend_path: SpendPath::Script { tier: Tier::Normal, members },
+            rate: FeeRate::of(cluster.ledger().market_rate().fee(1_000).into(), VBytes(1_000)),
+            fee: Sats::ZERO,
+            connector_for: None,
+        };
+        if let Ok(draft) = cosign::testing::draft(it.custody(), it.chain(), Terms::Payout(terms)) {
+            (0..24).for_each(|_| cluster.pester(leader(cluster), Message::Proposal(draft.proposal.clone())));
+        }
+    });
+    assert!(operations(&hour.trial.cluster, Purpose::Payout) > 500, "the payouts were not signed");
+    assert!(took <= time_for(2_300));
+}
+
+/// Returns the wait of a payout of over 720 inputs, while Basalt finds blocks. `meddle` is called a block before the payout is due.
+fn sign_a_large_payout(meddle: fn(&mut Cluster)) -> Millis {
     let topology = Topology { coins: 8_000, epoch_blocks: 2_880, ..slow(FederationSize::FIVE) };
     let mut hour = Hour::begin(topology, 0, &[]);
     let Trial { cluster, users, .. } = &mut hour.trial;
     for account in [4, 5] {
         users.withdraw(cluster, HostId(0), account, Sats(1_437_400_000)).unwrap();
     }
+    let almost_due = chain(cluster, HostId(0)).tip().height;
+    hour.run_until(seconds(1_200), |it| chain(it, HostId(0)).deep().height >= almost_due);
+    meddle(&mut hour.trial.cluster);
     let large = |it: &Cluster| {
         let baton = it.replica(HostId(0))?.custody().basalt().baton()?.outpoint;
         Some(it.ledger().mempool().spender(&baton)?.tx.input.len()).filter(|&inputs| inputs > 720)
@@ -231,7 +302,17 @@ fn a_payout_of_over_720_inputs_is_signed_in_190_s_although_basalt_finds_blocks_m
 
     let longest = hour.waits.iter().max().unwrap().0;
     println!("{inputs:?} inputs waited {longest}");
-    assert!((least_time(721)..=seconds(190)).contains(&longest));
+    longest
+}
+
+#[test]
+fn a_payout_of_over_720_inputs_is_signed_in_80_s() {
+    assert!((time_for(721)..=seconds(80)).contains(&sign_a_large_payout(|_| ())));
+}
+
+#[test]
+fn it_takes_under_190_s_if_a_device_has_just_lost_its_spare_nonces() {
+    assert!((seconds(100)..=seconds(190)).contains(&sign_a_large_payout(lose_spare_nonces)));
 }
 
 #[test]
