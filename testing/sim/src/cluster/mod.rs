@@ -35,6 +35,7 @@ pub struct Cluster {
     /// Stands in for the operating systems' randomness. It is one stream, so no two jobs of any host or run get the same bytes.
     entropy: Option<SeededRng>,
     nonces: NonceWatch,
+    blocking_jobs: usize,
     now: Millis,
     /// By time, and then in the order of planning.
     agenda: BTreeMap<(Millis, u64), Scheduled>,
@@ -108,6 +109,7 @@ impl Cluster {
             rng: SeededRng::seed_from_u64(seed),
             entropy: Some(SeededRng::seed_from_u64(!seed)),
             nonces: NonceWatch::default(),
+            blocking_jobs: 0,
             now: Millis::ZERO,
             agenda: BTreeMap::new(),
             planned: 0,
@@ -151,6 +153,11 @@ impl Cluster {
     /// How many times a key has signed in a session.
     pub fn partial_signatures(&self) -> usize {
         self.nonces.uses()
+    }
+
+    /// How many jobs have used a slow key although they were called quick. A real node does those before it sends anything.
+    pub fn blocking_jobs(&self) -> usize {
+        self.blocking_jobs
     }
 
     /// From now on every job gets the same random bytes.
@@ -258,11 +265,14 @@ impl Cluster {
                     cosign::Priority::Address => self.derivation_times.get(&host).map_or(700, |time| time.0),
                     cosign::Priority::Idle => self.derivation_times.get(&host).map_or(3_000, |time| time.0),
                 });
+                let is_quick = job.is_quick();
                 let done = cosign::testing::run(job, self.entropy.as_mut().map_or([1; 32], Rng::random));
                 if !self.nonces.approves(&done) {
                     self.incidents.push(Incident::ReusedNonce(host));
                 }
-                let delay = self.book_key(host).map_or(delay, |wait| wait + Millis(1));
+                let wait = self.book_key(host);
+                self.blocking_jobs += usize::from(is_quick && wait.is_some());
+                let delay = wait.map_or(delay, |wait| wait + Millis(1));
                 self.plan(delay, Scheduled::Return(caller, Event::Done(done)));
             }
             Action::Report(report) => self.handle_report(host, report),

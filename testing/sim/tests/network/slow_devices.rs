@@ -189,6 +189,7 @@ fn expect_a_brisk_recycle(hour: &mut Hour, for_each_input: u64) {
     assert!((800..=1_020).contains(&signed), "each input is signed once");
     assert!(took.times(27) <= time_for(for_each_input * signed).times(30) + seconds(10));
     assert!(mean_wait < time_for(6));
+    assert_eq!(hour.trial.cluster.blocking_jobs(), 0);
 }
 
 fn small_recycle() -> Hour {
