@@ -84,9 +84,9 @@ impl Pace {
         self.extra(now).times(2 + rank)
     }
 
-    /// Whether the signers are slow, or may turn out to be.
+    /// Whether the signers need more than a whole [round](timeouts::ROUND), or may turn out to. Those that are only far away do not.
     pub(super) fn is_in_doubt(&self, now: Millis) -> bool {
-        self.is_behind.is_running(now) || self.extra(now) > Millis::ZERO
+        self.is_behind.is_running(now) || self.extra(now) > timeouts::ROUND.times(2)
     }
 
     pub(super) fn job_begun(&mut self, now: Millis) {
