@@ -220,9 +220,24 @@ impl Step {
 }
 
 /// Something of Basalt's, written in hex as Bitcoin encodes it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(bound = "T: Encodable + Decodable")]
-pub struct Raw<T>(#[serde(with = "bitcoin::consensus::serde::With::<bitcoin::consensus::serde::Hex>")] pub T);
+#[derive(Clone, Debug, PartialEq)]
+pub struct Raw<T>(pub T);
+
+impl<T: Encodable> Serialize for Raw<T> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(bitcoin::consensus::serialize(&self.0), to)
+    }
+}
+
+/// `bitcoin`'s own adapter for serde panics on a value that is cut short.
+impl<'de, T: Decodable> Deserialize<'de> for Raw<T> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let bytes: Vec<u8> = hex::deserialize(from)?;
+        bitcoin::consensus::deserialize(&bytes).map(Self).map_err(|_| {
+            serde::de::Error::custom("a Basalt transaction, header or proof is cut short or damaged")
+        })
+    }
+}
 
 impl Raw<Transaction> {
     /// All of `tx` that its id covers.

@@ -171,6 +171,15 @@ fn a_receipt_ties_a_reference_to_its_own_output_and_skips_a_duplicate() {
 }
 
 #[test]
+fn a_receipt_with_a_header_that_is_cut_short_is_refused_in_words() {
+    let mut receipt = serde_json::json!(Chains::paid().1);
+    receipt["basalt_headers"][0] = "0200".into();
+
+    let error = serde_json::from_value::<Receipt>(receipt).unwrap_err();
+    assert!(error.to_string().contains("cut short"), "{error}");
+}
+
+#[test]
 fn the_trusted_block_must_be_the_payouts_or_a_later_one_of_the_same_chain() {
     let (chains, receipt) = Chains::paid();
     let check = |trusted| receipt.check(&chains.network.genesis, trusted).map(|it| it.confirmations);
