@@ -63,6 +63,34 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_pledge_ends_with_its_baton_a_handover_its_seal_or_a_rivals_and_with_nothing_else() {
+        let network = Network::default();
+        let mut chain = network.chain();
+        let rival = network.branch(&network.genesis.header(), [1; 3]);
+        network.feed(&mut chain, &rival);
+        let ours = network.branch(&network.genesis.header(), [0; 12]);
+        network.feed(&mut chain, &ours);
+        network.seal_deep(&mut chain);
+        let output = network.genesis.first_vault().unwrap().output(primitives::Sats(1_000));
+        let buried = Baton::first(network.genesis.basalt.baton, &output, &network.genesis).unwrap();
+        let ends = |pledge, chain: &Chain| {
+            let mut pledges = Pledges(vec![pledge]);
+            let has_ended = pledges.release(&buried, Some(chain.office()), chain);
+            assert_eq!(pledges.0.is_empty(), has_ended);
+            has_ended
+        };
+        let open = Pledge { block: ours[1].id(), baton: buried.number + 1, from: Epoch::ZERO };
+
+        assert!(!ends(open, &chain) && ends(Pledge { baton: buried.number, ..open }, &chain));
+        assert!(
+            [chain.sealed(), rival[2].id()].into_iter().all(|block| ends(Pledge { block, ..open }, &chain))
+        );
+        network.replace_device(&mut chain, 3, 20);
+        let before = Pledge { block: chain.tip(), ..open };
+        assert!(ends(before, &chain) && !ends(Pledge { from: chain.office().epoch(), ..before }, &chain));
+    }
+
+    #[test]
     fn one_fork_too_many_is_refused_and_no_pledge_is_dropped_for_it() {
         let (network, mut pledges) = (Network::default(), Pledges::default());
         let mut chain = network.chain();

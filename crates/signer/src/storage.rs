@@ -53,7 +53,7 @@ impl Storage {
         let mut record = if is_disk_current { on_disk } else { anchored };
         // The anchor goes first here, so that no disk gets more than one write ahead of it, however many starts fail. This write then
         // draws level with any such disk that is out of the machine.
-        record.writes += 1;
+        record.writes = record.writes.saturating_add(1);
         self.anchor.write(&record.encode())?;
         self.disk.write(&record.encode())?;
         Ok((record, true))
@@ -65,7 +65,7 @@ impl Storage {
             self.anchor.write(&[])?;
             return self.disk.write(&record.encode());
         }
-        record.writes += 1;
+        record.writes = record.writes.saturating_add(1);
         let bytes = record.encode();
         self.disk.write(&bytes)?;
         self.anchor.write(&bytes)

@@ -70,3 +70,19 @@ fn under_one_anchor_no_kills_and_no_disks_make_a_device_cold_or_vote_twice() {
     assert!(prevotes(&bench, MemoryStore::shared(), bench.anchor.after_crash(), WRITES_PER_RUN));
     explore(&bench, &[MemoryStore::shared(), bench.disk.clone()], &bench.anchor, false, &[]);
 }
+
+#[test]
+fn a_disk_that_left_one_write_ahead_of_the_anchor_does_not_undo_a_later_vote() {
+    let mut bench = Bench::warm();
+    let ahead = bench.disk.after_crash();
+    assert!(!prevotes(&bench, ahead.clone(), bench.anchor.clone(), WRITES_PER_RUN - 1));
+    let mut prevotes_later = |disk| {
+        bench.disk = disk;
+        bench.restart();
+        let vote = bench.signer.vote(&bench.chain, 3, Choice::Nil(Phase::Prevote));
+        bench.step();
+        vote.is_some()
+    };
+
+    assert!(prevotes_later(MemoryStore::shared()) && !prevotes_later(ahead));
+}

@@ -48,6 +48,33 @@ fn a_device_is_no_witness_if_it_is_cold_or_ahead_or_was_asked_long_ago_or_cannot
 }
 
 #[test]
+fn a_witness_that_has_proved_one_lock_must_prove_the_next() {
+    let mut bench = Bench::cold();
+    let mut lock = bench.lock(0);
+    bench.hear(1..=4, &Testimony { lock: Some(lock.clone()), ..bench.witness() });
+    Arc::make_mut(&mut lock).polka.round = 1;
+    bench.hear([4], &Testimony { lock: Some(lock), ..bench.witness() });
+
+    assert!(bench.hear([5], &bench.witness()).is_absent);
+}
+
+#[test]
+fn a_witness_stops_counting_if_the_block_of_its_lock_is_lost_unless_that_seal_is_decided() {
+    for is_decided in [false, true] {
+        let mut bench = Bench::cold();
+        bench.network.grow(&mut bench.chain, [0; 12]);
+        let lock = Some(bench.lock(0));
+        bench.hear(1..=4, &Testimony { lock, ..bench.witness() });
+        bench.chain = bench.network.chain();
+        if is_decided {
+            bench.seal();
+        }
+
+        assert_eq!(bench.hear([5], &bench.witness()).is_absent, !is_decided);
+    }
+}
+
+#[test]
 fn it_waits_for_the_end_of_the_open_round_and_takes_on_its_lock() {
     let mut bench = Bench::cold();
     let lock = bench.lock(2);
@@ -110,6 +137,17 @@ fn beside_a_witness_that_may_be_a_seal_ahead_it_helps_to_decide_only_the_open_se
 
     bench.seal();
     assert!(bench.step().is_cold && !bench.hear(1..=8, &bench.voter(0, Phase::Precommit)).is_cold);
+}
+
+#[test]
+fn it_helps_with_the_next_seal_too_if_they_still_may_be_ahead() {
+    let mut bench = Bench::cold();
+    bench.outwait_old_words();
+    for number in [1, 2].map(SealNumber) {
+        bench.hear(1..=8, &Testimony { may_be_a_seal_ahead: true, ..bench.witness() });
+        assert_eq!([0, 1].map(|round| bench.permits(Act::Vote(number, round)).is_ok()), [false, true]);
+        bench.seal();
+    }
 }
 
 #[test]
