@@ -35,4 +35,6 @@ pub use p2p::{Host, Identity, InvalidPeerAddress, PeerAddress};
 pub use record::Memory;
 pub use run::{run, run_signer};
 pub use split::check_trusted;
+#[cfg(feature = "faults")]
+pub use split::fuzzing;
 pub use usage::Usage;

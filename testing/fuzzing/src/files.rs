@@ -52,25 +52,32 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         scenario,
         json!([request, Request::advertise(network.id(), &producer(8), 0, Some(&producer(0)))]),
         json!(api::Encoded::of(&network.block(&network.genesis.header(), 0, Body::default()))),
+        json!({"number": 1, "last_height": 99, "devices": 2, "weight_percent": 51, "change": {"rules": 2}}),
         json!({"ids": [request.id()]}),
         json!({"do": "steer", "rig": 0, "hashrate": 1, "target": request.account}),
     ];
     documents
         .iter()
         .map(ToString::to_string)
-        .chain([config, peer.to_string(), address])
+        .chain([config, peer.to_string(), format!("bitcoin:{address}?amount=0.5&label=a%20b"), address])
         .map(Vec::from)
         .collect()
 }
 
 pub(crate) fn run(input: &[u8]) -> Outcome {
-    let Ok(text) = str::from_utf8(input) else { return Outcome::Refused };
+    let Ok(text) = primitives::text::decode(input) else { return Outcome::Refused };
+    let text = &*text;
     let readings = [
         serde_json::from_str(text).is_ok_and(starts_a_node),
         Scenario::parse(input).is_ok_and(|parsed| is_rewritten(&parsed.scenario)),
         toml::from_str::<node::Config>(text).is_ok(),
         text.parse::<PeerAddress>().is_ok(),
         api::script_of(text).is_ok(),
+        text.parse::<api::Recipient>().is_ok(),
+        text.parse::<api::FeedCursor>().is_ok(),
+        text.parse::<primitives::Bech32Key>().is_ok(),
+        text.parse::<chain::Reference>().is_ok(),
+        serde_json::from_str::<chain::Amendment>(text).is_ok(),
         serde_json::from_str(text)
             .is_ok_and(|batch: Vec<Request>| batch.into_iter().all(|it| it.check(*NETWORK).is_ok())),
         serde_json::from_str(text).is_ok_and(|it: api::Encoded| it.decode::<chain::Block>().is_ok()),

@@ -9,6 +9,7 @@ mod basalt_client;
 mod basalt_p2p;
 mod basalt_rpc;
 mod books;
+mod damage;
 mod decoders;
 mod files;
 mod gossip;
@@ -17,8 +18,13 @@ mod mempool;
 mod mend;
 mod peer_port;
 mod policy;
+mod receipt;
+mod record;
+mod record_files;
 mod replica;
 mod sessions;
+mod signer_frames;
+mod store_files;
 mod transport;
 
 /// One thing to fuzz.
@@ -67,6 +73,11 @@ pub const TARGETS: &[Target] = &[
     target!(gossip),
     target!(decoders),
     target!(files),
+    target!(signer_frames),
+    target!(receipt),
+    target!(record),
+    target!(record_files),
+    target!(store_files),
 ];
 
 fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {

@@ -34,6 +34,7 @@ static STORY: LazyLock<Story> = LazyLock::new(Story::record);
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Line {
     after_ms: u16,
+    /// The peer, and in the higher bits what is said of its connection first, as a hacked node may tell its signer anything.
     from: u8,
     gossip: bool,
     mend: bool,
@@ -58,7 +59,32 @@ struct Host {
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let seed = |(moment, line): (u8, &Line)| encode(&(moment, Line { mend: true, ..line.clone() }));
-    (0..=u8::MAX).zip(&STORY.heard).map(seed).collect()
+    let (last, unheard) = (STORY.heard.len() as u8 - 1, unheard());
+    (0..=u8::MAX).zip(&STORY.heard).chain(unheard.iter().map(|line| (last, line))).map(seed).collect()
+}
+
+/// A message of every kind and a request with every action, since the story has only some.
+fn unheard() -> Vec<Line> {
+    const GOSSIP_OF_REQUESTS: u8 = 2;
+    let line = |gossip, bytes| Line { after_ms: 0, from: 1, gossip, mend: true, bytes };
+    let files = ["wire-replica.hex", "wire-roll-calls.hex", "wire-undone.hex", "wire-chain.hex"];
+    let lines = |(heading, bytes): (String, Vec<u8>)| {
+        let direct = |tag: &[u8]| vec![line(false, [tag, &bytes].concat())];
+        let request = |sender| {
+            let request = Request::sign(STORY.network.id(), sender, 0, borsh::from_slice(&bytes).ok()?);
+            Some(line(true, encode(&(GOSSIP_OF_REQUESTS, mend::Stamp::default(), vec![request]))))
+        };
+        match heading.as_str() {
+            "gossip" => vec![line(true, bytes.clone())],
+            "direct" => direct(&[]),
+            "roll call" => direct(&[12]),
+            "recall" => direct(&[13]),
+            "undone" => direct(&[14]),
+            "action" => [account(3), device(1), producer(0)].iter().filter_map(request).collect(),
+            _ => Vec::new(),
+        }
+    };
+    files.into_iter().flat_map(golden::recorded).flat_map(lines).collect()
 }
 
 pub(crate) fn run(input: &[u8]) -> Outcome {
@@ -215,6 +241,10 @@ impl Host {
             self.flush();
         }
         let from = peer(line.from % HOSTS);
+        let changes = [Event::Connected, Event::Neighbour, Event::Listed, Event::Disconnected];
+        if let Some(change) = usize::from(line.from / HOSTS).checked_sub(1).and_then(|it| changes.get(it)) {
+            self.replica.handle(change(from), self.now);
+        }
         let bytes: Bytes =
             if line.mend { mend::message(story.network.id(), &line.bytes) } else { line.bytes.clone() }
                 .into();

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -69,9 +69,24 @@ impl Samples {
 
     /// Fails unless the samples are those recorded in `data/{file}`.
     pub fn compare(self, file: &str) {
-        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("data").join(file);
         // The test runner shows this only after a failure.
         println!("This format is pinned, so a change needs a new version. See CONTRIBUTING.md.");
-        expect_test::expect_file![path].assert_eq(&self.0);
+        expect_test::expect_file![path_of(file)].assert_eq(&self.0);
     }
+}
+
+/// The headings and the [bytes](Samples::bytes) that are recorded in `data/{file}`.
+pub fn recorded(file: &str) -> Vec<(String, Vec<u8>)> {
+    let mut samples = Vec::<(String, Vec<u8>)>::new();
+    for line in std::fs::read_to_string(path_of(file)).expect("the file is recorded").lines() {
+        match line.strip_prefix("    ").zip(samples.last_mut()) {
+            Some((digits, (_, bytes))) => bytes.extend(hex::decode(digits).expect("the file holds bytes")),
+            None => samples.push((line.into(), Vec::new())),
+        }
+    }
+    samples
+}
+
+fn path_of(file: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("data").join(file)
 }

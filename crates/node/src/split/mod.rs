@@ -12,6 +12,8 @@
 //! replica answers clients, and has the signer as its only peer.
 
 mod frame;
+#[cfg(feature = "faults")]
+pub mod fuzzing;
 pub(crate) mod gateway;
 mod link;
 #[cfg(test)]
