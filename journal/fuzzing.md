@@ -59,3 +59,28 @@ We planted four bugs and ran only the short test. It caught three at once: payin
 payout, signing for an unsealed block with no emergency, and a reorg that forgets to undo a handover. It missed a coin that keeps
 its claim after it is credited, because the oracle asked only for no shortfall and the reserve hid it. The oracle now demands that
 strangers never lower the reserve, and catches it. `books` then ran 926,885 more inputs without a failure.
+
+## The decoders since the first release
+
+Each of these ran for 60 s under libFuzzer, on one core of a busy machine, with no failure after the two fixes below.
+
+| Target | What it feeds | Its oracle | Inputs |
+|---|---|---|---|
+| `signer_frames` | the frames between a node and its signer | A frame reads the same when it is written again. | 785,349 |
+| `receipt` | a receipt's JSON, or its fields as bytes | Whatever passes proves the true payment. | 571,219 |
+| `record` | the record and the anchor, to a device that starts | It never votes twice at one point. | 421,456 |
+| `record_files` | their two files, with flipped bits, zeroed sectors and cuts | One fault never brings back an older value. | 24,873 |
+| `store_files` | the manifest, a segment and the log, likewise | One fault is reported or changes no row. | 9,229 |
+| `replica` | also inventories, offers, roll calls, recalls, amendments, watches, and a hacked node's lies about connections | as before | 7,655 |
+| `decoders` | also actions, extended bodies and terms | as before | 864,985 |
+| `files` | also amendments, payment links, cursors, references and other encodings of text | as before | 377,303 |
+
+The golden files must have a sample of every variant, so `replica` and `decoders` take seeds from them, and a new kind of message is fuzzed without anyone remembering to add it.
+A checksum would stop nearly every mutant of a segment. One kind of damage therefore adds a multiple of CRC-32's polynomial, which keeps any such checksum right without knowing where it is.
+
+The short test found both faults before libFuzzer ran.
+
+- **A receipt whose hex was cut short made its reader panic.** The `bitcoin` crate's adapter for serde takes the end of its input to be impossible. Receipts now decode the hex first.
+- A record whose count of writes was the largest number overflowed it. Only a forged record can hold that, and the count now saturates.
+
+The wallet's own parsers, such as that of a list of payments, have no target, because they are in a binary. Nor have the API's client, the signer's bulletin and the reader of a released store.

@@ -4,8 +4,6 @@ The threat model's [open risks](../docs/security.md#open-risks) are the bugs tha
 
 ## Suspected from reading
 
-[Two seeds with reboots](seed-2101909.md) still fail, and have no test of their own.
-
 These were each seen once, and not traced:
 
 - `upgrade::a_deposit_to_an_address_from_before…` failed at a load of about 550 on 32 cores, and its message was lost. It has passed every run since.
@@ -26,34 +24,33 @@ These leads are settled:
 | `larkspur audit` could not reach a node over HTTPS. | It was real. The audit now has the wallet's TLS and `--ca-cert`. |
 | A truncated store made its library log a panic. | It was real. The log now has a warning about a damaged file. |
 | `wallet deposits --wait` missed a payment that was saved before its first look succeeded. | It was real, and is fixed and tested. |
+| Two seeds with reboots failed. | The fault was in [the simulated operators](seed-2101909.md). |
+| A device with a founding mark might vote before it has its frontier. | By reading, the mark makes a device warm only while neither chain shows a signature. Afterwards it waits for its frontier like any other, and the tests notice [every mutant](mutants.md#the-signer) of that rule. |
+| A scan might succeed at a node that is behind Basalt. | By reading, it fails unless `--through` names a height that the wallet's server has reached. |
 | Genesis accepted an `emergency_delay_blocks` beyond any valid height. | It was real, and is [refused](genesis-units.md). |
 
 ## Repairs that have had no attack of their own
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
-- Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
-- Failing [a scan](bug-scan-at-a-lagging-server.md#checked-independently) at any node that is behind Basalt. It is the only change to the programs since [the last long runs](long-runs.md#the-last-runs).
 - Listing [skipped sets in parts](seed-2004753.md), and the refusal of [a costly forward](attacking-the-segments-and-thrift.md#the-costly-forward).
+- Checking [who runs the Basalt server](posing-as-basalt.md), which has run neither under systemd nor over IPv6.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
-- Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
 
-These were attacked by reading alone, or little more: [one pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,
+These were attacked by reading alone, or little more: naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,
 [other hash types](bug-settlement-with-another-hash-type.md) in a settlement, pausing a wait [while Basalt is out of reach](bug-outage-ends-a-refill.md), [the dashboard's two states](bug-dashboard-misreads-two-states.md),
-[the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently), [checking payouts that show late](bug-old-disks-miss-a-late-payout.md), and [an inherited pledge](bug-inherited-pledge-ends-early.md) on a fork that is abandoned. No run on real processes has had a peer that lies about payments.
+and [the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently).
 The same goes for [the waits before a deficit is shown](bug-44-honest-deposits-counted-as-lost.md#checked-independently), and for [gifts to lapsed sets and the audit's order of handovers](bug-46-twin-seals.md#checked-independently).
 So it does for showing [the secure reserve](bug-gift-hides-an-empty-reserve.md), and for the audit's reading on past [an input that it cannot place](bug-audit-cannot-place-an-input.md).
 No miner on real processes has evicted [the block of a lock](bug-lock-without-attestations.md#checked-independently) that a device had just checked.
 No peer on real processes has trickled out [the transactions of undone deposits](bug-ready-before-its-undone-deposits.md).
-No hostile peer has tried to make [the acknowledgement of copies](bug-copies-slow-a-refill.md#checked-independently) costly.
 
 ## Tests
 
 - The simulation's hostile devices propose no joint forwards and send no floods of stamps, and no run on real processes has had a payment to a lapsed set.
-- Nobody has seen `a_device_that_has_lost_its_disk_does_not_take_back_its_own_saved` or `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` [fail](bug-26-own-precommit.md#checked-independently).
+- `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` has [too few devices to fail](bug-26-own-precommit.md#checked-independently). The test with four covers its case.
 - Bitcoin Core has not been asked for [the largest answer about a reclaim](bug-answer-about-a-reclaim-too-large.md#cost), so we do not know whether it sends that in time.
-- Only the simulation has shown a denial by [devices that are behind on payments](bug-29-wiped-node-denies-deposit.md#a-device-that-is-behind-names-no-inventory). Nobody has run that fix with more than 100,000 outputs of dust, or with a device that acknowledges payments which it lacks.
 - Bug 42's backlog of 4,500 deposits has been cleared on two cores at 100× speed, but [not at 200×](bug-42-slow-signers.md#the-first-case-run-again).
 - No test covers `/readyz` at a device that waits for its votes on their way. The other devices end that wait after a timeout, so a test on real processes would race with it.
 - No run has shown that an overloaded disk alone explains [the void elections](promise-check.md#what-broke) with seed 3802.

@@ -20,3 +20,10 @@ harmless mutants in `Payout::build` also hid three in its arithmetic on fees. So
 
 Each run took about twelve minutes on fourteen machines of 8 cores, with the tests stopping at their first failure. The coordinator, the
 books (apart from the daily limit) and the agreement on seals were not mutated.
+
+## The signer
+
+We later ran all 251 mutants of a device's recovery against the tests of `signer` alone. Of those, 24 did not compile and 25 survived. Five new tests notice all but one, which changes nothing and was already listed.
+None was a bug. That crate had no test of when a pledge ends, or of a witness that follows a true lock with a forged one, or whose lock's block is lost. Nor did it follow a cold device through two open seals.
+
+The last gap was in the test that tries every order of kills and disks. It let a start skip its count of a write, because every run cast the same vote, so a disk that was one write ahead held that vote too.
