@@ -11,6 +11,7 @@ mod pacemaker;
 mod preferred_polka;
 mod proposer_order;
 mod reputation;
+mod round_trip;
 mod validators;
 mod voter;
 

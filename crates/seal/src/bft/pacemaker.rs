@@ -35,18 +35,25 @@ pub(crate) struct Pacemaker {
     is_abandoned: bool,
     /// What each timeout allows for slow keys.
     for_keys: Millis,
+    /// How far away a quorum is.
+    round_trip: Millis,
 }
 
 impl Pacemaker {
     pub(crate) fn new(validators: &Validators, round: u32, leader: u8, operation: Millis) -> Self {
         let for_keys = timeouts::for_keys(operation);
         let (reached, quorum, veto) = (vec![None; validators.len()], validators.quorum(), validators.veto());
-        Self { reached, quorum, veto, round, leader, since: [None; 3], is_abandoned: false, for_keys }
+        let (since, round_trip) = ([None; 3], Millis::ZERO);
+        Self { reached, quorum, veto, round, leader, since, is_abandoned: false, for_keys, round_trip }
     }
 
     pub(crate) fn enter(&mut self, round: u32, leader: u8) {
         (self.round, self.leader, self.since) = (round, leader, [None; 3]);
         self.is_abandoned = false;
+    }
+
+    pub(crate) fn allow_for(&mut self, round_trip: Millis) {
+        self.round_trip = round_trip;
     }
 
     pub(crate) fn abandon_round(&mut self) {
@@ -105,7 +112,7 @@ impl Pacemaker {
         let leader_is_absent = self.round > 0 && !self.has_reached(self.leader, self.round - 1);
         match timeout {
             Timeout::Propose if leader_is_absent => timeouts::propose_by_absent_leader(self.round),
-            Timeout::Propose => timeouts::propose(self.round),
+            Timeout::Propose => timeouts::propose(self.round) + timeouts::for_distance(self.round_trip),
             Timeout::Prevote | Timeout::Precommit => timeouts::vote(self.round),
         }
     }

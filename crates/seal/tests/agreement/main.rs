@@ -4,6 +4,7 @@
 
 mod checker;
 mod delays;
+mod far_apart;
 mod faults;
 mod fixture;
 mod healthy;

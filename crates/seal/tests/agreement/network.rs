@@ -66,6 +66,10 @@ pub(crate) struct Network {
     pub(crate) now: u64,
     pub(crate) delay: RangeInclusive<u64>,
     pub(crate) loss: f64,
+    /// If the links are TCP, the share of packets that it must send again.
+    pub(crate) tcp_loss: Option<f64>,
+    /// When the last message on each such link arrives.
+    last_arrival: BTreeMap<(usize, usize), u64>,
     /// Every message sent, once for all of its recipients.
     pub(crate) sent: Vec<Message>,
     rule: Rule,
@@ -84,6 +88,8 @@ impl Network {
             now: 0,
             delay: DELAY..=DELAY,
             loss: 0.0,
+            tcp_loss: None,
+            last_arrival: BTreeMap::new(),
             sent: Vec::new(),
             rule: Box::new(|_, _, _| Some(0)),
             blocks: Vec::new(),
@@ -390,10 +396,20 @@ impl Network {
                 (&self.nodes[to].role, (self.rule)(from, to, &message))
                 && let Some(delay) = self.link(from, to)
             {
+                let delay = self.over_tcp((from, to), bytes.len(), delay);
                 self.schedule(delay + extra, to, Event::Message(message.clone()));
             }
         }
         self.sent.push(message);
+    }
+
+    /// A lost packet comes again after a round trip and 200 ms, and later messages wait behind it.
+    fn over_tcp(&mut self, link: (usize, usize), bytes: usize, delay: u64) -> u64 {
+        let Some(loss) = self.tcp_loss else { return delay };
+        let is_lost = (0..bytes.div_ceil(1_400)).any(|_| self.rng.random_bool(loss));
+        let arrival = self.last_arrival.entry(link).or_default();
+        *arrival = (*arrival).max(self.now + if is_lost { 3 * delay + 200 } else { delay });
+        *arrival - self.now
     }
 
     fn link(&mut self, from: usize, to: usize) -> Option<u64> {
