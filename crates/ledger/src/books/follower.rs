@@ -2,6 +2,8 @@
 //!
 //! It never asks for a sync. All that it stores can be read from a sound Basalt server again, but for a [`Settlement`], which is written before its block is settled.
 
+mod old_payouts;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +14,7 @@ use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Millis, Sats, Seq, codec
 use store::{SharedStore, Table};
 use vault::Vault;
 
+pub use self::old_payouts::OLD_DEPTH;
 use super::ahead::Ahead;
 use super::alarm::Alarm;
 use super::baton::Baton;
@@ -77,6 +80,7 @@ pub struct Follower {
     fresh: Timer,
     /// The last request failed.
     pub is_unreachable: bool,
+    is_reading_old_blocks: bool,
     /// A height that Basalt is known to have reached. A server that has not is itself behind, whatever it says.
     reached: BasaltHeight,
     /// See [`WINNER`]. A server that ends below it, or beside it, may be on the losing branch, however little of the winning one the books have read.
@@ -115,6 +119,7 @@ impl Follower {
             retry,
             fresh,
             is_unreachable,
+            is_reading_old_blocks: false,
             reached,
             winner,
             loss,
@@ -280,7 +285,7 @@ impl Follower {
             self.waiting = Some((next, rescan));
             return Ok(());
         }
-        self.connect(&next, &rescan)
+        self.connect(&next, &rescan).map(|()| self.note_old_payout(tip.height))
     }
 
     fn connect(&mut self, block: &Arc<BasaltBlock>, rescan: &Rescan) -> Result<(), Alarm> {
