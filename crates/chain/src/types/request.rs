@@ -279,7 +279,10 @@ impl Request {
     }
 
     /// **Anyone could spend any account** if this were used for a request that both layers have not signed for.
-    pub(crate) fn check_all_but_signature(self, network: GenesisHash) -> Result<CheckedRequest, RequestError> {
+    pub(crate) fn check_all_but_signature(
+        self,
+        network: GenesisHash,
+    ) -> Result<CheckedRequest, RequestError> {
         let can_be_named = !self.reference.is_empty()
             && matches!(self.action, Action::Withdraw { .. } | Action::Transfer { .. } | Action::Cancel);
         // With neither a nonce nor a reference, it could be recorded any number of times.

@@ -8,21 +8,28 @@ use std::io::{self, Read};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use store::StoreError;
 
+use super::file::EXTENSION;
 use super::folder::{Failure, Folder, checked, disk, with_checksum};
 use super::layers::{Frozen, Layers, due_for_merge};
 use super::log::Place;
 use super::page::Cache;
-use super::segment::{self, Listing, Segment};
-use super::walk::Walk;
+use super::segment::{self, Listing, Segment, Tables};
 
 pub(super) const MANIFEST: &str = "manifest";
 
+/// A node that is catching up writes this much several times in a second, and a node that is in sync hardly ever.
+pub(super) const BACKLOG_BYTES: usize = 2 << 20;
+
 /// With more than this in memory for a checkpoint, the disk is not keeping up, and the writer waits.
 const FROZEN_BYTES: u64 = 3 << 20;
+
+/// A node counts as catching up for this long after a backlog.
+const AFTER_A_BACKLOG: Duration = Duration::from_secs(10);
 
 type Manifest = (Place, Vec<Listing>);
 
@@ -44,6 +51,7 @@ struct State {
     saved: Place,
     frozen: Place,
     has_checkpoint: bool,
+    last_backlog: Option<Instant>,
     /// The newest segment of each merge that is under way.
     merging: BTreeSet<u64>,
     threads: usize,
@@ -69,7 +77,8 @@ impl Archive {
         };
         let segments: Result<Vec<_>, _> =
             listings.into_iter().map(|it| Segment::open(&folder, it, &cache)).collect();
-        let state = Mutex::new(State { layers: Layers::of(&segments?).into(), saved, ..State::default() });
+        let state =
+            Mutex::new(State { layers: Layers::of(&segments?, &[]).into(), saved, ..State::default() });
         let (failure, changed, manifest_turn) = Default::default();
         Ok(Arc::new(Self { folder, failure, cache, state, changed, manifest_turn }))
     }
@@ -79,9 +88,7 @@ impl Archive {
         let listed = BTreeSet::from_iter(self.layers().segments.iter().map(|it| it.listing.file_name()));
         for file in fs::read_dir(directory)? {
             let name = file?.file_name();
-            if let Some(name) =
-                name.to_str().filter(|it| it.ends_with(segment::EXTENSION) && !listed.contains(*it))
-            {
+            if let Some(name) = name.to_str().filter(|it| it.ends_with(EXTENSION) && !listed.contains(*it)) {
                 // A power cut could otherwise bring back an older manifest that lists it.
                 self.folder.sync()?;
                 self.folder.remove(name)?;
@@ -102,6 +109,9 @@ impl Archive {
     pub(super) fn freeze(self: &Arc<Self>, writes: Frozen, place: Place) -> Result<(), StoreError> {
         let mut state = self
             .wait_until(|state| state.layers.frozen.iter().map(|it| it.bytes).sum::<u64>() <= FROZEN_BYTES)?;
+        if writes.bytes > BACKLOG_BYTES as u64 {
+            state.last_backlog = Some(Instant::now());
+        }
         Arc::make_mut(&mut state.layers).frozen.push(writes);
         state.frozen = place;
         self.start_work(&mut state)
@@ -121,7 +131,7 @@ impl Archive {
     }
 
     /// Fills an empty store with `rows`, durably.
-    pub(super) fn import(&self, rows: Walk<'_>) -> Result<(), StoreError> {
+    pub(super) fn import(&self, rows: Tables<'_>) -> Result<(), StoreError> {
         self.replace(&Layers::default(), rows, None)
     }
 
@@ -137,20 +147,20 @@ impl Archive {
 
     /// Each merge has a thread of its own, so that the small ones go on during one that takes minutes.
     fn start_work(self: &Arc<Self>, state: &mut State) -> Result<(), StoreError> {
-        let Layers { segments, frozen } = &*state.layers.clone();
+        let Layers { segments, frozen, .. } = &*state.layers.clone();
         if !state.has_checkpoint && !frozen.is_empty() {
             state.has_checkpoint = true;
-            let inputs = Layers { segments: Vec::new(), frozen: frozen.clone() };
-            self.spawn(inputs, Layers::of(segments), Some(state.frozen), state)?;
+            self.spawn(Layers::of(&[], frozen), Layers::of(segments, &[]), Some(state.frozen), state)?;
         }
         let free = segments.rsplit(|it| state.merging.contains(&it.listing.id)).next().unwrap_or_default();
+        let had_backlog = state.last_backlog.is_some_and(|at| at.elapsed() < AFTER_A_BACKLOG);
         // A merge needs room for a second copy, and must not take the last of it.
         if let Some(count) =
-            due_for_merge(free, |bytes| self.folder.room().is_none_or(|room| bytes < room / 2))
+            due_for_merge(free, had_backlog, |bytes| self.folder.room().is_none_or(|room| bytes < room / 2))
         {
             let (older, inputs) = segments.split_at(segments.len() - count);
             state.merging.extend(inputs.last().map(|it| it.listing.id));
-            self.spawn(Layers::of(inputs), Layers::of(older), None, state)?;
+            self.spawn(Layers::of(inputs, &[]), Layers::of(older, &[]), None, state)?;
         }
         Ok(())
     }
@@ -180,9 +190,8 @@ impl Archive {
     }
 
     /// Puts one segment of `rows` in the place of `inputs`. For a checkpoint, `reach` is how far those go in the log.
-    fn replace(&self, inputs: &Layers, rows: Walk<'_>, reach: Option<Place>) -> Result<(), StoreError> {
-        let rows = Box::new(rows.map(|row| self.failure.check().and(row)));
-        let output = segment::write(&self.folder, rows)?;
+    fn replace(&self, inputs: &Layers, rows: Tables<'_>, reach: Option<Place>) -> Result<(), StoreError> {
+        let output = segment::write(&self.folder, rows, &self.failure)?;
         let output = output.map(|listing| Segment::open(&self.folder, listing, &self.cache)).transpose()?;
 
         let turn = self.manifest_turn.lock();
@@ -195,8 +204,7 @@ impl Archive {
         self.failure.attempt(|| self.folder.replace(MANIFEST, &with_checksum(&manifest)?).map_err(disk))?;
 
         let mut state = self.state();
-        state.layers =
-            Arc::new(Layers { segments, frozen: state.layers.frozen[inputs.frozen.len()..].into() });
+        state.layers = Arc::new(Layers::of(&segments, &state.layers.frozen[inputs.frozen.len()..]));
         state.saved = saved;
         match inputs.segments.last() {
             Some(newest) => _ = state.merging.remove(&newest.listing.id),
@@ -212,8 +220,6 @@ impl Archive {
 fn holds_rows(directory: &Path) -> io::Result<bool> {
     fs::read_dir(directory)?.try_fold(false, |found, file| {
         let file = file?;
-        Ok(found
-            || (file.file_name().to_string_lossy().ends_with(segment::EXTENSION)
-                && file.metadata()?.len() > 0))
+        Ok(found || (file.file_name().to_string_lossy().ends_with(EXTENSION) && file.metadata()?.len() > 0))
     })
 }

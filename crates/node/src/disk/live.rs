@@ -1,6 +1,5 @@
 //! The store that a node writes to. Its caller waits for the disk only in a sync, and then once.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::mem::take;
 use std::path::Path;
@@ -8,17 +7,17 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use store::{PendingSync, SharedStore, Store, StoreError};
 
-use super::archive::Archive;
+use super::archive::{Archive, BACKLOG_BYTES};
 use super::folder::disk;
 use super::layers::Frozen;
 use super::log::{self, LOG, Log, Place};
 use super::rows::{Entry, Rows};
 use super::scrub::Scrubber;
-use super::walk::{Shared, Writes, full_key};
+use super::writes::Overlay;
 use crate::timeouts;
 
-/// A node that is catching up writes this much several times in a second, and a node that is in sync hardly ever.
-pub(super) const BACKLOG_BYTES: usize = 2 << 20;
+/// The memory that a write takes besides its key and its value.
+const ROW_OVERHEAD_BYTES: usize = 16;
 
 /// A checkpoint begins when the log holds this much. The rest of the log takes the writes that come meanwhile.
 const CHECKPOINT_BYTES: u64 = log::CAPACITY / 4;
@@ -34,10 +33,8 @@ pub struct DiskStore {
 
 /// What has been written since the last checkpoint began.
 struct Newest {
-    overlay: Writes,
-    /// The keys in the overlay whose newest value is not in the log yet, once for each write.
-    unlogged: Vec<Shared>,
-    /// How much was written under those keys.
+    overlay: Overlay,
+    /// How much of it is not in the log yet.
     unlogged_bytes: usize,
     log: Log,
     /// Where the overlay begins in the log.
@@ -65,9 +62,8 @@ impl DiskStore {
             let log = archive.folder.writable(LOG).map_err(disk)?.into();
             Ok(Syncer { archive: archive.clone(), newest: Arc::clone(newest), log })
         };
-        let (overlay, unlogged, unlogged_bytes) = Default::default();
-        let newest =
-            Arc::new(Mutex::new(Newest { overlay, unlogged, unlogged_bytes, log, start, gap: start }));
+        let (overlay, unlogged_bytes) = Default::default();
+        let newest = Arc::new(Mutex::new(Newest { overlay, unlogged_bytes, log, start, gap: start }));
         let (own_syncs, pending_syncs) = (syncer(&newest)?, syncer(&newest)?.into());
         let _scrubber = Scrubber::start(&archive, timeouts::SCRUB).map_err(disk)?;
         let store = Self { own_syncs, pending_syncs, newest, archive, _scrubber };
@@ -84,29 +80,29 @@ impl DiskStore {
 
     pub(super) fn append_and_freeze_from(&self, least_bytes: u64) -> Result<Place, StoreError> {
         self.archive.failure.attempt(|| {
-            let Newest { overlay, unlogged, unlogged_bytes, log, start, gap } = &mut *lock(&self.newest);
-            let (unlogged, unlogged_bytes) = (take(unlogged), take(unlogged_bytes));
-            let keys = || BTreeSet::from_iter(&unlogged).into_iter();
-            let writes = || Vec::from_iter(keys().filter_map(|key| overlay.get_key_value(key)));
-            let is_logged = unlogged.is_empty()
-                || (unlogged_bytes <= BACKLOG_BYTES && log.append(&writes(), self.archive.saved())?);
+            let Newest { overlay, unlogged_bytes, log, start, gap } = &mut *lock(&self.newest);
+            let unlogged_bytes = take(unlogged_bytes);
+            let is_logged = unlogged_bytes == 0
+                || (unlogged_bytes <= BACKLOG_BYTES
+                    && log.append(&overlay.take_unlogged(), self.archive.saved())?);
             let mut bytes = log.end.position - start.position;
             if !is_logged {
                 (*gap, bytes) = (log.leave_gap(), bytes + unlogged_bytes as u64);
             }
             if !is_logged || bytes >= least_bytes {
-                self.archive.freeze(Frozen { writes: overlay.clone(), bytes }, log.end)?;
-                (*overlay, *start) = (Writes::new(), log.end);
+                self.archive.freeze(Frozen { writes: overlay.writes(None).clone(), bytes }, log.end)?;
+                (*overlay, *start) = (Overlay::default(), log.end);
             }
             Ok(log.end)
         })
     }
 
-    fn rows(&self) -> Rows {
-        let newest = lock(&self.newest);
+    /// They are current for the `only` table that will be read, or else for all.
+    fn rows(&self, only: Option<&str>) -> Rows {
+        let mut newest = lock(&self.newest);
         Rows {
             layers: self.archive.layers(),
-            overlay: newest.overlay.clone(),
+            overlay: newest.overlay.writes(only).clone(),
             failure: self.archive.failure.clone(),
         }
     }
@@ -134,30 +130,29 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Store for DiskStore {
     fn get(&self, table: &'static str, key: &[u8]) -> Option<Vec<u8>> {
-        self.rows().get(table, key)
+        self.rows(Some(table)).get(table, key)
     }
 
     fn scan(&self, table: &'static str, from: &[u8], limit: usize) -> Vec<Entry> {
-        self.rows().scan(table, from, limit)
+        self.rows(Some(table)).scan(table, from, limit)
     }
 
     fn scan_group(&self, table: &'static str, from: &[u8], shared: usize, limit: usize) -> Vec<Entry> {
-        self.rows().scan_group(table, from, shared, limit)
+        self.rows(Some(table)).scan_group(table, from, shared, limit)
     }
 
     fn floor(&self, table: &'static str, key: &[u8]) -> Option<Entry> {
-        self.rows().floor(table, key)
+        self.rows(Some(table)).floor(table, key)
     }
 
     fn snapshot(&self) -> SharedStore {
-        Arc::new(self.rows())
+        Arc::new(self.rows(None))
     }
 
     fn put(&self, table: &'static str, key: Vec<u8>, value: Option<Vec<u8>>) {
-        let (mut newest, full_key) = (lock(&self.newest), Shared::from(full_key(table, &key)));
-        newest.unlogged_bytes += full_key.len() + value.as_ref().map_or(0, Vec::len);
-        newest.unlogged.push(full_key.clone());
-        newest.overlay.insert(full_key, value.map(Shared::from));
+        let mut newest = lock(&self.newest);
+        newest.unlogged_bytes += ROW_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Vec::len);
+        newest.overlay.put(table, (&key, value.as_deref()));
     }
 
     fn sync(&self) -> Result<(), StoreError> {

@@ -6,7 +6,8 @@ use store::{SharedStore, Store, StoreError};
 
 use super::folder::Failure;
 use super::layers::Layers;
-use super::walk::{Span, Writes, full_key};
+use super::walk::Span;
+use super::writes::Writes;
 
 /// A scan reports one in so many of the removed rows that it passes over.
 const WASTE_SAMPLE: u64 = 256;
@@ -23,19 +24,19 @@ pub(super) struct Rows {
 
 impl Rows {
     fn entries(&self, table: &str, from: &[u8], shared: usize, is_upward: bool, limit: usize) -> Vec<Entry> {
-        let from = &full_key(table, from);
-        let span = Span { from, within: from.get(..table.len() + 1 + shared).unwrap_or(from), is_upward };
+        let span = Span { from, within: from.get(..shared).unwrap_or(from), is_upward, is_cached: true };
         let read = || {
-            let mut rows = span.newest(self.layers.walks(span).chain([span.of(&self.overlay)]));
+            let mut rows = span.newest(self.layers.walks(table, span).chain(self.overlay.walks(table, span)));
             let (mut entries, mut removals) = (Vec::new(), 0_u64);
             while entries.len() < limit
-                && let Some((key, value)) = rows.next().transpose()?
+                && let Some(row) = rows.next().transpose()?
             {
+                let (key, value) = row.entry();
                 removals += u64::from(value.is_none());
                 match value {
-                    Some(value) => entries.push((key[table.len() + 1..].to_vec(), value.to_vec())),
+                    Some(value) => entries.push((key.to_vec(), value.to_vec())),
                     None if removals.is_multiple_of(WASTE_SAMPLE) => {
-                        self.layers.note_waste(&key, WASTE_SAMPLE)?
+                        self.layers.note_waste(table, key, WASTE_SAMPLE)?
                     }
                     None => {}
                 }
@@ -48,11 +49,7 @@ impl Rows {
 
 impl Store for Rows {
     fn get(&self, table: &'static str, key: &[u8]) -> Option<Vec<u8>> {
-        let full_key = full_key(table, key);
-        let read = || match self.overlay.get(&*full_key) {
-            Some(value) => Ok(value.as_deref().map(Vec::from)),
-            None => self.layers.get(&full_key).map(Option::flatten),
-        };
+        let read = || self.overlay.get(table, key).map_or_else(|| self.layers.get(table, key), Ok);
         self.failure.attempt(read).ok()?
     }
 

@@ -10,7 +10,6 @@ use store::StoreError;
 
 use super::archive::Archive;
 use super::segment::Segment;
-use super::walk::Span;
 
 /// How much it reads between two rests.
 const STRETCH_BYTES: usize = 1 << 20;
@@ -56,8 +55,9 @@ fn round(archive: &Archive, rest: impl Fn() -> bool) -> Option<()> {
 
 fn read(segment: &Segment, goes_on: impl Fn() -> bool) -> Result<(), StoreError> {
     let mut bytes = 0;
-    for row in segment.walk(Span::ALL) {
-        let (key, value) = row?;
+    for row in segment.rows() {
+        let row = row?;
+        let (key, value) = row.entry();
         bytes += key.len() + value.map_or(0, |it| it.len());
         if bytes >= STRETCH_BYTES {
             bytes = 0;

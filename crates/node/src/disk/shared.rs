@@ -4,7 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use super::directory::STORE;
-use super::segment::EXTENSION;
+use super::file::EXTENSION;
 
 /// Gives the data directory `to` a copy of the store in `from` that takes almost no room. Segments never change, so links will do.
 pub fn share(from: &Path, to: &Path) -> io::Result<()> {

@@ -1,51 +1,46 @@
 //! Rows in the order of their keys, and how the rows of several layers become one such walk.
 
 use std::cmp::Ordering::Equal;
-use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 
 use store::StoreError;
 
-pub(super) type Shared = Arc<[u8]>;
-/// A full key and its value, with `None` for a removal, which hides the value of an older layer.
-pub(super) type Row = (Shared, Option<Shared>);
-/// Rows in memory. A clone shares all its memory.
-pub(super) type Writes = imbl::OrdMap<Shared, Option<Shared>>;
+use super::page::{Page, PageEntry, compare};
+
 pub(super) type Walk<'a> = Box<dyn Iterator<Item = Result<Row, StoreError>> + 'a>;
 
-/// All tables share one order, under keys of the form `table, 0, key`. No table's name contains a zero byte, so each
-/// table's keys stay together and in order.
-pub(super) fn full_key(table: &str, key: &[u8]) -> Vec<u8> {
-    [table.as_bytes(), &[0], key].concat()
+/// A key with its value, or with its removal, which hides the value of an older layer.
+pub(super) struct Row {
+    pub(super) page: Arc<Page>,
+    pub(super) index: usize,
 }
 
-/// What all the full keys of that table begin with.
-pub(super) fn table_of(full_key: &[u8]) -> &[u8] {
-    full_key.split_inclusive(|&byte| byte == 0).next().unwrap_or_default()
+impl Row {
+    pub(super) fn key(&self) -> &[u8] {
+        self.page.key(self.index)
+    }
+
+    pub(super) fn entry(&self) -> PageEntry<'_> {
+        self.page.entry(self.index)
+    }
 }
 
-/// The rows from a full key, which is included, for as long as their keys begin with `within`.
+/// The rows of one table from a key, which is included, for as long as their keys begin with `within`.
 #[derive(Clone, Copy)]
 pub(super) struct Span<'a> {
     pub(super) from: &'a [u8],
-    /// The start of `from`: its table, and for an upward span perhaps more.
+    /// The start of `from`. It is empty for a downward span.
     pub(super) within: &'a [u8],
     pub(super) is_upward: bool,
+    /// A merge reads everything once, which would only empty the cache.
+    pub(super) is_cached: bool,
 }
 
 impl<'a> Span<'a> {
-    /// The rows of every table.
-    pub(super) const ALL: Self = Self { from: &[], within: &[], is_upward: true };
+    pub(super) const ALL: Self = Self { from: &[], within: &[], is_upward: true, is_cached: false };
 
-    pub(super) fn of(self, writes: &'a Writes) -> Walk<'a> {
-        let row = move |(key, value): (&Shared, &Option<Shared>)| {
-            key.starts_with(self.within).then(|| Ok((key.clone(), value.clone())))
-        };
-        if self.is_upward {
-            Box::new(writes.range::<_, [u8]>((Included(self.from), Unbounded)).map_while(row))
-        } else {
-            Box::new(writes.range::<_, [u8]>((Unbounded, Included(self.from))).rev().map_while(row))
-        }
+    pub(super) fn covers(self, key: &[u8]) -> bool {
+        self.within.is_empty() || key.starts_with(self.within)
     }
 
     /// Gives each key once, with the row of the newest layer that has it. `layers` are this span's walks, oldest first.
@@ -60,8 +55,13 @@ impl<'a> Span<'a> {
                     Some(error) => return Some(error),
                     None => continue,
                 };
-                let order =
-                    |other: &Row| if self.is_upward { other.0.cmp(&row.0) } else { row.0.cmp(&other.0) };
+                let order = |other: &Row| {
+                    if self.is_upward {
+                        compare(other.key(), row.key())
+                    } else {
+                        compare(row.key(), other.key())
+                    }
+                };
                 // Rows come in runs from one layer, so the first comparison mostly decides.
                 match heads.iter().enumerate().map(|(at, it)| (at, order(&it.0))).rfind(|it| it.1.is_ge()) {
                     Some((at, Equal)) if heads[at].1 > layer => due.push(layer),

@@ -16,15 +16,21 @@ pub type Spawn = Box<dyn Fn(Box<dyn FnOnce() + Send>) + Send>;
 pub(super) type Checks = Box<dyn Iterator<Item = Result<Prechecked, InvalidBlock>> + Send>;
 
 /// Says of each block of **one branch**, oldest first, whether its requests' signatures need a check.
-pub(super) fn mark(blocks: Vec<Block>, has_old_payout: impl Fn(BlockId) -> bool) -> Vec<(Block, RequestSignatures)> {
+pub(super) fn mark(
+    blocks: Vec<Block>,
+    has_old_payout: impl Fn(BlockId) -> bool,
+) -> Vec<(Block, RequestSignatures)> {
     let assumed = blocks.iter().rposition(|block| has_old_payout(block.id())).map_or(0, |last| last + 1);
-    let marks = iter::repeat_n(RequestSignatures::Assume, assumed).chain(iter::repeat(RequestSignatures::Check));
+    let marks =
+        iter::repeat_n(RequestSignatures::Assume, assumed).chain(iter::repeat(RequestSignatures::Check));
     blocks.into_iter().zip(marks).collect()
 }
 
 pub(super) fn precheck(chain: &Chain, blocks: Vec<(Block, RequestSignatures)>, spawn: &Spawn) -> Checks {
     let (checker, preload) = (chain.prechecker(), chain.account_preloader());
-    let check = Arc::new(move |(block, signatures)| checker.check(block, signatures).inspect(|checked| preload(checked.block())));
+    let check = Arc::new(move |(block, signatures)| {
+        checker.check(block, signatures).inspect(|checked| preload(checked.block()))
+    });
     let (mut blocks, mut results) = (blocks.into_iter(), Vec::new());
     while blocks.len() > 0 {
         let (part, wanted) = (Vec::from_iter(blocks.by_ref().take(BLOCKS_PER_TASK)), Arc::downgrade(&check));

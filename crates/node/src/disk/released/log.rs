@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 use store::StoreError;
 
 use crate::disk::folder::{checked, disk};
-use crate::disk::walk::{Row, Writes};
+use crate::disk::page::OwnedEntry;
 
 const HEADER_BYTES: usize = 4096;
 
@@ -22,22 +22,22 @@ pub(super) struct Generation {
 /// Reads records up to the first that is not whole. A power cut can leave a gap, but only in what was not synced.
 ///
 /// The release kept a device's votes here. Funds can be lost if one that was synced is silently forgotten.
-pub(super) fn replay(path: &Path, generation: Generation) -> Result<Writes, StoreError> {
+pub(super) fn replay(path: &Path, generation: Generation) -> Result<Vec<OwnedEntry>, StoreError> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         bytes => bytes.map_err(disk)?,
     };
     let (newest, durable) = match checked::<(Generation, u64)>(&bytes) {
         Some((header, _)) => header,
-        None if generation == Generation::default() => return Ok(Writes::new()),
+        None if generation == Generation::default() => return Ok(Vec::new()),
         None => return Err(StoreError::Corrupt("the log's header is missing or damaged".into())),
     };
     if newest.number >= generation.number && newest != generation {
         return Err(StoreError::Corrupt("the log follows a commit that the tree lacks".into()));
     }
-    let (mut writes, mut end) = (Writes::new(), HEADER_BYTES);
+    let (mut writes, mut end) = (Vec::new(), HEADER_BYTES);
     while let Some(rest) = bytes.get(end..).filter(|rest| rest.starts_with(&generation.salt))
-        && let Some(((_, rows), length)) = checked::<(Generation, Vec<Row>)>(rest)
+        && let Some(((_, rows), length)) = checked::<(Generation, Vec<OwnedEntry>)>(rest)
     {
         writes.extend(rows);
         end += length;

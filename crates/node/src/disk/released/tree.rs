@@ -9,7 +9,8 @@ use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTableMetadata, Tab
 use store::StoreError;
 
 use super::pages::CheckedFile;
-use crate::disk::walk::{Row, Span, Walk};
+use crate::disk::page::Page;
+use crate::disk::walk::{Row, Walk};
 
 const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("entries");
 
@@ -49,17 +50,24 @@ impl Tree {
         self.read(|view| Ok(view.get(key)?.map(|value| value.value().into())))
     }
 
-    pub(super) fn walk_up<'a>(&'a self, span: Span<'a>) -> Walk<'a> {
-        let mut range = match self.read(|view| view.range(span.from..).map(Some)) {
+    /// The least key that is not below `from`.
+    pub(super) fn key_from(&self, from: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.read(|view| Ok(view.range(from..)?.next().transpose()?.map(|(key, _)| key.value().into())))
+    }
+
+    /// The rows whose keys begin with `prefix`, without it.
+    pub(super) fn walk_up(&self, prefix: &[u8]) -> Walk<'_> {
+        let prefix = prefix.to_vec();
+        let mut range = match self.read(|view| view.range(&prefix[..]..).map(Some)) {
             Ok(range) => range.into_iter().flatten(),
             Err(error) => return Box::new(iter::once(Err(error))),
         };
         let mut step = move || {
-            let row: Option<Row> = range
-                .next()
-                .transpose()?
-                .map(|(key, value)| (key.value().into(), Some(value.value().into())));
-            Ok(row.filter(|(key, _)| key.starts_with(span.within)))
+            Ok(range.next().transpose()?.and_then(|(key, value)| {
+                let mut page = Page::default();
+                page.push((key.value().strip_prefix(&prefix[..])?, Some(value.value())));
+                Some(Row { page: page.into(), index: 0 })
+            }))
         };
         Box::new(iter::from_fn(move || guarded(&mut step).transpose()))
     }
@@ -126,7 +134,8 @@ mod tests {
         };
         let read = |bytes: &[u8]| {
             fs::write(&copy, bytes).unwrap();
-            Tree::open(&copy)?.walk_up(Span::ALL).collect::<Result<Vec<Row>, _>>()
+            let owned = |row: Row| (row.key().to_vec(), row.entry().1.map(Vec::from));
+            Tree::open(&copy)?.walk_up(&[]).map(|row| row.map(owned)).collect::<Result<Vec<_>, _>>()
         };
         let [_, earlier, _, _, later] = [1, 130, 150, 170, 190].map(commit);
         let (expected, mut refused) = (read(&earlier).unwrap(), 0);
