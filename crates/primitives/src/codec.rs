@@ -8,9 +8,14 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 use bitcoin::consensus::{self, Decodable, Encodable};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// How much memory is taken before the bytes for it have arrived.
+const BYTES_ON_TRUST: usize = 256;
+
 /// Writes a Bitcoin value as the bytes of its consensus encoding.
 pub fn write<T: Encodable, W: Write>(value: &T, writer: &mut W) -> Result<()> {
-    consensus::serialize(value).serialize(writer)
+    let length = value.consensus_encode(&mut bitcoin::io::sink())?;
+    u32::try_from(length).map_err(Error::other)?.serialize(writer)?;
+    Ok(value.consensus_encode(bitcoin::io::from_std_mut(writer)).map(drop)?)
 }
 
 /// Reads what [`write()`] wrote, up to the size of a Bitcoin block.
@@ -20,16 +25,23 @@ pub fn read<T: Decodable, R: Read>(reader: &mut R) -> Result<T> {
 
 /// Reads what [`write()`] wrote, if it takes no more than `MAX_BYTES`.
 pub fn read_at_most<const MAX_BYTES: usize, T: Decodable, R: Read>(reader: &mut R) -> Result<T> {
-    let bytes = bounded::<MAX_BYTES, u8, R>(reader)?;
+    let (length, mut bytes) = (length_up_to(MAX_BYTES, reader)?, Vec::new());
+    while bytes.len() < length {
+        let start = bytes.len();
+        bytes.resize(length.min(start + BYTES_ON_TRUST), 0);
+        reader.read_exact(&mut bytes[start..])?;
+    }
     consensus::deserialize(&bytes).map_err(|error| Error::new(ErrorKind::InvalidData, error))
 }
 
 /// Reads a `Vec` of no more than `MAX` items. Memory is taken as items arrive, never on the sender's word.
 pub fn bounded<const MAX: usize, T: BorshDeserialize, R: Read>(reader: &mut R) -> Result<Vec<T>> {
+    (0..length_up_to(MAX, reader)?).map(|_| T::deserialize_reader(reader)).collect()
+}
+
+fn length_up_to(most: usize, reader: &mut impl Read) -> Result<usize> {
     let length = u32::deserialize_reader(reader)?;
-    if usize::try_from(length).is_ok_and(|length| length <= MAX) {
-        (0..length).map(|_| T::deserialize_reader(reader)).collect()
-    } else {
-        Err(Error::new(ErrorKind::InvalidData, format!("a list of {length}, where {MAX} is the most")))
-    }
+    let too_long =
+        || Error::new(ErrorKind::InvalidData, format!("a list of {length}, where {most} is the most"));
+    usize::try_from(length).ok().filter(|&length| length <= most).ok_or_else(too_long)
 }

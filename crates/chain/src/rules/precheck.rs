@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::lottery::Lottery;
 use super::validate::WonBlock;
+use crate::state::tables::RequestKeys;
 use crate::types::{Block, CheckedRequest, Genesis, InvalidBlock, Request};
 
 /// Checks the signatures in one network's blocks.
@@ -16,6 +17,7 @@ pub struct Prechecker {
 pub struct Prechecked {
     pub(crate) won: WonBlock,
     pub(crate) requests: Vec<CheckedRequest>,
+    pub(crate) keys: Vec<RequestKeys>,
 }
 
 /// What to do about the accounts' signatures on a block's requests.
@@ -37,7 +39,8 @@ impl Prechecker {
         };
         let requests =
             won.block().body.requests.iter().map_while(|it| check(it.clone(), self.lottery.network()).ok());
-        Ok(Prechecked { requests: requests.collect(), won })
+        let keys = won.block().body.requests.iter().map(RequestKeys::of).collect();
+        Ok(Prechecked { requests: requests.collect(), keys, won })
     }
 }
 

@@ -1,6 +1,6 @@
 //! The accounts at one block. There are too many to hold in memory, so the sealed ones stay on disk.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,8 +14,10 @@ use crate::types::Genesis;
 /// Each account that a sealed block has changed.
 const ACCOUNTS: Table<[u8; 32], (Key, Account)> = Table::new("chain/accounts");
 
-/// The mempool looks at the senders and payees of its requests at every block. This many cover a full one, in about 3 MiB.
-const CACHED_ACCOUNTS: usize = 32_768;
+/// The mempool looks at the senders and payees of its requests at every block. This many cover a full one, in 3.6 MiB.
+const CACHED_ACCOUNTS: usize = 57_000;
+/// They are spread over this many caches, so that threads seldom wait for each other and few accounts are forgotten at once.
+const CACHES: usize = 32;
 
 /// A key's money on Larkspur. A key that was never used has the default.
 #[derive(
@@ -35,47 +37,69 @@ pub struct Account {
 pub(crate) struct Accounts {
     sealed: Arc<Sealed>,
     /// With `None` for an account that does not exist here.
-    different: OrdMap<Key, Option<Account>>,
+    different: OrdMap<Words, Option<Account>>,
+}
+
+/// A key in a form that compares without a call into the C library.
+type Words = [u64; 4];
+
+fn words(key: &Key) -> Words {
+    std::array::from_fn(|word| u64::from_le_bytes(key.0.as_chunks().0[word]))
+}
+
+fn cache_of(key: &Key) -> usize {
+    usize::from(key.0[0]) % CACHES
 }
 
 struct Sealed {
     store: SharedStore,
-    /// The balances at genesis, in the order of their keys.
-    opening: Arc<[(Key, Sats)]>,
+    genesis: Arc<Genesis>,
+    /// The places of its accounts, in the order of their keys.
+    opening: Arc<[usize]>,
     /// A snapshot has none, since many threads read it.
-    cache: Option<Mutex<Cache>>,
+    caches: Option<Box<[Mutex<Cache>; CACHES]>>,
 }
 
-/// It has every account that was sealed since it was last emptied.
+/// It has each of its accounts that was sealed since it was last emptied.
 #[derive(Default)]
 struct Cache {
-    accounts: BTreeMap<Key, Option<Account>>,
+    accounts: HashMap<Key, Option<Account>>,
     times_emptied: u64,
 }
 
 impl Accounts {
     /// Those at the sealed block.
-    pub(crate) fn sealed_in(store: SharedStore, genesis: &Genesis) -> Self {
-        let mut opening = genesis.accounts.clone();
-        opening.sort_unstable();
-        let sealed = Sealed { store, opening: opening.into(), cache: Some(Mutex::default()) };
+    pub(crate) fn sealed_in(store: SharedStore, genesis: &Arc<Genesis>) -> Self {
+        let mut opening = Vec::from_iter(0..genesis.accounts.len());
+        opening.sort_unstable_by_key(|&place| words(&genesis.accounts[place].0));
+        let sealed =
+            Sealed { store, genesis: genesis.clone(), opening: opening.into(), caches: Some(Box::default()) };
         Self { sealed: sealed.into(), different: OrdMap::new() }
     }
 
     /// The same accounts on a snapshot of the store as it is now, which no later seal changes.
     pub(crate) fn frozen_in(&self, store: SharedStore) -> Self {
-        let sealed = Sealed { store, opening: self.sealed.opening.clone(), cache: None };
+        let sealed = Sealed {
+            store,
+            genesis: self.sealed.genesis.clone(),
+            opening: self.sealed.opening.clone(),
+            caches: None,
+        };
         Self { sealed: sealed.into(), different: self.different.clone() }
     }
 
     /// A function with which other threads bring an account into the cache, before a block needs it.
     pub(crate) fn preloader(&self) -> impl Fn(Key) + Send + Sync + use<> {
         let sealed = self.sealed.clone();
-        let began = sealed.cache().map(|cache| cache.times_emptied);
+        let began: [_; CACHES] = std::array::from_fn(|it| sealed.cache(it).map(|cache| cache.times_emptied));
         let snapshot = self.frozen_in(sealed.store.snapshot()).sealed;
         move |key| {
             // An account that was sealed after the snapshot is in the cache, and stays as it is there.
-            let cache = || sealed.cache().filter(|cache| Some(cache.times_emptied) == began);
+            let cache = || {
+                sealed
+                    .cache(cache_of(&key))
+                    .filter(|cache| Some(cache.times_emptied) == began[cache_of(&key)])
+            };
             if cache().is_some_and(|cache| !cache.accounts.contains_key(&key)) {
                 let account = snapshot.read(&key);
                 cache().into_iter().for_each(|mut cache| _ = cache.accounts.entry(key).or_insert(account));
@@ -84,11 +108,11 @@ impl Accounts {
     }
 
     pub(crate) fn get(&self, key: &Key) -> Option<Account> {
-        self.different.get(key).copied().unwrap_or_else(|| self.sealed.get(key))
+        self.different.get(&words(key)).copied().unwrap_or_else(|| self.sealed.get(key))
     }
 
     pub(crate) fn set(&mut self, key: Key, account: Option<Account>) {
-        self.different.insert(key, account);
+        self.different.insert(words(&key), account);
     }
 
     /// Like [`set`](Self::set), for a block that is undone. No seal will come to free the memory of its changes.
@@ -99,7 +123,7 @@ impl Accounts {
     /// Changes a sealed account on disk. `all` are all the values that read it, and each goes on saying what it said.
     pub(crate) fn seal(all: &mut [&mut Self], key: Key, before: Option<Account>, after: Option<Account>) {
         for accounts in &mut *all {
-            accounts.set_over(after, key, accounts.different.get(&key).copied().unwrap_or(before));
+            accounts.set_over(after, key, accounts.different.get(&words(&key)).copied().unwrap_or(before));
         }
         if let Some(any) = all.first() {
             any.sealed.put(key, after);
@@ -107,28 +131,31 @@ impl Accounts {
     }
 
     fn set_over(&mut self, sealed: Option<Account>, key: Key, account: Option<Account>) {
-        if account == sealed { _ = self.different.remove(&key) } else { self.set(key, account) }
+        if account == sealed { _ = self.different.remove(&words(&key)) } else { self.set(key, account) }
     }
 }
 
 impl Sealed {
-    fn cache(&self) -> Option<MutexGuard<'_, Cache>> {
-        let mut cache = self.cache.as_ref()?.lock().unwrap_or_else(PoisonError::into_inner);
-        if cache.accounts.len() > CACHED_ACCOUNTS {
-            *cache = Cache { accounts: BTreeMap::new(), times_emptied: cache.times_emptied + 1 };
+    fn cache(&self, number: usize) -> Option<MutexGuard<'_, Cache>> {
+        let mut cache = self.caches.as_ref()?[number].lock().unwrap_or_else(PoisonError::into_inner);
+        if cache.accounts.len() > CACHED_ACCOUNTS / CACHES {
+            cache.accounts.clear();
+            cache.times_emptied += 1;
         }
         Some(cache)
     }
 
     fn get(&self, key: &Key) -> Option<Account> {
-        let Some(mut cache) = self.cache() else { return self.read(key) };
+        let Some(mut cache) = self.cache(cache_of(key)) else { return self.read(key) };
         *cache.accounts.entry(*key).or_insert_with(|| self.read(key))
     }
 
     fn read(&self, key: &Key) -> Option<Account> {
         ACCOUNTS.get(&*self.store, &key.0).map(|(_, account)| account).or_else(|| {
-            let place = self.opening.binary_search_by_key(key, |&(key, _)| key).ok()?;
-            Some(Account { balance: self.opening[place].1, nonce: 0 })
+            let opening = &self.genesis.accounts;
+            let rank =
+                self.opening.binary_search_by_key(&words(key), |&place| words(&opening[place].0)).ok()?;
+            Some(Account { balance: opening[self.opening[rank]].1, nonce: 0 })
         })
     }
 
@@ -137,7 +164,7 @@ impl Sealed {
             Some(account) => ACCOUNTS.put(&*self.store, &key.0, &(key, account)),
             None => ACCOUNTS.remove(&*self.store, &key.0),
         }
-        if let Some(mut cache) = self.cache() {
+        if let Some(mut cache) = self.cache(cache_of(&key)) {
             cache.accounts.insert(key, account);
         }
     }
@@ -153,7 +180,7 @@ mod tests {
     /// The sealed value passes through each other one and away again, as a balance does when a credit is undone.
     #[test]
     fn no_seal_changes_what_another_block_or_a_snapshot_says_and_only_differences_take_memory() {
-        let genesis = Setup::default().genesis();
+        let genesis = Arc::new(Setup::default().genesis());
         let with = |sats| Some(Account { balance: Sats(sats), nonce: 0 });
         let (founder, opening) = genesis.accounts[0];
         for (key, first) in [(founder, with(opening.0)), (Key([7; 32]), None)] {
@@ -179,8 +206,8 @@ mod tests {
     #[test]
     fn a_preload_spares_the_read_and_never_brings_back_an_account_that_was_sealed_since() {
         let with = |sats| Some(Account { balance: Sats(sats), nonce: 0 });
-        let (genesis, key, other) = (Setup::default().genesis(), Key([7; 32]), Key([8; 32]));
-        for others_read in [0, CACHED_ACCOUNTS + 1] {
+        let (genesis, key, other) = (Arc::new(Setup::default().genesis()), Key([7; 32]), Key([8; 32]));
+        for others_read in [0, 2 * CACHED_ACCOUNTS] {
             let store = MemoryStore::shared();
             for key in [key, other] {
                 Accounts::seal(&mut [&mut Accounts::sealed_in(store.clone(), &genesis)], key, None, with(1));

@@ -96,7 +96,7 @@ impl Feed {
                     false
                 }
                 Kind::Credit => {
-                    records.shares().credit(account, output, height);
+                    records.credit(account, output, height);
                     true
                 }
                 Kind::Sighting => {

@@ -3,6 +3,7 @@
 //! Nothing here is ever undone. Each row names the Basalt block that it was read from, and counts only while that block is on the
 //! best chain, or if Larkspur has sealed its credit. Reading a block twice, as happens after a restart, writes the same rows.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use bitcoin::hashes::Hash;
@@ -17,7 +18,7 @@ use primitives::{BasaltHeight, Height, Key, Sats, codec};
 use store::{SharedStore, Store, Table};
 
 use super::announcement::Announcement;
-use super::shares::Shares;
+use super::shares::{Recent, Shares};
 
 /// The hash of each block. It is read for every payment, so it is kept apart from the list below, which grows with the block's payments.
 const HASHES: Table<u64, [u8; 32]> = Table::new("deposits/hashes");
@@ -121,6 +122,10 @@ pub(crate) struct Arrival {
 }
 
 impl Arrival {
+    fn credited_account(&self) -> Option<Key> {
+        self.account.filter(|_| self.credited.is_ok())
+    }
+
     fn key(&self) -> ArrivalKey {
         let account = self.account.map_or([0; 32], |it| it.0);
         (output_key(self.deposit), (account, self.output.txid.to_byte_array()))
@@ -140,11 +145,12 @@ pub enum Uncredited {
 
 pub(crate) struct Records {
     store: SharedStore,
+    recent: RefCell<Recent>,
 }
 
 impl Records {
     pub(crate) fn new(store: SharedStore) -> Self {
-        Self { store }
+        Self { store, recent: RefCell::default() }
     }
 
     /// The block at `height` on the best chain.
@@ -192,6 +198,10 @@ impl Records {
                 }
                 None => paid_directly(coins, tx, mined),
             };
+            for of_output in arrivals.chunk_by(|a, b| a.output == b.output) {
+                let shares = of_output.iter().filter_map(|it| Some((it.credited_account()?, it.deposit)));
+                self.recent.borrow_mut().add(of_output[0].output, shares.collect());
+            }
             for arrival in arrivals {
                 self.add_arrival(&arrival, is_read_again);
                 txids.push(arrival.deposit.txid);
@@ -253,6 +263,11 @@ impl Records {
 
     pub(crate) fn shares(&self) -> Shares<'_> {
         Shares(&*self.store)
+    }
+
+    /// Notes the first sealed credit for an output.
+    pub(super) fn credit(&self, account: Key, output: OutPoint, height: Height) {
+        self.shares().credit(account, output, height, &mut self.recent.borrow_mut());
     }
 
     /// The first sealed block that credited `account` for a deposit, as far as the feed has read.
@@ -339,7 +354,7 @@ fn note_if_uncredited(store: &dyn Store, account: Key, deposit: OutPoint) {
 
 /// Looking for an earlier credit is most of what an arrival costs, and a block at a new height all but never has one.
 fn note_share(store: &dyn Store, arrival: &Arrival, may_be_credited: bool) {
-    if let Some(account) = arrival.account.filter(|_| arrival.credited.is_ok()) {
+    if let Some(account) = arrival.credited_account() {
         Shares(store).add(account, arrival.deposit, arrival.output, arrival.ahead);
         if may_be_credited {
             note_if_uncredited(store, account, arrival.deposit);

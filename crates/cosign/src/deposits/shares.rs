@@ -1,5 +1,7 @@
 //! Which of an account's deposits share each credit, and which have no sealed credit yet.
 
+use std::collections::BTreeMap;
+
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use primitives::{Height, Key, Sats};
@@ -25,6 +27,42 @@ fn output_at_end((key, _): (Vec<u8>, Vec<u8>)) -> Option<OutPoint> {
     Some(OutPoint::new(Txid::from_byte_array(*rest.last_chunk()?), u32::from_be_bytes(*vout)))
 }
 
+/// A node that catches up reads this many deposits in far more blocks than lie between each and its credit.
+const MOST_RECENT: usize = 32_768;
+
+/// A copy of the shares of the outputs that were read last. On disk, each credit would have to search every segment for them.
+#[derive(Default)]
+pub(super) struct Recent {
+    /// An output has all of an account's deposits here or none, in the order of the accounts.
+    outputs: BTreeMap<OutPoint, Vec<(Key, OutPoint)>>,
+    deposits: usize,
+}
+
+impl Recent {
+    /// `shares` must be all that `output` has.
+    pub(super) fn add(&mut self, output: OutPoint, mut shares: Vec<(Key, OutPoint)>) {
+        if self.deposits > MOST_RECENT {
+            *self = Self::default();
+        }
+        if !shares.is_empty() {
+            shares.sort_unstable();
+            self.deposits += shares.len();
+            self.outputs.insert(output, shares);
+        }
+    }
+
+    fn take(&mut self, account: Key, output: OutPoint) -> Option<Vec<OutPoint>> {
+        let shares = self.outputs.get_mut(&output)?;
+        let own = shares.partition_point(|it| it.0 < account)..shares.partition_point(|it| it.0 <= account);
+        let deposits = Vec::from_iter(shares.drain(own).map(|(_, deposit)| deposit));
+        if shares.is_empty() {
+            self.outputs.remove(&output);
+        }
+        self.deposits -= deposits.len();
+        Some(deposits).filter(|deposits| !deposits.is_empty())
+    }
+}
+
 pub(crate) struct Shares<'a>(pub(super) &'a dyn Store);
 
 impl<'a> Shares<'a> {
@@ -39,9 +77,11 @@ impl<'a> Shares<'a> {
     }
 
     /// Notes the first sealed credit for an output.
-    pub(super) fn credit(&self, account: Key, output: OutPoint, height: Height) {
+    pub(super) fn credit(&self, account: Key, output: OutPoint, height: Height, recent: &mut Recent) {
         CREDITED_IN.put(self.0, &(account.0, key_of(output)), &height);
-        self.of(account, output).for_each(|deposit| UNCREDITED.remove(self.0, &(account.0, key_of(deposit))));
+        for deposit in recent.take(account, output).unwrap_or_else(|| self.of(account, output).collect()) {
+            UNCREDITED.remove(self.0, &(account.0, key_of(deposit)));
+        }
     }
 
     pub(crate) fn credited_in(&self, account: Key, output: OutPoint) -> Option<Height> {
