@@ -9,3 +9,5 @@ pub const BLOCK_RETRY_AFTER: Millis = Millis(200);
 pub(crate) const NEXT_BURIAL_AFTER: Millis = Millis(500);
 /// How long to wait after a poll that failed.
 pub(crate) const POLL_RETRY_AFTER: Millis = Millis(50);
+/// While both chains catch up, books that are far ahead wait this long for the next seal.
+pub(crate) const BOOKS_WAIT_FOR_CHAIN: Millis = Millis(500);

@@ -81,6 +81,9 @@ pub struct Follower {
     /// The last request failed.
     pub is_unreachable: bool,
     is_reading_old_blocks: bool,
+    /// What `reached` was at the last [`ask`](Self::ask), and the time since it last rose.
+    reached_before: BasaltHeight,
+    chain_moved: Timer,
     /// A height that Basalt is known to have reached. A server that has not is itself behind, whatever it says.
     reached: BasaltHeight,
     /// See [`WINNER`]. A server that ends below it, or beside it, may be on the losing branch, however little of the winning one the books have read.
@@ -120,6 +123,8 @@ impl Follower {
             fresh,
             is_unreachable,
             is_reading_old_blocks: false,
+            reached_before: reached,
+            chain_moved: Timer::default(),
             reached,
             winner,
             loss,
@@ -160,7 +165,7 @@ impl Follower {
 
     /// The next request, unless one is outstanding.
     pub fn ask(&mut self, now: Millis) -> Option<Request> {
-        if self.asked_at.is_some() || self.retry.is_running(now) {
+        if self.asked_at.is_some() || self.retry.is_running(now) || self.waits_for_chain(now) {
             return None;
         }
         self.asked_at = Some(now);
