@@ -14,7 +14,6 @@ use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Millis, Sats, Seq, codec
 use store::{SharedStore, Table};
 use vault::Vault;
 
-pub use self::old_payouts::OLD_DEPTH;
 use super::ahead::Ahead;
 use super::alarm::Alarm;
 use super::baton::Baton;

@@ -14,7 +14,7 @@ use super::Follower;
 use crate::timeouts;
 
 /// A block is old once it lies this far below the server's tip, which takes a day.
-pub const OLD_DEPTH: u32 = 144;
+const OLD_DEPTH: u32 = 144;
 
 /// The books lead the sealed block by this many of Larkspur's blocks, which are three downloads, and by no more than twice that.
 const LEAD_BLOCKS: u64 = 768;
