@@ -43,7 +43,7 @@ def basalt_settings() -> str:
 def configure(number: int, peers: list[str]) -> str:
     home, first = work / str(number), port + 10 * (number + 1)
     home.mkdir()
-    keys = subprocess.run([binary, "keygen", home / "key"], check=True, capture_output=True, text=True).stdout
+    keys = subprocess.run([writer, "keygen", home / "key"], check=True, capture_output=True, text=True).stdout
     (home / "config.toml").write_text(
         f'genesis = "{history}/genesis.json"\ndata_dir = "data"\n[keys]\nidentity = "key"\n'
         f'[p2p]\nlisten = "127.0.0.1:{first + 2}"\nbootstrap = {json.dumps(peers)}\n'
@@ -131,10 +131,10 @@ try:
     work.mkdir()
     shutil.copytree(history / "basalt", work / "basalt")
     (work / "basalt.toml").write_text(basalt_settings())
-    basalt = start(work / "basalt.log", binary, "basalt", "--config", work / "basalt.toml")
+    basalt = start(work / "basalt.log", writer, "basalt", "--config", work / "basalt.toml")
     peers = [configure(number, []) for number in range(SERVERS)]
     configure(SERVERS, peers)
-    shutil.copytree(history / "node", work / "0/data")
+    shutil.copytree(history / "node", work / "0/data", copy_function=share)
     first, second = restart(0, binary), restart(0, binary)
     print({"first_start_s": first, "restart_s": second, "store_mb": megabytes(0)}, flush=True)
     for number in range(1, SERVERS):
@@ -145,7 +145,7 @@ try:
     # A server reads its last few Basalt blocks again.
     time.sleep(3)
     goal = status(0)
-    assert all(it.poll() is None for it in children[-SERVERS:] + [basalt])
+    assert all(it.poll() is None for it in children[-SERVERS:] + [basalt]), (work / "basalt.log").read_text()
     for line in sys.stdin if "--keep" in sys.argv else [binary]:
         catch_up(line.strip(), goal)
 finally:
