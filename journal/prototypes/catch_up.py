@@ -103,7 +103,7 @@ def catch_up(program: str, goal: Any) -> None:
     (work / "pid").write_text(str(node.pid))
     while len(times) < 2:
         time.sleep(0.25)
-        assert time.monotonic() < began + 900
+        assert time.monotonic() < began + 3600
         now = status(SERVERS)
         for name, field in ("chain_s", "sealed"), ("books_s", "basalt_height"):
             if now[field] == goal[field]:
