@@ -1,7 +1,9 @@
 //! What a recycle costs one signer in its books, its store and its builders, without the signatures and the network.
 //!
-//! `cargo run --release -p ledger --example recycle -- 1000000` moves that many coins to a new address.
+//! `cargo run --release -p ledger --example recycle -- 1000000 [270]` moves that many coins to a new address. The second number is
+//! the size of an input in vB, which is about 270 with signers down. Sweeps are signed at once, and mined as blocks have room.
 
+use std::collections::{HashSet, VecDeque};
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Instant;
@@ -16,15 +18,19 @@ use ledger::tx::payout::{Payout, PayoutTerms};
 use ledger::tx::sweep::{self, Sweep};
 use ledger::view::chains::View;
 use ledger::view::vaults::Vaults;
-use primitives::{BasaltHeight, Epoch, Millis, Sats};
+use primitives::{BasaltHeight, Epoch, Millis, Sats, VBytes};
 use store::MemoryStore;
 use vault::testing::derived;
 use vault::{SpendPath, Vault};
 
 const EPOCH_BLOCKS: u64 = 200;
+/// What payments leave of a block at the peak load.
+const ROOM: VBytes = VBytes(980_000);
+const BY_KEY_PATH: u64 = 58;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let coins: u64 = std::env::args().nth(1).ok_or("give the number of coins")?.parse()?;
+    let input = std::env::args().nth(2).map_or(Ok(BY_KEY_PATH), |it| it.parse())?;
     let params = Params { epoch_blocks: EPOCH_BLOCKS, ..Params::default() };
     let mut genesis = Setup { params, ..Setup::default() }.genesis();
     (genesis.basalt.block, genesis.basalt.baton) = (hash_at(0), OutPoint::new(Txid::all_zeros(), 0));
@@ -39,10 +45,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut follower = Follower::open(network.genesis.clone(), store.clone());
     let mut vaults = Vaults::open(store, Vec::new());
     let began = Instant::now();
-    let (mut transactions, mut height, mut sweeps) = (vec![opening(old, coins)], 0, 0);
-    while !transactions.is_empty()
-        || follower.books().is_some_and(|it| it.at(old.into()).largest_first().len() > 0)
-    {
+    let (mut transactions, mut height, mut mempool) = (vec![opening(old, coins)], 0, Mempool::default());
+    while follower.books().is_none_or(|it| it.at(old.into()).largest_first().len() > 0) {
         mine(&mut follower, height, transactions)?;
         let books = follower.books().ok_or("the books did not open")?;
         vaults.update(&chain, books);
@@ -50,13 +54,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         let genesis = &network.genesis;
         let view =
             View { genesis, chain: &chain, books, vaults: &vaults, loss: Sats::ZERO, is_halted: false };
-        transactions = all_sweeps(&view, old);
-        (sweeps, height) = (sweeps + transactions.len(), height + 1);
+        mempool.add_sweeps(&view, old, input);
+        (transactions, height) = (mempool.take_block(), height + 1);
         transactions.extend(payout(&view, &chain));
     }
     let status = std::fs::read_to_string("/proc/self/status")?;
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();
-    println!("{coins} coins, {sweeps} sweeps, {height} blocks: {:.2?}, {peak} at the peak", began.elapsed());
+    let (blocks, ideal) = (height - 1, 1 + mempool.mined.0.div_ceil(ROOM.0));
+    println!("{coins} coins, {blocks} blocks ({ideal} at best): {:.2?}, {peak} at the peak", began.elapsed());
     Ok(())
 }
 
@@ -84,13 +89,49 @@ fn mine(follower: &mut Follower, height: u32, transactions: Vec<BasaltTx>) -> Re
     Ok(())
 }
 
-fn all_sweeps(view: &View, from: &Vault) -> Vec<BasaltTx> {
-    let build = |batch| {
-        let sweep = Sweep::build(view, from.epoch(), batch, SpendPath::KeyPath).ok()?;
-        let spend = sweep.with_fee(view.books.baton().prices.rate.fee_for(sweep.size)).ok()?;
-        Some(BasaltTx::from(&spend.tx))
-    };
-    (0..).take(sweep::batches(view, from).len()).filter_map(build).collect()
+#[derive(Default)]
+struct Mempool {
+    sweeps: VecDeque<(BasaltTx, VBytes)>,
+    spent: HashSet<OutPoint>,
+    mined: VBytes,
+}
+
+impl Mempool {
+    /// Sweeps each batch that no pending sweep touches, as far as its fee output pays for inputs of `input` vB.
+    fn add_sweeps(&mut self, view: &View, from: &Vault, input: u64) {
+        let rate = view.books.baton().prices.rate;
+        let size = |inputs: usize| {
+            sweep::size(from, SpendPath::KeyPath, inputs)
+                + VBytes(input.saturating_sub(BY_KEY_PATH) * inputs as u64)
+        };
+        for (number, batch) in (0..).zip(sweep::batches(view, from)) {
+            if batch.fee_outputs.iter().chain(&batch.coins).any(|(coin, _)| self.spent.contains(coin)) {
+                continue;
+            }
+            let Ok(mut sweep) = Sweep::build(view, from.epoch(), number, SpendPath::KeyPath) else {
+                continue;
+            };
+            while rate.scaled(7, 5).fee_for(size(sweep.inputs.len())) > sweep.most_fee
+                && sweep.inputs.len() > batch.fee_outputs.len()
+            {
+                sweep.inputs.pop();
+            }
+            let size = size(sweep.inputs.len());
+            let Ok(spend) = sweep.with_fee(rate.fee_for(size)) else { continue };
+            self.spent.extend(sweep.inputs.iter().map(|&(coin, _)| coin));
+            self.sweeps.push_back((BasaltTx::from(&spend.tx), size));
+        }
+    }
+
+    fn take_block(&mut self) -> Vec<BasaltTx> {
+        let (mut block, full) = (Vec::new(), self.mined + ROOM);
+        while let Some((tx, size)) = self.sweeps.pop_front_if(|(_, size)| self.mined + *size <= full) {
+            self.mined += size;
+            tx.inputs.iter().for_each(|coin| _ = self.spent.remove(coin));
+            block.push(tx);
+        }
+        block
+    }
 }
 
 /// The handover, and later the payouts that send fee outputs.

@@ -20,6 +20,7 @@ use itertools::Itertools;
 use primitives::{BasaltHeight, Digest, Sats, codec};
 
 pub(super) use self::redo::Redo;
+use self::undo::{Change, Undo};
 use super::alarm::Alarm;
 use super::baton::{Baton, FIRST_PAYMENT};
 use super::coins::{Address, CONNECTOR, Claim, Coin, Coins, FeeOutput, GUARD_KEYS_BLOCKS, Holding};
@@ -34,6 +35,7 @@ use super::settlement::{Input, Settlement};
 use crate::basalt::{BasaltBlock, BasaltTx};
 
 mod redo;
+mod undo;
 
 /// How many blocks can be disconnected. After a deeper reorg the books are read again from the start.
 const UNDO_DEPTH: usize = 24;
@@ -72,30 +74,6 @@ struct Summary {
     paid_in: Sats,
     /// The withdrawals that are paid, plus the baton's total of fees. With advances, it can exceed `paid_in`.
     paid_out: Sats,
-}
-
-/// How to disconnect one block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Undo {
-    summary: Summary,
-    addresses: u32,
-    changes: Vec<Change>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Change {
-    Made(#[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")] OutPoint),
-    Spent(Coin),
-}
-
-impl Change {
-    fn made(&self) -> Option<&OutPoint> {
-        if let Self::Made(outpoint) = self { Some(outpoint) } else { None }
-    }
-
-    fn spent(&self) -> Option<&Coin> {
-        if let Self::Spent(coin) = self { Some(coin) } else { None }
-    }
 }
 
 /// Buried gifts to old addresses, whose sweeps are mined and not buried.
@@ -212,7 +190,7 @@ impl Books {
     /// wants nothing more. An error changes nothing.
     pub fn connect_block(&mut self, block: &BasaltBlock, rescan: &Rescan) -> Result<Entries, Alarm> {
         debug_assert!(rescan.wanted().is_none() && rescan.end.1 == self.summary.block);
-        let undo = Undo { summary: self.summary, addresses: self.addresses.len(), changes: Vec::new() };
+        let undo = Undo::before(self);
         self.summary.height = self.summary.height.plus(1);
         self.summary.block = block.hash;
         let (reserve_before, deficit_before) = (self.secure_reserve(Sats::ZERO), self.deficit(Sats::ZERO));
@@ -220,7 +198,8 @@ impl Books {
         let mut connector = BlockConnector { books: self, undo, entries, outlay, change: Sats::ZERO };
         connector.adopt(rescan);
         let outcome = block.transactions.iter().try_for_each(|tx| connector.connect_tx(tx));
-        let BlockConnector { undo, entries, outlay, change, .. } = connector;
+        let BlockConnector { mut undo, entries, outlay, change, .. } = connector;
+        undo.finish();
         let without_payouts = self.secure_reserve(Sats::ZERO) + outlay.miner_fees + outlay.fee_outputs;
         // What only reduces a deficit is income too.
         let total = (without_payouts + deficit_before)
@@ -422,7 +401,7 @@ impl Books {
                 undo.changes.iter().filter_map(|it| self.coins.special().get(it.made()?)).filter(is_gift);
             let moved = surplus_of(spent());
             gifts += surplus_of(spent().filter(|coin| !unburied.contains(&coin.outpoint)));
-            arrived += moved.min(income);
+            arrived += moved.min(income.total);
             short_of_home += moved.min(surplus_of(made.filter(|coin| self.may_fetch_from(coin.address))));
         }
         SweptGifts {
@@ -656,7 +635,7 @@ impl BlockConnector<'_> {
         let is_payout = tx.inputs.contains(&self.books.summary.baton.outpoint);
         let reserve = is_payout.then(|| self.books.balance(Sats::ZERO).reserve);
         let spent: Vec<Coin> = tx.inputs.iter().filter_map(|input| self.books.coins.remove(input)).collect();
-        self.undo.changes.extend(spent.iter().cloned().map(Change::Spent));
+        spent.iter().for_each(|coin| self.undo.spend(coin));
         let from = self.books.summary.baton.address;
         let first_fee_output =
             reserve.map_or(Ok(usize::MAX), |reserve| self.connect_payout(tx, &spent, reserve))?;
@@ -708,7 +687,7 @@ impl BlockConnector<'_> {
         for (&place, oldest) in connectors.range(..oldest_kept) {
             let Some(oldest) = self.books.coins.remove(oldest) else { continue };
             self.books.stopped_forwarding.push((place, self.books.summary.height));
-            self.undo.changes.push(Change::Spent(oldest.clone()));
+            self.undo.spend(&oldest);
             self.make(Coin { is_connector: false, ..oldest });
         }
     }
@@ -786,7 +765,7 @@ impl BlockConnector<'_> {
     fn arrive(&mut self, address: Address) {
         let outpoints: Vec<_> = self.books.at(address).largest_first().collect();
         let coins: Vec<_> = outpoints.iter().filter_map(|(coin, _)| self.books.coins.remove(coin)).collect();
-        self.undo.changes.extend(coins.iter().cloned().map(Change::Spent));
+        coins.iter().for_each(|coin| self.undo.spend(coin));
         coins.into_iter().for_each(|coin| self.make(coin));
     }
 

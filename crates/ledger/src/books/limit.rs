@@ -103,11 +103,11 @@ impl Limit {
 
     /// The part of the reserve that a reorg could still take away.
     pub(crate) fn unburied_income(&self) -> Sats {
-        self.unburied_incomes().sum()
+        self.unburied_incomes().map(|income| income.total).sum()
     }
 
     /// The same for each block, newest first.
-    pub(crate) fn unburied_incomes(&self) -> impl Iterator<Item = Sats> {
-        self.unburied.iter().rev().map(|income| income.total)
+    pub(crate) fn unburied_incomes(&self) -> impl Iterator<Item = &Income> {
+        self.unburied.iter().rev()
     }
 }

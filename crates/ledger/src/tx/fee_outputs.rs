@@ -12,13 +12,15 @@ use bitcoin::TxOut;
 use chain::Genesis;
 use primitives::{FeeRate, Sats, VBytes};
 
+use super::funding::Need;
 use super::spend::VAULT_OUTPUT_BYTES;
 use crate::books::baton::SMALLEST_COIN;
-use crate::books::coins::{Address, FeeOutput, Holding};
+use crate::books::coins::{Address, Holding};
 use crate::books::fetches::{unmarked_at_least, unmarked_at_most};
 use crate::books::ledger::Books;
 
-/// The most in one payout. They take a sixth of it, and move about 36,000 coins. Each further round leaves up to two blocks unused.
+/// The most in one payout, and the most that wait to move the coins of one address. They take a sixth of a payout, and their sweeps
+/// fill over two blocks even by the key path.
 const MAX_FEE_OUTPUTS: u64 = 384;
 /// The budget is shared among at most this many batches of an address, so that the first payout leaves some for the next.
 const BATCHES_IN_SIGHT: usize = 512;
@@ -32,8 +34,8 @@ const EMPTY_SWEEP: VBytes = VBytes(56);
 const LONE_SWEEP: VBytes = VBytes(400);
 /// A coin at a lapsed set's address is dust unless it is worth more than this many of its own sweeps by the script.
 const LAPSED_DUST_SWEEPS: u64 = 20;
-/// Sweeps have this many blocks before their address can be sent larger fee outputs.
-const FRESH_BLOCKS: u32 = 3;
+/// A batch that follows others gets this many times what they have cost, since a sweep must be paid for at over the market fee rate.
+const COST_FACTOR: u64 = 2;
 
 /// No input is larger, even by the script with every seat signed. With the default seats it is 1,000 vB.
 pub(crate) fn largest_input(genesis: &Genesis) -> VBytes {
@@ -47,6 +49,11 @@ pub(crate) fn batch_len(genesis: &Genesis) -> usize {
     inputs.saturating_sub(1).max(1) as usize
 }
 
+/// How many of them a payout knows of. Sweeps fill their batches from the first, so the empty places end up in the last ones.
+fn known_len(genesis: &Genesis) -> usize {
+    batch_len(genesis) - batch_len(genesis) / ROOM_DIVISOR
+}
+
 /// The fee rate that fee outputs are reckoned at. A posted price is at least 3/4 of the market fee rate, so a sweep that burns all
 /// that it may pays more than the market asks, and one that pays too little can be replaced.
 pub(crate) fn planned_rate(posted: FeeRate) -> FeeRate {
@@ -58,24 +65,14 @@ pub(crate) fn left_for_replacing(genesis: &Genesis) -> Sats {
     SMALLEST_COIN + genesis.params.replacement_rate.fee_for(LONE_SWEEP)
 }
 
-pub(crate) fn is_fresh(books: &Books, output: &FeeOutput) -> bool {
-    books.height() < output.height.plus(FRESH_BLOCKS)
-}
-
-/// The addresses before `home` that hold more than a connector, and no fee output that sweeps have yet to get their turn at.
-pub fn unfunded(books: &Books, home: Address) -> impl Iterator<Item = (Address, &Holding)> {
-    books.holdings_before(home).filter(|&(_, holding)| {
-        let is_funded = holding.fee_outputs.values().any(|(_, output)| is_fresh(books, output));
-        holding.largest_first().len() + holding.fee_outputs.len() > 0 && !is_funded
-    })
-}
-
 /// A fee output that a payout is to make.
 #[derive(Clone, Copy)]
 pub struct Planned {
     pub address: Address,
     /// How many coins of the address are larger than those of its batch.
     pub(crate) coins_before: usize,
+    /// Whether larger coins of the address are on their way already.
+    pub(crate) is_behind_others: bool,
     /// What its batch is worth.
     pub(crate) moves: Sats,
     pub amount: Sats,
@@ -104,8 +101,24 @@ struct Batch {
     dust: usize,
     /// The value of those of its coins that are not dust.
     value: Sats,
-    /// Twice the largest fee output that its address already holds, so that a stuck sweep can be replaced.
+    round: Round,
+}
+
+/// What one payout's batches at one address have in common.
+#[derive(Clone, Copy)]
+struct Round {
+    /// How many coins earlier fee outputs are to move.
+    funded: usize,
+    /// Twice the largest fee output that the address already holds, so that a stuck sweep can be replaced.
     doubled: Sats,
+    /// What the last sweeps show a whole batch to need. A budget that is short funds fewer batches rather than give less.
+    proven: Sats,
+    /// A larger share would leave too little for later batches, or make spare a fee output whose sweep is pending.
+    largest_share: Sats,
+}
+
+impl Round {
+    const FIRST: Self = Self { funded: 0, doubled: Sats::ZERO, proven: Sats::ZERO, largest_share: Sats::MAX };
 }
 
 impl<'a> Planner<'a> {
@@ -135,8 +148,8 @@ impl<'a> Planner<'a> {
     pub fn plan(&self, mut budget: Sats) -> Vec<Planned> {
         let params = &self.genesis.params;
         let mut for_dust = if self.pays_for_dust() { params.dust_budget } else { Sats::ZERO };
-        let mut batches: Vec<_> = unfunded(self.books, self.to).flat_map(|it| self.batches(it)).collect();
-        batches.extend(self.books.holdings_before(self.to).flat_map(|it| self.dust_passed_over(it)));
+        let mut batches =
+            Vec::from_iter(self.books.holdings_before(self.to).flat_map(|it| self.batches(it, budget)));
         batches.sort_by_key(|batch| Reverse(batch.value));
         let sharing = batches.partition_point(|batch| batch.value > Sats::ZERO);
         let share = Sats(budget.0 / sharing.max(1) as u64);
@@ -144,29 +157,35 @@ impl<'a> Planner<'a> {
         let fund = |batch: Batch| {
             let amount = self.wanted(&batch, share).min(self.most(&batch, for_dust)).min(budget);
             let amount = unmarked_at_most(amount);
-            (amount >= self.cost(SMALLEST_INPUT, 1).max(batch.doubled)).then(|| {
+            let is_enough = amount >= self.cost(SMALLEST_INPUT, 1).max(batch.round.doubled);
+            (is_enough && budget >= batch.round.proven).then(|| {
                 budget = budget.saturating_sub(amount);
                 for_dust = for_dust.saturating_sub(self.on_dust(&batch, amount));
                 Planned {
                     address: batch.address,
                     coins_before: batch.coins_before,
+                    is_behind_others: batch.round.funded > 0,
                     moves: batch.value,
                     amount,
                 }
             })
         };
-        // They leave most of the payout to payments.
-        let most = (params.max_tx_size.0 / 4 / VAULT_OUTPUT_BYTES).clamp(1, MAX_FEE_OUTPUTS);
-        batches.into_iter().filter_map(fund).take(most as usize).collect()
+        batches.into_iter().filter_map(fund).take(self.most_outputs()).collect()
+    }
+
+    /// They leave most of the payout to payments.
+    fn most_outputs(&self) -> usize {
+        (self.genesis.params.max_tx_size.0 / 4 / VAULT_OUTPUT_BYTES).clamp(1, MAX_FEE_OUTPUTS) as usize
     }
 
     /// What `batch` should get, given its `share` of the budget.
-    fn wanted(&self, &Batch { coins, dust, value, doubled, .. }: &Batch, share: Sats) -> Sats {
+    fn wanted(&self, &Batch { coins, dust, value, round, .. }: &Batch, share: Sats) -> Sats {
+        let share = share.min(round.largest_share).max(round.proven);
         // A batch that is worth little, such as a week-old connector, should not have to wait for the signers of the key path.
         let offer = share.min(value.max(self.by_script(1)));
         let enough =
             self.by_script((coins - dust).max(1)) + self.smallest_input_fee().saturating_mul(dust as u64);
-        offer.min(enough).clamp(self.cost(SMALLEST_INPUT, coins), self.by_script(coins)).max(doubled)
+        offer.min(enough).clamp(self.cost(SMALLEST_INPUT, coins), self.by_script(coins)).max(round.doubled)
     }
 
     /// How much of a fee output of `amount` comes out of the dust budget: what it has beyond its batch's value, or else what a sweep
@@ -191,8 +210,24 @@ impl<'a> Planner<'a> {
         self.cost(largest_input(self.genesis), coins)
     }
 
+    fn batches(&self, (address, holding): (Address, &Holding), budget: Sats) -> Vec<Batch> {
+        match Need::of(self.genesis, self.books, address, self.to) {
+            Need::Nothing => self.dust_passed_over(address, holding),
+            Need::Afresh => self.afresh(address, holding),
+            Need::More { waiting, smallest, cost } => {
+                let (len, room) = (batch_len(self.genesis), self.most_outputs().saturating_sub(waiting));
+                let (funded, proven) = (waiting * len, cost.saturating_mul(COST_FACTOR));
+                let left = holding.largest_first().len().saturating_sub(funded).div_ceil(len);
+                let largest_share = smallest.min(Sats(budget.0 / left.max(1) as u64));
+                let amounts =
+                    holding.amounts_up_to(Sats::MAX).skip(funded).take(room * known_len(self.genesis));
+                self.divide(address, amounts, Round { funded, proven, largest_share, ..Round::FIRST })
+            }
+        }
+    }
+
     /// An address gets no more once it has about enough for the script. What it lacks then is signers.
-    fn batches(&self, (address, holding): (Address, &Holding)) -> Vec<Batch> {
+    fn afresh(&self, address: Address, holding: &Holding) -> Vec<Batch> {
         let len = batch_len(self.genesis);
         let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
         // Fee outputs that are too small to go home are dust like any other, once there is nothing else to move.
@@ -202,37 +237,33 @@ impl<'a> Planner<'a> {
         if held.saturating_mul(5) >= by_script.saturating_mul(4) && held >= self.by_script(1) {
             return Vec::new();
         }
-        let dust = self.dust_limit(address);
-        let amounts = holding.largest_first().map(|(_, amount)| amount).take(BATCHES_IN_SIGHT * len);
+        let amounts = holding.amounts_up_to(Sats::MAX).take(BATCHES_IN_SIGHT * len);
         let amounts = amounts.chain(std::iter::repeat_n(Sats::ZERO, left_over));
-        let amounts: Vec<_> = amounts.take_while(|&amount| amount > dust || self.pays_for_dust()).collect();
-        self.divide(address, &amounts, held)
+        self.divide(address, amounts, Round { doubled: held.saturating_mul(2), ..Round::FIRST })
     }
 
-    /// The dust at an address whose fresh fee outputs are for its other coins alone. It cannot wait for those, or a stranger could keep
+    /// The dust at an address whose fee outputs are for its other coins alone. It cannot wait for those, or a stranger could keep
     /// every dust budget from it with one deposit at the right moment.
-    fn dust_passed_over(&self, (address, holding): (Address, &Holding)) -> Vec<Batch> {
+    fn dust_passed_over(&self, address: Address, holding: &Holding) -> Vec<Batch> {
         let newest = holding.fee_outputs.values().map(|(_, output)| output).max_by_key(|it| it.height);
-        if !self.pays_for_dust() || !newest.is_some_and(|it| is_fresh(self.books, it) && !it.moves_dust) {
+        if newest.is_none_or(|it| it.moves_dust) {
             return Vec::new();
         }
         let dust = holding.amounts_up_to(self.dust_limit(address));
-        let in_sight = Vec::from_iter(dust.take(BATCHES_IN_SIGHT * batch_len(self.genesis)));
-        self.divide(address, &in_sight, Sats::ZERO)
+        self.divide(address, dust.take(BATCHES_IN_SIGHT * batch_len(self.genesis)), Round::FIRST)
     }
 
-    /// Makes batches of `amounts`, at an address whose largest fee output is `held`.
-    fn divide(&self, address: Address, amounts: &[Sats], held: Sats) -> Vec<Batch> {
-        let (len, dust) = (batch_len(self.genesis), self.dust_limit(address));
-        // Sweeps fill their batches from the first, so the empty places end up in the last ones.
-        let known = len - len / ROOM_DIVISOR;
+    /// Makes batches of `amounts`, which come largest first. Only the dust budget makes any of dust.
+    fn divide(&self, address: Address, amounts: impl Iterator<Item = Sats>, round: Round) -> Vec<Batch> {
+        let (len, known, dust) = (batch_len(self.genesis), known_len(self.genesis), self.dust_limit(address));
+        let amounts = Vec::from_iter(amounts.take_while(|&amount| amount > dust || self.pays_for_dust()));
         let batch = |(index, coins): (usize, &[Sats])| Batch {
             address,
-            coins_before: index * known,
+            coins_before: round.funded + index * known,
             coins: coins.len() * len / known,
             dust: coins.iter().filter(|&&amount| amount <= dust).count() * len / known,
             value: coins.iter().filter(|&&amount| amount > dust).sum(),
-            doubled: held.saturating_mul(2),
+            round,
         };
         amounts.chunks(known).enumerate().map(batch).collect()
     }

@@ -5,6 +5,7 @@ pub mod delay;
 pub mod deposit;
 pub mod fee_outputs;
 pub mod forward;
+pub mod funding;
 pub mod joint;
 pub mod payout;
 pub mod prices;

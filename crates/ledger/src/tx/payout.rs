@@ -279,7 +279,8 @@ impl<'a> Builder<'a> {
                 std::mem::replace(&mut missing, still_missing) > Sats::ZERO
             };
             let urgent = planner.plan(self.budget.urgent_sweeps.min(cash));
-            fee_outputs = urgent.into_iter().take_while(is_needed).collect();
+            fee_outputs =
+                urgent.into_iter().filter(|it| !it.is_behind_others).take_while(is_needed).collect();
             if !can_finish && !fee_outputs.is_empty() {
                 (fee_outputs, cannot_sweep) = (Vec::new(), true);
             }

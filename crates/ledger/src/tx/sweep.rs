@@ -18,7 +18,7 @@ use vault::{SpendPath, Vault};
 use super::fee_outputs::Planner;
 use super::refusal::{Refusal, require};
 use super::spend::{Spend, VAULT_OUTPUT_BYTES, fullest_script, spend_size};
-use super::{fee_outputs, top_ups};
+use super::{fee_outputs, funding, top_ups};
 use crate::books::baton::SMALLEST_COIN;
 use crate::books::coins::Address;
 use crate::view::chains::View;
@@ -45,30 +45,27 @@ pub struct Batch {
     is_fresh: bool,
 }
 
-/// The newest fee outputs at `from` take its coins in order of size, if they were made for the baton's present address. The others
-/// go home with no coins.
+/// The fee outputs at `from` take its coins in order of size. Those that are spare, or left over, go home with no coins.
 ///
 /// Dust is left out unless the dust budget has paid for it. It would otherwise use up what a fee output had for the script.
 pub fn batches(view: &View, from: &Vault) -> Vec<Batch> {
     let (holding, len) = (view.books.at(from.into()), fee_outputs::batch_len(view.genesis));
-    let newest = holding.fee_outputs.values().map(|(_, output)| output.height).max();
     let dust = Planner::as_posted(view.genesis, view.books).dust_limit(from.into());
     let mut coins = top_ups::first(view.genesis, view.books, from.into()).peekable();
-    let (mut batches, mut spare) = (Vec::new(), Vec::new());
-    for (&outpoint, &(amount, output)) in &holding.fee_outputs {
-        let to = output.made_for;
-        let is_newest = Some(output.height) == newest && to == view.books.baton().address;
-        let may_move = |&(_, coin): &(OutPoint, Sats)| is_newest && (coin > dust || output.moves_dust);
+    let ((movers, mut spare), mut batches) =
+        (funding::sort_out(holding, view.books.baton().address), Vec::new());
+    for (outpoint, amount, output) in movers {
+        let may_move = |&(_, coin): &(OutPoint, Sats)| coin > dust || output.moves_dust;
         let coins = Vec::from_iter(std::iter::from_fn(|| coins.next_if(may_move)).take(len));
         if coins.is_empty() {
             spare.push((outpoint, amount, output));
         } else {
-            let is_fresh = fee_outputs::is_fresh(view.books, &output);
+            let (to, is_fresh) = (output.made_for, funding::is_fresh(view.books, &output));
             batches.push(Batch { fee_outputs: vec![(outpoint, amount)], coins, to, is_fresh });
         }
     }
     // They go together to where the newest was made for, so that it can pay for those that the market has outgrown.
-    spare.sort_by_key(|&(.., output)| Reverse(output.height));
+    spare.sort_by_key(|&(outpoint, _, output)| (Reverse(output.height), outpoint));
     batches.extend(spare.chunks(len).filter_map(|outputs| {
         let fee_outputs = outputs.iter().map(|&(outpoint, amount, _)| (outpoint, amount)).collect();
         Some(Batch { fee_outputs, coins: Vec::new(), to: outputs.first()?.2.made_for, is_fresh: false })

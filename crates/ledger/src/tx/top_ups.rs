@@ -11,7 +11,8 @@ use chain::Genesis;
 use primitives::Sats;
 
 use super::budget::{FeeBudget, half};
-use super::fee_outputs::{Planned, Planner, batch_len, unfunded};
+use super::fee_outputs::{Planned, Planner, batch_len};
+use super::funding::{Held, is_unfunded, sort_out};
 use crate::books::coins::{Address, Holding};
 use crate::books::fetches::marked;
 use crate::books::ledger::{Books, SweptGifts};
@@ -44,22 +45,14 @@ pub fn within_reach(genesis: &Genesis, books: &Books) -> Sats {
         if books.may_fetch_from(address) {
             return total(top_ups.iter().take(len));
         }
-        let paid_for = |(amount, batch): (Sats, &[(OutPoint, Sats)])| {
+        let paid_for = |((_, amount, _), batch): (Held, &[(OutPoint, Sats)])| {
             let count = (1..=batch.len()).take_while(|&count| planner.by_script(count) <= amount).count();
             total(batch.iter().take(count))
         };
-        movers(books, holding).zip(top_ups.chunks(len)).map(paid_for).sum()
+        let (movers, _) = sort_out(holding, books.baton().address);
+        movers.into_iter().zip(top_ups.chunks(len)).map(paid_for).sum()
     };
     books.holdings().map(reached).sum()
-}
-
-/// The amounts of the fee outputs that move coins, in the order of their [batches](super::sweep::batches): the newest, if they were made
-/// for the baton's address.
-fn movers(books: &Books, holding: &Holding) -> impl Iterator<Item = Sats> {
-    let newest = holding.fee_outputs.values().map(|(_, output)| output.height).max();
-    holding.fee_outputs.values().filter_map(move |&(amount, output)| {
-        (Some(output.height) == newest && output.made_for == books.baton().address).then_some(amount)
-    })
 }
 
 fn total<'a>(top_ups: impl IntoIterator<Item = &'a (OutPoint, Sats)>) -> Sats {
@@ -97,7 +90,9 @@ pub(crate) fn budget_within(view: &View, limit: Limit) -> Option<FeeBudget> {
 pub fn plan(planner: &Planner, mut budget: Sats, is_short: bool) -> Vec<Planned> {
     let mut planned = Vec::new();
     let most = if is_short { batch_len(planner.genesis) } else { 1 };
-    for (address, holding) in unfunded(planner.books, planner.to) {
+    for (address, holding) in
+        planner.books.holdings_before(planner.to).filter(|it| is_unfunded(planner.books, it.1))
+    {
         let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
         let top_ups = at(planner.genesis, planner.books, address);
         let amount_for = |count| {
@@ -111,7 +106,7 @@ pub fn plan(planner: &Planner, mut budget: Sats, is_short: bool) -> Vec<Planned>
         {
             let (moves, amount) = (total(top_ups.iter().take(count)), amount_for(count));
             budget = budget.saturating_sub(amount);
-            planned.push(Planned { address, coins_before: 0, moves, amount });
+            planned.push(Planned { address, coins_before: 0, is_behind_others: false, moves, amount });
         }
     }
     planned
