@@ -1,7 +1,7 @@
 //! The coins that the books follow, kept by address and by size.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 
@@ -12,6 +12,8 @@ use hashbrown::HashTable;
 use itertools::Itertools;
 use primitives::{BasaltHeight, Key, Sats, codec};
 use vault::Vault;
+
+use super::packed::PackedSet;
 
 /// What a connector holds: the least that Basalt relays, and less than any fee output. Each forward spends its set's connector, and makes the next.
 pub const CONNECTOR: Sats = Sats(330);
@@ -108,7 +110,7 @@ impl Coin {
 /// All that lies at one address.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holding {
-    by_size: BTreeSet<(Reverse<Sats>, OutPoint)>,
+    by_size: PackedSet<(Reverse<Sats>, OutPoint)>,
     pub fee_outputs: BTreeMap<OutPoint, (Sats, FeeOutput)>,
     /// The coin that each of this set's forwards must spend and make again. Payouts and sweeps leave it alone.
     pub connector: Option<OutPoint>,
@@ -120,16 +122,14 @@ pub struct Holding {
 
 impl Holding {
     /// The coins other than fee outputs and the connector. Every node must pick the same ones, so equal amounts go by outpoint.
-    pub fn largest_first(
-        &self,
-    ) -> impl ExactSizeIterator<Item = (OutPoint, Sats)> + DoubleEndedIterator + '_ {
-        self.by_size.iter().map(|&(Reverse(amount), outpoint)| (outpoint, amount))
+    pub fn largest_first(&self) -> impl ExactSizeIterator<Item = (OutPoint, Sats)> {
+        self.by_size.iter().map(|(Reverse(amount), outpoint)| (outpoint, amount))
     }
 
     /// The amounts of those of them that are worth at most `most`, largest first.
     pub(crate) fn amounts_up_to(&self, most: Sats) -> impl Iterator<Item = Sats> {
         let first = (Reverse(most), OutPoint::new(Txid::all_zeros(), 0));
-        self.by_size.range(first..).map(|&(Reverse(amount), _)| amount)
+        self.by_size.iter_from(first).map(|(Reverse(amount), _)| amount)
     }
 
     pub fn in_fee_outputs(&self) -> Sats {
@@ -158,7 +158,7 @@ impl Eq for Coins {}
 impl Coins {
     pub fn at(&self, address: Address) -> &Holding {
         static EMPTY: Holding = Holding {
-            by_size: BTreeSet::new(),
+            by_size: PackedSet::new(),
             fee_outputs: BTreeMap::new(),
             connector: None,
             value: Sats::ZERO,
@@ -185,7 +185,7 @@ impl Coins {
         let hash = self.hasher.hash_one(outpoint);
         self.ordinary.iter_hash(hash).filter(|it| it.0 == hash).find_map(|&(_, amount)| {
             let (address, _) =
-                self.holdings().find(|(_, it)| it.by_size.contains(&(Reverse(amount), outpoint)))?;
+                self.holdings().find(|(_, it)| it.by_size.contains((Reverse(amount), outpoint)))?;
             Some(Coin::new(outpoint, address, amount))
         })
     }
@@ -219,7 +219,7 @@ impl Coins {
         match coin.fee_output {
             Some(output) => drop(holding.fee_outputs.insert(coin.outpoint, (coin.amount, output))),
             None if coin.is_connector => holding.connector = Some(coin.outpoint),
-            None => drop(holding.by_size.insert((Reverse(coin.amount), coin.outpoint))),
+            None => holding.by_size.insert((Reverse(coin.amount), coin.outpoint)),
         }
         holding.value += coin.amount;
         holding.claimed += coin.claimed();
@@ -241,7 +241,7 @@ impl Coins {
     pub fn remove(&mut self, outpoint: &OutPoint) -> Option<Coin> {
         let coin = self.special.remove(outpoint).or_else(|| self.take_ordinary(*outpoint))?;
         let holding = self.by_address.get_mut(&coin.address)?;
-        holding.by_size.remove(&(Reverse(coin.amount), coin.outpoint));
+        holding.by_size.remove((Reverse(coin.amount), coin.outpoint));
         holding.value = holding.value.saturating_sub(coin.amount);
         holding.claimed = holding.claimed.saturating_sub(coin.claimed());
         holding.surplus = holding.surplus.saturating_sub(coin.surplus);

@@ -13,6 +13,7 @@ pub mod flow;
 pub mod follower;
 pub mod ledger;
 pub mod limit;
+mod packed;
 pub mod records;
 pub mod rescan;
 pub mod settlement;
