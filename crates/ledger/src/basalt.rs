@@ -142,13 +142,26 @@ impl BasaltTx {
 
 impl From<&Transaction> for BasaltTx {
     fn from(tx: &Transaction) -> Self {
+        Self::of(tx.compute_txid(), tx.output.clone(), tx)
+    }
+}
+
+/// It does not copy the outputs, of which the transaction that founds a vault can have a million.
+impl From<Transaction> for BasaltTx {
+    fn from(mut tx: Transaction) -> Self {
+        Self::of(tx.compute_txid(), std::mem::take(&mut tx.output), &tx)
+    }
+}
+
+impl BasaltTx {
+    fn of(txid: Txid, outputs: Vec<TxOut>, tx: &Transaction) -> Self {
         let stripped = Self {
-            txid: tx.compute_txid(),
+            txid,
             time_locked: tx.lock_time != bitcoin::absolute::LockTime::ZERO,
             first_witness: Witness::new(),
             may_reclaim: tx.input.iter().any(DepositAddress::may_reclaim),
             inputs: tx.input.iter().map(|input| input.previous_output).collect(),
-            outputs: tx.output.clone(),
+            outputs,
         };
         let is_kept = |it: &&TxIn| stripped.may_settle() && it.witness.size() <= Self::MAX_WITNESS_BYTES;
         let first_witness = tx.input.first().filter(is_kept).map(|it| it.witness.clone()).unwrap_or_default();

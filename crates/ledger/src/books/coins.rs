@@ -94,7 +94,7 @@ impl Coin {
         }
     }
 
-    fn is_ordinary(&self) -> bool {
+    pub(super) fn is_ordinary(&self) -> bool {
         *self == Self::new(self.outpoint, self.address, self.amount)
     }
 
@@ -104,6 +104,20 @@ impl Coin {
 
     pub(crate) fn unclaimed(&self) -> Sats {
         self.amount.saturating_sub(self.claimed())
+    }
+}
+
+/// An [ordinary](Coin::new) coin whose address is known from elsewhere. It takes a third of the memory, and half of the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct BareCoin {
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    pub(super) outpoint: OutPoint,
+    pub(super) amount: Sats,
+}
+
+impl BareCoin {
+    pub(super) fn at(self, address: Address) -> Coin {
+        Coin::new(self.outpoint, address, self.amount)
     }
 }
 
@@ -254,18 +268,34 @@ impl Coins {
     }
 }
 
-/// Only the coins are stored. The indexes are rebuilt.
+/// In place of the count of whole coins, this announces an address and its bare ones.
+const BARE_COINS: u32 = u32::MAX;
+
+/// Only the coins are stored: the ordinary ones of each address, and then a list of whole ones. The indexes are rebuilt.
 impl BorshSerialize for Coins {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        u32::try_from(self.iter().count()).map_err(io::Error::other)?.serialize(writer)?;
-        self.iter().try_for_each(|coin| coin.serialize(writer))
+        for (address, holding) in self.holdings() {
+            let ordinary =
+                || holding.largest_first().filter(|(outpoint, _)| !self.special.contains_key(outpoint));
+            let count = u32::try_from(ordinary().count()).map_err(io::Error::other)?;
+            (BARE_COINS, address, count).serialize(writer)?;
+            ordinary().try_for_each(|(outpoint, amount)| BareCoin { outpoint, amount }.serialize(writer))?;
+        }
+        Vec::from_iter(self.special.values()).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Coins {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut coins = Self::default();
-        for _ in 0..u32::deserialize_reader(reader)? {
+        let (mut coins, mut count) = (Self::default(), u32::deserialize_reader(reader)?);
+        while count == BARE_COINS {
+            let address = Address::deserialize_reader(reader)?;
+            for _ in 0..u32::deserialize_reader(reader)? {
+                coins.insert(BareCoin::deserialize_reader(reader)?.at(address));
+            }
+            count = u32::deserialize_reader(reader)?;
+        }
+        for _ in 0..count {
             coins.insert(Coin::deserialize_reader(reader)?);
         }
         Ok(coins)

@@ -217,12 +217,7 @@ impl Books {
     /// Disconnects the newest block, unless the books no longer remember how.
     pub fn disconnect_block(&mut self) -> bool {
         let Some(undo) = self.undo.pop_back() else { return false };
-        for change in undo.changes.into_iter().rev() {
-            match change {
-                Change::Made(outpoint) => drop(self.coins.remove(&outpoint)),
-                Change::Spent(coin) => self.coins.insert(coin),
-            }
-        }
+        undo.changes.into_iter().rev().for_each(|change| change.take_back(&mut self.coins));
         self.addresses.truncate(undo.addresses);
         self.stopped_forwarding.retain(|&(_, height)| height <= undo.summary.height);
         self.fetches.retain(|&(_, height)| height <= undo.summary.height);
@@ -232,7 +227,7 @@ impl Books {
 
     /// How many coins and changes the books hold, if each block that they can disconnect counts for `block` more.
     pub(super) fn size(&self, block: usize) -> usize {
-        self.coins.len() + self.undo.iter().map(|undo| block + undo.changes.len()).sum::<usize>()
+        self.coins.len() + self.undo.iter().map(|undo| block + undo.size()).sum::<usize>()
     }
 
     /// The height of the newest block connected.
@@ -340,6 +335,7 @@ impl Books {
         for change in self.unburied_changes() {
             match change {
                 Change::Made(outpoint) => left_out.extend([*outpoint]),
+                Change::SpentBare(..) => {}
                 Change::Spent(coin) if is_guarded(coin) => {}
                 Change::Spent(coin) => left_out.extend(coin.claims.iter().map(|claim| claim.deposit)),
             }
@@ -464,9 +460,13 @@ impl Books {
             BTreeSet::from_iter(made_for.chain([address])).into_iter().for_each(|it| add(it, holding.value));
         }
         for change in self.unburied_changes() {
-            if let Change::Spent(coin) = change {
-                let made_for = coin.fee_output.map(|output| output.made_for);
-                made_for.into_iter().chain([coin.address]).for_each(|it| add(it, Sats::ZERO));
+            match change {
+                Change::Made(_) => {}
+                Change::Spent(coin) => {
+                    let made_for = coin.fee_output.map(|output| output.made_for);
+                    made_for.into_iter().chain([coin.address]).for_each(|it| add(it, Sats::ZERO));
+                }
+                Change::SpentBare(address, _) => add(*address, Sats::ZERO),
             }
         }
         // A skipped address has no coin until it gets a connector, and a shallow reorg can bring it back among the newest.

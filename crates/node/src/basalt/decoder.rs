@@ -68,7 +68,7 @@ impl Decoder {
             let part = match self.header {
                 None => header(&mut bytes).map(|header| self.header = Some(header)),
                 Some((_, count)) if self.transactions.len() as u64 >= count => break Ok(()),
-                Some(_) => transaction(&mut bytes).map(|tx| self.transactions.push(BasaltTx::from(&tx))),
+                Some(_) => transaction(&mut bytes).map(|tx| self.transactions.push(tx.into())),
             };
             if part.is_err() {
                 break part;

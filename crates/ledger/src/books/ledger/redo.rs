@@ -40,14 +40,12 @@ impl Redo {
 
     /// How many coins the block made or spent.
     pub(in crate::books) fn changes(&self) -> usize {
-        self.undo.changes.len()
+        self.undo.size()
     }
 
     /// The books must be at the block's parent.
     pub(in crate::books) fn apply(self, books: &mut Books) {
-        for spent in self.undo.changes.iter().filter_map(Change::spent) {
-            books.coins.remove(&spent.outpoint);
-        }
+        self.undo.spend_again(&mut books.coins);
         self.made.into_iter().for_each(|coin| books.coins.insert(coin));
         self.named.into_iter().for_each(|(address, has_lapsed)| books.addresses.push(address, has_lapsed));
         books.stopped_forwarding.extend(self.stopped_forwarding);

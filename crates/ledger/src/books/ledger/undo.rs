@@ -6,7 +6,8 @@ use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Sats, codec};
 
-use super::{Address, Books, Coin, Summary};
+use super::{Books, Summary};
+use crate::books::coins::{Address, BareCoin, Coin, Coins};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(init = finish)]
@@ -14,7 +15,7 @@ pub(super) struct Undo {
     pub(super) summary: Summary,
     pub(super) addresses: u32,
     pub(super) changes: Vec<Change>,
-    /// Each payout reads this, and a block can have 17,000 changes.
+    /// The sum of the changes, which each payout reads.
     #[borsh(skip)]
     spent: BTreeMap<Address, Spent>,
 }
@@ -22,7 +23,9 @@ pub(super) struct Undo {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Change {
     Made(#[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")] OutPoint),
-    Spent(Coin),
+    Spent(Box<Coin>),
+    /// Ordinary coins that were spent one after another.
+    SpentBare(Address, Vec<BareCoin>),
 }
 
 /// What one block has spent at one address.
@@ -49,18 +52,46 @@ impl Undo {
     }
 
     pub(super) fn spend(&mut self, coin: &Coin) {
-        self.changes.push(Change::Spent(coin.clone()));
+        let bare = BareCoin { outpoint: coin.outpoint, amount: coin.amount };
+        match self.changes.last_mut() {
+            _ if !coin.is_ordinary() => self.changes.push(Change::Spent(coin.clone().into())),
+            Some(Change::SpentBare(address, coins)) if *address == coin.address => coins.push(bare),
+            _ => self.changes.push(Change::SpentBare(coin.address, vec![bare])),
+        }
     }
 
     /// The block has no more changes.
     pub(super) fn finish(&mut self) {
-        for coin in self.changes.iter().filter_map(Change::spent) {
-            let spent = self.spent.entry(coin.address).or_default();
-            if coin.fee_output.is_some() {
-                spent.fee_outputs += 1;
-                spent.in_fee_outputs += coin.amount;
-            } else {
-                spent.coins += 1;
+        for change in &mut self.changes {
+            match change {
+                Change::Made(_) => {}
+                Change::Spent(coin) if coin.fee_output.is_some() => {
+                    let spent = self.spent.entry(coin.address).or_default();
+                    spent.fee_outputs += 1;
+                    spent.in_fee_outputs += coin.amount;
+                }
+                Change::Spent(coin) => self.spent.entry(coin.address).or_default().coins += 1,
+                Change::SpentBare(address, coins) => {
+                    coins.shrink_to_fit();
+                    self.spent.entry(*address).or_default().coins += coins.len();
+                }
+            }
+        }
+    }
+
+    /// How many coins the block made or spent.
+    pub(super) fn size(&self) -> usize {
+        let spent = self.spent.values().map(|it| it.coins + it.fee_outputs).sum::<usize>();
+        spent + self.changes.iter().filter_map(Change::made).count()
+    }
+
+    /// Takes what the block spent out of `coins`.
+    pub(super) fn spend_again(&self, coins: &mut Coins) {
+        for change in &self.changes {
+            match change {
+                Change::Made(_) => {}
+                Change::Spent(coin) => drop(coins.remove(&coin.outpoint)),
+                Change::SpentBare(_, spent) => spent.iter().for_each(|it| drop(coins.remove(&it.outpoint))),
             }
         }
     }
@@ -71,8 +102,17 @@ impl Change {
         if let Self::Made(outpoint) = self { Some(outpoint) } else { None }
     }
 
+    /// It leaves out ordinary coins, which carry no deposit and no gift.
     pub(super) fn spent(&self) -> Option<&Coin> {
         if let Self::Spent(coin) = self { Some(coin) } else { None }
+    }
+
+    pub(super) fn take_back(self, coins: &mut Coins) {
+        match self {
+            Self::Made(outpoint) => drop(coins.remove(&outpoint)),
+            Self::Spent(coin) => coins.insert(*coin),
+            Self::SpentBare(address, spent) => spent.into_iter().for_each(|it| coins.insert(it.at(address))),
+        }
     }
 }
 
