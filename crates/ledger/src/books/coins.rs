@@ -155,10 +155,21 @@ impl Holding {
 #[derive(Clone, Debug, Default)]
 pub struct Coins {
     by_address: BTreeMap<Address, Holding>,
-    /// The hash of each ordinary coin's outpoint, with its amount. That is enough to look for it in the holdings, which decide.
-    ordinary: HashTable<(u64, Sats)>,
+    /// A tag of each ordinary coin's outpoint, with its amount. That is enough to look for it in the holdings, which decide.
+    ordinary: HashTable<(Tag, u32)>,
     hasher: RandomState,
     special: BTreeMap<OutPoint, Coin>,
+}
+
+/// Half of a hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Tag(u32);
+
+impl Tag {
+    /// The table reads both ends of it.
+    fn hash(self) -> u64 {
+        u64::from(self.0) << 32 | u64::from(self.0)
+    }
 }
 
 impl PartialEq for Coins {
@@ -195,16 +206,21 @@ impl Coins {
         self.special.get(&outpoint).cloned().or_else(|| self.find_ordinary(outpoint))
     }
 
+    fn tag(&self, outpoint: OutPoint) -> Tag {
+        Tag(self.hasher.hash_one(outpoint) as u32)
+    }
+
     fn find_ordinary(&self, outpoint: OutPoint) -> Option<Coin> {
-        let hash = self.hasher.hash_one(outpoint);
-        self.ordinary.iter_hash(hash).filter(|it| it.0 == hash).find_map(|&(_, amount)| {
+        let tag = self.tag(outpoint);
+        self.ordinary.iter_hash(tag.hash()).filter(|it| it.0 == tag).find_map(|&(_, amount)| {
+            let amount = Sats(amount.into());
             let (address, _) =
                 self.holdings().find(|(_, it)| it.by_size.contains((Reverse(amount), outpoint)))?;
             Some(Coin::new(outpoint, address, amount))
         })
     }
 
-    /// The coins that carry a claim or a surplus, the fee outputs and the connectors.
+    /// The coins that carry a claim or a surplus, the fee outputs, the connectors, and the few coins of over 42 BTC.
     pub(crate) fn special(&self) -> &BTreeMap<OutPoint, Coin> {
         &self.special
     }
@@ -238,17 +254,22 @@ impl Coins {
         holding.value += coin.amount;
         holding.claimed += coin.claimed();
         holding.surplus += coin.surplus;
-        if coin.is_ordinary() {
-            let hash = self.hasher.hash_one(coin.outpoint);
-            self.ordinary.insert_unique(hash, (hash, coin.amount), |&(hash, _)| hash);
+        if coin.is_ordinary()
+            && let Ok(amount) = u32::try_from(coin.amount.0)
+        {
+            let tag = self.tag(coin.outpoint);
+            self.ordinary.insert_unique(tag.hash(), (tag, amount), |(tag, _)| tag.hash());
         } else {
             self.special.insert(coin.outpoint, coin);
         }
     }
 
     fn take_ordinary(&mut self, outpoint: OutPoint) -> Option<Coin> {
-        let (coin, hash) = (self.find_ordinary(outpoint)?, self.hasher.hash_one(outpoint));
-        self.ordinary.find_entry(hash, |&it| it == (hash, coin.amount)).ok()?.remove();
+        let (coin, tag) = (self.find_ordinary(outpoint)?, self.tag(outpoint));
+        self.ordinary
+            .find_entry(tag.hash(), |it| (it.0, Sats(it.1.into())) == (tag, coin.amount))
+            .ok()?
+            .remove();
         Some(coin)
     }
 
@@ -299,5 +320,32 @@ impl BorshDeserialize for Coins {
             coins.insert(Coin::deserialize_reader(reader)?);
         }
         Ok(coins)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// They lie on both sides of the largest amount that the table holds.
+    fn samples() -> Vec<Coin> {
+        let coin = |number: u8| {
+            let amount = Sats(u64::from(u32::MAX) - 10 + u64::from(number / 2));
+            let plain =
+                Coin::new(OutPoint::new(Txid::all_zeros(), number.into()), Address([number % 3; 32]), amount);
+            Coin { surplus: Sats(number.is_multiple_of(5).into()), ..plain }
+        };
+        (0..40).map(coin).collect()
+    }
+
+    #[test]
+    fn the_list_of_whole_coins_that_release_0_1_0_stored_is_read_and_stored_again_without_loss() {
+        let released: Coins = borsh::from_slice(&borsh::to_vec(&samples()).unwrap()).unwrap();
+        let mut coins: Coins = borsh::from_slice(&borsh::to_vec(&released).unwrap()).unwrap();
+        assert_eq!(coins.sorted(), samples());
+        for coin in samples() {
+            assert_eq!(coins.remove(&coin.outpoint), Some(coin));
+        }
+        assert_eq!((coins.len(), coins), (0, Coins::default()));
     }
 }
