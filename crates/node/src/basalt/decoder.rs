@@ -9,11 +9,12 @@ use bitcoin::absolute::LockTime;
 use bitcoin::block::Header;
 use bitcoin::consensus::Decodable;
 use bitcoin::consensus::encode::Error;
-use bitcoin::{BlockHash, OutPoint, Transaction, TxIn, VarInt, io, merkle_tree};
+use bitcoin::{Amount, BlockHash, OutPoint, Sequence, Transaction, TxIn, VarInt, io, merkle_tree};
 use cosign::basalt::{BasaltBlock, BasaltTx};
 
 /// Where a transaction's count of inputs would be, this says that it has witnesses.
 const WITNESS_MARKER: [u8; 2] = [0, 1];
+const OUTPOINT_BYTES: usize = 36;
 
 #[derive(Default)]
 pub(super) struct Decoder {
@@ -84,18 +85,22 @@ fn header(bytes: &mut &[u8]) -> Result<(Header, u64), Error> {
     Ok((next(bytes)?, next::<VarInt>(bytes)?.0))
 }
 
+/// Nothing is allocated until the whole transaction is there. The heap would keep what each failed try at a large one had taken.
 fn transaction(bytes: &mut &[u8]) -> Result<Transaction, Error> {
     let version = next(bytes)?;
     let after_marker = bytes.strip_prefix(&WITNESS_MARKER);
     *bytes = after_marker.unwrap_or(bytes);
-    let (mut input, output): (Vec<TxIn>, _) = (next(bytes)?, next(bytes)?);
+    let mut lists = *bytes;
+    let inputs = skip_list(bytes, OUTPOINT_BYTES, size_of::<Sequence>())?;
+    skip_list(bytes, Amount::SIZE, 0)?;
     let mut first_witness = None;
     if after_marker.is_some() {
-        for _ in &input {
+        for _ in 0..inputs {
             first_witness.get_or_insert(skip_witness(bytes)?);
         }
     }
     let lock_time = next(bytes)?;
+    let (mut input, output): (Vec<TxIn>, _) = (next(&mut lists)?, next(&mut lists)?);
     // A miner can make one of millions of items, which would take five times its size to decode.
     let is_wanted = |it: &&[u8]| lock_time != LockTime::ZERO && it.len() <= BasaltTx::MAX_WITNESS_BYTES;
     if let Some((first, mut witness)) = input.first_mut().zip(first_witness.filter(is_wanted)) {
@@ -107,11 +112,23 @@ fn transaction(bytes: &mut &[u8]) -> Result<Transaction, Error> {
 /// Returns the bytes that it has stepped over.
 fn skip_witness<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Error> {
     let start = *bytes;
-    for _ in 0..next::<VarInt>(bytes)?.0 {
-        let length = usize::try_from(next::<VarInt>(bytes)?.0).unwrap_or(usize::MAX);
-        *bytes = bytes.get(length..).ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?;
-    }
+    skip_list(bytes, 0, 0)?;
     Ok(&start[..start.len() - bytes.len()])
+}
+
+/// Steps over a list, and returns its length. Each item is a string of bytes, with so many more `before` and `after` it.
+fn skip_list(bytes: &mut &[u8], before: usize, after: usize) -> Result<u64, Error> {
+    let VarInt(count) = next(bytes)?;
+    for _ in 0..count {
+        skip(bytes, before)?;
+        let length = usize::try_from(next::<VarInt>(bytes)?.0).unwrap_or(usize::MAX);
+        skip(bytes, length.saturating_add(after))?;
+    }
+    Ok(count)
+}
+
+fn skip(bytes: &mut &[u8], length: usize) -> Result<(), io::Error> {
+    bytes.split_off(..length).map(drop).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
 }
 
 /// The usual decoder stops at 4 MB, and the transaction that founds a vault of 100,000 coins is larger.
@@ -123,7 +140,7 @@ fn next<T: Decodable>(bytes: &mut &[u8]) -> Result<T, Error> {
 mod tests {
     use bitcoin::consensus::serialize;
     use bitcoin::hashes::Hash;
-    use bitcoin::{Amount, Block, ScriptBuf, TxOut, Witness};
+    use bitcoin::{Block, ScriptBuf, TxOut, Witness};
 
     use super::*;
 
