@@ -11,6 +11,10 @@ class DailyLimits:
     def __init__(self, params: SimpleNamespace) -> None:
         self.params, self.amendments, self.voters_epoch = params, 0, 0
         self.since = {0: params.daily_fee_limit}
+        self.amended: dict[int, Fees] = {}
+        # The version of the rules, and each recorded approval's height and signer with whether it was valid.
+        self.rules = 1
+        self.recorded: list[tuple[int, str, bool]] = []
         self.approvals: dict[str, Amendment] = {}
         # An amendment that waits to come into force, with the block in which it became complete.
         self.complete: tuple[Amendment, Block] | None = None
@@ -18,9 +22,16 @@ class DailyLimits:
     def at(self, height: int) -> int:
         return self.since[max(each for each in self.since if each <= height)]
 
+    def fees_at(self, height: int) -> Fees:
+        opening = Fees(self.params.fee_cap, self.params.daily_fee_limit, self.params.reserve_target)
+        return [opening, *(fees for since, fees in self.amended.items() if since <= height)][-1]
+
     def apply(self, block: Block, voters: SimpleNamespace) -> None:
         if voters.epoch != self.voters_epoch:
             self.voters_epoch, self.approvals = voters.epoch, {}
+        for request in block.requests:
+            if request.amendment:
+                self.recorded.append((block.height, request.account, self.is_valid(request.account, request.amendment, block, voters)))
         if self.complete:
             self.bring_into_force(*self.complete, block)
             return
@@ -28,6 +39,15 @@ class DailyLimits:
         for amendment in set(self.approvals.values()):
             if amendment.number == self.amendments + 1 and block.height <= amendment.last_height and self.is_approved(amendment, voters):
                 self.complete = amendment, block
+
+    def is_valid(self, signer: str, amendment: Amendment, block: Block, voters: SimpleNamespace) -> bool:
+        def is_open(each: Amendment | None) -> bool:
+            return each is not None and each.number == self.amendments + 1 and block.height <= each.last_height
+
+        has_quorums = THRESHOLD <= amendment.devices <= len(voters.devices) and 50 <= amendment.weight_percent <= 100
+        rises = isinstance(amendment.change, Fees) or amendment.change > self.rules
+        may_approve = signer in [*voters.devices, *dict(voters.members)] and not self.complete and not is_open(self.approvals.get(signer))
+        return may_approve and is_open(amendment) and has_quorums and rises
 
     def is_approved(self, amendment: Amendment, voters: SimpleNamespace) -> bool:
         devices = sum(self.approvals.get(key) == amendment for key in voters.devices)
@@ -42,4 +62,7 @@ class DailyLimits:
             if block.slot - completed_in.slot < self.params.device_change_delay_seconds:
                 return
             self.since[block.height] = amendment.change.daily_fee_limit
+            self.amended[block.height] = amendment.change
+        else:
+            self.rules = amendment.change
         self.amendments, self.complete = self.amendments + 1, None

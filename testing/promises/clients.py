@@ -55,6 +55,8 @@ class Crowd:
         self.balances = [(key, 500 * BTC) for key in self.workers] + [(key, BTC) for key in self.guests + self.wallets]
         self.exchange = Key(f"{seed} exchange")
         self.balances += [(self.forgetful, 10 * BTC), (self.exchange, BTC)]
+        self.payers = keys("payer", 2)
+        self.balances += [(key, 20 * BTC) for key in self.payers]
         # The newest requests that a node has called saved, each with the time of that.
         self.saved = collections.deque(maxlen=3000)
         # By the name of a client, the requests that it waits for, and the cursor of its stream.

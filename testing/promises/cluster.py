@@ -3,6 +3,7 @@
 import gzip
 import http.client
 import json
+import os
 import random
 import re
 import shutil
@@ -12,6 +13,7 @@ import struct
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import wire
 from basalt_format import EMERGENCY_THRESHOLD, SEATS, THRESHOLD
@@ -36,7 +38,21 @@ def is_saved(status):
     return bool(status) and status["state"] in ("saved", "pending", "paid") and not status["provisional"]
 
 
+def connect_to_socket(path: Path, timeout: float) -> http.client.HTTPConnection:
+    """A socket's path may have only 107 bytes, so this goes by way of its open folder."""
+    link, folder = http.client.HTTPConnection("localhost"), os.open(path.parent, os.O_PATH)
+    link.sock = socket.socket(socket.AF_UNIX)
+    link.sock.settimeout(timeout)
+    try:
+        link.sock.connect(f"/proc/self/fd/{folder}/{path.name}")
+    finally:
+        os.close(folder)
+    return link
+
+
 def connect(port, timeout):
+    if isinstance(port, Path):
+        return connect_to_socket(port, timeout)
     link = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
     link.connect()
     # Closing with a reset leaves no socket in TIME_WAIT, of which there would be too many.
@@ -68,6 +84,8 @@ def bearer(token):
 def free_ports(count):
     for first in random.SystemRandom().sample(range(20000, 32000, 200), 60):
         try:
+            # This one stays open, so that no other run takes the range before the nodes have started.
+            socket.create_server(("127.0.0.1", first + count)).detach()
             for port in range(first, first + count):
                 socket.create_server(("127.0.0.1", port)).close()
             return iter(range(first, first + count))
@@ -80,6 +98,7 @@ class Process:
     """A Basalt server, or what a node has in common with one. Each of its faults is a method."""
 
     arguments = ["basalt", "--config", "basalt.toml"]
+    log_name, signer = "log", None
 
     def __init__(self, name, folder, ports):
         self.name, self.dir, self.api, self.p2p = name, folder, next(ports), next(ports)
@@ -90,7 +109,7 @@ class Process:
 
     def start(self, binary):
         self.born, self.hostile = time.time(), False
-        with open(self.dir / "log", "a") as log:
+        with open(self.dir / self.log_name, "a") as log:
             command = [binary, *self.arguments]
             self.process = subprocess.Popen(command, cwd=self.dir, stdin=subprocess.PIPE, stdout=log, stderr=log, group=wire.group_of(self))
 
@@ -113,8 +132,26 @@ class Process:
         shutil.rmtree(target, ignore_errors=True)
         self.pause()
         time.sleep(0.01)
-        shutil.copytree(source, target)
+        shutil.copytree(source, target, ignore=shutil.ignore_patterns("*.sock"))
         self.resume()
+
+
+class Signer(Process):
+    """A node's separate signer. A fault of the node hits it too, and one that names it hits it alone."""
+
+    arguments = ["node-signer", "--config", "node.toml", "--exit-with-stdin"]
+    log_name = "signer-log"
+
+    def __init__(self, node: "Node") -> None:
+        super().__init__(node.name + "-signer", node.dir, iter([0, node.p2p]))
+        self.data = node.data / "signer"
+
+    def wipe(self) -> None:
+        shutil.rmtree(self.data, ignore_errors=True)
+
+    def old_disk(self) -> None:
+        self.wipe()
+        shutil.copytree(self.dir / "snapshot" / "signer", self.data)
 
 
 class Node(Process):
@@ -130,17 +167,57 @@ class Node(Process):
         Key(f"{seed} {name} identity").save(self.dir / "identity.key")
         # What its settings say at its next start.
         self.blocked, self.refuses, self.own_basalt = [], False, None
+        self.disk_sync_ms = 0
         # When a call to it last failed, and when it last lost its disk.
         self.failed = self.disk_lost = 0
 
-    def cookie(self):
+    @property
+    def own_data(self) -> Path:
+        """With a separate signer, the disk `data` holds a folder for each process."""
+        return self.data / "node" if self.signer else self.data
+
+    @property
+    def operator_options(self) -> list[object]:
+        return ["--node", self.operator_url, "--data-dir", (self.signer or self).data]
+
+    def separate(self) -> None:
+        """Gives the data directory to a new signer, as the runbook says. The node starts empty."""
+        self.signer, self.disk_lost = Signer(self), time.time()
+        moved = self.data.rename(self.dir / "moved")
+        self.data.mkdir()
+        moved.rename(self.signer.data)
+
+    def start(self, binary):
+        super().start(binary)
+        if self.signer and not self.signer.process:
+            self.signer.start(binary)
+
+    def pause(self):
+        super().pause()
+        if self.signer:
+            self.signer.pause()
+
+    def resume(self):
+        super().resume()
+        if self.signer:
+            self.signer.resume()
+
+    def pause_alone(self) -> None:
+        super().pause()
+
+    def cookie(self, folder=None):
         try:
-            return (self.data / "cookie").read_text().strip()
+            return ((folder or self.own_data) / "cookie").read_text().strip()
         except FileNotFoundError:
             return ""
 
     def operate(self, path, body=None):
-        """The answer of the operator's port, or an empty one."""
+        """The answer that the process with the keys gives its operator, or an empty one."""
+        if self.signer:
+            return fetch(self.signer.data / "operator.sock", path, body, bearer(self.cookie(self.signer.data)), timeout=5)[1] or {}
+        return self.operate_node(path, body)
+
+    def operate_node(self, path, body=None):
         return fetch(self.operator, path, body, bearer(self.cookie()), timeout=5)[1] or {}
 
     def memory(self):
@@ -167,7 +244,7 @@ class Node(Process):
 
     def corrupt(self):
         self.disk_lost = time.time()
-        for file in (self.data / "store").rglob("*"):
+        for file in self.data.glob("**/store/**/*"):
             if file.is_file() and file.name != "version":
                 data = bytearray(file.read_bytes())
                 data[500::1024] = bytes(byte ^ 4 for byte in data[500::1024])
@@ -181,7 +258,8 @@ class Node(Process):
 class Cluster:
     """Fifteen devices and a spare one, 22 producers, two followers and Basalt."""
 
-    def __init__(self, binary, out, seed, balances, released=None):
+    def __init__(self, binary, out, seed, balances, part, released=None):
+        self.part, self.sampled = part, {}
         # A `released` build founds the network, and runs its processes and its commands until the act `upgrade`.
         self.current, self.released = binary, released
         self.binary, self.out, self.seed = released or binary, out, seed
@@ -194,6 +272,7 @@ class Cluster:
         self.nodes = self.devices + self.producers + self.followers
         self.by_key = {node.key.hex: node for node in self.nodes}
         self.log("nodes", names={key: node.name for key, node in self.by_key.items()})
+        self.log("settings", self_vote_seconds=part.self_vote_seconds)
         for node in self.nodes:
             node.identity = self.cli("pubkey", node.dir / "identity.key")[1]["identity"]
         for device in self.devices:
@@ -206,6 +285,10 @@ class Cluster:
         (out / "addresses").mkdir()
         if wire.can_cut():
             wire.mark_connections(self.nodes)
+
+    @property
+    def signers(self) -> list[Signer]:
+        return [node.signer for node in self.nodes if node.signer]
 
     def mark_unused(self, device: Node) -> None:
         """Gives a key that follows from the seed the founding mark that `larkspur keygen` leaves for a new one."""
@@ -223,7 +306,7 @@ class Cluster:
             speed = {SPEED}
             reserve = "1btc"
             federation = {{ threshold = {THRESHOLD}, emergency_threshold = {EMERGENCY_THRESHOLD}, devices = {devices} }}
-            params = {{ epoch_blocks = {EPOCH_BLOCKS}, emergency_delay_blocks = {DEADLINE_BLOCKS}, device_change_delay_seconds = 3000 }}
+            params = {{ epoch_blocks = {self.part.epoch_blocks}, emergency_delay_blocks = {self.part.deadline_blocks}, device_change_delay_seconds = 3000 }}
         """
         for rank, (node, share) in enumerate(zip(self.producers, SHARES)):
             plan += f'[[producers]]\nkey = "{node.key.text}"\n'
@@ -257,8 +340,12 @@ class Cluster:
             rigs = f'{{ index = {rig}, target = "{node.key.text}" }}'
         names = ", ".join(f'{device.key.text} = "{device.name}"' for device in self.devices)
         memory = "" if node in self.on_release else 'machine_memory = "memory", '
+        disk = f"disk_sync_ms = {node.disk_sync_ms}, " if node.disk_sync_ms else ""
+        signer = 'signer = { socket = "signer.sock", data_dir = "data/signer" }' if node.signer else ""
         return f"""genesis = "../genesis.json"
-            data_dir = "data"
+            data_dir = "{node.own_data.relative_to(node.dir)}"
+            {signer}
+            elections = {{ self_vote_seconds = {self.part.self_vote_seconds} }}
             testing = true
             rigs = [{rigs}]
             refuse_coordinators = {[device.key.text for device in self.devices if node.refuses]}
@@ -268,7 +355,7 @@ class Cluster:
             api = {{ listen = "127.0.0.1:{node.api}", calls_per_second = 1000000, index = {json.dumps(self.keeps_index and node in self.followers)} }}
             operator = {{ listen = "127.0.0.1:{node.operator}" }}
             basalt = {{ url = "http://127.0.0.1:{basalt.api}/?client={place}", p2p = "127.0.0.1:{basalt.p2p}" }}
-            faults = {{ {memory}cut_off = {node.blocked}, share_derivations_in = "{self.out / "addresses"}" }}
+            faults = {{ {memory}{disk}cut_off = {node.blocked}, share_derivations_in = "{self.out / "addresses"}" }}
         """
 
     # The record
@@ -290,8 +377,8 @@ class Cluster:
         for each in [*self.nodes, self.basalt, self.stalled_basalt]:
             self.kill(each)
         secrets = [text for node in self.nodes for key in (node.key, node.rig) for text in (key.secret.hex(), key.secret_text)]
-        for each in [*self.nodes, self.basalt]:
-            log = (each.dir / "log").read_text(errors="replace") if each.born else ""
+        for each in [*self.nodes, *self.signers, self.basalt]:
+            log = (each.dir / each.log_name).read_text(errors="replace") if each.born else ""
             self.note("no_crash", "panicked" not in log, f"{each.name}'s log has a panic")
             self.note("no_secrets", not any(secret in log for secret in secrets), f"{each.name}'s log has a secret key")
             for epoch, millis in re.findall(r"derived an address epoch=(\d+) .*took_ms=(\d+)", log):
@@ -318,11 +405,30 @@ class Cluster:
         except ValueError:
             return process.returncode, out + errors
 
+    def command(self, check: str, *args: object, timeout: float = 60, insists: bool = False, **facts: object) -> tuple[int, object]:
+        """One recorded command, with the facts that the check of that name needs. A user who `insists` runs it again when told to."""
+        start = time.time()
+        code, said = self.cli(*args, timeout=timeout)
+        while insists and isinstance(said, dict) and said.get("retryable") and time.time() < start + 30:
+            time.sleep(0.5)
+            code, said = self.cli(*args, timeout=timeout)
+        self.log("command", t0=start, check=check, args=list(map(str, args)), code=code, said=said, **facts)
+        return code, said
+
+    def peek(self, node: Node, path: str, body: object = None, headers: dict[str, str] | None = None, timeout: float = 1.0) -> tuple:
+        """As `fetch`. Each second it records one whole answer of each route and status, with the prose and the nulls."""
+        status, reply, seen = fetch(node.api, "/v1" + path, body, headers, timeout)
+        kind, now = (re.sub(r"\w{60,}|\d+|=[^&]*", "", path), status), time.time()
+        if status and not node.hostile and node not in self.on_release and self.sampled.get(kind, 0) < now - 1:
+            self.sampled[kind] = now
+            self.log("sample", node=node.name, method="get" if body is None else "post", path=path, status=status, reply=reply)
+        return status, reply, seen
+
     def call(self, node, path, body=None, client=None, timeout=1.0):
         """One recorded call. A client that has a `seen` sends it, and keeps it up to date."""
         sent, born, start = client and client.seen, node.born, time.time()
         headers = {"Larkspur-Seen": "%d-%d" % tuple(sent)} if sent else {}
-        status, reply, seen = fetch(node.api, "/v1" + path, body, headers, timeout)
+        status, reply, seen = self.peek(node, path, body, headers, timeout)
         if node.hostile:  # Nothing is promised of its answers.
             return 0, None
         who = dict(node=node.name, born=born, client=client and client.name)
@@ -364,6 +470,8 @@ class Cluster:
                 self.start(node)
             elif do == "kill":
                 self.kill(node)
+            elif do == "kill_alone":
+                self.kill_alone(node)
             else:
                 getattr(node, do)()
             node.touched = time.time()
@@ -376,6 +484,11 @@ class Cluster:
         node.start(self.released if node in self.on_release else self.current)
 
     def kill(self, node):
+        self.kill_alone(node)
+        if node.signer:
+            self.kill_alone(node.signer)
+
+    def kill_alone(self, node):
         if node.process:
             code = node.process.poll()
             self.note("no_crash", code is None, f"{node.name} had exited by itself with {code}")
@@ -393,7 +506,7 @@ class Cluster:
         for node in self.nodes:
             blocked = [] if silent else [peer.identity for peer in self.nodes if (peer in side) != (node in side)]
             if blocked != node.blocked and node.process and not node.paused:
-                node.operate("/test/fault", {"do": "partition", "blocked": blocked})
+                node.operate_node("/test/fault", {"do": "partition", "blocked": blocked})
             node.blocked = blocked
         for node in side:
             node.touched = time.time()

@@ -1,48 +1,36 @@
 #!/usr/bin/env python3
 """Judges a run's record against its two raw chains, and prints a verdict for each promise of PROMISES.md: `judge.py DIR`."""
 
+import gc
 import re
 import sys
 import traceback
-from collections import Counter
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from checks import outcome
 from checks.recycles import Doubt
+from parts import folders_of
 from record import Record
 
-# The list is frozen, so the checks that were written after it are named here.
-LATER_CHECKS = {
-    5: ["holders_follow_the_baton"],
-    7: ["handovers_name_every_set"],
-    15: ["status_fresh", "payments_stay_known"],
-    16: ["knows_what_is_paid", "knows_payments"],
-    23: ["one_per_reference"],
-    30: ["paid_monotonic"],
-    33: ["behind_says_so"],
-    43: ["stays_final"],
-    49: ["fee_limit"],
-    52: ["votes_lower_the_rate"],
-    60: ["restarts_unaided"],
-    64: ["distinct_nonces"],
-    65: ["hostile_minority", "bounded_delays", "bounded_memory"],
-    66: ["formats_match_version"],
-}
-# The record shows only a part of these. docs/testing.md says which.
-SEEN_IN_PART = {52, 64, 65, 66}
+# The record shows only a part of these. The list says which.
+SEEN_IN_PART = {52, 53, 64, 65, 66, 71, 88, 89, 97, 98, 106, 107, 117, 128, 130, 132, 137}
 
 
 def promises():
     """Each promise's number, title and checks."""
     text = (Path(__file__).parent / "PROMISES.md").read_text()
     for number, title, checks in re.findall(r"(?m)^(\d+)\. \*\*(.+?)\*\*.*?(?:Check: (.*)|Not checked.*)$", text):
-        yield int(number), title.rstrip(".,"), re.findall(r"`(\w+)`", checks) + LATER_CHECKS.get(int(number), [])
+        yield int(number), title.rstrip(".,"), re.findall(r"`(\w+)`", checks)
 
 
 def verdict(number, outcomes):
     if complaints := [text for _, texts in outcomes for text in texts]:
         return "undecided" if all(isinstance(text, Doubt) for text in complaints) else "BROKEN"
-    if not outcomes or not all(count for count, _ in outcomes):
+    if not outcomes:
+        return "left to tests"
+    if not all(count for count, _ in outcomes):
         return "not exercised"
     return "held in part" if number in SEEN_IN_PART else "held"
 
@@ -76,18 +64,34 @@ def summary(record):
     return [", ".join(f"{count} {name}" for name, count in each.items()) for each in (counts, faults)]
 
 
+def judge_part(folder: Path) -> tuple[dict[str, tuple[int, list[str]]], list[str]]:
+    """Each check's outcome on one record, and what that record holds."""
+    if not (folder / "chains.json").exists():
+        return {"harness": (1, ["the run broke off before it had collected the chains"])}, []
+    gc.disable()  # Nothing in a record is garbage, and looking for some would take longer than judging.
+    record, names = Record(folder), dict.fromkeys(name for _, _, names in promises() for name in names)
+    harness = outcome(record, "harness")
+    outcomes = {name: outcome_or_doubt(record, name, harness[1]) for name in names}
+    return {"harness": harness, **outcomes}, [f"{folder.name}: {line}" for line in summary(record)]
+
+
 def report(out):
     """Prints the verdicts, saves them with every complaint, and returns the exit code."""
-    record, verdicts, lines = Record(out), Counter(), []
-    outcomes = {"harness": outcome(record, "harness")}
+    folders, verdicts, lines, summaries = folders_of(out), Counter(), [], []
+    outcomes = defaultdict(lambda: (0, []))
+    with ProcessPoolExecutor(len(folders)) as pool:
+        for folder, (found, holds) in zip(folders, pool.map(judge_part, folders)):
+            summaries += holds
+            for name, (count, complaints) in found.items():
+                placed = [type(text)(f"[{folder.name}] {text}") for text in complaints]
+                outcomes[name] = outcomes[name][0] + count, outcomes[name][1] + placed
     for number, title, names in promises():
-        outcomes.update({name: outcome_or_doubt(record, name, outcomes["harness"][1]) for name in names if name not in outcomes})
         found = verdict(number, [outcomes[name] for name in names])
         verdicts[found] += 1
         lines.append(f"{found:13} {number:>3}  {title}  [{', '.join(tally(name, *outcomes[name]) for name in names)}]")
     lines.append("")
     lines += [f"{name}: {text}" for name, (_, complaints) in outcomes.items() for text in complaints[:2] + complaints[2:][-1:]]
-    lines += ["", *summary(record), ", ".join(f"{count} {name}" for name, count in verdicts.items())]
+    lines += ["", *summaries, ", ".join(f"{count} {name}" for name, count in verdicts.items())]
     (out / "verdicts.txt").write_text("\n".join(lines) + "\n")
     (out / "complaints.txt").write_text("".join(f"{name}: {text}\n" for name, (_, complaints) in outcomes.items() for text in complaints))
     print(*lines, sep="\n")

@@ -1,28 +1,24 @@
 #!/usr/bin/env python3
-"""Shows that the judge can fail: `plant.py DIR` plants one fault at a time in a real run's record, and expects more complaints from the checks named."""
+"""Shows that the judge can fail: `plant.py DIR` plants one fault at a time in a real run's record, and expects more complaints from the checks named.
+
+A fault needs something to be planted in, so it is tried in each part of a whole check until it is caught. `plant.py DIR WORD` plants only those whose name, check or module has that word.
+"""
 
 import copy
 import os
 import sys
-import traceback
 from pathlib import Path
 from types import SimpleNamespace
 
+import plant_answers  # noqa: F401
+import plant_operations  # noqa: F401
 from basalt_format import SEATS, commitment_of, policy_leaf
 from checks import outcome
 from checks.recycles import Doubt, _term
+from parts import folders_of
+from planting import PLANTS, caught_by
 from reader.blocks import Extension
 from record import NEVER, Record
-
-PLANTS = {}
-
-
-def caught_by(*checks):
-    def register(plant):
-        PLANTS[plant] = checks
-        return plant
-
-    return register
 
 
 def a_payout(record):
@@ -472,17 +468,24 @@ def is_caught(record, plant, checks):
             plant(record)
             record.derive()
             missed_by = [name for name in checks if breaches(record, name) <= before[name]]
-        except Exception:
-            traceback.print_exc()
-        print(f"MISSED by {', '.join(missed_by)}:" if missed_by else "caught:", plant.__name__.replace("_", " "), flush=True)
+            result = f"not seen by {', '.join(missed_by)}" if missed_by else "caught"
+        except Exception as error:
+            result = f"not planted, for {error!r}"
+        print(f"    {result}:", plant.__name__.replace("_", " "), flush=True)
         os._exit(bool(missed_by))
     return os.wait()[1] == 0
 
 
 def main():
-    record = Record(Path(sys.argv[1]))
-    caught = [is_caught(record, plant, checks) for plant, checks in PLANTS.items()]
-    return 0 if all(caught) else 1
+    word = "".join(sys.argv[2:3])
+    chosen = left = [plant for plant, checks in PLANTS.items() if word in " ".join([plant.__module__, plant.__name__, *checks])]
+    for folder in folders_of(Path(sys.argv[1])):
+        if left:
+            print(folder, flush=True)
+            record = Record(folder)
+            left = [plant for plant in left if not is_caught(record, plant, PLANTS[plant])]
+    print(f"{len(chosen) - len(left)} of {len(chosen)} faults were caught", *(f"MISSED: {plant.__name__}" for plant in left), sep="\n")
+    return 1 if left else 0
 
 
 if __name__ == "__main__":

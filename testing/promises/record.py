@@ -26,6 +26,7 @@ class Record:
                 if line["k"] != "call" or line["t"] < chains["t"]:
                     self.lines[line["k"]].append(SimpleNamespace(**line))
         self.genesis = json.loads((out / "genesis.json").read_text())
+        self.openapi = json.loads((out / "openapi.json").read_text()) if (out / "openapi.json").exists() else None
         self.params = SimpleNamespace(**self.genesis["params"])
         # The name of the node that has each key.
         self.names = {key: name for line in self.lines["nodes"] for key, name in line.names.items()}

@@ -91,6 +91,8 @@ class Elections:
         self.sets, self.void, self.closers = {0: first}, set(), []
         # The rates of the elections that no vote has dropped.
         self.rates = {0: 864 * params.winners_percent // params.block_seconds}
+        # Each election's rate, and the usual rate that it was held to.
+        self.turnouts = {}
         # A change of device that waits for its election, with the slot in which it became complete.
         self.complete = None
         self.limits = DailyLimits(params)
@@ -125,6 +127,7 @@ class Elections:
         self.drop_rates(block)
         percent = min(params.min_rate_percent, 100 - math.isqrt(250_000 // length))
         is_void = 100 * rate < percent * max(self.rates.values())
+        self.turnouts[epoch] = rate, max(self.rates.values())
         self.rates[epoch] = rate
         signers = SimpleNamespace(
             epoch=epoch, devices=list(self.voters.devices), members=winners, deadline=block.basalt_height + params.emergency_delay_blocks
@@ -152,9 +155,12 @@ class Elections:
         if block.holder not in self.sets:
             return
         holders, week = self.sets[block.holder], max(12, self.params.emergency_delay_blocks // 4)
-        overdue = any(block.paid < closer.withdrawals for closer in self.closers if closer.basalt_height + week <= block.basalt_height)
+        old = next((closer for closer in reversed(self.closers) if closer.basalt_height + week <= block.basalt_height), None)
+        is_slow = old and block.paid - old.paid < self.params.max_tx_size // 100 * (block.basalt_height - old.basalt_height)
+        overdue = is_slow and block.paid < old.withdrawals
         are_voters = holders.members == self.voters.members
-        voters_lapsed = bool(self.closers) and holders.deadline <= self.closers[-1].basalt_height
+        late = [closer for closer in self.closers if holders.deadline <= closer.basalt_height]
+        voters_lapsed = bool(late) and late[0].withdrawals <= self.closers[-1].paid
         if not overdue and (are_voters or voters_lapsed):
             signers.members = holders.members
             self.sets[signers.epoch] = signers

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a network of 41 processes under peak load and faults, records what its clients send and get back, and judges that against PROMISES.md.
+"""Runs networks of 40 nodes under peak load and faults, records what their clients send and get back, and judges that against PROMISES.md.
 
 It exits with 1 if a promise is broken, and with 2 if the harness itself failed. `judge.py DIR` judges a record again, and `plant.py DIR` tests the judge.
 """
@@ -7,6 +7,7 @@ It exits with 1 if a promise is broken, and with 2 if the harness itself failed.
 import argparse
 import random
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -19,6 +20,7 @@ import load
 import wire
 from clients import Crowd
 from cluster import Cluster
+from parts import PARTS
 from stage import Stage
 
 
@@ -32,12 +34,16 @@ def arguments():
     parser.add_argument("--released", type=Path, help="release 0.1.0 of `larkspur`, for the act `upgrade`; see scripts/upgrade")
     parser.add_argument("--out", type=Path, help="a new or empty folder; by default out/promises-SEED")
     parser.add_argument("--acts", type=lambda text: text.split(","), help="play only these acts, separated by commas")
+    parser.add_argument("--part", choices=PARTS, help="play only this part's network; with --acts the default is `faults`")
+    parser.add_argument("--unjudged", action="store_true", help="only make the record")
     args = parser.parse_args()
     args.out = (args.out or Path(f"out/promises-{args.seed}")).resolve()
     if unknown := set(args.acts or []) - set(acts.BY_NAME):
         parser.error(f"there is no act {', '.join(unknown)}")
-    if bool(args.released) != ((args.acts or [])[:1] == ["upgrade"]):
-        parser.error("--released goes with --acts that begin with `upgrade`")
+    if "upgrade" in (args.acts or [])[1:]:
+        parser.error("`upgrade` must be the first act")
+    if not args.released and ("upgrade" in args.acts if args.acts else args.part in (None, "operations")):
+        parser.error("the act `upgrade` needs --released")
     if args.out.exists() and any(args.out.iterdir()):
         parser.error(f"{args.out} is not empty")
     return args
@@ -47,10 +53,10 @@ def play(stage, programme):
     cluster, began = stage.cluster, time.time()
 
     def announce(act):
-        print(f"{time.time() - began:4.0f} s  {act.__name__}", flush=True)
+        print(f"{time.time() - began:4.0f} s  {cluster.out.name}: {act.__name__}", flush=True)
         cluster.log("act", name=act.__name__, stops_payments=hasattr(act, "stops_payments"))
 
-    for act in [acts.begin, *programme]:
+    for act in [acts.begin, *(act for act in programme if act is not acts.robbery)]:
         announce(act)
         try:
             act(stage)
@@ -61,25 +67,52 @@ def play(stage, programme):
         stage.crowd.depositing = True
     announce(acts.end)
     acts.end(stage)
+    if acts.robbery in programme:
+        acts.robbery(stage)
 
 
-def main():
-    args = arguments()
+def record_every_part(args: argparse.Namespace) -> None:
+    """The parts run side by side, each in a process of its own."""
+    options = [f"--{name}={getattr(args, name)}" for name in ("binary", "released", "seed")]
+    children = []
+    try:
+        for name in PARTS:
+            (args.out / name).mkdir(parents=True)
+            children.append(subprocess.Popen([sys.executable, __file__, *options, "--unjudged", "--part", name, "--out", args.out / name]))
+        for child in children:
+            child.wait()
+    finally:
+        for child in children:
+            child.terminate()
+
+
+def record_one_part(args):
     wire.enter_namespace()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     args.out.mkdir(parents=True, exist_ok=True)
     print(f"Seed {args.seed}, recorded in {args.out}", flush=True)
     rng, crowd = random.Random(args.seed), Crowd(args.seed)
-    cluster = Cluster(str(args.binary.resolve()), args.out, args.seed, crowd.balances, args.released and str(args.released.resolve()))
+    part = PARTS[args.part or "faults"]
+    programme = [acts.BY_NAME[name] for name in args.acts] if args.acts else part.programme(rng, args.seed)
+    released = str(args.released.resolve()) if acts.upgrade in programme else None
+    cluster = Cluster(str(args.binary.resolve()), args.out, args.seed, crowd.balances, part, released)
     threading.Thread(target=load.watch, args=[cluster], daemon=True).start()
     try:
-        play(Stage(cluster, crowd, rng), [acts.BY_NAME[name] for name in args.acts] if args.acts else acts.programme(rng, args.seed))
+        play(Stage(cluster, crowd, rng), programme)
     except Exception:
         cluster.note("harness", False, traceback.format_exc())
     finally:
         crowd.running = crowd.loading = False
         cluster.close()
-    return judge.report(args.out) if (args.out / "chains.json").exists() else 2
+
+
+def main():
+    args = arguments()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    if args.acts or args.part:
+        record_one_part(args)
+    else:
+        record_every_part(args)
+    return 0 if args.unjudged else judge.report(args.out)
 
 
 if __name__ == "__main__":

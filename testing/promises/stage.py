@@ -140,15 +140,16 @@ class Stage:
 
     def mend(self):
         cluster = self.cluster
-        cluster.fault("resume", [each for each in [*cluster.nodes, cluster.basalt] if each.paused])
+        cluster.fault("resume", [each for each in [*cluster.nodes, *cluster.signers, cluster.basalt] if each.paused])
         cluster.split([])
         altered = [node for node in cluster.nodes if node.hostile or node.refuses or node.own_basalt]
-        crashed = [node for node in cluster.nodes if node.process and node.process.poll() is not None]
+        crashed = [node for node in cluster.nodes + cluster.signers if node.process and node.process.poll() is not None]
         cluster.fault("kill", altered + crashed)
         for node in altered:
             node.refuses, node.own_basalt = False, None
         cluster.kill(cluster.stalled_basalt)
         cluster.fault("start", [each for each in [cluster.basalt, *cluster.nodes] if not each.process])
+        cluster.fault("start", [signer for signer in cluster.signers if not signer.process])
         until(10, lambda: cluster.rpc("getblockcount") is not None)
         cluster.control("market_rate", sat_per_vb=MARKET_RATE)
         cluster.control("resume")

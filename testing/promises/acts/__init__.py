@@ -1,15 +1,21 @@
 """The faults. Each act leaves the network broken, and `Stage.calm` then mends it and demands that payments go on."""
 
+from .amending import amendment, dear_market, rival_amendments
 from .attackers import fee_spike, flood, hostile_devices, hostile_minority
 from .basalt import basalt_behind, basalt_down, deep_reorg, reclaim
 from .deposits import dusty_wipe, rolling_wipe, undone_handover
 from .disks import amnesia, empty_disks, mass_amnesia, missed_address, old_disks, total_amnesia
 from .elections import hashrate_quits, replace_device, void_election
 from .ends import begin, drop_index, end
+from .errands import awaited_deposit, fortnight, other_machine
 from .links import boundary_fork, even_split, forgetful_split, silent_cuts, uneven_split
+from .pausing import operators_pause
 from .processes import blackout, churn, clock_jump, outage, power_cut
 from .quorums import emergency, lagging_emergency, no_quorum, refusing_signers, undone_settlement
 from .reboots import cold_blackout, cold_emergency, cold_power_cut, new_machines, restored_machines, restored_quorum, rolling_reboot
+from .robbery import robbery, stolen_deposit
+from .signers import half_faults, readyz_reboot, separate_signers, slow_disks
+from .silencing import self_vote, silenced_producers
 from .upgrading import upgrade
 from .wallets import restored_wallet
 
@@ -40,14 +46,28 @@ OTHERS = [
     undone_settlement,
     upgrade,
 ]
-BY_NAME = {act.__name__: act for act in SHUFFLED + FORGETTING + OTHERS}
+ERRANDS = [other_machine, awaited_deposit, stolen_deposit]
+WITH_SIGNERS = [half_faults, operators_pause, slow_disks, readyz_reboot, churn]
+ELECTIONS = [silenced_producers, self_vote]
+OTHERS += [separate_signers, rival_amendments, amendment, dear_market, fortnight, robbery]
+BY_NAME = {act.__name__: act for act in SHUFFLED + FORGETTING + OTHERS + ERRANDS + WITH_SIGNERS + ELECTIONS}
 
-__all__ = ["BY_NAME", "begin", "end", "programme"]
+__all__ = ["BY_NAME", "begin", "end", "long_elections", "operations", "programme", "robbery", "upgrade"]
 
 
 def programme(rng, seed):
-    """The acts of a whole run. Those that leap ahead on Basalt come last."""
+    """The acts of the part `faults`. Those that leap ahead on Basalt come last."""
     middle = [*SHUFFLED, void_election if seed % 2 else hashrate_quits]
     rng.shuffle(middle)
     leaps = [reclaim, emergency, lagging_emergency, cold_emergency, refusing_signers]
-    return [outage, replace_device, *middle[:2], drop_index, *middle[2:], *FORGETTING, fee_spike, *leaps, hostile_devices]
+    return [outage, replace_device, *middle[:2], drop_index, *middle[2:], fee_spike, *leaps, hostile_devices]
+
+
+def operations(rng, _seed):
+    """No errand restarts a node, so the rival amendments keep their approvals. The real one comes into force among the faults."""
+    faults = rng.sample(WITH_SIGNERS, len(WITH_SIGNERS))
+    return [upgrade, separate_signers, rival_amendments, *ERRANDS, amendment, *faults, *FORGETTING, dear_market, fortnight, robbery]
+
+
+def long_elections(_rng, _seed):
+    return ELECTIONS

@@ -5,6 +5,7 @@ import sys
 import time
 from pathlib import Path
 
+from cluster import fetch
 from encoding import BTC
 from stage import stops_payments
 
@@ -25,6 +26,8 @@ def flood(stage):
             time.sleep(1)
             if second == 5:
                 cluster.restart(targets[:1])
+            for node in before:
+                cluster.log("probe", check="operator_in_a_flood", node=node.name, status=fetch(node.operator, "/v1/status", timeout=5)[0])
             peak = {node: max(most, node.memory()) for node, most in peak.items()}
         cluster.note("bounded_delays", stage.pays(60), "payments during a flood")
     for node in before:

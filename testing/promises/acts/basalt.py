@@ -120,7 +120,7 @@ def recover(stage, first_steps=("top_up",)):
     for layer in (cluster.devices, cluster.producers):
         cluster.log("accepting", layer=layer[0].name)
         for node in layer:
-            cluster.cli("recover", "--data-dir", node.data, "--node", node.operator_url, "--accept", f"{most}sat")
+            cluster.cli("recover", *node.operator_options, "--accept", f"{most}sat")
         time.sleep(3)
 
 

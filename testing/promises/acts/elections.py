@@ -26,6 +26,7 @@ def hashrate_quits(stage):
         if 2 * void["rate"] < void["usual_rate"]:
             answer = cluster.producers[0].operate("/v1/operator/vote", {"keep": void["epoch"]})
             cluster.note("votes_lower_the_rate", "code" in answer, f"a node did not object to more than halving the usual rate: {void}")
+        cluster.log("fault", do="force_vote", nodes=[node.name for node in cluster.producers])
         for node in cluster.producers:
             node.operate("/v1/operator/vote", {"keep": void["epoch"], "force": True})
         until(200, lambda: closed()["epoch"] > void["epoch"], 1)
@@ -40,5 +41,5 @@ def replace_device(stage):
         "device", "propose", "--seat", stage.rng.randrange(SEATS), "--key", new.dir / "signing.key", "--node", new.operator_url
     )
     for node in cluster.devices[:SEATS] + cluster.producers:
-        cluster.cli("device", "approve", said["proposal"], "--data-dir", node.data, "--node", node.operator_url)
+        cluster.cli("device", "approve", said["proposal"], *node.operator_options)
     cluster.log("fault", do="replace_device", nodes=[new.name], key=new.key.hex)

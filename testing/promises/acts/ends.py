@@ -5,6 +5,8 @@ import time
 
 from cluster import bearer, fetch
 from exchange import Bookkeeper, Cashier
+from inspectors import Accountant, DepositListener, Historian, Prober, Prover
+from payers import ColdPayer, ListPayer
 from stage import until
 
 from .theft import try_thefts
@@ -16,7 +18,7 @@ def begin(stage):
     cluster.fault("start", [cluster.basalt, *cluster.nodes])
     stage.unready(cluster.nodes, 120)
     cluster.pay(*[(50_000, stage.office()["script"])] * 300)
-    stage.crowd.start(cluster, [Cashier, Bookkeeper])
+    stage.crowd.start(cluster, [Cashier, Bookkeeper, ListPayer, ColdPayer, Prover, Accountant, Historian, Prober, DepositListener])
     for port, token, expected in ((node.operator, "wrong", 401), (node.api, node.cookie(), 404)):
         for route, body in (("approval", None), ("vote", {"keep": 1}), ("recovery", {"most": 1}), ("rejoining", {"newest_seal": 0})):
             status, reply, _ = fetch(port, "/v1/operator/" + route, body, bearer(token), timeout=5)
@@ -40,6 +42,7 @@ def end(stage):
     crowd.running = False
     for node in cluster.nodes:
         cluster.call(node, "/committees")
+        cluster.call(node, "/status")
     signers = stage.up(cluster.devices + cluster.producers)
     heights = [status["sealed"]["height"] if status.get("sync_state") == "ready" else 0 for status in stage.statuses(signers)]
     source = signers[heights.index(max(heights))]

@@ -119,7 +119,7 @@ def confirm(stage: Stage, devices: list[Node]) -> None:
     cluster.note("operators_end_the_wait", until(60, all_ask), f"cold devices name the command: {stage.explain(devices)}")
     cluster.log("fault", do="confirm_disk", nodes=[device.name for device in devices])
     for device in devices:
-        code, said = cluster.cli(*command, "--node", device.operator_url, "--data-dir", device.data)
+        code, said = cluster.cli(*command, *device.operator_options)
         cluster.note("operators_end_the_wait", code == 0, f"confirming {device.name}: {said}")
 
 

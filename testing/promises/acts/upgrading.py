@@ -53,6 +53,7 @@ def try_going_back(stage: Stage, node: Node) -> None:
     says_why = "format version 5" in ended.stderr and "nothing was changed" in ended.stderr
     is_refused = ended.returncode == 1 and says_why and not (node.data / "store.corrupt").exists()
     cluster.note("resumes", is_refused, f"the release on {node.name}'s migrated store: {ended.stderr[-300:]}")
+    cluster.log("went_back", node=node.name, is_refused=is_refused)
     cluster.fault("start", [node])
 
 
@@ -88,6 +89,7 @@ def upgrade(stage: Stage) -> None:
     print(f"        a new withdrawal was signed for {time.time() - stopped:.1f} s after the stop,", end=" ")
     print(f"and {time.time() - started:.1f} s after the last start", flush=True)
 
+    left_behind = time.time()
     Depositor(stage.crowd, 0).pay("address", address, 5_000_000)
     try_going_back(stage, confirming[0])
     # The clients ask the nodes that a fault has lately hit, so the stragglers have to answer through a whole recycle.
@@ -99,6 +101,7 @@ def upgrade(stage: Stage) -> None:
         return bool(stage.baton_epoch() > epoch + 1)
 
     cluster.note("tolerates", until(120, has_moved) and stage.pays(40), "handovers and payments beside the stragglers")
+    cluster.log("stragglers", since=left_behind, nodes=[node.name for node in stragglers])
     leave_the_release(stage, stragglers)
     cluster.fault("kill", [cluster.followers[0], cluster.basalt])
     cluster.on_release.clear()

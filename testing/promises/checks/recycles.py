@@ -96,7 +96,7 @@ def _losses_of_quorum(record, since, till):
 def _spans_without_quorum(record, since, till):
     """From each fault that left no quorum until the next fault. A quorum that has rebooted is away until its operators speak."""
     faults = [fault for fault in record.lines["fault"] if since <= fault.t < till]
-    away, side, cold = set(), set(), set()
+    away, side, cold, paused = set(), set(), set(), set()
     for fault, lasts_till in zip(faults, [*(fault.t for fault in faults[1:]), till]):
         if fault.do in ("kill", "pause", "compromise"):
             away |= set(fault.nodes)
@@ -108,7 +108,11 @@ def _spans_without_quorum(record, since, till):
             cold = set(fault.nodes)
         elif fault.do in ("confirm_disk", "override"):
             cold = set()
-        if not all(_has_quorum(record, each, away | cold, side) for each in _signing(record, fault.t, lasts_till)):
+        elif fault.do == "operator_pause":
+            paused |= set(fault.nodes)
+        elif fault.do == "operator_resume":
+            paused -= set(fault.nodes)
+        if not all(_has_quorum(record, each, away | cold | paused, side) for each in _signing(record, fault.t, lasts_till)):
             yield fault.t, lasts_till
 
 

@@ -1,0 +1,31 @@
+"""A whole check has three parts. Each founds a network of its own, and leaves a record in a folder of its name."""
+
+from collections.abc import Callable
+from pathlib import Path
+from random import Random
+from typing import NamedTuple
+
+import acts
+from cluster import DEADLINE_BLOCKS, EPOCH_BLOCKS
+from stage import Stage
+
+
+class Part(NamedTuple):
+    programme: Callable[[Random, int], list[Callable[[Stage], None]]]
+    epoch_blocks: int = EPOCH_BLOCKS
+    deadline_blocks: int = DEADLINE_BLOCKS
+    self_vote_seconds: int = 7 * 86_400
+
+
+PARTS = {
+    "operations": Part(acts.operations),
+    # These are the shortest epochs that are void below 3/4 of the usual rate, as real ones are. The week before nodes vote is
+    # shortened to more than one void election and less than two.
+    "elections": Part(acts.long_elections, epoch_blocks=400, deadline_blocks=1000, self_vote_seconds=28_000),
+    "faults": Part(acts.programme),
+}
+
+
+def folders_of(out: Path) -> list[Path]:
+    """The records of a whole check, or the only one of a shorter run."""
+    return [out / name for name in PARTS if (out / name).is_dir()] or [out]

@@ -1,0 +1,16 @@
+"""The register of the faults that `plant.py` plants."""
+
+from collections.abc import Callable
+
+from record import Record
+
+Plant = Callable[[Record], None]
+PLANTS: dict[Plant, tuple[str, ...]] = {}
+
+
+def caught_by(*checks: str) -> Callable[[Plant], Plant]:
+    def register(plant: Plant) -> Plant:
+        PLANTS[plant] = checks
+        return plant
+
+    return register
