@@ -1,4 +1,4 @@
-"""A whole check has three parts. Each founds a network of its own, and leaves a record in a folder of its name."""
+"""A whole check has up to three parts. Each founds a network of its own, and leaves a record in a folder of its name."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -24,6 +24,11 @@ PARTS = {
     "elections": Part(acts.long_elections, epoch_blocks=400, deadline_blocks=1000, self_vote_seconds=28_000),
     "faults": Part(acts.programme),
 }
+
+
+def parts_of(seed: int) -> list[str]:
+    """An even seed leaves out the long elections, so that it and an odd one fit on 32 cores. Its operators vote by hand instead."""
+    return [name for name in PARTS if seed % 2 or name != "elections"]
 
 
 def folders_of(out: Path) -> list[Path]:

@@ -1,5 +1,6 @@
 """Clients that pay lists with the wallet. They kill it at random, and run it again on any machine until it succeeds."""
 
+import json
 import shutil
 import time
 from pathlib import Path
@@ -58,4 +59,5 @@ class ColdPayer(ListPayer):
         if not signed.exists():
             self.wallet("prepare", self.list, *MAX_FEE, "--account", self.key.text, "--out", unsigned, patience=20)
             self.wallet("sign", unsigned, "--yes", "--key", machine / "wallet.key", "--out", signed, patience=20)
-        return self.wallet("submit", signed, "--wait")
+        # `prepare` leaves out what is saved, and `submit` refuses a file with no payment.
+        return signed.exists() and not json.loads(signed.read_text()) or self.wallet("submit", signed, "--wait")

@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
 """Shows that the judge can fail: `plant.py DIR` plants one fault at a time in a real run's record, and expects more complaints from the checks named.
 
-A fault needs something to be planted in, so it is tried in each part of a whole check until it is caught. `plant.py DIR WORD` plants only those whose name, check or module has that word.
+A fault needs something to be planted in, so it is tried in each part of a whole check until it is caught. `plant.py DIR PATTERN` plants only those whose name, check or module matches.
 """
 
 import copy
+import gc
+import multiprocessing
 import os
+import re
 import sys
 from pathlib import Path
 from types import SimpleNamespace
@@ -459,31 +462,33 @@ def breaches(record, name):
     return sum(not isinstance(text, Doubt) for text in outcome(record, name)[1])
 
 
-def is_caught(record, plant, checks):
-    """Plants the fault in a child process, whose memory is a copy."""
-    before = {name: breaches(record, name) for name in checks}
-    if os.fork() == 0:
-        missed_by = checks
-        try:
-            plant(record)
-            record.derive()
-            missed_by = [name for name in checks if breaches(record, name) <= before[name]]
-            result = f"not seen by {', '.join(missed_by)}" if missed_by else "caught"
-        except Exception as error:
-            result = f"not planted, for {error!r}"
-        print(f"    {result}:", plant.__name__.replace("_", " "), flush=True)
-        os._exit(bool(missed_by))
-    return os.wait()[1] == 0
+def is_caught(plant):
+    """It runs in a child process of its own, whose `loaded` record is a copy."""
+    checks = missed_by = PLANTS[plant]
+    before = {name: breaches(loaded, name) for name in checks}
+    try:
+        plant(loaded)
+        loaded.derive()
+        missed_by = [name for name in checks if breaches(loaded, name) <= before[name]]
+        result = f"not seen by {', '.join(missed_by)}" if missed_by else "caught"
+    except Exception as error:
+        result = f"not planted, for {error!r}"
+    print(f"    {result}: {plant.__name__.replace('_', ' ')}", flush=True)
+    return not missed_by
 
 
 def main():
+    global loaded
+    gc.disable()
     word = "".join(sys.argv[2:3])
-    chosen = left = [plant for plant, checks in PLANTS.items() if word in " ".join([plant.__module__, plant.__name__, *checks])]
+    chosen = left = [plant for plant, checks in PLANTS.items() if re.search(word, " ".join([plant.__module__, plant.__name__, *checks]))]
     for folder in folders_of(Path(sys.argv[1])):
         if left:
             print(folder, flush=True)
-            record = Record(folder)
-            left = [plant for plant in left if not is_caught(record, plant, PLANTS[plant])]
+            loaded = Record(folder)
+            # Each copy can grow to several gigabytes.
+            with multiprocessing.get_context("fork").Pool(min(6, len(os.sched_getaffinity(0))), maxtasksperchild=1) as pool:
+                left = [plant for plant, caught in zip(left, pool.map(is_caught, left, chunksize=1)) if not caught]
     print(f"{len(chosen) - len(left)} of {len(chosen)} faults were caught", *(f"MISSED: {plant.__name__}" for plant in left), sep="\n")
     return 1 if left else 0
 

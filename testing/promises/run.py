@@ -20,7 +20,7 @@ import load
 import wire
 from clients import Crowd
 from cluster import Cluster
-from parts import PARTS
+from parts import PARTS, parts_of
 from stage import Stage
 
 
@@ -76,7 +76,7 @@ def record_every_part(args: argparse.Namespace) -> None:
     options = [f"--{name}={getattr(args, name)}" for name in ("binary", "released", "seed")]
     children = []
     try:
-        for name in PARTS:
+        for name in parts_of(args.seed):
             (args.out / name).mkdir(parents=True)
             children.append(subprocess.Popen([sys.executable, __file__, *options, "--unjudged", "--part", name, "--out", args.out / name]))
         for child in children:

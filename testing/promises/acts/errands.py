@@ -9,6 +9,7 @@ from pathlib import Path
 from embit import bech32
 
 from clients import TOO_LOW_A_FEE
+from cluster import EPOCH_BLOCKS
 from encoding import Key, unhex
 from reader.requests import CANCEL, named_id, request_id
 from stage import STRANGER_ADDRESS, Stage, stops_payments, until
@@ -87,7 +88,7 @@ def fortnight(stage: Stage) -> None:
     cluster.log("leap")
     stage.mine_to(cluster.rpc("getblockcount") + 2020)
     stage.calm("the leap")
-    stage.ask("/vault")
+    stage.at(EPOCH_BLOCKS // 2)
     cluster.fault("kill", cluster.devices)
     time.sleep(4)
     wallet(stage, "reclaim", small, *reclaim, "--through", cluster.rpc("getblockcount"), without_devices=True)

@@ -52,10 +52,11 @@ def waits_explained(record: Record) -> Findings:
 
 
 def members_unnamed(record: Record) -> Findings:
+    """Only a device, which is no secret, may show its role."""
     for sample in record.lines["sample"]:
         if sample.path in ("/status", "/election") and sample.status == 200:
             void = sample.reply.get("void") or {}
-            shown = [sample.reply.get("role"), void.get("self_vote_ms"), void.get("objection")]
+            shown = [None if sample.node.startswith("device") else sample.reply.get("role"), void.get("self_vote_ms"), void.get("objection")]
             yield shown == [None] * 3, f"the public port of {sample.node} showed {shown}, {record.when(sample.t)}"
 
 
