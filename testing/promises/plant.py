@@ -113,10 +113,7 @@ def payouts_skip_sets_on_a_starved_machine(record):
 def nothing_is_signed_for_whole_epochs_on_a_quiet_machine(record):
     the_baton_skips_sets_for_no_reason(record)
     for tx in record.vault.payouts:
-        script = bytearray.fromhex(tx.outs[1][1])
-        relies_on = script.index(b"LKB") + 11
-        script[relies_on : relies_on + 8] = bytes(8)
-        tx.outs[1] = (0, script.hex())
+        tx.outs[1] = (0, commitment_of(tx)._replace(height=0).script().hex())
     record.lines["starved"] = []
 
 

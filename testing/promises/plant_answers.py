@@ -198,7 +198,8 @@ def an_unpaid_withdrawal_has_neither_a_time_nor_a_delay(record: Record) -> None:
 
 @caught_by("members_unnamed")
 def the_public_status_shows_a_role(record: Record) -> None:
-    a_sample(record, "/status")["role"] = {"kind": "member"}
+    sample = next(sample for sample in record.lines["sample"] if sample.path == "/status" and sample.node.startswith("producer"))
+    sample.reply["role"] = {"kind": "member"}
 
 
 @caught_by("answers_match_openapi")

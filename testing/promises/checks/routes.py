@@ -56,7 +56,11 @@ def members_unnamed(record: Record) -> Findings:
     for sample in record.lines["sample"]:
         if sample.path in ("/status", "/election") and sample.status == 200:
             void = sample.reply.get("void") or {}
-            shown = [None if sample.node.startswith("device") else sample.reply.get("role"), void.get("self_vote_ms"), void.get("objection")]
+            shown = [
+                None if sample.node.startswith("device") else sample.reply.get("role"),
+                void.get("self_vote_ms"),
+                void.get("objection"),
+            ]
             yield shown == [None] * 3, f"the public port of {sample.node} showed {shown}, {record.when(sample.t)}"
 
 
