@@ -166,6 +166,9 @@ async fn a_key_that_never_meets_a_node_pays_a_list_and_cancels_a_reference() {
             .unwrap_err()
             .cancelled
     );
+    wallet(&network, &format!("prepare list.csv --account {account} --out again.unsigned")).await.unwrap();
+    wallet(&network, "sign again.unsigned --yes --key cold.key --out again.signed").await.unwrap();
+    assert_eq!(wallet(&network, "submit again.signed").await.unwrap(), json!([]));
     assert_eq!(withdrawals_made(&network).await, 2);
 }
 

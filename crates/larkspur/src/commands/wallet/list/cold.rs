@@ -11,6 +11,7 @@ use serde_json::json;
 use super::assent::Assent;
 use super::payment::Payment;
 use super::plan::Fees;
+use super::report::report;
 use super::sheet::{self, Row};
 use crate::amount::Amount;
 use crate::commands::wallet::files::{refuse_to_replace, text_of, write_new};
@@ -142,7 +143,8 @@ impl Wallet {
         let requests: Vec<Request> = serde_json::from_str(&text_of(&args.file)?)
             .with_context(|| format!("{} is not a file from `wallet sign`", args.file.display()))?;
         let Some(first) = requests.first() else {
-            return Err(advise("the file has no payments", "").into());
+            // `prepare` leaves out what is saved, so this is how a list ends when all three steps are repeated.
+            return report(self.output, &[]);
         };
         let (account, network) = (*self.watched.insert(first.account), self.outbox().await?.network);
         for request in &requests {
