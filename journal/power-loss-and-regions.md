@@ -28,3 +28,40 @@ The mean wait was 3.3 blocks, against the ideal payer's 2.1.
 
 On one machine the signers share their processors with a thousand other nodes, and the lab's delays lose no packets. With signers on their own processors in five regions 150 to 300 ms apart, and 1% loss,
 what is the wait in the hard hour, and when a region is lost at peak?
+
+We used ten virtual machines of eight cores, two in each region, with packets of 1,500 bytes. Each of the 15 devices and the 20 large pools had a core to itself, and the other 965 producers shared 40.
+Basalt and the clients had an eleventh machine, with no delay to any region. Traffic went through tunnels that use the same cores, and the machines' processors differ.
+
+    larkspur spread drive hard-hour --epoch-blocks 80 --hours 0.8 --nodes 985 --speed 10 --share-derivations …
+
+The hard hour has a bare quorum, so losing a region in it would simply stop the seals. The second run therefore had the same traffic with everyone up. One region, with three devices and four pools, was cut off silently
+from everything for 160 s, from about the end of the election. Each run was played once, at 58308ab1. The oracle and all 30 lines of the checker held in both, with the probe on 21 nodes.
+
+| | The hard hour, seed 5602 | A region is lost, seed 5603 |
+|---|---|---|
+| Withdrawals measured | 2,085 | 2,085 |
+| Signing wait: median, mean and longest, s | 1.54, 1.79, 3.76 | 1.23, 1.39, 2.48 |
+| In the first block, at 10× speed | 94.0% | 97.4% |
+| Longest wait, blocks | 2 | 2 |
+| Seals in round 0 | 87% | 96% |
+| A block's spread: median and p99, ms | 292, 657 | 195, 657 |
+| Peak memory of a device and of a producer, MiB | 134, 56 | 133, 56 |
+
+At real speed those mean waits would make 0.3% and 0.2% miss a block.
+
+### One seal in eight needed another round
+
+The lab's regions, which lose no packets, had 99% or more in round 0. A leader had a fixed 400 ms to propose, and TCP needs a round trip and 200 ms to replace a packet. With a bare quorum, one device that gives up spoils the round.
+
+A device now times how long it takes from its prevote to the seal, and waits three times the median of its last five, between 400 ms and 1 s. Nothing changes while that time is under 133 ms.
+We compared the factors in `seal/tests/agreement/far_apart.rs`, with three seeds of 150 seals, round trips of 240 to 300 ms and 1% loss.
+
+| The wait for a proposal | Seals after round 0, with four devices down | Mean time for a seal, ms | A seal whose leader has died, ms |
+|---|---|---|---|
+| 400 ms | 15, 12, 20 | 933 to 970 | 1,232 to 1,256 |
+| **Three round trips** | 0, 0, 0 | 844 to 855 | 1,668 to 1,702 |
+| Four round trips | 0, 0, 0 | 844 to 855 | 1,826 to 1,857 |
+
+So distant devices gain 0.1 s on the mean seal, and lose 0.45 s each time that a leader dies.
+
+Our first model only delayed single messages, and 87% of its seals failed round 0. It let a precommit overtake the delayed prevote, which TCP does not. With links that keep their order, the model's 10% is close to the 13% that we saw.
