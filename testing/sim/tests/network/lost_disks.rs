@@ -2125,6 +2125,10 @@ fn restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one()
     run_until(cluster, |cluster| chain(cluster, loner).sealed().height.0 >= 30);
     cluster.crash(second);
     cluster.keep_back(1.0);
+    // Basalt's blocks come at random, and forty can take longer than one wait may.
+    for height in 0..=chain(cluster, old).office().signers.deadline().0 {
+        run_until(cluster, |cluster| cluster.ledger().height() >= height);
+    }
     run_until(cluster, |cluster| cluster.replica(old).unwrap().is_emergency());
     let old_seal = chain(cluster, old).last_seal_number();
     cluster.cut_off(&[loner], true);
