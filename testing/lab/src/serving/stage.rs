@@ -112,6 +112,14 @@ impl<'a> Stage<'a> {
     /// From now on the witness is asked for its status and is sent a steady trickle of withdrawals, so that readers meet a state
     /// that changes. Each comes out of the channel with the height of the tip when it was taken.
     pub(super) fn begin_traffic(&mut self) -> anyhow::Result<mpsc::UnboundedReceiver<(Order, Height)>> {
+        self.begin_traffic_every(BACKGROUND_GAP)
+    }
+
+    /// The same, with this `gap` between two withdrawals.
+    pub(super) fn begin_traffic_every(
+        &mut self,
+        gap: Duration,
+    ) -> anyhow::Result<mpsc::UnboundedReceiver<(Order, Height)>> {
         let (witness, said) = (self.client(WITNESS)?, self.said.clone());
         let (orders, (sent, taken)) =
             (self.users.background_orders(BACKGROUND_ORDERS), mpsc::unbounded_channel());
@@ -123,7 +131,7 @@ impl<'a> Stage<'a> {
                 let status = status(&witness).await?;
                 said.check_status(&status, before)?;
                 order.into_iter().for_each(|order| _ = sent.send((order, status.tip.height)));
-                sleep(BACKGROUND_GAP).await;
+                sleep(gap).await;
             }
         });
         Ok(taken)

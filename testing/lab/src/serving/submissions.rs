@@ -18,6 +18,8 @@ const CONNECTIONS_FOR_BATCHES: usize = 4;
 /// So many requests have a wrong signature, so that a node which checks none fails.
 const FORGERIES: usize = 40;
 const PAYROLL: usize = 6_000;
+/// The chain time between other accounts' withdrawals, so that they take 15 of a block's places at any speed.
+const OTHERS_GAP_SECONDS: u64 = 2;
 
 /// One call. Its body is written beforehand, so that the clients take little of the machine.
 struct Call {
@@ -103,7 +105,8 @@ impl Call {
 pub(super) async fn measure_payroll(stage: &mut Stage<'_>) -> anyhow::Result<()> {
     let follower = stage.add_follower().await?;
     let payroll = stage.users.sign(std::iter::repeat_n(0, PAYROLL));
-    let mut traffic = stage.begin_traffic()?;
+    let mut traffic =
+        stage.begin_traffic_every(stage.cluster.genesis().real_time(OTHERS_GAP_SECONDS).into())?;
 
     let (tip, began) = (stage.wait_for(WITNESS, |_| true).await?.tip.height, Instant::now());
     let refused = stage::submit(&stage.client(follower)?, &payroll).await?;
