@@ -71,6 +71,9 @@ We measured the last three only together, and each has a test that fails without
   So no honest device won a race, and the gang was never doubted. Once one has won, its payouts take 80 ms.
 - **One block that leaves out a fair payout is no stall.** In both draws that we traced, that had lifted thrift, and `Pad` was signed at over 120 sat/vB in a market of 5.
 
+After the peak of a later run, `Pad` was signed at 128 sat/vB. The queue was empty, but UTXOs at an old address made a payout seem due, so two idle blocks passed for a stall.
+A refusal now starts that count only if the device would make a payout itself.
+
 ## What is left
 
 - A gang that only says that it is signing, and pays just in time, keeps a delay of about 1.9 s. One that says that it has paid gets the 30 s that mempools may lag. No attack plays either to its limit.

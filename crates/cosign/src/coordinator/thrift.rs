@@ -173,6 +173,12 @@ impl Thrift {
             || overpays
             || (excess > VBytes::ZERO && (may_inflate || conduct.excess_witness >= spare_witness))
         {
+            // A payout can seem due for many blocks in which an honest coordinator would make none, and those are no stall either.
+            if duty == Duty::Payout && history.refused_at.is_none() && mempool.pending.is_none() {
+                let own_plan =
+                    plan::best(view, mempool, plan::Task::up_to(view.chain.sealed()), own.cheapest);
+                require(!matches!(own_plan, Err(None)), Refusal::Wasteful)?;
+            }
             let (since, at) = *history.refused_at.get_or_insert((height, cx.now));
             // Blocks that came before anyone had a payout signed show no stall, and nor does the first after it.
             let is_on_its_way = mempool.pending.is_some()

@@ -4,7 +4,7 @@ use chain::testing::{Network, device, producer};
 use chain::{Genesis, Params, SAVED_DEPTH};
 use cosign::hostile::Attack;
 use cosign::{ForwardTerms, Message, PayoutTerms, Refusal, SweepTerms, Terms};
-use primitives::{Millis, Sats};
+use primitives::{FeeRate, Millis, Sats};
 use store::MemoryStore;
 use vault::{SpendPath, Tier};
 
@@ -294,6 +294,23 @@ fn nor_if_a_fair_payout_came_just_too_late_for_the_second() {
     bench.ledger.adopt(&empty).unwrap();
     bench.run(Millis(3_000));
     assert_eq!(answer(&mut bench, 0, 2, 20_000), Err(Refusal::Wasteful));
+}
+
+#[test]
+fn nor_if_there_was_nothing_to_pay_while_dust_lay_at_an_old_address() {
+    let mut bench = Bench::with_committee(&POOLS, &[10 * COIN; 5], COIN, Params::default());
+    bench.hand_over();
+    bench.mine(2);
+    bench.send(&[bench.vault(0).output(Sats(340))]);
+    bench.mine(1);
+    for _ in 0..3 {
+        // A price this high is worth posting, so the policy allows the payout.
+        let (rate, fee) = (FeeRate::from_sat_per_kvb(7_250), Sats(15_000));
+        let terms = PayoutTerms { rate, fee, ..bench.payout_terms() };
+        assert_eq!(verdict(&mut bench, 0, Terms::Payout(terms)), Err(Refusal::Wasteful));
+        bench.mine(1);
+        bench.run(Millis(3_000));
+    }
 }
 
 #[test]
