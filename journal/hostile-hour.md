@@ -84,7 +84,7 @@ The misses had no further attempt, and these are their causes as far as we know 
 - **Fee outputs are doubled while their sweeps only wait for room.** With 80,000 UTXOs each gets 70% of what the script needs, so after three blocks a payout sends 79 of twice the size. That uses up the day's limit.
 - **A short budget is spread too thinly.** In a rising market each batch got enough for the key path, which paid for 15 UTXOs by two keys. Sweeps must take half a batch for three blocks, so none was signed in those.
   Funding fewer batches in full would be better. It changes what every signer builds, and we did not try it.
-- **In the worst hour, payouts stopped short** while sweeps were slow to bring funds to the new address. We could not tell the attack from the machine's overload.
+- **In the worst hour, payouts stopped short** while sweeps were slow to bring funds to the new address. [peak-hours](peak-hours.md) has the cause, and the later attempts at that row and at the hard hours.
 
 ## Wrong guesses
 
@@ -97,7 +97,7 @@ The misses had no further attempt, and these are their causes as far as we know 
 
 ## What is left
 
-- Four devices in a row that say they are signing get 6 s. They are doubted only if they then fail to pay, so they could keep that delay. It would cost 1% of withdrawals a block at real speed. No attack plays it.
+- Four devices in a row that say they are signing got 6 s, and [now share one turn](peak-hours.md#four-hostile-coordinators-in-a-row).
 - A device can pad the witness of a fair payout and pin it, which costs five blocks. That works once a day for each device.
 - At a light load, a hostile device can alternate between the script and the key path, and gain a fifteenth each time up to the top of the band.
 - A hostile device can ask for the deepest leaf with aggregate keys. Signers cannot tell that from a coordinator that avoids saboteurs.

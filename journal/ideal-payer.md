@@ -9,7 +9,7 @@ Near Basalt's capacity, luck moves a run's p99 by whole blocks, so two runs coul
 It replays the run's own queue over the run's own blocks, with 100,000 vB of payments in each. A fixed count of 2,940 would have been wrong for any other mix of recipients. Our fullest real payout had 2,918.
 
 We first meant to close the empty blocks of a staged reorg to the ideal payer too, since no payer can use them. But an outsider could then not recompute the figure from `withdrawals.jsonl`, and the choice would flatter us.
-Those blocks count, and what they cost shows under a cause of its own.
+Those blocks count, and what they cost shows under a cause of its own. That does not give the p99, so we later added [a second figure](peak-hours.md#the-reorg-which-no-payer-can-make-up-for) without them.
 
 ## The causes
 

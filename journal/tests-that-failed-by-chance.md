@@ -30,4 +30,4 @@ A seeded story never fails by chance, but any change in the number of messages m
 
 `a_hostile_minority_adds_some_seconds` failed so, and we first spaced its Basalt blocks. That hid a real fault: devices gave way to a wasteful payout after two quick blocks. With that mended, the story passes unchanged.
 Its limit of 3 s is still no bound that the system has. Before that repair, 22 draws had longest waits of 2.5 to 5.1 s, and four devices that say they are signing [get 6 s](hostile-hour.md#what-is-left).
-A shorter wait for each later device would bound it, but on starved machines more coordinators would then step in at once. We have not tried it.
+A shorter wait for each later device would bound it, but on starved machines more coordinators would then step in at once. We [later did that](peak-hours.md#four-hostile-coordinators-in-a-row) for the first four only, and 12 draws then had at most 1.7 s.
