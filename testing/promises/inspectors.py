@@ -65,7 +65,8 @@ class Historian(Inspector):
 
     def inspect(self) -> None:
         followers, key = self.cluster.followers, self.rng.choice([*self.crowd.savers, *self.crowd.wallets])
-        self.read("committees", "/committees?limit=4", [node for node in self.cluster.nodes if node.process], ["epoch", "script"])
+        running = [node for node in self.cluster.nodes if node.process]
+        self.read("committees", "/committees?limit=4", running or followers, ["epoch", "script"])
         if not self.cluster.keeps_index:
             return
         fields = ["kind", "height", "amount", "fee", "balance", "deposit", "id"]
