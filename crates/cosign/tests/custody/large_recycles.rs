@@ -1,5 +1,7 @@
 //! Recycles that take many blocks and more fee outputs than one payout makes, on a Basalt that is small enough to play them quickly.
 
+use std::collections::BTreeSet;
+
 use basalt::Rules;
 use chain::Params;
 use chain::testing::Setup;
@@ -82,12 +84,23 @@ fn sweeps_that_the_market_stops_in_full_flow_get_larger_fee_outputs() {
 
 #[test]
 fn a_withdrawal_that_waits_for_pending_sweeps_funds_no_others_from_below_the_floor() {
-    // The floor is a quarter of the target.
-    let mut bench = handed_over(BLOCK, COIN, Sats(4 * (COIN - 700_000)));
+    let mut bench = handed_over(BLOCK, COIN, Sats(5 * COIN));
     bench.run(Millis(600));
-    bench.save(&[250 * COIN]);
-    while bench.paid().is_empty() {
-        bench.mine_slowly(1);
-        assert!(bench.balance().reserve >= Sats(COIN - 700_000) && bench.ledger.height() < 20);
+    bench.save(&[40 * BATCH as u64 * COIN]);
+    bench.mine_slowly(8);
+    assert_eq!((fee_outputs(&bench).len(), bench.paid()), (40, bench.requested));
+}
+
+#[test]
+fn no_backup_steps_in_while_batches_are_funded_as_fast_as_they_are_signed() {
+    let mut bench = handed_over(BLOCK, COIN, Sats::ZERO);
+    bench.job_time = Millis(100);
+    for _ in 0..9 {
+        bench.run(Millis(3_000));
+        bench.ledger.mine();
     }
+    assert!(fee_outputs(&bench).len() > 60);
+    let sweeps = Vec::from_iter(bench.signed.iter().filter(|tx| tx.output.len() == 1));
+    let different = BTreeSet::from_iter(sweeps.iter().map(|tx| tx.input[0].previous_output));
+    assert_eq!(sweeps.len(), different.len());
 }

@@ -11,6 +11,7 @@ use primitives::Sats;
 use super::fee_outputs::batch_len;
 use crate::books::coins::{Address, FeeOutput, Holding};
 use crate::books::ledger::Books;
+use crate::view::chains::View;
 
 /// Sweeps have this many blocks before their address can be sent larger fee outputs.
 const FRESH_BLOCKS: u32 = 3;
@@ -71,6 +72,13 @@ pub fn is_needed(genesis: &Genesis, books: &Books, to: Address) -> bool {
     books
         .holdings_before(to)
         .any(|(address, _)| !matches!(Need::of(genesis, books, address, to), Need::Nothing))
+}
+
+/// How many whole batches at `address` have yet to get a fee output.
+pub fn batches_left(view: &View, address: Address) -> usize {
+    let holding = view.books.at(address);
+    let (movers, _) = sort_out(holding, view.books.baton().address);
+    (holding.largest_first().len() / batch_len(view.genesis)).saturating_sub(movers.len())
 }
 
 /// Whether it holds more than a connector, and no fee output that sweeps have yet to get their turn at.
