@@ -6,6 +6,7 @@
 //! send each other every block too, so that no crowd of other peers can keep one out of an election.
 
 mod blocks;
+mod express;
 pub(crate) mod lingering;
 mod offers;
 mod polkas;

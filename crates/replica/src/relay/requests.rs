@@ -2,16 +2,27 @@
 //!
 //! A request is gossiped once, in a batch. Gossip does not come back for a node that was cut off or down, so every
 //! node also offers its peers the requests that [linger](super::lingering) in its mempool. A peer gossips those that were new to it.
+//!
+//! A quiet node passes each batch on as it comes. A busy one gathers what was new to it, and gossips that in *rounds*, since every packet
+//! wakes a peer. Members then get the requests ahead of the rounds, by [express](super::express).
 
 use chain::{Action, CheckedRequest, Request, RequestError, Submitted};
 use primitives::{Key, Millis, Now};
 
+use super::express::{self, Express};
 use super::lingering::Lingering;
 use super::unsent::Unsent;
 use crate::context::Context;
-use crate::timeouts::{REQUEST_BATCH_INTERVAL, REQUEST_REBROADCAST_INTERVAL};
+use crate::presence::Presence;
+use crate::timeouts::{REQUEST_BATCH_INTERVAL, REQUEST_REBROADCAST_INTERVAL, REQUEST_ROUND};
 use crate::wire::{Direct, Gossip, MAX_REQUESTS};
 use crate::{Misbehaviour, PeerId, Rig, Verdict};
+
+/// A node that has been quiet gossips this many batches before the next has to wait for its round.
+const BATCHES_AHEAD: u64 = 32;
+
+/// A batch with this many new requests has little more to gain by waiting.
+const FULL_ROUND: usize = 48;
 
 /// All times here are steady times.
 #[derive(Debug, Default)]
@@ -19,6 +30,8 @@ pub(crate) struct RequestRelay {
     /// Requests in the mempool that gossip has not seen.
     unsent: Unsent,
     send_at: Millis,
+    rounds: Rounds,
+    express: Express,
     lingering: Lingering,
     rebroadcast_at: Millis,
     /// The keys that the rigs of this node's separate signer mine for.
@@ -27,9 +40,39 @@ pub(crate) struct RequestRelay {
     lone: Option<Request>,
 }
 
+/// Each batch that is gossiped uses up one round.
+#[derive(Debug, Default)]
+struct Rounds {
+    used_until: Millis,
+}
+
+impl Rounds {
+    fn use_one(&mut self, now: Millis) {
+        self.used_until =
+            (self.used_until.max(now) + REQUEST_ROUND).min(now + REQUEST_ROUND.times(BATCHES_AHEAD));
+    }
+
+    fn next_at(&self) -> Millis {
+        self.used_until.since(REQUEST_ROUND.times(BATCHES_AHEAD - 1))
+    }
+
+    /// Whether this node has to wait for its rounds, or so nearly that others may.
+    fn are_scarce(&self, now: Millis) -> bool {
+        self.used_until > now + REQUEST_ROUND.times(BATCHES_AHEAD * 3 / 4)
+    }
+}
+
 impl RequestRelay {
     pub(crate) fn next_wake(&self) -> Option<Millis> {
-        (!self.unsent.is_empty()).then_some(self.send_at)
+        self.gossip_at().into_iter().chain(self.express.next_wake()).min()
+    }
+
+    fn gossip_at(&self) -> Option<Millis> {
+        match self.unsent.len() {
+            0 => None,
+            1..FULL_ROUND => Some(self.send_at.max(self.rounds.next_at())),
+            _ => Some(self.send_at),
+        }
     }
 
     /// Takes a client's request into the mempool, and gossips it soon.
@@ -41,9 +84,10 @@ impl RequestRelay {
     ) -> Result<Submitted, RequestError> {
         let request = checked.request().clone();
         let error = match cx.chain.submit_checked(checked) {
-            Ok(submitted) => {
-                self.unsent.extend((submitted == Submitted::New).then_some(request));
-                return Ok(submitted);
+            Ok(Submitted::Known) => return Ok(Submitted::Known),
+            Ok(Submitted::New) => {
+                self.spread(vec![request], true);
+                return Ok(Submitted::New);
             }
             Err(error) => error,
         };
@@ -56,9 +100,17 @@ impl RequestRelay {
         cx.chain.submit_for_own_block(producer, request).map(|()| Submitted::New)
     }
 
+    fn spread(&mut self, new: Vec<Request>, by_express_too: bool) {
+        if by_express_too {
+            self.express.extend(&new);
+        }
+        self.unsent.extend(new);
+    }
+
     pub(crate) fn handle_gossip(
         &mut self,
         cx: &mut Context,
+        presence: &Presence,
         from: PeerId,
         requests: Vec<Request>,
         now: Now,
@@ -67,10 +119,12 @@ impl RequestRelay {
         let (new, known) = accept_to_mempool(cx, from, requests, now)?;
         // Our peers blame us for every request that we forward. One that was refused may not have been checked, and could get us
         // banned. And if one new request could carry many old ones, a stranger could cheaply make honest nodes ignore each other.
-        if new.len() + known == count && new.len() >= known.max(1) {
+        let is_fit = new.len() + known == count && new.len() >= known.max(1);
+        if is_fit && (new.len() >= FULL_ROUND || now.steady >= self.rounds.next_at()) {
+            self.rounds.use_one(now.steady);
             return Ok(Verdict::Accept);
         }
-        self.unsent.extend(new);
+        self.spread(new, express::is_hub(cx, presence));
         Ok(Verdict::Ignore)
     }
 
@@ -87,11 +141,13 @@ impl RequestRelay {
         {
             self.lone = Some(lone.clone());
         }
-        self.unsent.extend(accept_to_mempool(cx, from, requests, now)?.0);
+        let is_past_the_hub =
+            !cx.keys.is_device() && cx.peers.get(&from).is_some_and(|it| it.device.is_some());
+        self.spread(accept_to_mempool(cx, from, requests, now)?.0, !is_past_the_hub);
         Ok(())
     }
 
-    pub(crate) fn step(&mut self, cx: &mut Context, rigs: &[Rig], now: Now) {
+    pub(crate) fn step(&mut self, cx: &mut Context, presence: &Presence, rigs: &[Rig], now: Now) {
         if let Some(request) = self.lone.take()
             && let Some(rig) = rigs.iter().find(|rig| request.advertises(rig.target))
         {
@@ -102,10 +158,17 @@ impl RequestRelay {
             advertise(cx, rigs);
             self.lingering.offer(cx);
         }
-        if now.steady >= self.send_at && !self.unsent.is_empty() {
+        if self.rounds.are_scarce(now.steady) {
+            self.express.step(cx, presence, now.steady);
+        } else {
+            self.express.clear();
+        }
+        if self.gossip_at().is_some_and(|at| at <= now.steady) {
             self.send_at = now.steady + REQUEST_BATCH_INTERVAL;
-            let salt = cx.timestamp(now);
-            for batch in self.unsent.take(now.steady).chunks(MAX_REQUESTS) {
+            self.rounds.use_one(now.steady);
+            let (salt, mut requests) = (cx.timestamp(now), self.unsent.take(now.steady));
+            requests.retain(|request| cx.chain.is_pending(request));
+            for batch in requests.chunks(MAX_REQUESTS) {
                 cx.outbox.publish(&Gossip::Requests { salt, requests: batch.to_vec() });
             }
         }
@@ -125,6 +188,10 @@ fn accept_to_mempool(
     cx.peers.charge(from, requests.len(), now);
     let (mut new, mut known) = (Vec::new(), 0);
     for request in requests {
+        // A block has overtaken it. Its signature goes unchecked, so it does not count as known.
+        if cx.chain.has_used_nonce(&request) {
+            continue;
+        }
         match cx.chain.submit(request.clone()) {
             Ok(Submitted::New) => new.push(request),
             Ok(Submitted::Known) => known += 1,

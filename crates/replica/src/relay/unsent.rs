@@ -33,7 +33,11 @@ impl Default for Unsent {
 }
 
 impl Unsent {
-    pub(super) fn is_empty(&self) -> bool {
+    pub(super) fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
 

@@ -70,7 +70,9 @@ impl Replica {
                 // A device that is locked in an earlier round must learn of it, or it would refuse every payout for that block.
                 sealing.handle(cx, presence, from, seal::Message::Lock(lock), now).map(|()| verdict)
             }
-            Gossip::Requests { requests, .. } => relay.requests.handle_gossip(cx, from, requests, now),
+            Gossip::Requests { requests, .. } => {
+                relay.requests.handle_gossip(cx, presence, from, requests, now)
+            }
             Gossip::Deposits { announcements, .. } => {
                 self.tell_custody(cosign::Event::Announced(cosign::Sender(from.0), announcements), now);
                 Ok(Verdict::Ignore)

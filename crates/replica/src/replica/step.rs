@@ -96,7 +96,7 @@ impl Replica {
             // So is this.
             _ = self.submit(stamp);
         }
-        self.relay.requests.step(&mut self.cx, self.miner.rigs(), now);
+        self.relay.requests.step(&mut self.cx, &self.presence, self.miner.rigs(), now);
         if is_tick && self.rejoining.standing.needs_roll_call {
             self.call_roll(now);
         }
