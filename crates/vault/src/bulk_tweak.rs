@@ -1,34 +1,34 @@
 //! Tweaking one key a million times, as the addresses of an exchange's customers need.
 //!
-//! A tweak is public, so its multiple of the generator may be looked up byte by byte. libsecp256k1 then only adds 33 points, in under a
-//! third of the time of its own tweak. Never pass a secret here, because the lookups would give it away.
+//! A tweak is public, so its [multiple](crate::multiples) of the generator may be looked up byte by byte. libsecp256k1 then only adds 33
+//! points, in under a third of the time of its own tweak.
 
 use std::sync::LazyLock;
 
-use bitcoin::secp256k1::{PublicKey, Scalar, SecretKey};
-use primitives::SECP;
+use bitcoin::secp256k1::constants::GENERATOR_X;
+use bitcoin::secp256k1::{PublicKey, Scalar};
+use primitives::Key;
 
-/// For each byte of a scalar, lowest first, what its values from 1 to 255 contribute. It takes 0.5 MB, and 20 ms to make.
-static MULTIPLES: LazyLock<Vec<Vec<PublicKey>>> = LazyLock::new(|| {
-    let mut unit = SecretKey::from_slice(&Scalar::ONE.to_be_bytes()).expect("one is a key").public_key(&SECP);
-    let row = |_| {
-        let mut row =
-            Vec::from_iter(std::iter::successors(Some(unit), |it| it.combine(&unit).ok()).take(256));
-        unit = row.pop().expect("a row has its first point");
-        row
-    };
-    (0..32).map(row).collect()
-});
+use crate::multiples::Multiples;
+use crate::musig::point_of;
+
+/// It takes 0.5 MB, and 20 ms to make.
+static GENERATOR: LazyLock<Multiples<8>> =
+    LazyLock::new(|| Multiples::of(point_of(&Key(GENERATOR_X)).expect("the generator has an even y")));
 
 /// `key` plus `tweak` times the generator, unless that is no point.
 pub(crate) fn add(key: &PublicKey, tweak: Scalar) -> Option<PublicKey> {
-    let bytes = MULTIPLES.iter().zip(tweak.to_le_bytes());
-    let parts = bytes.filter_map(|(row, byte)| row.get(usize::from(byte.checked_sub(1)?)));
-    PublicKey::combine_keys(&Vec::from_iter(parts.chain([key]))).ok()
+    // `bitcoin` has its own version of the library.
+    let key = secp256k1::PublicKey::from_slice(&key.serialize_uncompressed()).ok()?;
+    let parts = Vec::from_iter(GENERATOR.times(tweak.to_be_bytes()).chain([&key]));
+    PublicKey::from_slice(&secp256k1::PublicKey::combine_keys(&parts).ok()?.serialize_uncompressed()).ok()
 }
 
 #[cfg(test)]
 mod tests {
+    use bitcoin::secp256k1::SecretKey;
+    use primitives::SECP;
+
     use super::*;
 
     #[test]

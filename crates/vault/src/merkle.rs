@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 
 use bitcoin::VarInt;
 use bitcoin::consensus::Encodable;
+use bitcoin::hashes::sha256::Midstate;
 use bitcoin::taproot::TAPROOT_LEAF_TAPSCRIPT;
 use sha2::{Digest, Sha256};
 
@@ -15,10 +16,14 @@ use sha2::{Digest, Sha256};
 pub(crate) type Node = [u8; 32];
 
 static LEAF: LazyLock<Sha256> = LazyLock::new(|| tagged("TapLeaf"));
-static BRANCH: LazyLock<Sha256> = LazyLock::new(|| tagged("TapBranch"));
 static TWEAK: LazyLock<Sha256> = LazyLock::new(|| tagged("TapTweak"));
 
-fn tagged(tag: &str) -> Sha256 {
+const AFTER_LEAF_TAG: Midstate = Midstate::hash_tag(b"TapLeaf");
+const AFTER_BRANCH_TAG: Midstate = Midstate::hash_tag(b"TapBranch");
+
+const BLOCK_BYTES: usize = 64;
+
+pub(crate) fn tagged(tag: &str) -> Sha256 {
     let tag = Sha256::digest(tag);
     Sha256::new().chain_update(tag).chain_update(tag)
 }
@@ -31,8 +36,38 @@ pub(crate) fn leaf(script: &[u8]) -> Node {
     hash.chain_update(script).finalize().into()
 }
 
+/// The same, and quicker, for a script of 54 to 117 bytes.
+pub(crate) fn short_leaf<const N: usize>(script: &[u8; N]) -> Node {
+    hash_two_blocks(AFTER_LEAF_TAG, &[TAPROOT_LEAF_TAPSCRIPT, N as u8], script)
+}
+
 pub(crate) fn branch(a: &Node, b: &Node) -> Node {
-    BRANCH.clone().chain_update(a.min(b)).chain_update(a.max(b)).finalize().into()
+    // An index, unlike a jump, is not mispredicted half of the time.
+    let first = usize::from(a > b);
+    hash_two_blocks(AFTER_BRANCH_TAG, [a, b][first], [b, a][first])
+}
+
+/// A tagged hash whose message pads to two blocks. An address takes millions, and a general hasher spends a third of its time on buffering.
+#[inline]
+fn hash_two_blocks<const A: usize, const B: usize>(
+    after_tag: Midstate,
+    head: &[u8; A],
+    tail: &[u8; B],
+) -> Node {
+    const { assert!((A + B + 1 + 8).div_ceil(BLOCK_BYTES) == 2) };
+    let mut blocks = [[0; BLOCK_BYTES]; 2];
+    let bytes = blocks.as_flattened_mut();
+    bytes[..A].copy_from_slice(head);
+    bytes[A..A + B].copy_from_slice(tail);
+    bytes[A + B] = 0x80;
+    bytes[2 * BLOCK_BYTES - 8..].copy_from_slice(&(8 * (BLOCK_BYTES + A + B) as u64).to_be_bytes());
+
+    let mut hash = after_tag.to_byte_array();
+    let (words, _) = hash.as_chunks_mut::<4>();
+    let mut state: [u32; 8] = std::array::from_fn(|index| u32::from_be_bytes(words[index]));
+    sha2::compress256(&mut state, &blocks.map(Into::into));
+    words.copy_from_slice(&state.map(u32::to_be_bytes));
+    hash
 }
 
 /// What is added to an internal key to commit it to the tree with this `root`.
