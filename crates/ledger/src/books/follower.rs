@@ -89,6 +89,8 @@ pub struct Follower {
     winner: Option<Tip>,
     /// The last loss that was worked out, and what it is for.
     loss: Cell<Option<(LossInputs, Sats)>>,
+    /// The credit that was read last, until a block is connected. Every step of a node asks for the same one.
+    last_logged: RefCell<Option<Credit>>,
     /// What [`count_from`](Self::count_from) has counted at the books' block.
     counts: RefCell<BTreeMap<(Address, Sats), usize>>,
 }
@@ -112,6 +114,7 @@ impl Follower {
             books,
             stored,
             noticed_at,
+            last_logged: RefCell::default(),
             ahead,
             extended_at,
             asked_ahead,
@@ -303,6 +306,7 @@ impl Follower {
         if let Some(start) = rescan.start {
             filters::remove_before(store, start);
         }
+        self.last_logged.take();
         for credit in &entries.credits {
             CREDITS.put(store, &credit.number, credit);
         }
@@ -397,7 +401,14 @@ impl Follower {
     }
 
     pub fn logged(&self, number: u64) -> Option<Credit> {
-        (number < self.books()?.credits()).then(|| CREDITS.get(&*self.store, &number))?
+        if number >= self.books()?.credits() {
+            return None;
+        }
+        let mut last = self.last_logged.borrow_mut();
+        if last.as_ref().is_none_or(|credit| credit.number != number) {
+            *last = CREDITS.get(&*self.store, &number);
+        }
+        last.clone()
     }
 
     /// A store that has failed shows every row as missing, until the node stops.
