@@ -15,10 +15,11 @@ use seal::PreferredPolka;
 use signer::Signer;
 use store::SharedStore;
 
+use crate::compact::Compactor;
 use crate::keys::Keys;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::wire::{Direct, Gossip, Timestamp};
+use crate::wire::{CompactBlock, Direct, Gossip, Timestamp};
 use crate::{PeerId, Report};
 
 pub(crate) struct Context {
@@ -30,6 +31,7 @@ pub(crate) struct Context {
     pub(crate) custody: Custody,
     pub(crate) peers: Peers,
     pub(crate) outbox: Outbox,
+    pub(crate) compactor: Compactor,
     /// The places of the requests that reorgs have returned to the mempool.
     requeued: BTreeSet<Place>,
 }
@@ -49,6 +51,7 @@ impl Context {
             keys: Keys::new(signer),
             peers: Peers::default(),
             outbox: Outbox::default(),
+            compactor: Compactor::default(),
             requeued: BTreeSet::new(),
             genesis,
             run,
@@ -122,12 +125,25 @@ impl Context {
 
     /// Adds a block that no peer has yet, and sends it to everyone.
     pub(crate) fn submit_block(&mut self, block: Block, now: Now) -> Result<(), BlockError> {
+        let compact = self.compactor.compact(&block, &self.chain);
         if self.add_block(block.clone(), now)? {
             // It goes to all peers, since those in the gossip mesh may be the ones that would keep it out of an election.
-            self.outbox.send(self.peers.keys().copied(), &Direct::Block(block.clone()));
-            self.outbox.publish(&Gossip::Block(block));
+            let peers = Vec::from_iter(self.peers.keys().copied());
+            if let Some(compact) = compact {
+                self.spread_compact(peers, compact, now);
+            } else {
+                self.outbox.send(peers, &Direct::Block(block.clone()));
+                self.outbox.publish(&Gossip::Block(block));
+            }
         }
         Ok(())
+    }
+
+    /// Sends a compact block to `peers`, and gossips it.
+    pub(crate) fn spread_compact(&mut self, peers: Vec<PeerId>, block: CompactBlock, now: Now) {
+        self.compactor.note_sent(block.rest.id());
+        self.outbox.send(peers, &Direct::CompactBlock(block.clone()));
+        self.outbox.publish(&Gossip::CompactBlock { salt: self.timestamp(now), block });
     }
 
     /// Adds a seal to the chain. It is not passed on, unless it conflicts with one of ours.

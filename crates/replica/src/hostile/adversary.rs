@@ -17,7 +17,7 @@ use super::withhold::SelfishMiner;
 use crate::context::Context;
 use crate::keys::Keys;
 use crate::outbox::Outbox;
-use crate::wire::{Direct, Gossip};
+use crate::wire::{CompactBlock, Direct, Gossip};
 use crate::{Action, Event, PeerId, Rig, Verdict};
 
 const HELLO_INTERVAL: Millis = Millis(500);
@@ -152,7 +152,13 @@ impl Adversary {
             &Action::Verdict(id, _) if is_rigging => {
                 return self.outbox.push(Action::Verdict(id, Verdict::Ignore));
             }
-            Action::Publish(bytes) if is_rigging && matches!(Gossip::decode(bytes), Ok(Gossip::Block(_))) => {
+            Action::Publish(bytes)
+                if is_rigging
+                    && matches!(
+                        Gossip::decode(bytes),
+                        Ok(Gossip::Block(_) | Gossip::CompactBlock { .. })
+                    ) =>
+            {
                 return;
             }
             _ => return self.outbox.push(action),
@@ -166,7 +172,11 @@ impl Adversary {
             }
             Ok(Direct::Sealing(_)) if self.forks.can_rig(&cx) => None,
             Ok(Direct::Sealing(message)) => self.slow_voter.censor(&cx, message).map(Direct::Sealing),
-            Ok(Direct::Block(block)) if is_rigging && !cx.is_accomplice(&block.header.producer) => None,
+            Ok(Direct::Block(block) | Direct::CompactBlock(CompactBlock { rest: block, .. }))
+                if is_rigging && !cx.is_accomplice(&block.header.producer) =>
+            {
+                None
+            }
             // Accomplices need each other's help to stay ready. And a whole federation that always lied about its
             // chain would leave the members unsure of theirs, and so unable to be fooled.
             message if to.iter().all(|peer| cx.accomplices.contains(peer)) => message.ok(),

@@ -11,12 +11,16 @@ use primitives::{BlockId, Now, Slot};
 
 use super::route::Route;
 use crate::context::Context;
+use crate::peers::BYTES_PER_UNIT;
 use crate::presence::Presence;
-use crate::wire::{Direct, Gossip};
-use crate::{Misbehaviour, PeerId, Verdict};
+use crate::wire::{CompactBlock, Direct, Gossip};
+use crate::{Action, Misbehaviour, PeerId, Verdict, compact};
 
 /// This is more than one, because two live copies of a rig make two blocks of each ticket.
 const BLOCKS_PER_TICKET: usize = 4;
+
+/// Looking through this many requests costs a unit of a peer's rate limit.
+const SCANNED_PER_UNIT: usize = 100;
 
 #[derive(Default)]
 pub(crate) struct BlockRelay {
@@ -33,27 +37,88 @@ impl BlockRelay {
         block: Block,
         now: Now,
     ) -> Result<Verdict, Misbehaviour> {
-        let (from, ticket, id) = (route.peer(), block.header.ticket(), block.id());
-        let relayed = self.relayed.get(&ticket).map_or(&[][..], Vec::as_slice);
-        let was_relayed = relayed.contains(&id);
-        let is_over_limit = !was_relayed && relayed.len() >= BLOCKS_PER_TICKET;
-        if is_over_limit || (was_relayed && route.is_direct() && cx.chain.knows(id)) {
+        if cx.compactor.has_sent(block.id()) && cx.chain.knows(block.id()) {
             return Ok(Verdict::Ignore);
         }
-        let verdict = validate(cx, from, &block, now)?;
-        if verdict == Verdict::Accept && !was_relayed {
-            if let Some(sealed) = cx.chain.header(cx.chain.sealed()) {
-                self.record(ticket, id, sealed.slot);
-            }
-            let members = presence.assigned_members(cx);
-            let next =
-                cx.peers.ids_where(|id, peer| *id != from && (peer.is_neighbour || members.contains(id)));
-            cx.outbox.send(next, &Direct::Block(block.clone()));
+        let (verdict, is_first) = self.take_in(cx, route, &block, now)?;
+        if is_first {
+            cx.outbox.send(ahead_of_gossip(cx, presence, route.peer()), &Direct::Block(block.clone()));
             if route.is_direct() {
                 cx.outbox.publish(&Gossip::Block(block));
             }
         }
         Ok(verdict)
+    }
+
+    pub(crate) fn handle_compact(
+        &mut self,
+        cx: &mut Context,
+        presence: &Presence,
+        from: PeerId,
+        compact: CompactBlock,
+        now: Now,
+    ) -> Result<(), Misbehaviour> {
+        let (route, id) = (Route::Direct(from), compact.rest.id());
+        if self.is_unwanted(cx, route, &compact.rest) || (cx.compactor.has_sent(id) && cx.chain.knows(id)) {
+            return Ok(());
+        }
+        let held = cx.chain.block(id).map(|block| block.body.requests).unwrap_or_default();
+        cx.peers.charge(
+            from,
+            (compact.tags.len() + held.len() + cx.chain.pending_count()) / SCANNED_PER_UNIT,
+            now,
+        );
+        match compact::rebuild(&compact, cx.chain.pending().chain(&held)) {
+            Some(block) => {
+                if self.take_in(cx, route, &block, now)?.1 {
+                    cx.spread_compact(ahead_of_gossip(cx, presence, from), compact, now);
+                }
+            }
+            None => cx.outbox.send([from], &Direct::WantBlock(id)),
+        }
+        Ok(())
+    }
+
+    /// Answers a peer that could not rebuild a compact block.
+    pub(crate) fn send_whole(cx: &mut Context, to: PeerId, id: BlockId, now: Now) {
+        if let Some(block) = cx.chain.block(id) {
+            let bytes = Direct::Block(block).encode();
+            cx.peers.charge(to, 1 + bytes.len() / BYTES_PER_UNIT, now);
+            // The network counts only a bulk message in full against the one peer that it waits for.
+            cx.outbox.push(Action::Send { to: vec![to], bytes, bulk: true });
+        }
+    }
+
+    fn relayed_with(&self, block: &Block) -> &[BlockId] {
+        self.relayed.get(&block.header.ticket()).map_or(&[], Vec::as_slice)
+    }
+
+    fn is_unwanted(&self, cx: &Context, route: Route, block: &Block) -> bool {
+        let (relayed, id) = (self.relayed_with(block), block.id());
+        if relayed.contains(&id) {
+            route.is_direct() && cx.chain.knows(id)
+        } else {
+            relayed.len() >= BLOCKS_PER_TICKET
+        }
+    }
+
+    /// Returns the verdict on a block, and whether it has now become fit to relay.
+    fn take_in(
+        &mut self,
+        cx: &mut Context,
+        route: Route,
+        block: &Block,
+        now: Now,
+    ) -> Result<(Verdict, bool), Misbehaviour> {
+        if self.is_unwanted(cx, route, block) {
+            return Ok((Verdict::Ignore, false));
+        }
+        let verdict = validate(cx, route.peer(), block, now)?;
+        let is_first = verdict == Verdict::Accept && !self.relayed_with(block).contains(&block.id());
+        if is_first && let Some(sealed) = cx.chain.header(cx.chain.sealed()) {
+            self.record(block.header.ticket(), block.id(), sealed.slot);
+        }
+        Ok((verdict, is_first))
     }
 
     /// Only a valid block counts, or anyone could use up another's limit. No ticket up to `sealed` can make one now.
@@ -63,6 +128,12 @@ impl BlockRelay {
         }
         self.relayed.entry(ticket).or_default().push(block);
     }
+}
+
+/// The peers that get each block directly, but for the one that it came `from`.
+fn ahead_of_gossip(cx: &Context, presence: &Presence, from: PeerId) -> Vec<PeerId> {
+    let members = presence.assigned_members(cx);
+    cx.peers.ids_where(|id, peer| *id != from && (peer.is_neighbour || members.contains(id)))
 }
 
 /// Adds the block to the chain if it is new, and says whether it is fit to relay.

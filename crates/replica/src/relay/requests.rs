@@ -156,6 +156,7 @@ impl RequestRelay {
         if now.steady >= self.rebroadcast_at {
             self.rebroadcast_at = now.steady + REQUEST_REBROADCAST_INTERVAL;
             advertise(cx, rigs);
+            cx.compactor.tick(&cx.chain);
             self.lingering.offer(cx);
         }
         if self.rounds.are_scarce(now.steady) {

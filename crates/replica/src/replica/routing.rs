@@ -4,7 +4,7 @@ use primitives::Now;
 
 use super::{Replica, word};
 use crate::peers::{Peer, Usage};
-use crate::relay::{OfferRelay, Route, UndoneRelay, lingering};
+use crate::relay::{BlockRelay, OfferRelay, Route, UndoneRelay, lingering};
 use crate::signing::Cosigning;
 use crate::sync::{self, LocalStatus};
 use crate::wire::{Direct, Gossip, Status, is_unknown};
@@ -55,7 +55,7 @@ impl Replica {
             return Ok(Verdict::Ignore);
         }
         let message = Gossip::decode(bytes)?;
-        if matches!(message, Gossip::Block(_)) {
+        if matches!(message, Gossip::Block(_) | Gossip::CompactBlock { .. }) {
             self.hold_needed_blocks();
         }
         if matches!(message, Gossip::Polka { .. }) {
@@ -64,6 +64,9 @@ impl Replica {
         let Self { cx, presence, tracker, relay, sealing, .. } = self;
         match message {
             Gossip::Block(block) => relay.blocks.handle(cx, presence, Route::Gossip(from), block, now),
+            Gossip::CompactBlock { block, .. } => {
+                relay.blocks.handle_compact(cx, presence, from, block, now).map(|()| Verdict::Ignore)
+            }
             Gossip::Seal(seal) => relay.seals.handle(cx, presence, tracker, Route::Gossip(from), seal, now),
             Gossip::Polka { lock, .. } => {
                 let verdict = relay.polkas.handle(cx, from, &lock, now)?;
@@ -85,7 +88,7 @@ impl Replica {
             return Ok(());
         }
         let message = Direct::decode(bytes)?;
-        if matches!(message, Direct::Block(_) | Direct::Batch(_)) {
+        if matches!(message, Direct::Block(_) | Direct::CompactBlock(_) | Direct::Batch(_)) {
             self.hold_needed_blocks();
         }
         if matches!(message, Direct::Settlement(_)) {
@@ -100,6 +103,8 @@ impl Replica {
             Direct::GetBlocks(request) => sync::serve(cx, from, &request, now),
             Direct::Batch(batch) => downloader.handle_batch(cx, tracker, from, batch, now)?,
             Direct::Block(block) => _ = relay.blocks.handle(cx, presence, route, block, now)?,
+            Direct::CompactBlock(block) => relay.blocks.handle_compact(cx, presence, from, block, now)?,
+            Direct::WantBlock(id) => BlockRelay::send_whole(cx, from, id, now),
             Direct::Seal(seal) => _ = relay.seals.handle(cx, presence, tracker, route, seal, now)?,
             Direct::Requests(requests) => relay.requests.handle_rebroadcast(cx, from, requests, now)?,
             Direct::Inventory(message) => lingering::handle(cx, from, message, now),

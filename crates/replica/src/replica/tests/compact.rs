@@ -1,0 +1,82 @@
+//! Compact blocks.
+
+use super::*;
+use crate::wire::{CompactBlock, encoded_len};
+
+const OLD: usize = 200;
+
+fn holding(requests: &[Request]) -> Harness {
+    let mut harness = Harness::new(vec![]);
+    requests.iter().for_each(|request| _ = harness.replica.submit(request.clone()).unwrap());
+    harness.step(Event::Neighbour(OTHER_PEER));
+    harness
+}
+
+fn compact_among(actions: &[Action]) -> Option<CompactBlock> {
+    sent(actions)
+        .into_iter()
+        .find_map(|(_, it)| if let Direct::CompactBlock(it) = it { Some(it) } else { None })
+}
+
+/// A producer mines [`OLD`] requests that it has had for some seconds, and then one that is new.
+fn mine() -> (Harness, Block, CompactBlock) {
+    let network = Network::default();
+    let requests = Vec::from_iter((0..=OLD as u64).map(|nonce| network.withdrawal(0, nonce, Sats(1_000))));
+    let mut producer = holding(&requests[..OLD]);
+    for _ in 0..3 {
+        producer.now = producer.now + Millis(1_000);
+        producer.replica.flush(producer.now).unwrap();
+    }
+    producer.replica.submit(requests[OLD].clone()).unwrap();
+    let block = network.block(&network.genesis.header(), 0, Body { requests, ..Body::default() });
+    producer.replica.submit_block(block.clone(), producer.now).unwrap();
+    let compact = compact_among(&producer.replica.flush(producer.now).unwrap()).unwrap();
+    (producer, block, compact)
+}
+
+#[test]
+fn a_node_that_has_the_old_requests_rebuilds_the_block_and_passes_it_on_once() {
+    let (_, block, compact) = mine();
+    assert!(encoded_len(&compact) < encoded_len(&block) / 10);
+    let (mut node, message) = (holding(&block.body.requests[..OLD]), Direct::CompactBlock(compact));
+
+    assert!(compact_among(&node.direct(PEER, &message)).is_some());
+    assert_eq!(node.replica.chain().tip(), block.id());
+    assert!(compact_among(&node.direct(PEER, &message)).is_none());
+    assert_eq!(node.gossip(Gossip::Block(block)), IGNORE);
+}
+
+#[test]
+fn a_node_that_lacks_a_request_asks_every_sender_and_passes_the_block_on_whole() {
+    let (mut producer, block, compact) = mine();
+    let mut node = holding(&block.body.requests[1..]);
+    let gossip = Gossip::CompactBlock { salt: node.status().timestamp, block: compact }.encode();
+    for from in [OTHER_PEER, PEER] {
+        let asked = sent(&node.step(Event::Gossip { from, id: GossipId(0), bytes: gossip.clone() }));
+        assert!(matches!(&asked[..], [(to, Direct::WantBlock(id))] if *to == [from] && *id == block.id()));
+    }
+
+    let (_, answer) = sent(&producer.direct(PEER, &Direct::WantBlock(block.id()))).remove(0);
+    let passed_on = sent(&node.direct(PEER, &answer));
+    assert!(matches!(&passed_on[..], [(to, Direct::Block(it))] if *to == [OTHER_PEER] && *it == block));
+}
+
+#[test]
+fn a_compact_block_that_is_padded_reordered_or_forged_is_not_passed_on_and_the_real_one_still_is() {
+    let (_, block, real) = mine();
+    let [mut padded, mut reordered, mut forged] = [(); 3].map(|()| real.clone());
+    padded.rest.body.requests.push(block.body.requests[0].clone());
+    reordered.tags.swap(0, 1);
+    forged.rest.signature = Signature([7; 64]);
+    for is_downloaded in [false, true] {
+        let mut node = holding(&block.body.requests);
+        if is_downloaded {
+            node.replica.cx.add_block(block.clone(), node.now).unwrap();
+        }
+        let passed_on = [&padded, &reordered, &forged, &real].map(|compact| {
+            node.step(Event::Connected(PEER));
+            compact_among(&node.direct(PEER, &Direct::CompactBlock(compact.clone()))).is_some()
+        });
+        assert_eq!(passed_on, [false, false, false, true]);
+    }
+}
