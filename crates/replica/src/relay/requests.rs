@@ -4,7 +4,7 @@
 //! node also offers its peers the requests that [linger](super::lingering) in its mempool. A peer gossips those that were new to it.
 //!
 //! A quiet node passes each batch on as it comes. A busy one gathers what was new to it, and gossips that in *rounds*, since every packet
-//! wakes a peer. Members then get the requests ahead of the rounds, by [express](super::express).
+//! wakes a peer. Members then get the requests ahead of the rounds, by [express].
 
 use chain::{Action, CheckedRequest, Request, RequestError, Submitted};
 use primitives::{Key, Millis, Now};
