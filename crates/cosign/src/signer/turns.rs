@@ -17,7 +17,7 @@ const HEAD_START: u64 = 32 * COST;
 /// A new block is soon followed by a vote, and a vote by another or by a payout. Sweeps pause for this many operations' time, so that
 /// those find the key free.
 const PAUSE: u64 = 3;
-/// A pause is earned by this many operations, or endless rounds of votes would stop all forwards.
+/// While work waits, a pause is earned by this many operations, or endless rounds of votes would stop all forwards.
 const OPERATIONS_PER_PAUSE: u32 = 12;
 const MOST_EARNED: u32 = 8 * OPERATIONS_PER_PAUSE;
 
@@ -63,6 +63,7 @@ impl<T> Turns<T> {
     pub(super) fn next(&mut self, now: Millis, leader: Option<Key>) -> Option<Waiting<T>> {
         if self.waiting.is_empty() {
             self.places.clear();
+            self.earned = MOST_EARNED;
         }
         let place = |it: &Waiting<T>| {
             let best = self.front - if it.priority == Priority::Payout { HEAD_START } else { 0 };
@@ -129,6 +130,14 @@ mod tests {
         assert_eq!(serve(&mut turns, Millis::ZERO, 100).matches('s').count(), 50);
         add(&mut turns, b'p', Priority::Payout, 8);
         assert_eq!(serve(&mut turns, Millis::ZERO, 8), "p".repeat(8));
+    }
+
+    #[test]
+    fn a_key_that_has_only_made_spare_nonces_pauses_too() {
+        let mut turns = Turns::new();
+        assert_eq!(serve(&mut turns, Millis::ZERO, 1), "");
+        turns.note_sealing(Millis::ZERO, 1, Millis(100));
+        assert!(turns.is_paused(Millis(200)));
     }
 
     #[test]
