@@ -5,6 +5,7 @@ from __future__ import annotations
 import re
 from collections import Counter
 from collections.abc import Iterator
+from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
 from encoding import key_of, unhex
@@ -43,7 +44,7 @@ def feed_exact(record: Record) -> Iterator[tuple[bool, str]]:
     for credit in record.ledger.undone + record.ledger.credits:
         credited[credit.txid, credit.account, credit.block.height] += credit.amount
     for entry in _saved(record):
-        payment = payments.get(entry["txid"])
+        payment = payments.get(entry["txid"]) or _unanswered_payment(record, entry["txid"])
         offer = record.offers.get(payment.script) if payment else None
         told = (entry["vout"], entry.get("customer"), entry["paid"], entry["amount"] + entry["fee"])
         yield bool(payment and offer and told == (0, offer.customer, payment.amount, payment.amount)), f"{entry} is not {payment}"
@@ -67,6 +68,13 @@ def feed_complete(record: Record) -> Iterator[tuple[bool, str]]:
         if payment.account == account and forward and forward.txid in forwards:
             count = counts[payment.txid]
             yield 1 <= count <= 1 + again[payment.txid], f"{payment.txid}, paid {record.when(payment.t)}, is in the feed {count} times"
+
+
+def _unanswered_payment(record: Record, txid: str) -> SimpleNamespace | None:
+    """A faucet that was frozen pays after its caller has given up, so only Basalt shows that payment."""
+    tx = record.vault.txs.get(txid)
+    offer = tx and record.offers.get(tx.outs[0][1])
+    return SimpleNamespace(amount=tx.outs[0][0], script=offer.script, account=key_of(offer.account)) if tx and offer else None
 
 
 def _parameter(path: str, name: str) -> str:
