@@ -123,7 +123,7 @@ def catch_up(program: str, goal: Any) -> None:
         "peak_mib": int((proc / "status").read_text().split("VmHWM:")[1].split()[0]) // 1024,
     }
     stop(node)
-    print(times | figures | {"store_mb": megabytes(SERVERS), "restart_s": restart(SERVERS, program)}, flush=True)
+    print(times | figures | {"restart_s": restart(SERVERS, program), "store_mb": megabytes(SERVERS)}, flush=True)
 
 
 try:
