@@ -278,3 +278,56 @@ For the same reason `power_cut` lost its fallback to the override, and each calm
 | 9304 | `restored_machines`, `total_amnesia` | None broke. It was the first run with an exchange, whose customers pay their own addresses and whose bookkeeper reads each page of the feed at another node. |
 
 All 60 faults of `plant.py` are caught in the record of seed 9304.
+
+## Three parts, and a check for what a record can show
+
+Fifty promises had no check, and no recorded run had a separate signer, an operator's pause, an amendment or a slow disk. One network could not take more. With the reboots its run lasted 34 minutes, and its epochs are too short for promises 52 and 53.
+A whole check now runs up to three networks side by side, and the judge adds up their outcomes. Of the 156 promises, 128 have a check, and the other 28 name their tests.
+
+- **`faults`** is the old run without the seven acts of `FORGETTING`, which took 330 s. They moved for the time alone, and had passed where they were.
+- **`operations`** begins with the upgrade, and plays those seven with separate signers. Their history is then ten minutes long, where it was eighteen.
+- **`elections`** has epochs of 400 blocks, the shortest that are void below 3/4. It takes about five cores beside the others' six or seven each, so only an odd seed has it.
+
+Each run below was played once, on eleven shared cores of a busy machine. Two earlier tries of the new acts, on about three cores, were too slow to use and were stopped unjudged.
+
+| Build | Seed | Acts | Signed requests | First result |
+|---|---|---|---|---|
+| 58308ab1 | 15602 | A whole run of the old harness, in 34 minutes | 127,802 | None broke. 83 held, 4 held in part, 49 and 133 were not exercised, and 50 had no check. The check of 77 that was added afterwards finds it broken in this record. |
+| 58308ab1 | 15613 | `operations`, in 24 minutes | 80,349 | 11, 60, 61, 124 and 119 broke by two mistakes of the new harness. 7 and 101 were undecided. Promise 50 held. |
+| 58308ab1 | 15613 | `elections`, in 16 minutes | 59,391 | The same five broke. 52 and 53 held in part. |
+| 58308ab1 | 15615 | Sixteen acts of `faults`, with the new clients | 40,394 | 126 broke by a mistake of the judge, and a new client failed in `blackout`. |
+| 4b80038f | 15616 | `upgrade`, `separate_signers`, `fortnight` | 17,084 | 77 broke. No other did, and 7 held. |
+
+The three parts have not yet run side by side. Each of the 114 faults of `plant.py` was caught in one of the records of seeds 15613 and 15615. The checks that an act makes live, such as a wait for payments, have no planted fault.
+
+### What they found
+
+**Promise 77 is broken.** Sending a request takes no roll call, so a node that lacks the cancellation's seal says `submitted` or `nonce_contested`. That happened in 3 of 2,652 cases with seed 15602, at a node that was cut off and at one in `lagging_emergency`.
+With seed 15616 it was 3 of 372, during the upgrade, and none of those calls sent `Larkspur-Seen`. No such request was paid. The documents now promise less, and the check stays as strict, so expect this verdict in most whole checks.
+
+**`wallet submit` fails on a list that is all saved.** `prepare` and `sign` succeed with no payments, and `submit` then refuses the empty file. Our new client waited for a success for ever, which broke `resumes` and its four promises. Every row had been paid once. The client now stops at an empty file, as a person would.
+
+**Promise 119.** The first check forbade a role on every public port. A device has always shown its own, and the promise is about members.
+
+**Promise 126.** A client gave up on the faucet while Basalt was frozen, and Basalt paid the customer 3 ms after it woke. The feed was right. `feed_exact` now takes the amount and the address from Basalt's own transaction if the record lacks the payment. An entry that neither shows is still wrong.
+
+**Promise 7.** `fortnight` killed every device for 20 s, from just after an election had closed, so that set's whole term passed. The act now waits for the middle of an epoch first, as the emergencies do. That is a change of timing after an undecided verdict, in an act that had run once.
+
+We also guessed wrongly about promise 112. A draft of its check forgot the 10 s of a jump that a node does believe, and complained of 106 answers.
+
+### Other changes to the judge
+
+- `every_boundary` counts a signer that its operator has paused as away, and `dear_market` excuses a late handover as signers that refuse do.
+- `replay.py` had an older rule for renewals than formats.md. It now knows full speed, and that the baton is free only once the queue from before the deadline is paid. No verdict on the record of seed 15602 changed.
+- The checks that `judge.py` used to name are now in the list, beside the same promises.
+- `votes_lower_the_rate` also judges the votes that nodes cast by themselves.
+
+Promises 49 and 133 stay `not exercised` unless payouts use a quarter of the daily limit, which none of these runs did. The amended limit was posted exactly once.
+
+### The judges' amendments, checked independently
+
+We read the checker's, the oracle's and this judge's code for amendments against formats.md. All three agree with it on the quorums, the last height, the clearing of approvals, both delays and the block from which a limit holds. They have these gaps.
+
+- None complained of an invalid approval in a block, such as a stranger's or one that names the emergency quorums. They ignored it, raised its quorums, or let it replace that signer's open one. This judge now has `approvals_valid`, which leaves out only the voters' epoch.
+- The oracle, which is in Rust, lets a payout post an unchanged limit again, though it refills nothing for that. It does not check `fee_cap`.
+- All three hold the sum of the two buckets to the limit, and not each to its half. None checks an effect of an amended `reserve_target`.
