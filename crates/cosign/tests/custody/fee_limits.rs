@@ -1,11 +1,11 @@
 //! A large payment to a numbered address may be charged more than the address states, but only what the market asks.
 
 use chain::testing::account;
-use cosign::{Deposit, DepositState, ForwardTerms, Refusal, Terms};
+use cosign::{Deposit, DepositState, ForwardTerms, Message, Refusal, Terms};
 use primitives::{FeeRate, Sats};
 use vault::{AddressTerms, SpendPath};
 
-use crate::bench::{Bench, COIN, devices};
+use crate::bench::{Bench, COIN, TICK, devices};
 use crate::burning::BY_SCRIPT;
 use crate::forwarding::{mine, most_expensive_forward, pay, pay_to, state};
 use crate::thrift;
@@ -140,15 +140,19 @@ fn nor_after_it_has_held_the_connector_for_those_blocks_unless_five_devices_need
     assert_eq!(verdicts[2..], [Err(Refusal::Wasteful), Ok(())]);
 }
 
+fn unannounced_deposits(bench: &mut Bench) -> [Deposit; 8] {
+    [(); 8].map(|()| {
+        let (account, amount) = (account(2).key(), Sats(200_000));
+        let outpoint = bench.send(&[bench.vault(0).deposit_address(account, amount).output(amount)]);
+        Deposit { outpoint, amount, account, max_fee: amount, customer: None }
+    })
+}
+
 /// What a large payment is charged after a hostile forward that pays just under the market, and is too large for the key path to replace.
 fn charge_after_a_pin(is_in_the_pin: bool) -> Sats {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     bench.set_market(40);
-    let own = [(); 8].map(|()| {
-        let (account, amount) = (account(2).key(), Sats(200_000));
-        let outpoint = bench.send(&[bench.vault(0).deposit_address(account, amount).output(amount)]);
-        Deposit { outpoint, amount, account, max_fee: amount, customer: None }
-    });
+    let own = unannounced_deposits(&mut bench);
     let large = pay_as_customer(&mut bench, 5 * COIN);
     bench.mute = devices(0..15);
     mine(&mut bench, 1);
@@ -176,6 +180,32 @@ fn nor_does_it_get_honest_devices_to_evict_its_own_forward_by_the_script() {
 fn nor_if_its_own_forward_holds_the_large_payment_too() {
     let charge = charge_after_a_pin(true);
     assert!(charge < Sats(20_000), "it paid for the script: {charge}");
+}
+
+/// A block cuts short a session that they have stalled, and their pin then lasts until the market rises. With them, one honest device that
+/// asked for the script would make five.
+#[test]
+fn four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_old() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.set_market(40);
+    let (own, large) = (unannounced_deposits(&mut bench), pay_as_customer(&mut bench, 5 * COIN));
+    let hostile = devices(0..4);
+    bench.mute = hostile.clone();
+    bench.intercepts =
+        Box::new(move |from, it| hostile.contains(&from) && matches!(it, Message::PartialSignatures { .. }));
+    bench.mine(1);
+    while bench.intercepted.is_empty() {
+        bench.run(TICK);
+    }
+    bench.ledger.submit(bench.signed_for(at_rate(&bench, &own, SpendPath::KeyPath, 39)).unwrap()).unwrap();
+    wait_for_the_script(&mut bench, 6);
+
+    bench.set_market(200);
+    bench.run(primitives::Millis(10_000));
+
+    assert!(bench.ledger.mempool().spender(&large.outpoint).is_some());
+    let mut forwards = bench.proposals.iter().filter(|it| matches!(it.terms, Terms::Forward(_)));
+    assert!(!forwards.any(|it| matches!(it.terms.spend_path(), SpendPath::Script { .. })));
 }
 
 /// The key path cannot pay for evicting that forward within the band, and nobody is hostile.
