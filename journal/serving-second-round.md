@@ -21,7 +21,7 @@ The first attempt saved a quarter of the CPU time and gained only a sixth in rat
 With equal gaps, a follower's challenge can reach the device just after that has begun a roll call, and it then waits a whole gap every time. A device that is slightly quicker works that lag off.
 It makes no more calls for one follower, since the follower sets the pace.
 
-The second attempt is not in the code yet, because it changes the timing of every simulated story, and the roll calls were being reworked. It takes 2 ms off a device's gap, and nothing else.
+The second attempt takes 2 ms off a device's gap, and nothing else. It changes the timing of every simulated story, so we left it for [the third round](serving-third-round.md).
 
 We dropped the third attempt. It gains about a tenth, and lets one eager reader make every device sign twice as often. Five times the release takes more than 500 clients, and their p99 is then over 30 ms.
 
