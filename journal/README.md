@@ -22,6 +22,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [signing-wait](signing-wait.md): each step from a block to its payout, timed.
 - [three-sites](three-sites.md): where the slowest signatures came from over long links, and blocks without witnesses.
 - [recycle](recycle.md): what moving 8,000 coins costs, and how to tell.
+- [funding-ahead](funding-ahead.md): funding the next sweeps while the last are being mined.
 - [recycle-follows-changes](recycle-follows-changes.md): a recycle whose work follows what changed.
 - [emergency](emergency.md): paying after the deadline, when nothing can be sealed.
 

@@ -77,7 +77,7 @@ A hostile hour needs about three cores on average and far more during its sweeps
 
 We rejected two other answers to the first. Shuffling the order after the leader gives a slow payout a new first backup with each seal. Letting a device stand in for an hour leaves two coordinators at work after one hiccup.
 
-The misses had no further attempt, and these are their causes as far as we know them.
+These were the causes of the misses, as far as we knew them. [funding-ahead](funding-ahead.md) follows up the first three.
 
 - **Large recycles.** In a model of the fee outputs with instant signing and 220 vB an input, 24,000 UTXOs take the ideal 7 blocks and 80,000 take 21 for an ideal of 20, before the last fee outputs go home. So the rules allow the target.
   At 60 times real speed a block's 40 sweeps take seconds to sign, and we suspect that the first blocks of each round go out part empty.

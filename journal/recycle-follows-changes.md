@@ -28,7 +28,27 @@ The run of 377 s had a low priority, so it overstates the old CPU time. Without 
 We have not measured a whole node, where signing adds far more work, in a straight line. We did not time the four changes apart; only the first touches the quadratic term.
 
 The peaks include the store, which this benchmark keeps in memory: up to 90 MB of snapshot, and as much again of changes. A real node does not fit in 256 MiB either. With four devices and two producers, each kind peaked at 353 MiB
-by the time that 170,000 of a million UTXOs had moved. We have not found where that peak is.
+by the time that 170,000 of a million UTXOs had moved.
+
+## A million UTXOs in 256 MiB
+
+We had assumed that the recycle made that peak. It came in a node's first seconds, when it read the block that founds the vault: 356 MiB, of which the allocator kept 326. That block has 43 MB, which only the simulated Basalt allows.
+
+| Change, each on top of the last | The example's peak, MiB | A device's peak as it starts, MiB |
+|---|---|---|
+| None but [funding ahead](funding-ahead.md), whose fuller blocks have more to undo | 374 | 356, on an older build |
+| Sorted runs of up to 64 UTXOs replace the `BTreeSet`, whose nodes are up to half empty. | 364 | |
+| The snapshot names an address once, so a UTXO takes 44 bytes in place of 90. | 318 | |
+| Undo data does the same. The decoder also moves a transaction's outputs, where it copied them. | 226 | 281 |
+| The table by outpoint takes 8 bytes in place of 16, and leaves out the few UTXOs of over 42 BTC. The decoder also allocates nothing until a transaction has come whole. | 211 | 240 |
+
+A device then settled at 164 MiB. We stopped that run on its three cores after 260,000 UTXOs and a second handover. No node had passed 241 MiB, and the two devices that we sampled held 166 and 196.
+The example, which also keeps its store in memory, is our evidence for the rest of a recycle. A mark in place of the count tells the new snapshot from a released one, so nothing migrates.
+
+The example now mines only what fits in a block, so its times do not compare with those above. Without the fixed half second, a million UTXOs took 10.1 to 14.0 s of CPU, and 8.2, 10.9, 11.4 and 9.7 times as much as 100,000, in four pairs of runs on a busy machine.
+Before, they took 29 and 45 s, or about 16 times as much. Funding ahead brought most of that, since it takes 62 blocks in place of 107. The other changes' effect on time is within the noise.
+
+We did not try another allocator, or a form of outputs without a heap block for each script. The second would save about 50 MiB at the start, but only for a founding block that Bitcoin would refuse.
 
 ## Options that we did not build
 
