@@ -79,6 +79,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [signer-process](signer-process.md): the keys in a process with no listener, where to cut a node in two, and the pause.
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
 - [segments](segments.md): a store for five years, in sorted files that never change.
+- [replaying-history](replaying-history.md): which signatures a new node may skip, and what else made catching up slow.
 - [history](history.md): what a long history costs, what only seemed to, and how we wrote a year of it.
 - [versions](versions.md): an upgrade must not look like a damaged disk or a forger.
 

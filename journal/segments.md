@@ -153,6 +153,8 @@ Five devices and two producers took a million transfers to new accounts at 100×
 
 ## What is left
 
+[A third round](replaying-history.md) changed the pages and the writes in memory, and did skip old signatures.
+
 - The thread that votes still waits for the record, also for a word in a roll call.
 - A step that writes over 2 MiB, such as a snapshot of very large books, makes the next sync wait for a checkpoint.
 - A distant peer still adds a round trip for each 256 blocks. Execution and the books share one thread.
