@@ -24,6 +24,23 @@ In a control without that first session, no forward was asked for by the script.
 `four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_old` failed before the repair. Two ways remain, and we staged neither. Four devices win if the pin becomes evictable between 30 and 60 s after the session that was cut short.
 They also win if, with hostile members, they really stall sessions for 30 s. The band and the deposit's limit bound the charge in both.
 
+### A second attack, on the repair
+
+Both 197cc9a6 and f58e709f were then checked independently once more. We changed no code.
+
+- **In a halt, one device is enough. We ran this.** A lone device asked for a forward by the script with a fee of 44,080 sat, where the address states 4,096. An honest device refused it, and accepted it after a deep reorg had halted the vault, because thrift judges nothing then.
+  Only the deposits of an account with an advance are forwarded in a halt. We left it, since a refusal would make a recovery wait for five coordinators, and a joint forward's fee allows for the script in any case. After the address's deadline one device is enough too, as was known.
+  By reading, such a grant also counts as `has_granted_script` after the halt, until that connector is spent.
+- **Staying away gains nothing. We ran this.** A device allows the script at once if those online have no aggregate key. With all members online, none of the 1,940 sets of one to four absent devices brings that about.
+- **Four devices have a third way, which we only read.** A coordinator has one timer for all addresses, and a spend by the script does not end it. While another address's sweeps truly go by the script, a single stalled session therefore makes it the fifth voice.
+  Its request then counts until the connector moves, for up to 144 blocks. One hostile device would need that at four honest coordinators, and the first leaves it out and succeeds in its next pass.
+
+**Can the repair withhold a script that is needed?** By reading, no. A spend with no aggregate key starts on the script and never looks at the timer. Otherwise sessions follow one another until the timer ends, and a coordinator with one under way is never idle.
+The timer is lost only if blocks cut every try short within 30 s and that device then rests for over 60 s. The first device rests 0.5 s, and the ninth, which is the fifth honest one at worst, 24.5 s between passes. Slow keys lengthen those rests, but their rounds outlast blocks.
+
+The earlier rule can delay one. Say that a forward by the script stayed within the stated limits, the market left it behind, and sessions still stall. No device has granted a costly script, so none replaces it at the higher limit.
+It waits for the market, as [after a restart](attacking-the-segments-and-thrift.md#the-rule-that-was-wrong). We did not stage that.
+
 ## Flowing sweeps and packed coins
 
 **Run.** Fifteen devices burnt every fee output whole and made the dearest payout in each of 20 rounds, with sweeps in flow and two reorgs of two blocks. The fee outputs grew from round to round.
@@ -58,6 +75,19 @@ Payouts of 25,000 vB and more then pay a fifth over a flat market. Thrift allows
 
 **Only read.** Every new HTTP connection is checked, and redirects and proxies are off. The port for peers is not checked, and the service file no longer keeps the node from binding it.
 But a block from there must match the hash that the checked server gave, its merkle root, and the rules against repeated and inner hashes. One whose witness matters is fetched again. An impostor there can therefore only delay.
+
+## Compact blocks, the express path and a seal's round trip
+
+**Only read,** in the second attack.
+
+| Aim | Outcome |
+|---|---|
+| Poison a valid block. | We found no way. A rebuilt body must match the header's hash, which covers the signatures. A failure is not remembered, and only an accepted block counts against its ticket or as sent. Two requests with one tag cost a round trip. |
+| Get an honest peer banned. | We found no way. A wrong rebuild asks for the block and blames nobody, and a node passes on only what it has accepted. One scan of the fullest mempool costs its sender under 900 units, where 20,000 get it ignored and 200,000 banned. |
+| Cause a panic. | We found no way. Tags are bounded when they are decoded, the express queue never exceeds its 16, the hub's remainder is checked, and times saturate. |
+| Cause unbounded work. | Scans and whole blocks are charged to the peer. It can still draw 16 MB a second with `WantBlock`. Loading an old block for a compact one is charged by its requests and not by its bytes, so a block full of credits is too cheap. |
+| Find a member. | **Timing gives a hint.** No message names one, and a member that hears a device sends express to it alone. But the hub gives members a request up to a few rounds of 500 ms before others have it. A stranger can ask any neighbour whether it has that request, by an offer or by a made-up compact block. A hidden member's own relays get it early too. The threat model now says so. We did not measure how sure the guess is. |
+| Stretch a seal's timeouts. | A device measures only from its own prevote to that round's seal. It takes three slow seals of five to move the median, and the wait for a proposal grows by at most 600 ms. No vote's safety depends on it. |
 
 ## Changed tests
 

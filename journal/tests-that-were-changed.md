@@ -263,3 +263,26 @@ Every edit in that range to an existing test or judge was checked independently,
 | The lab | As strict. The time to start is longer only with separate signers. The benchmark of reads now waits for its follower before each fault, so a slow recovery from the last fault no longer shows in the next one's figures. |
 | The golden files of the store and the wire | Rows were added, and the record, the deltas and the messages of a cold device grew with their formats. No sample was dropped. |
 | The other edits to unit tests | As strict. They pass a new argument, fill a new field or share a helper. |
+
+## The promise check since 58308ab1
+
+Every edit up to f24b9af4 to the existing code of `testing/promises` was checked independently, by reading. We played no act and planted no fault. [Its own entry](promise-check.md#three-parts-and-a-check-for-what-a-record-can-show) gives the reasons.
+
+| Change | Verdict |
+|---|---|
+| `every_boundary` counts a paused signer as away | As strict. No older act pauses a signer, and a pause excuses nothing unless it takes a quorum away. It counts from when the last signer has the order. |
+| `dear_market` excuses a late handover | **A new excuse,** for that act alone, from the rise until the next calm. It does not excuse a set that was never seated, a skipped set that no handover names, or a mined payout that was free to hand over. It does not check that the market was the cause, and it lasts some seconds longer than the high market. |
+| `feed_exact` | As strict about what an entry says. The amount and the address come from Basalt, and the customer from the recorded offer. It takes any payment that the record lacks, and not only one whose call timed out. `feed_complete` does not demand such a payment. |
+| `replay.renew` | As strict. It still works out one exact set, and both clauses match [the format](../docs/formats.md#renewals). |
+| The seven acts of `FORGETTING` | **The assertions are the same, and the coverage is not.** Twelve of the fifteen devices now have separate signers in them. So no whole check plays them on a quorum of ordinary devices, or after the splits, lost disks and deep reorg of `faults`. They gain upgraded stores. They had passed before they moved, and `--acts` still plays them on ordinary devices. |
+| `plant.py` | **Slightly looser.** No fault was dropped, and every check that is named must still complain more. But a fault that is planted and not seen in one part now passes if another part catches it. That miss is only printed. A pattern that matches nothing exits with 0. |
+| The wait in `fortnight` | **Easier for promise 7,** and as strict for reclaims, which are its subject. Its timing changed after an undecided verdict, so that no whole term passes without devices. The act was new, so no older coverage is lost, but the later `held` does not decide the case that was undecided. |
+| The checks that moved from `judge.py` to the list | As strict. A script compared all 139 older promises, and none lost a check or changed its title. |
+| `votes_lower_the_rate` | Stricter. The live check stands. The new part is skipped in a run whose operators force a vote. |
+
+A check now counts as exercised if any part exercised it, and a complaint in any part still breaks its promise.
+
+**The payroll's benchmark (859530b4) became easier twice after a miss.** It took 8, 7 and 7 blocks at 20× speed, and then 11, 9 and 9 at real speed, where other accounts took 300 places of each block. It met its seven at real speed with 15.
+The reason is sound, since 6,000 withdrawals cannot fit seven blocks of 700 places, and 15 is what the runs at 20× had. The journal told all of it. The table of figures named the load but said only "met", and now gives both misses.
+
+The two stories that d0a1ef6f restaged were [checked independently](attacking-old-payouts-and-flowing-sweeps.md#changed-tests), and we agree. It adds only waits for Basalt's height, and changes no assertion or seed.
