@@ -1,5 +1,7 @@
 # What the network costs when nobody withdraws
 
+[The second round](#the-second-round) replaced the rounds of gossip and the whole blocks that the first sections describe.
+
 ## The problem
 
 A device of release 0.1.0 used 7% of a core, sent 44 kB and woke 750 times a second while nothing happened. One eager reader at each of 24 nodes took it to about 30%, and a full mempool to 300 kB a second.
@@ -133,3 +135,83 @@ Someone who wrote none of these changes made one attempt to break them, by readi
 | Stall a node by a deadline that nobody names. | Every step does all that is due, and the tick is always among the deadlines, so a missed one costs 250 ms at most. A member that is also a device repeats its attestations only so. |
 | Make a node spin on a deadline in the past. | Those of sealing and downloads are left out once they have passed. Each of the others is renewed or dropped by the step that it causes. |
 | Use the late founder's rule. | It only withholds a permission, and ends at the first seal or a deadline. Such a device can still found, or be made warm by witnesses or its operator. |
+
+## The second round
+
+We set out to undo the longer recording wait, to halve the hard hour's CPU, and to meet the two targets for traffic. **The three targets are still missed, and the recording wait has not been measured on a quiet machine.**
+
+### The profile and the floor
+
+We sampled call stacks during `larkspur bench hard-hour --epoch-blocks 120 --hours 1` on 58308ab1, on a busy machine. That run is half as long as the usual one, has a quarter of its requests, and derives as many addresses.
+
+| Threads | Seconds, of 499 | Their largest parts |
+|---|---|---|
+| Network | 155 | 43 in `send`, `recv` and `epoll_wait`. The rest is spread over libp2p. |
+| Deriving addresses | 144 | Aggregating keys, and hashing the tree |
+| Replica | 128 | 35 for signatures, 11 for waking, and 4.6 for reading one credit at every step |
+| The nodes' main threads, Basalt and the lab | 43 | |
+| Signing | 19 | |
+
+In the usual run, about 70 live nodes each check 11,400 requests and 650 seals of about 15 signatures, and the devices check votes too. That is 1.7 million signatures at 45 µs, or 80 s.
+Three addresses at each node take about 90 s at today's speed, and signing and Basalt 20 s each. So the floor is about 210 s, under a quarter of what we use. The rest is mostly packets and the wakes that they cause, in no hot function.
+
+### The changes
+
+| Change | Why |
+|---|---|
+| **Rounds in the replica.** A node passes 32 batches on at once, and after that gossips one batch of its own every 500 ms, without what blocks have recorded. A full batch never waits. | The old rounds shared packets, but still sent a frame for each request on each link. At real speed the usual peak never makes a node wait. The simulation now runs the rounds too. |
+| **Express.** A busy node also sends its clients' requests towards one device, which sends them to all members every 30 ms. | Members mine 97% of the blocks. Gossip needs several packets for each node to be quick, and a hub needs one for each member. Gossip still carries everything, so nobody has to trust the hub. |
+| **No refusals of short messages.** | Gossipsub sends IDONTWANT to its whole mesh for any message over 1,000 bytes, and does so before it checks for a duplicate. So each copy of each seal and block caused a packet to every other mesh peer. |
+| **One credit is kept in memory.** | Every step read it from the store. |
+| **Tables for key aggregation, and hashes without buffering.** | All coalitions share 35 keys, and every hash of the tree has two blocks. |
+| **Compact blocks,** once 100 of a block's requests have waited two seconds. | A tag has 9 bytes, and a request about 170. |
+| **Four bytes of the genesis hash in a status,** and offers of gossip to a tenth of the peers instead of a quarter. | Statuses are most of an idle device's traffic. |
+
+### What each gains
+
+Six hard hours with `--epoch-blocks 300 --seed 811` ran at once on 32 cores, with [a patch](prototypes/network-savings-off.patch) that switches one change off. That overloaded the machine: every mean signing wait was over 680 ms.
+So the p99 waits say nothing, and differences of under 100 s may be noise. Every promise held.
+
+| Build | CPU, s | Length, s | Recorded in the next block, % | A device, a member and a producer send, KiB/s |
+|---|---|---|---|---|
+| Before, 197cc9a6 | 1,374 | 282 | 55 | 202, 102, 60 |
+| All changes | 1,074 | 272 | 61 | 189, 97, 68 |
+| No rounds, and so no express | 1,238 | 271 | 67 | 194, 97, 74 |
+| No express | 1,115 | 271 | 23 | 197, 95, 74 |
+| Refusals as before | 1,204 | 295 | 64 | 201, 91, 61 |
+| No credit in memory | 1,130 | 292 | 64 | 198, 95, 70 |
+
+The first and third rows support our guess that the old rounds caused the longer wait. The express wins back half to three quarters of that, and costs no CPU that we can see. A plain producer sends up to an eighth more than before, probably because
+a batch of its own also goes to the peers that its requests came from.
+
+Derivation was timed only in parts. Aggregating 11 keys takes 150 µs, and 26 more for its share of the tables, against 301. A branch's hash takes 85 ns against 130.
+
+Then four hard hours ran side by side on eight cores each. The later build has all other work since the release too. Every promise held, and each run's p99 wait was 2 blocks.
+
+| Build, seed | CPU, s | Length, s | Recorded in the next block, % | Recording wait: p99, longest | Signing wait: mean, p99, ms | Recycle: blocks, vB a UTXO | Sent, KiB/s |
+|---|---|---|---|---|---|---|---|
+| Release, 821 | 1,224 | 231 | 81 | 8, 11 | 178, 855 | 5, 237 | 247, 127, 81 |
+| Now, 821 | 983 | 314 | 84 | 5, 8 | 92, 955 | 5, 237 | 178, 96, 59 |
+| Now, 822 | 920 | 275 | 83 | 4, 10 | 69, 204 | 6, 295 | 214, 97, 72 |
+| Now, 823 | 921 | 305 | 82 | 4, 6 | 73, 226 | 4, 306 | 203, 88, 65 |
+
+The release's p99 is 2 to 3 on 32 cores, so these tails come from the lack of cores. The later runs lasted longer, which raises their CPU and lowers their rates of traffic. We did not find out why they did.
+
+| A device with 24 producers, kB/s | Before | Three runs now | Target |
+|---|---|---|---|
+| Idle | 11.5, 11.4 | 11.5, 11.1, 11.3 | 11 |
+| Full mempools | 52, 53 | 48, 41, 48 | 29 to 39 |
+
+We had worked out 10.4 and about 27, and have not found where the difference goes. Roll calls changed between the two measurements. Full mempools may differ enough that blocks are fetched whole, or requests may still be spreading.
+Counting bytes by the kind of message would tell.
+
+### What failed, and what we left
+
+- **Batches of a node's own first cost more than they saved,** as they had [once before](gossip.md#batching-requests-at-every-hop-tried-and-dropped). This time we profiled it: nodes checked each request's signature about three times.
+  Gossipsub offers every message to peers beyond the mesh, who fetch it a second later, when a block has recorded its requests. Such batches are no longer offered, and a request whose nonce is used is not checked.
+- **Hashing all first blocks and then all second ones,** so that the processor could overlap them, took 106 ns against 85.
+- **Relaying a compact block as it came** would let gossipsub drop its duplicates. But a hostile peer could then deliver it first, and withhold the whole block. So each node gossips its own copy, and one that cannot rebuild it asks every sender.
+- **A device checks the votes in its own seal a second time.** That is 0.5% of the CPU, and it guards finality, so we kept it.
+- **Link-time optimization and another allocator** gained [4% and 2%](signing-wait.md#what-we-tried-and-dropped) when we last tried them. We did not try them again.
+
+Nobody but their author has tried to break the express or compact blocks. Compact blocks have unit tests, and no story of the simulation is written for them.
