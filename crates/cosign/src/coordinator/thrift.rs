@@ -10,7 +10,7 @@
 //! - It accepts a high fee that more devices have asked for than can be hostile.
 //! - It accepts anything once two Basalt blocks have brought no progress on what it refused, but for a forward that charges a deposit's
 //!   higher limit for the script. That many devices must always have asked for one.
-//! - It judges nothing in a halt, after the address's deadline, or while it knows of no quorum itself.
+//! - In a halt it judges only such forwards. It judges nothing after the address's deadline, or while it knows of no quorum itself.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -135,7 +135,7 @@ impl Thrift {
         spend: &Spend,
     ) -> Result<(), Refusal> {
         let (tiers, height, duty) = (view.open_tiers(&spend.vault), view.books.height(), Duty::of(terms));
-        let can_judge = tiers == [Tier::Normal] && !view.is_halted && mempool.estimate.is_some();
+        let can_judge = tiers == [Tier::Normal] && mempool.estimate.is_some();
         let own = Unresponsive::default().spend_paths(cx, &spend.vault, tiers, &[]);
         let Some(own) = own.filter(|_| can_judge) else { return Ok(()) };
 
@@ -162,6 +162,10 @@ impl Thrift {
         let excess = conduct.excess_of(duty, spend, own);
         // A hostile device can age a deposit by holding the connector, and can stage a stall with a deposit that cannot pay.
         require(!is_costly_script || excess == VBytes::ZERO || needs_script, Refusal::Wasteful)?;
+        // A halted vault must get its deposits back, and has no payout to protect.
+        if view.is_halted {
+            return Ok(());
+        }
         // Only a payout has outputs by which a stranger could pin it.
         let underpays = duty == Duty::Payout && rate < mempool.lowest_urgent;
         let overpays = !is_backed && !conduct.may_need(view, mempool, terms, spend);

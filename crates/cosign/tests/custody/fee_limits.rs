@@ -8,7 +8,7 @@ use vault::{AddressTerms, SpendPath};
 use crate::bench::{Bench, COIN, TICK, devices};
 use crate::burning::BY_SCRIPT;
 use crate::forwarding::{mine, most_expensive_forward, pay, pay_to, state};
-use crate::thrift;
+use crate::{joint, thrift};
 
 const STATED: Sats = Sats(4_096);
 
@@ -138,6 +138,34 @@ fn nor_after_it_has_held_the_connector_for_those_blocks_unless_five_devices_need
     }
     let verdicts = [1, 2, 3, 4].map(|device| thrift::verdict(&mut bench, device, costly.clone()));
     assert_eq!(verdicts[2..], [Err(Refusal::Wasteful), Ok(())]);
+}
+
+/// A deep reorg has undone so many handovers, and the forward of a large payment to the last of those sets.
+fn halted(handovers: usize) -> (Bench, Deposit) {
+    joint::undo_payment(Bench::with_connector(&[COIN; 5]), handovers, |bench| {
+        pay_to(bench, handovers, AddressTerms::numbered(account(1).key(), STATED, 7), 5 * COIN)
+    })
+}
+
+#[test]
+fn nor_while_a_deep_reorg_has_halted_the_vault() {
+    let (mut bench, large) = halted(0);
+    bench.mute = devices(0..15);
+    bench.set_market(40);
+    let costly = at_rate(&bench, &[large], BY_SCRIPT, 40);
+    assert_eq!(thrift::verdict(&mut bench, 0, costly), Err(Refusal::Wasteful));
+}
+
+#[test]
+fn a_halted_vault_still_gets_back_a_large_payment_that_needs_the_script() {
+    for handovers in [0, 1] {
+        let (mut bench, _) = halted(handovers);
+        bench.stall_every_session();
+        bench.set_market(40);
+        wait_for_the_script(&mut bench, 12);
+        let loss = bench.witness().reserve().loss(&bench.chain);
+        assert!(Sats(30_000) < loss && loss < Sats(200_000), "{handovers}: {loss}");
+    }
 }
 
 fn unannounced_deposits(bench: &mut Bench) -> [Deposit; 8] {

@@ -15,11 +15,19 @@ use crate::recycling::finish;
 
 /// A deep reorg has undone `handovers` handovers, and the forward of a sealed deposit to the last of those sets. Only the payment is
 /// mined again. The signers have yet to see the rewind.
-fn undo(mut bench: Bench, handovers: usize) -> (Bench, Deposit) {
+fn undo(bench: Bench, handovers: usize) -> (Bench, Deposit) {
+    undo_payment(bench, handovers, |bench| pay(bench, handovers, 1, COIN, LIMIT))
+}
+
+pub(crate) fn undo_payment(
+    mut bench: Bench,
+    handovers: usize,
+    pay: impl FnOnce(&mut Bench) -> Deposit,
+) -> (Bench, Deposit) {
     bench.mine(2);
     let fork = bench.ledger.height();
     (0..handovers).for_each(|_| bench.hand_over());
-    let deposit = pay(&mut bench, handovers, 1, COIN, LIMIT);
+    let deposit = pay(&mut bench);
     let payment = bench.ledger.transaction(&deposit.outpoint.txid).unwrap().clone();
     mine(&mut bench, BURIED_DEPTH + 2);
     bench.save(&[]);
