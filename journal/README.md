@@ -3,6 +3,8 @@
 One file for each design decision: the problem, the options with their numbers, and what went wrong. An entry was written
 when its decision was made, so its figures belong to the code of that day. [docs/](../docs) says how things are now.
 
+The testers, reviewers and readers in these entries were models. "Independent" means that one had not written what it checked, and is no outside audit.
+
 The index lists the [design decisions](#design-decisions) first, then [the testing](#finding-out-whether-it-works), and last [the bugs](#bugs).
 [prototypes/](prototypes) has the code of designs that lost and of staged attacks, as patches.
 
@@ -133,6 +135,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [attacking-old-payouts-and-flowing-sweeps](attacking-old-payouts-and-flowing-sweeps.md): an independent check of the fast catch-up, spare nonces, the store's trees and the funding of sweeps.
 - [where-the-fixes-meet](where-the-fixes-meet.md) and [tests-that-were-changed](tests-that-were-changed.md): independent reviews of the fixes together, and of each test that they changed.
 - [last-review](last-review.md): one more independent review of the emergency, renewals and fresh answers.
+- [newcomer](newcomer.md): whether a reader who has not seen the code can follow the documents, and where the layout misses its aims.
 - [left-to-check](left-to-check.md): what is suspected, and what has not been attacked or run.
 
 ## Bugs

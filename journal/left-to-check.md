@@ -15,7 +15,7 @@ These leads are settled:
 | Lead | Outcome |
 |---|---|
 | A higher fee with an earlier last height displaced a named request, and short-lived ones could multiply gossip 25 times. | Both were real, and are [fixed](references.md#attacked-independently). |
-| One hostile device could make a large deposit pay for a forward by the script. | All three ways are [closed](attacking-the-segments-and-thrift.md#the-costly-forward). |
+| One hostile device could make a large deposit pay for a forward by the script. | Three ways are [closed](attacking-the-segments-and-thrift.md#the-costly-forward). It [still can](attacking-old-payouts-and-flowing-sweeps.md#a-second-attack-on-the-repair) after the deadline, and four devices can at other times. |
 | `Trial::finish` had a stale checker, and proofs of conflicting votes were not stored. | Both are fixed and tested. Nobody has seen those two tests fail. |
 | A small demo said that a new deposit address was good for 7 s. | Its genesis had the lab's spare rig, with 30 times the hashrate. The demo stages no forks, so it now has none, and says 224 s. |
 | A wiped device passed `/readyz` while it still voted nil for its blank pledge. | [The anchor](anchor.md) replaced blank pledges, and `/readyz` now asks the function that permits votes. |
@@ -33,8 +33,7 @@ These leads are settled:
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
-- Listing [skipped sets in parts](seed-2004753.md), and the refusal of [a costly forward](attacking-the-segments-and-thrift.md#the-costly-forward).
-- Checking [who runs the Basalt server](posing-as-basalt.md), which has run neither under systemd nor over IPv6.
+- Listing [skipped sets in parts](seed-2004753.md).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
 
@@ -43,6 +42,8 @@ These were attacked by reading alone, or little more: naming [a seating](bug-rol
 and [the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently).
 The same goes for [the waits before a deficit is shown](bug-44-honest-deposits-counted-as-lost.md#checked-independently), and for [gifts to lapsed sets and the audit's order of handovers](bug-46-twin-seals.md#checked-independently).
 So it does for showing [the secure reserve](bug-gift-hides-an-empty-reserve.md), and for the audit's reading on past [an input that it cannot place](bug-audit-cannot-place-an-input.md).
+Compact blocks, the express, old payouts, spare nonces, the bid ahead of the market and the check of who runs the Basalt server were [attacked by reading](attacking-old-payouts-and-flowing-sweeps.md) too.
+[That check](posing-as-basalt.md) has run neither under systemd nor over IPv6.
 No miner on real processes has evicted [the block of a lock](bug-lock-without-attestations.md#checked-independently) that a device had just checked.
 No peer on real processes has trickled out [the transactions of undone deposits](bug-ready-before-its-undone-deposits.md).
 

@@ -214,4 +214,4 @@ Counting bytes by the kind of message would tell.
 - **A device checks the votes in its own seal a second time.** That is 0.5% of the CPU, and it guards finality, so we kept it.
 - **Link-time optimization and another allocator** gained [4% and 2%](signing-wait.md#what-we-tried-and-dropped) when we last tried them. We did not try them again.
 
-Nobody but their author has tried to break the express or compact blocks. Compact blocks have unit tests, and no story of the simulation is written for them.
+The express and compact blocks were [checked independently](attacking-old-payouts-and-flowing-sweeps.md#compact-blocks-the-express-path-and-a-seals-round-trip), but only by reading. Compact blocks have unit tests, and no story of the simulation is written for them.

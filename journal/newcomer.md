@@ -1,0 +1,39 @@
+# A newcomer's test of the documents
+
+We wanted a reader who has not seen the code to start the demo, explain what a rebooted device may do, and find where that is decided, from the documents alone.
+The reader was a model that had read nothing else of the project. No person has taken this test, and a model reads long pages more patiently than a person would.
+It took the test once, starting at the README of f24b9af4. It was given a release binary, so the README's steps for building were not tested.
+
+## What it did
+
+| Task | Pages that it read | Result |
+|---|---|---|
+| Start the demo, and use the wallet. | The README, and `demo --help` | The small demo ran on six cores of a busy machine, and all five commands worked as written. The deposit took 70 s and the withdrawal 6 s. Repeating the withdrawal showed the same payment, the audit passed, and an interrupt stopped every process. |
+| Explain what a rebooted device may do. | ARCHITECTURE.md and docs/recovery.md, to which the README's table links | At first it signs only forwards. With five witnesses it signs for sealed blocks and votes nil. With eight, or its operator's word, it votes and answers clients. |
+| Find where that is decided. | The same | Both pages name `signer/src/permit.rs`, and its function `permits` agreed with the table of states. |
+
+## Where it stumbled
+
+| Stumble | Outcome |
+|---|---|
+| The page on recovery opened with formulas for "five" and "eight witnesses", before it had said what either was. It never told the usual case, and did not link to the glossary. | It now opens with the usual case and that link. |
+| That page said nothing of members or sweeps, and used "propose" and "vote nil" without saying on what. | It now does. |
+| The table lets a cold device sign forwards, but `permit.rs` does not mention them. | The page now names `spending.rs`, which exempts them. |
+| The code says "word" and the demo says "coins", and the glossary had neither. | It has both now. |
+| The demo reports that "the baton is handed over", and only ARCHITECTURE.md explains the baton. | We did not change the demo. |
+| `--port` moves the dashboard, but not the metrics. | We left that. The demo prints both addresses. |
+| The audit says to check the genesis hash, and the demo prints none to compare it with. | We left that. |
+
+## Where the layout misses its aims
+
+A script then resolved the imports of each shipping file at 7fb7fef2, through re-exports. It did not count a module's imports from its own children.
+The crates keep the order that ARCHITECTURE.md states, and the replica's modules keep that of its `lib.rs`, whose table lacked `compact`. Four groups of files imported each other:
+
+- In `ledger/src/tx`, `funding.rs` and `fee_outputs.rs` did.
+- In `api`, `money.rs` and `status.rs` did.
+- In `vault`, `federation.rs` and `signer_set.rs` did, and so did `address.rs`, `spend_path.rs`, `aggregate_spend.rs` and `tree.rs`.
+
+All but the first pass through a re-export in `lib.rs`, so the `use` lines do not show them.
+
+The pages under docs/ have about 43,000 words, where we aimed at 28,000. We compared every pair of sentences by the words that they share. The repeats that this found were nearly all single warnings,
+which an operator or a client needs in both places, so we cut only a few lines. Reaching the aim would take dropping rules, limits or whole references.
