@@ -36,6 +36,8 @@ An alarm warns it an epoch earlier. A node approves only rules that it knows, an
 
 The simulation upgrades a network of seven devices one node at a time, to rules that exist only in tests, while a device, a small producer and a follower stay behind. It checks at every step that seals and payments go on.
 
+On real processes, `tests/node/separate_signers.rs` approves an amendment with the runbook's command at the sockets of a bare quorum of separate signers, after a node has refused it.
+
 ## What is left
 
 - One amendment waits at a time, so new fee settings hold an urgent change of the rules back for up to a week.

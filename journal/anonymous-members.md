@@ -31,4 +31,28 @@ It also proved its key to any peer that held a device's key, so one device could
 `tests/node/anonymous.rs` runs the member without which nothing is paid in a network namespace, with every address routed to a capture. The withdrawal is paid, and the only
 destinations are the proxy and its Basalt server.
 
-We have not run it against Tor, and have not measured the hard hour with a slow proxy before every member.
+We have not run it against Tor.
+
+## The hard hour behind a slow proxy
+
+The lab has a SOCKS5 proxy of its own, so that the shipping transport is what gets measured. Its regions delay bytes inside the node, and would have left out the proxy's handshake, the second identity and the
+lack of a listener. "Adds 500 ms" could mean the round trip. We took the harder reading, 500 ms each way, so a round of signing takes a second. The least wait is about two seconds: the block goes to the members, their
+attestations come back, and one round signs the payout. Up to half a second more passes if the block's producer is the first to have it.
+
+Each column is one run of `whole-recycle` at real speed with seed 9, on a busy machine, with 20 producer processes behind the proxy. Every promise held in both.
+
+| | First run | With nonces ordered ahead |
+|---|---|---|
+| Withdrawals, all paid in the first block | 766 | 959 |
+| Mean and longest signing wait, s | 3.42, 5.97 | 2.71, 3.69 |
+| Payouts signed, and those by the script | 68, 23 | 49, 1 |
+| Times that a device stepped in for the leader | 21 | 6 |
+
+**The first run met the target and still showed a fault.** A coordinator stopped ordering nonces ahead once a quorum had taken over half a second, so as not to load signers that were short of CPU. Distance looked the same.
+Payouts then took two round trips, which outlasts the leader's turn of 1.5 s, so other devices signed them again by the script. An order was also repeated after a second, and the answer to the first was then dropped.
+Both limits are now a whole round of 2 s. We did not lengthen the leader's turn instead, because a hostile leader would get that time too.
+
+Our first test gave the members slow jobs, and failed with the repair in place. Jobs queue behind each other, and messages on a long link do not. The test now delays messages.
+
+A payout with more inputs than were ordered ahead, such as a new handover, still takes two round trips, and another device may then step in. That wastes a signature and delays nothing.
+A sweep takes 2.2 s, and they go one at a time, so 8,000 UTXOs are signed in three minutes. A read at a hidden member's own node takes one round trip. Nobody has tried a proxy that jitters or drops circuits.

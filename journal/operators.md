@@ -42,3 +42,8 @@ A third followed the rest with 3 of 4 devices: refusing a hostile coordinator, t
 - Only devices report `estimates_differ`, and an unreachable Basalt shows as `catching_up`, not as `awaiting_basalt`.
 
 Nobody has followed the steps for systemd, or seen real processes raise `baton_off_chain` over who took office.
+
+## Installing it
+
+At 8fa18e25, `scripts/check-install` passed: the product paid a withdrawal when installed by `cargo install --locked --git` and from the Debian package. That script only unpacks the package, so we also had `dpkg` install it into an empty root
+directory, and remove it. It made both users and `/etc/larkspur`, and the installed units passed `systemd-analyze verify`.

@@ -53,11 +53,66 @@ We made two runs at speed 1, with 15 devices of which four were dead, four produ
 - In the second, seven payouts of one input were signed during the sweeps. Their mean wait was 0.78 s.
 - In the first, nearly all of 300 withdrawals arrived while a handover of 49 inputs was pending. Each replacement took 10 to 13 s, and the mean wait was 10 s.
 
-Two later runs had the full size and a release build. [docs/performance.md](../docs/performance.md#slow-devices) has their figures. Their handovers had 9 and 6 inputs, since a few large UTXOs make up the float, and waits were
+Two later runs had the full size and a release build. Their mean waits during the recycle were 1.00 and 1.04 s, and their sweeps took 29.2 minutes and, at the second's pace, 30.3. Their handovers had 9 and 6 inputs, since a few large UTXOs make up the float, and waits were
 2.3 and 1.2 s while those were pending. With one input the wait was 0.8 s, and a sweep took 21 to 22 s.
 
 Since those runs, the leader orders nonces ahead for the pending payout's inputs and two more, up to 64. That should halve the time of a large replacement. With a slow key it otherwise orders three in place of eight,
 which should give the sweeps back about 3%. A test shows that the replacement needs no first round, but we have timed neither gain.
+
+## The second round
+
+Those runs sat on both targets, and a hostile leader slowed the sweeps fivefold. A device works for about 5% of a day, and half of a sweep's operations are nonces, which need no transaction. A payout of one input waited for
+six operations in a row where four would do.
+
+| Change | Why |
+|---|---|
+| **A stock of nonces** (`cosign/src/signer/stock.rs`) | An idle device makes one for each of the vault's UTXOs, and an eighth more. An order takes from the stock first. |
+| **The proposal leaves first** (`seal/src/bft/height_state.rs`) | The leader used to sign its own prevote before anyone had seen the proposal. |
+| **Sweeps pause at a new block** | They paused only after a vote, so the proposal found the slowest of ten keys busy for nearly a whole operation. |
+| **The leader's share has conditions** (`cosign/src/signer/demands.rs`) | It ends at the fourth payout for one seal and Basalt block, or after 2,304 unused nonces. So does any coordinator's use of the stock. |
+
+Each row is one simulated run with 8,000 UTXOs and 11 of 15 devices alive.
+
+| Build | Sweeps, minutes | Mean wait meanwhile, ms |
+|---|---|---|
+| Before | 28.0 | 685 |
+| Only the stock | 14.0 | 658 |
+| Only the early proposal | 27.9 | 566 |
+| Only the early pause | 27.9 | 571 |
+| **All three** | **13.9** | **446** |
+
+These have 1,000 UTXOs, whose sweeps took 213 s before and take 105 s now. One order of 2,048 nonces empties so small a stock.
+
+| The hostile device | Before | Stock, no conditions | Conditions, no stock | **Both** |
+|---|---|---|---|---|
+| The leader orders nonces without end | 1,033 s | 863 s | 421 s | **351 s** |
+| The leader proposes valid payouts without end | | 501 s | | **209 s** |
+| Another device orders nonces | 427 s | | | **353 s** |
+
+### Where the stock is kept
+
+The coordinator could have ordered thousands of nonces ahead, as it does a few for payouts. But those are lost whenever another device takes over, and each signer would have to keep a set for each of 15 coordinators.
+In the signer, the stock changes no message and no timeout. It takes about 300 bytes a nonce, and a real module would have to hold or wrap that many secrets.
+
+Putting expired nonces back would make a flood of orders free, and MuSig2 allows it as long as each signs once. We did not build that. The simulation's judge requires that no public nonce is ever shown twice, which is easier to trust.
+A restored snapshot of memory was already fatal. With a stock it repeats nonces to honest coordinators too.
+
+### Letting only 11 of 15 sign each sweep
+
+We built this as [a prototype](prototypes/spread-sweeps.patch), for commit 810c3d36. Each sweep leaves out the next four devices, and four are signed at once. All 15 were up in these simulated runs.
+
+| | Sweeps, minutes | vB for an input |
+|---|---|---|
+| Spread, with no stock | 21.0 | 177 |
+| **The key path, with the stock** | **13.9** | **58** |
+| Spread, with the stock | 10.8 | 180 |
+
+Only the first 11 devices have the key path, so spreading triples the fees. The sweeps then fill a block and a half in place of half a block, and the wait for that second block exceeds the three minutes saved. We left it out.
+
+### What only real processes showed
+
+- A payout of one input took 0.22 s to sign, and not 0.11. The driver does so small a job on the spot, before it sends anything, so the coordinator's own signature held back its proposal. The simulation has no such shortcut, and now counts those jobs.
+- Pauses were earned only by coordinators' work, so a device that was filling its stock never paused for a vote.
 
 ## What we got wrong
 
@@ -70,18 +125,19 @@ which should give the sweeps back about 3%. A test shows that the replacement ne
 
 ## What is left
 
-- The payout of 721 inputs has run only in the simulation. No run has enough payouts to establish that 99% make the first block.
-- A pending payout with more than four inputs misses the mean wait of 1 s. A handover could take fewer UTXOs along.
-- We did not get below 27 minutes. Spreading sweeps over all 15 devices could reach 11/15 of that, or 20 minutes, but gives up the key path. Nonces made in idle time could halve it, if signers kept thousands for hours.
+- No run has enough payouts to establish that 99% make the first block.
+- A pending payout with six or more inputs misses the mean wait of 1 s, since each replacement signs them all again. A handover could take fewer UTXOs along, which we have not tried.
+- A device that restarts has no stock, and sets the pace of every session that it is in.
 - A signer finishes work that its coordinator has given up. Shorter work goes first, so that delays sweeps and not small payouts.
-- A hostile leader that keeps paying can slow the sweeps fivefold for as long as it leads. The test's hostile device orders nonces, and none floods slow devices with proposals.
-- Votes are signed on the replica's thread, so a read can wait for them, and a leader's proposal waits for its own prevote. The first word after a start or in a new term also waits for its certificate.
+- A hostile device still gets half of a key's time. It can also empty the stock by having valid transactions signed, and keep the key from idling. The sweeps would then take about 56 minutes.
+  A smaller share for wasteful coordinators would not help, since it could propose valid sweeps and withhold them.
+- Votes are signed on the replica's thread, so a read can wait for them. The first word after a start or in a new term also waits for its certificate.
 - The timeouts of seals allow only for a device's own speed, and nothing above 250 ms has been tried.
 - A pass of sweeps ends early so that forwards get their turn during a recycle. No test measures that.
 
 ## Checked independently
 
-This check was a reading, with no new test, and found no break. A stolen hot key cannot state a later epoch or day, so it counts neither at a node that has moved on nor towards a later deadline. A cached certificate is compared
+Both checks came before the second round. The first was a reading, with no new test, and found no break. A stolen hot key cannot state a later epoch or day, so it counts neither at a node that has moved on nor towards a later deadline. A cached certificate is compared
 with the seat's present key. The entropy behind the hot key leaves the process only inside hashes with other tags. Each step of nonces is a job with randomness of its own, and work that resumes owns its secret nonces and takes each out once.
 
 A second reading agreed, and found two limits. A node that has lost Basalt takes a hot key from any day of its epoch. And a hostile leader gets four operations in five, while a round allows two for each input,
