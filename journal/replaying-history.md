@@ -72,7 +72,7 @@ The earlier figure of 1,257 MB was too kind. It was taken just after a conversio
 ## Bytes written
 
 Merging at a ratio of 10 instead of 6 made it worse at 100 days, 4.5 times the store, because a fourth merge of everything had just fallen due. Any fixed ratio has such sizes. But a node that catches up answers nobody, so it now merges at 15, and returns to 6 afterwards.
-That last tidying is not in our figures, and can write the store once more. Not rewriting the tables that only grow at their end would halve the rest, and we did not build it.
+That last tidying is not in our figures, and can write the store once more. Not rewriting the tables that only grow at their end should halve the rest, and we did not build it.
 
 ## Memory
 
@@ -93,6 +93,9 @@ These are single runs on four cores of a machine whose load was over 100, so onl
 | Peak memory, MiB | 57 | 64 | 64 | 69 | 81, 79 |
 
 A busy day has 100,000 withdrawals and 20,000 deposits, from [a patch](prototypes/busy-history.patch) to the writer.
+
+On the quiet machine we stopped the script after 700 s, which was too soon for the release's three runs and for timing restarts with devices. That machine needed 0.73 of the CPU time for our replica's thread.
+The release would then take about 220 s there, against our 28 to 34. So we estimate a factor of 7 or 8, and have measured only the 5.2 above. Both miss the target of 10.
 
 We also let 15 devices and 4 producers open 100,000 accounts at 20× speed, with 100 ms added to each sync. This time the run went to its end. Every promise held, and none of the 19 lost its readiness.
 The mean signing wait was 745 ms and the longest 1,298, on that same overloaded machine.
