@@ -56,7 +56,7 @@ pub struct DepositAddress {
     /// Whether this node looks for payments to it. If not, announce each one with `POST /deposits`.
     pub watched: bool,
     /// Whether a sealed watch covers it, so that every node looks for them. If this node loses its disk before that, announce each payment.
-    #[serde(default)]
+    #[schema(required = false)]
     pub copied: bool,
     /// The Taproot internal key, both of this address and of the set's own.
     pub internal_key: Key,
