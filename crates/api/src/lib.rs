@@ -9,6 +9,7 @@ mod amendments;
 mod blocks;
 mod client;
 mod customers;
+mod delay;
 mod deposit_address;
 mod deposits;
 mod elections;
@@ -45,6 +46,7 @@ pub use blocks::{
 };
 pub use client::{COOKIE_FILE, Client, ClientError, EventStream, FeedStream};
 pub use customers::{AddressBatch, AddressBatchQuery, CustomerAddress, WatchPrice, WatchPriceQuery};
+pub use delay::{Delay, DelayCause};
 pub use deposit_address::{
     DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery, usual_fee_limits,
 };
@@ -75,6 +77,5 @@ pub use seen::{SEEN_HEADER, Seen};
 pub use signers::{Candidate, Committee, CommitteesQuery, Election, LastAnswer, Layer, Signer, Signers};
 pub use socket::{OPERATOR_SOCKET, SocketPath};
 pub use status::{
-    Alarm, Bump, BumpCause, CostlyPayout, Counts, Delay, DelayCause, HistoryQuery, Sample, Status,
-    StatusQuery, SyncState,
+    Alarm, Bump, BumpCause, CostlyPayout, Counts, HistoryQuery, Sample, Status, StatusQuery, SyncState,
 };

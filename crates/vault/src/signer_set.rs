@@ -11,7 +11,7 @@ use derive_more::Display;
 use primitives::{BasaltHeight, Epoch, Key, Weight};
 use serde::{Deserialize, Serialize};
 
-use crate::Federation;
+use crate::{Federation, Tier};
 
 /// The most members a committee can have.
 pub const MAX_MEMBERS: usize = 20;
@@ -65,32 +65,6 @@ pub enum Seat {
     /// A member, by rank: 0 is the heaviest.
     #[display("member:{_0}")]
     Member(u8),
-}
-
-/// Which of its two sets of thresholds a signer set must meet. Each needs both layers.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Display,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum Tier {
-    /// At any time: the federation's threshold, and more than half the weight.
-    #[display("normal")]
-    Normal,
-    /// After the deadline: the federation's emergency threshold, and more than a third of the weight.
-    #[display("emergency")]
-    Emergency,
 }
 
 /// Everything that decides who can spend one epoch's UTXOs. Cheap to clone.

@@ -13,6 +13,7 @@ use chain::Genesis;
 use primitives::{FeeRate, Sats, VBytes};
 
 use super::funding::Need;
+use super::sizes::{EMPTY_SWEEP, batch_len, largest_input};
 use super::spend::VAULT_OUTPUT_BYTES;
 use crate::books::baton::SMALLEST_COIN;
 use crate::books::coins::{Address, Holding};
@@ -28,8 +29,6 @@ const BATCHES_IN_SIGHT: usize = 512;
 const ROOM_DIVISOR: usize = 32;
 /// An input by the key path.
 const SMALLEST_INPUT: VBytes = VBytes(58);
-/// A sweep without its inputs.
-const EMPTY_SWEEP: VBytes = VBytes(56);
 /// A sweep of one fee output by aggregated keys is no larger.
 const LONE_SWEEP: VBytes = VBytes(400);
 /// A coin at a lapsed set's address is dust unless it is worth more than this many of its own sweeps by the script.
@@ -37,19 +36,7 @@ const LAPSED_DUST_SWEEPS: u64 = 20;
 /// A batch that follows others gets this many times what they have cost, since a sweep must be paid for at over the market fee rate.
 const COST_FACTOR: u64 = 2;
 
-/// No input is larger, even by the script with every seat signed. With the default seats it is 1,000 vB.
-pub(crate) fn largest_input(genesis: &Genesis) -> VBytes {
-    let seats = genesis.federation.devices().len() + genesis.params.committee_size;
-    VBytes(90 + 26 * seats as u64)
-}
-
-/// How many coins one fee output is for. Together with it they fit in a transaction, whichever spend path it takes.
-pub(crate) fn batch_len(genesis: &Genesis) -> usize {
-    let inputs = genesis.params.max_tx_size.saturating_sub(EMPTY_SWEEP).0 / largest_input(genesis).0;
-    inputs.saturating_sub(1).max(1) as usize
-}
-
-/// How many of them a payout knows of. Sweeps fill their batches from the first, so the empty places end up in the last ones.
+/// How many coins of a batch a payout knows of. Sweeps fill their batches from the first, so the empty places end up in the last ones.
 fn known_len(genesis: &Genesis) -> usize {
     batch_len(genesis) - batch_len(genesis) / ROOM_DIVISOR
 }

@@ -8,7 +8,7 @@ use chain::Genesis;
 use itertools::Itertools;
 use primitives::Sats;
 
-use super::fee_outputs::batch_len;
+use super::sizes::batch_len;
 use crate::books::coins::{Address, FeeOutput, Holding};
 use crate::books::ledger::Books;
 use crate::view::chains::View;

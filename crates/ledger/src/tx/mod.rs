@@ -12,6 +12,7 @@ pub mod prices;
 pub mod proposal;
 pub mod refusal;
 pub mod settings;
+mod sizes;
 pub mod spend;
 pub mod sweep;
 pub mod top_ups;

@@ -13,8 +13,9 @@ use vault::{SignerSet, SpendPath, Tier, Vault};
 
 use super::budget::{self, FeeBudget, half};
 use super::delay::Delay;
-use super::fee_outputs::{Planned, Planner, batch_len};
+use super::fee_outputs::{Planned, Planner};
 use super::refusal::{Refusal, require};
+use super::sizes::batch_len;
 use super::spend::{Spend, VAULT_OUTPUT_BYTES, input_size, spend_size};
 use super::{prices, top_ups};
 use crate::books::baton::{FIRST_PAYMENT, SMALLEST_COIN};

@@ -3,7 +3,7 @@
 use chain::{BURIED_DEPTH, FeeSettings, Genesis, Hashrate, Params};
 use primitives::{FeeRate, VBytes};
 
-use super::fee_outputs::largest_input;
+use super::sizes::largest_input;
 
 /// Enough for a handover's own outputs, one payment and one fee output.
 const SMALL_PAYOUT_OUTPUTS: VBytes = VBytes(500);

@@ -17,6 +17,7 @@ use vault::{SpendPath, Vault};
 
 use super::fee_outputs::Planner;
 use super::refusal::{Refusal, require};
+use super::sizes::batch_len;
 use super::spend::{Spend, VAULT_OUTPUT_BYTES, fullest_script, spend_size};
 use super::{fee_outputs, funding, top_ups};
 use crate::books::baton::SMALLEST_COIN;
@@ -49,7 +50,7 @@ pub struct Batch {
 ///
 /// Dust is left out unless the dust budget has paid for it. It would otherwise use up what a fee output had for the script.
 pub fn batches(view: &View, from: &Vault) -> Vec<Batch> {
-    let (holding, len) = (view.books.at(from.into()), fee_outputs::batch_len(view.genesis));
+    let (holding, len) = (view.books.at(from.into()), batch_len(view.genesis));
     let dust = Planner::as_posted(view.genesis, view.books).dust_limit(from.into());
     let mut coins = top_ups::first(view.genesis, view.books, from.into()).peekable();
     let ((movers, mut spare), mut batches) =

@@ -11,8 +11,9 @@ use chain::Genesis;
 use primitives::Sats;
 
 use super::budget::{FeeBudget, half};
-use super::fee_outputs::{Planned, Planner, batch_len};
+use super::fee_outputs::{Planned, Planner};
 use super::funding::{Held, is_unfunded, sort_out};
+use super::sizes::batch_len;
 use crate::books::coins::{Address, Holding};
 use crate::books::fetches::marked;
 use crate::books::ledger::{Books, SweptGifts};
