@@ -11,6 +11,8 @@ pub struct Progress {
     pub clients: Option<(api::Client, api::Client, basalt::control::Client)>,
     /// The API of the last node, which holds no device's key.
     pub other_api: Option<api::Client>,
+    /// The hash of the genesis that the run made. It is set together with `clients`.
+    pub genesis: Option<primitives::GenesisHash>,
     /// What the node that is furthest along says.
     pub status: Option<api::Status>,
 }

@@ -89,7 +89,8 @@ pub(super) async fn start(
         .first()
         .map(|first| (first.api.clone(), first.operator_port.clone(), cluster.basalt().clone()));
     let other_api = network.endpoints.last().map(|last| last.api.clone());
-    progress.send_modify(|progress| (progress.clients, progress.other_api) = (clients, other_api));
+    let genesis = Some(cluster.genesis().hash());
+    progress.send_modify(|now| (now.clients, now.other_api, now.genesis) = (clients, other_api, genesis));
     Ok(Player::new(cluster, network, scenario.clone(), seed, progress.clone()))
 }
 

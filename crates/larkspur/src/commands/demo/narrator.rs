@@ -37,7 +37,10 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
     let clients =
         progress.wait_for(|now| now.clients.is_some()).await.ok().and_then(|now| now.clients.clone());
     if let Some((api, operator, basalt)) = clients {
-        let other = progress.borrow().other_api.clone();
+        let Progress { other_api: other, genesis, .. } = progress.borrow().clone();
+        if let Some(genesis) = genesis {
+            panel.suspend(|| println!("Genesis    {genesis}"));
+        }
         panel.suspend(|| show_endpoints(&api, &operator, other.as_ref(), &basalt));
         let mut narration = Narration {
             began: Instant::now(),
