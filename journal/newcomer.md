@@ -22,7 +22,7 @@ It took the test once, starting at the README of f24b9af4. It was given a releas
 | The code says "word" and the demo says "coins", and the glossary had neither. | It has both now. |
 | The demo reports that "the baton is handed over", and only ARCHITECTURE.md explains the baton. | We did not change the demo. |
 | `--port` moves the dashboard, but not the metrics. | We left that. The demo prints both addresses. |
-| The audit says to check the genesis hash, and the demo prints none to compare it with. | We left that. |
+| The audit says to check the genesis hash, and the demo printed none to compare it with. | It now prints the hash of the genesis that it made. |
 
 ## Where the layout misses its aims
 
@@ -33,7 +33,24 @@ The crates keep the order that ARCHITECTURE.md states, and the replica's modules
 - In `api`, `money.rs` and `status.rs` did.
 - In `vault`, `federation.rs` and `signer_set.rs` did, and so did `address.rs`, `spend_path.rs`, `aggregate_spend.rs` and `tree.rs`.
 
-All but the first pass through a re-export in `lib.rs`, so the `use` lines do not show them.
+All but the first passed through a re-export in `lib.rs`, so the `use` lines did not show them.
+
+The table now has `compact`, and the script finds no circle under crates/. Each came from a file with two jobs, so we moved one of them out and changed no logic:
+
+| What moved | From | To |
+|---|---|---|
+| The largest input, and how many coins fit in a sweep | `fee_outputs.rs` | `sizes.rs` |
+| `Delay` and `DelayCause` | `status.rs` | `delay.rs` |
+| `Tier` | `signer_set.rs` | `tier.rs` |
+| The methods of `Vault` that choose, size and expand a spend path | `spend_path.rs` | `spending.rs` |
+
+Five circles remain under testing/:
+
+- In `basalt`, `chunks` and `mempool` import each other, and in `model`, `properties` and `steps` do.
+- In `sim`, so do `check`, `users` and `withdrawals`; `cluster/basalt` and `cluster/host`; and `rigging` and `run`.
+
+We also looked at three serde defaults in the API's answers. That of `copied` is gone, since release 0.1.0 always sends the field. The OpenAPI document still calls it optional, as that release's does.
+Those of a deposit's `provisional` and a version's `commit` stay. Release 0.1.0 sends neither, and the lab reads its nodes' answers with today's types.
 
 The pages under docs/ have about 43,000 words, where we aimed at 28,000. We compared every pair of sentences by the words that they share. The repeats that this found were nearly all single warnings,
 which an operator or a client needs in both places, so we cut only a few lines. Reaching the aim would take dropping rules, limits or whole references.

@@ -305,7 +305,7 @@ The three parts have not yet run side by side. Each of the 114 faults of `plant.
 **Promise 77 is broken.** Sending a request takes no roll call, so a node that lacks the cancellation's seal says `submitted` or `nonce_contested`. That happened in 3 of 2,652 cases with seed 15602, at a node that was cut off and at one in `lagging_emergency`.
 With seed 15616 it was 3 of 372, during the upgrade, and none of those calls sent `Larkspur-Seen`. No such request was paid. The documents now promise less, and the check stays as strict, so expect this verdict in most whole checks.
 
-**`wallet submit` fails on a list that is all saved.** `prepare` and `sign` succeed with no payments, and `submit` then refuses the empty file. Our new client waited for a success for ever, which broke `resumes` and its four promises. Every row had been paid once. The client now stops at an empty file, as a person would.
+**`wallet submit` failed on a list that is all saved. That is fixed in 2eb1f8c2.** `prepare` and `sign` succeeded with no payments, and `submit` then refused the empty file, which it now accepts. Our new client waited for a success for ever, which broke `resumes` and its four promises. Every row had been paid once. The client now stops at an empty file, as a person would.
 
 **Promise 119.** The first check forbade a role on every public port. A device has always shown its own, and the promise is about members.
 

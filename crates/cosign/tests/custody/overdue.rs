@@ -64,7 +64,7 @@ fn with_five_that_only_seal() -> Bench {
     bench
 }
 
-/// They never sign. The brief's network records 420,000 withdrawals between two deadlines.
+/// They never sign. A full-size network records 420,000 withdrawals between two deadlines.
 #[test]
 fn the_deadline_frees_more_than_one_payout_although_five_devices_go_on_sealing() {
     let mut bench = with_five_that_only_seal();
