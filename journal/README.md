@@ -125,6 +125,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [ideal-payer](ideal-payer.md): judging a run against the best that its blocks allowed.
 - [tests-that-failed-by-chance](tests-that-failed-by-chance.md): three races in the product, and how we made them show.
 - [seed-2101909](seed-2101909.md): a payout for a seal that a power cut took from every disk.
+- [seed-82](seed-82.md): a sweep that never reached the emergency leaf.
 - [baseline](baseline.md): the first version that did the whole job.
 - [long-runs](long-runs.md): the results of the longest test runs.
 - [promise-check](promise-check.md): every run of the outside check of the promises.
