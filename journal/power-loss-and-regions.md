@@ -65,3 +65,7 @@ We compared the factors in `seal/tests/agreement/far_apart.rs`, with three seeds
 So distant devices gain 0.1 s on the mean seal, and lose 0.45 s each time that a leader dies.
 
 Our first model only delayed single messages, and 87% of its seals failed round 0. It let a precommit overtake the delayed prevote, which TCP does not. With links that keep their order, the model's 10% is close to the 13% that we saw.
+
+### An earlier run of that size
+
+At 47f4ddf, 1,000 nodes ran on 36 machines of four cores, in three sites 80 ms apart, at 30× speed. The p99 signing wait was 616 ms, which met its target of 741. The first block took 98.08%, which missed 99.0%, and the p99 wait was 2 blocks.

@@ -331,3 +331,10 @@ We read the checker's, the oracle's and this judge's code for amendments against
 - None complained of an invalid approval in a block, such as a stranger's or one that names the emergency quorums. They ignored it, raised its quorums, or let it replace that signer's open one. This judge now has `approvals_valid`, which leaves out only the voters' epoch.
 - The oracle, which is in Rust, lets a payout post an unchanged limit again, though it refills nothing for that. It does not check `fee_cap`.
 - All three hold the sum of the two buckets to the limit, and not each to its half. None checks an effect of an amended `reserve_target`.
+
+### The first whole check in three parts
+
+We played seed 15701 once at 9ee07b99, beside builds and simulations that kept all 32 cores busy. Its clients signed 228,143 requests. **No promise broke.** 107 held, 17 held in part, 28 are left to tests, and 49 and 133 were not exercised.
+
+Promises 7 and 101 are **undecided,** by one election of 90. No set took office for epoch 37, which closed 45 s into `lagging_emergency`, while a quorum was back but not every node was ready. We did not trace that, and it needs a run on a quiet machine.
+Promise 77 did not break in this run, but its open risk stands.

@@ -286,3 +286,7 @@ A check now counts as exercised if any part exercised it, and a complaint in any
 The reason is sound, since 6,000 withdrawals cannot fit seven blocks of 700 places, and 15 is what the runs at 20× had. The journal told all of it. The table of figures named the load but said only "met", and now gives both misses.
 
 The two stories that d0a1ef6f restaged were [checked independently](attacking-old-payouts-and-flowing-sweeps.md#changed-tests), and we agree. It adds only waits for Basalt's height, and changes no assertion or seed.
+
+## Damage to the store's new pages
+
+`a_sound_page_in_the_wrong_place…` and `damage_that_nobody_reads…` find the bytes that they damage at other offsets, since pages have another layout. That was checked independently, by reading. They do the same damage, and no assertion changed.
