@@ -206,5 +206,6 @@ We stopped the second and third campaigns when the code had moved on.
 | The hot key | 2007000 | 1,999 | 2008865, which left four UTXOs at old addresses. It had the same cause. |
 | Skipped sets in parts | 2100000 | 27 | None. The machine was too busy for the 2,000 that we had planned. |
 | Separate signers, amendments and the supply check (3ce20baf) | 2100000 | 1,998 | [2101427 and 2101909](seed-2101909.md), by a fault of the harness. No seed raised an alarm about the supply. |
+| Spare nonces, sweeps funded ahead and compact blocks (9ee07b99) | 2200000 | 1,999 | [2200682](seed-82.md), by late sweeps. It passes with their fix, on which we did not play the other 1,999 again. |
 
-Only the last three had the simulated operators that [override nothing unless the rules leave no other way](tests-that-were-changed.md). Earlier ones could have hidden a recovery that hung.
+Only the last four had the simulated operators that [override nothing unless the rules leave no other way](tests-that-were-changed.md). Earlier ones could have hidden a recovery that hung.
