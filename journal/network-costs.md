@@ -138,7 +138,7 @@ Someone who wrote none of these changes made one attempt to break them, by readi
 
 ## The second round
 
-We set out to undo the longer recording wait, to halve the hard hour's CPU, and to meet the two targets for traffic. **The three targets are still missed, and the recording wait has not been measured on a quiet machine.**
+We set out to undo the longer recording wait, to halve the hard hour's CPU, and to meet the two targets for traffic. **The three targets are still missed, and the recording wait is not back at 2 to 3 blocks.**
 
 ### The profile and the floor
 
@@ -204,6 +204,37 @@ The release's p99 is 2 to 3 on 32 cores, so these tails come from the lack of co
 
 We had worked out 10.4 and about 27, and have not found where the difference goes. Roll calls changed between the two measurements. Full mempools may differ enough that blocks are fetched whole, or requests may still be spreading.
 Counting bytes by the kind of message would tell.
+
+### The second round on 32 cores
+
+We then played `larkspur bench hard-hour --epoch-blocks 300 --hours 2` on the release (4e7d5a0f) and on 9ee07b99 in turn, one run at a time on 32 quiet cores, with new seeds. All six exited with 0, and every promise held.
+The peak was halved for lack of time, to about 4,900 withdrawals, so the CPU times do not compare with those above. The release has no `--hours`, so we set `HARD_HOURS` to 2 in its `testing/lab/src/scenario/generate/load.rs`.
+On each seed, both builds played the same number of events and measured the same number of withdrawals.
+
+| Seed | Build | First block, % | Wait: p99, longest | Signing wait: mean, p99, longest, ms | Recording wait: p99, longest | Recycle: blocks, vB a UTXO | Late, by cause |
+|---|---|---|---|---|---|---|---|
+| 841 | Release | 100 | 1, 1 | 38, 70, 134 | 2, 4 | 4, 317 | none |
+| 841 | 9ee07b99 | 98.96 | 2, 2 | 35, 74, 107 | 5, 6 | 4, 317 | 51 sealing |
+| 842 | Release | 98.62 | 2, 2 | 39, 95, 110 | 3, 4 | 4, 269 | not reported |
+| 842 | 9ee07b99 | 97.65 | 2, 2 | 35, 93, 102 | 3, 7 | 4, 269 | 109 sealing, 5 crowded out |
+| 843 | Release | 100 | 1, 1 | 37, 57, 136 | 5, 9 | 4, 325 | none |
+| 843 | 9ee07b99 | 96.87 | 2, 2 | 37, 85, 90 | 4, 6 | 4, 325 | 77 sealing, 77 crowded out |
+
+| Seed | Build | Length, s | CPU with Basalt, s | CPU of devices, members, producers, s | Their peak memory, MiB | Each sends, KiB/s |
+|---|---|---|---|---|---|---|
+| 841 | Release | 205 | 1,115 | 370, 288, 440 | 57, 52, 48 | 213, 109, 59 |
+| 841 | 9ee07b99 | 203 | 794 | 279, 207, 292 | 64, 59, 51 | 191, 94, 61 |
+| 842 | Release | 234 | 1,168 | 403, 328, 419 | 59, 53, 48 | 199, 94, 50 |
+| 842 | 9ee07b99 | 226 | 767 | 274, 193, 283 | 64, 58, 52 | 179, 85, 54 |
+| 843 | Release | 199 | 1,023 | 349, 287, 370 | 57, 52, 49 | 218, 111, 57 |
+| 843 | 9ee07b99 | 214 | 752 | 262, 208, 265 | 64, 57, 52 | 192, 88, 58 |
+
+- **Fewer withdrawals made the first block on every seed, and the target of a p99 of 1 was missed in all three.** The means are 99.5% and 97.8%, although the mean signing wait is no longer. We have not found the cause.
+  A run has only about a dozen Basalt blocks in its peak, so one or two payouts decide its share, and it may be luck. But signing explains only 0.6% on average, and none of the 82 that were crowded out. Four hours on more seeds would tell.
+- **The recording wait is not back at 2 to 3 blocks.** Its median is 4, as before this round. The release had a 5 too, so three runs do not tell the builds apart.
+- **CPU fell by 29%, 34% and 26%.** That includes all other work since the release.
+- **The recycle is neither slower nor dearer.** It took 4 blocks in every run, which is what block space allowed, and the builds' vB agree to 0.01. So the seed decides the vB, and two of these seeds miss the target of 300.
+- **The runs do not last longer.** Neither that nor the recycle of 6 blocks recurred from the runs on eight cores. Each run ended by waiting for its last deposits to be credited.
 
 ### What failed, and what we left
 
