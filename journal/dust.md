@@ -33,6 +33,9 @@ The price is that money goes to retired keys, at most the budget in an epoch, an
 while it holds an earlier subsidy, so signers that are gone strand one round at most. A hostile coordinator can leave the subsidies out or
 sweep them home alone, which delays the dust by an epoch each time.
 
+Today a payout that may spend the dust budget also pays for the dust at an address that has just been sent fee outputs for its other UTXOs.
+From that budget, a batch of dust or of very small UTXOs gets enough for the key path, and at least enough to move one UTXO by the script.
+
 ## Measured
 
 `scenarios/dust.json` sends 2,400 deposits of 330 sat, and 200 each of 450, 600 and 1,000 sat, to an address that has been emptied, with the

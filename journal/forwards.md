@@ -97,3 +97,10 @@ although its owner had done everything right.
 
 Members now guard their keys for about three weeks and not for eight days. We had rejected any such rule because an owner might never reclaim. That is still true, and no rule can help it,
 but it was the wrong test: what matters is that an owner who follows the wallet's advice cannot lose. The simulation still holds a set to its promises from the earlier moment, since no run lasts two more weeks.
+
+## What the coordinator chooses
+
+No rule of the signers depends on these. An honest coordinator replaces a pending forward if it pays under the market fee rate, or if another can carry twice as many deposits. It never takes the script merely because its size would pay for evicting a rival.
+
+For a joint forward it asks the set of the payments first, with a fee that allows for the connector's script, since the second set's spend path is not yet known. Each set signs every input, and only the signatures for its own inputs are used.
+Both sets sign one txid, so proposals and answers name the forward by a hash of the txid, the set and the spend path.

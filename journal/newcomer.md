@@ -54,3 +54,27 @@ Those of a deposit's `provisional` and a version's `commit` stay. Release 0.1.0 
 
 The pages under docs/ have about 43,000 words, where we aimed at 28,000. We compared every pair of sentences by the words that they share. The repeats that this found were nearly all single warnings,
 which an operator or a client needs in both places, so we cut only a few lines. Reaching the aim would take dropping rules, limits or whole references.
+
+## A second attempt at the size
+
+We then read every page beside the OpenAPI document, `--help`, the programs' messages and the files in deploy/, and gave each repeated fact one home.
+
+| Fact | It was also in | Its home |
+|---|---|---|
+| A deposit's states and causes, the advice for each error, and the feed's fields | api, customers | The OpenAPI document and `what_to_do` |
+| What each cause of a delay means | runbook | The OpenAPI document |
+| The presets, and the flags of the lab and the scripts | scenarios, testing | `--help` |
+| The remedies for the wallet's refusals, a failed scan and an unreadable store | wallet, runbook | The messages |
+| How long a cold device waits | runbook, ARCHITECTURE | recovery |
+| Why a snapshot of memory leaks a key | security | runbook |
+| The quorums and delays of a new device or an amendment, what hostile devices can waste, and when keys may go | runbook | security |
+| When an approval is forgotten | signing-policy, and the runbook twice | runbook |
+| The rules of void elections and renewals | runbook, security | formats |
+| The wallet's files | wallet | formats |
+| Who may run a signer's Basalt server | runbook, security | basalt |
+| How an honest coordinator bids, and how a node charges for buffers | signing-policy, security | The code and this journal |
+
+Without performance.md, docs/ went from 40,000 words to 36,900 by `wc -w`, so **the aim is missed.** About 4,400 of those are commands, formulas and the rules of tables.
+What is left is mostly said once: the formats that a verifier needs, the scenario contract, the limits of the threat model, and the runbook's steps with their rehearsal.
+
+The reading found two faults. The runbook lacked the alarm `conflicting_votes`, and its 9 GiB of disk a year was the figure of the old storage engine.
