@@ -11,7 +11,7 @@ The books already keep what the last blocks spent, so the chain itself tells a q
 
 - **Sweeps flow while three blocks have moved ten batches' worth of UTXOs.** If one sweep counted, a hostile device could put off the larger fee outputs for eight days. If a sixteenth of the queue counted, it could for about 180 blocks.
 - **A fee output is spare only if a later one is twice its size.** Every round that replaces another already was, so the books store nothing new.
-- **A later batch gets twice what the last ones cost.** A fee output is tied up for about nine blocks, until its change is buried. Enough for the script would tie up 2.3 of the limit's 2.5 BTC. A fixed size for two keys would tie up 3.7 BTC with everyone up, since a block then holds 170 sweeps.
+- **A later batch gets twice what the last ones cost,** up to what the script needs. It is funded once the waiting fee outputs would last only four more blocks, and fee outputs take the batches in the order of their age. A fee output is tied up for about nine blocks, until its change is buried. Enough for the script would tie up 2.3 of the limit's 2.5 BTC. A fixed size for two keys would tie up 3.7 BTC with everyone up, since a block then holds 170 sweeps.
 
 We did not simply allow 850 fee outputs. They would take a third of the handover from payments, and the same gaps would return above 80,000 UTXOs.
 

@@ -42,7 +42,7 @@ The hard hours have 15 rises of 15%, and a payout bid 2% over the estimate. Thre
 
 We built only the last. Faster polling costs every idle device, and helps only a sped-up network. On Bitcoin, estimates and miners' templates lag by as much as we do at 60×, and no polling shortens that.
 
-- **What counts as rising.** Each device must come to the same bid, or [thrift](hostile-hour.md) refuses it, and a memory of estimates would differ after a restart. So they compare the market with the buried price.
+- **What counts as rising.** Each device must come to the same bid, or [thrift](hostile-hour.md) refuses it, and a memory of estimates would differ after a restart. So the market counts as rising while it is over 17/16 of the buried price. The coordinator replaces its payout to keep the lead.
 - **What it costs.** Payouts of the hard hours paid 1.17 to 1.20 times the market, against 1.04. That goes on for six blocks after the last rise. A hostile coordinator can ask for as much in that time.
   Payouts under 25,000 vB, and those that would take over a quarter of their budget, bid as before.
 - **Signers with low estimates.** A coordinator otherwise stays within what a signer that estimates a fifth less accepts. This bid does not, so a refusal ends it until the next block, at the cost of one round.
