@@ -61,8 +61,8 @@ We then read every page beside the OpenAPI document, `--help`, the programs' mes
 
 | Fact | It was also in | Its home |
 |---|---|---|
-| A deposit's states and causes, the advice for each error, and the feed's fields | api, customers | The OpenAPI document and `what_to_do` |
-| What each cause of a delay means | runbook | The OpenAPI document |
+| The meaning of each error, and of each cause of a delay or of a deposit's problem | api, runbook | The answer's `message` and `what_to_do` |
+| The fields of announcements, histories and the feed | api, customers | The OpenAPI document |
 | The presets, and the flags of the lab and the scripts | scenarios, testing | `--help` |
 | The remedies for the wallet's refusals, a failed scan and an unreadable store | wallet, runbook | The messages |
 | How long a cold device waits | runbook, ARCHITECTURE | recovery |
@@ -74,7 +74,9 @@ We then read every page beside the OpenAPI document, `--help`, the programs' mes
 | Who may run a signer's Basalt server | runbook, security | basalt |
 | How an honest coordinator bids, and how a node charges for buffers | signing-policy, security | The code and this journal |
 
-Without performance.md, docs/ went from 40,000 words to 36,900 by `wc -w`, so **the aim is missed.** About 4,400 of those are commands, formulas and the rules of tables.
+Without performance.md, docs/ went from 40,000 words to 37,100 by `wc -w`, so **the aim is missed.** About 4,400 of those are commands, formulas and the rules of tables.
 What is left is mostly said once: the formats that a verifier needs, the scenario contract, the limits of the threat model, and the runbook's steps with their rehearsal.
+
+We first cut the table of a deposit's states too, because each variant has a doc comment. That was a wrong guess: the OpenAPI document that a node serves lists an enum's values without their comments.
 
 The reading found two faults. The runbook lacked the alarm `conflicting_votes`, and its 9 GiB of disk a year was the figure of the old storage engine.
