@@ -23,6 +23,8 @@ from roaming import Roamer, follow
 
 # The first answer of a node that is coming back is the likeliest to be wrong, so one that is away is asked more often.
 POLL_S, POLL_WHILE_AWAY_S = 0.25, 0.02
+# One process cannot ask a thousand nodes at that rate.
+SELDOM = 20
 RESEND_S = 2
 ROAMERS, FOLLOWERS, AMENDERS = 4, 3, 6
 
@@ -40,11 +42,12 @@ class Probe:
         with self.lock:
             self.record.write(json.dumps({"ms": now_ms(), "type": kind, **fields}) + "\n")
 
-    def watch(self, node):
+    def watch(self, node, slowness=1):
         questions = [self.ask_lookup, self.ask_status, self.ask_queue, self.ask_status] * 2
         questions += [self.ask_account, self.ask_vault, self.ask_committees]
         away = None
-        while not self.stop.wait(POLL_WHILE_AWAY_S if away else POLL_S):
+        self.stop.wait(random.uniform(0, (slowness - 1) * POLL_S))
+        while not self.stop.wait(slowness * (POLL_WHILE_AWAY_S if away else POLL_S)):
             sent_ms, question = now_ms(), random.choice(questions)
             try:
                 kind, fields = question(node)
@@ -219,10 +222,11 @@ def main():
     parser.add_argument("--per-second", type=float, default=2, help="new withdrawals (default 2)")
     parser.add_argument("--until-height", type=float, default=float("inf"), help="make none from this Larkspur height on")
     parser.add_argument("--collect", metavar="BASALT_URL", help="at the end, also fetch both chains and the committees")
+    parser.add_argument("--seldom", nargs="*", default=[], metavar="[NAME=]URL", help=f"more nodes, which are only polled, {SELDOM} times less often")
     arguments = parser.parse_args()
 
-    def connect():
-        return [Server(each.split("=")[0], each.split("=")[-1]) for each in arguments.nodes]
+    def connect(nodes=arguments.nodes):
+        return [Server(each.split("=")[0], each.split("=")[-1]) for each in nodes]
 
     arguments.out.mkdir(parents=True, exist_ok=True)
     with open(arguments.out / "probe.jsonl", "a", buffering=1) as record:
@@ -230,6 +234,7 @@ def main():
         for each in (signal.SIGINT, signal.SIGTERM):
             signal.signal(each, lambda *_: probe.stop.set())
         threads = [threading.Thread(target=probe.watch, args=[node]) for node in connect()]
+        threads += [threading.Thread(target=probe.watch, args=[node, SELDOM]) for node in connect(arguments.seldom)]
         roamer = Roamer(probe, arguments.out / "history.jsonl")
         threads.append(threading.Thread(target=roamer.learn_of_deposits))
         threads += [threading.Thread(target=roamer.roam, args=[connect()]) for _ in range(ROAMERS)]
