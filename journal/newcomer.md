@@ -44,10 +44,7 @@ The table now has `compact`, and the script finds no circle under crates/. Each 
 | `Tier` | `signer_set.rs` | `tier.rs` |
 | The methods of `Vault` that choose, size and expand a spend path | `spend_path.rs` | `spending.rs` |
 
-Five circles remain under testing/:
-
-- In `basalt`, `chunks` and `mempool` import each other, and in `model`, `properties` and `steps` do.
-- In `sim`, so do `check`, `users` and `withdrawals`; `cluster/basalt` and `cluster/host`; and `rigging` and `run`.
+Five more were under testing/, and are gone in the same way. Basalt's rules of admission, the model's `Protocol` and search, and the simulation's `Trial` each got a file. Simulated users now see only the set of saved ids, and not the whole checker.
 
 We also looked at three serde defaults in the API's answers. That of `copied` is gone, since release 0.1.0 always sends the field. The OpenAPI document still calls it optional, as that release's does.
 Those of a deposit's `provisional` and a version's `commit` stay. Release 0.1.0 sends neither, and the lab reads its nodes' answers with today's types.

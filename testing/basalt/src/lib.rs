@@ -10,6 +10,7 @@ pub mod filler;
 pub mod log;
 pub mod server;
 
+mod admission;
 mod block;
 mod chunks;
 mod ledger;

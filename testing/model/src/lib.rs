@@ -24,6 +24,7 @@
 //! | how the real code is asked | `device.rs`, `fixture.rs` |
 //! | what can happen | `steps.rs` |
 //! | what must hold | `properties.rs`, `liveness.rs` |
+//! | the model as a whole, and its search | `protocol.rs`, `search.rs` |
 //! | a second model, of machines that are restored | `recovery.rs` |
 
 mod device;
@@ -31,15 +32,18 @@ mod fixture;
 mod liveness;
 mod memo;
 mod properties;
+mod protocol;
 mod recovery;
+mod search;
 mod state;
 mod steps;
 
 pub use device::SignRequest;
-pub use properties::Findings;
+pub use protocol::Protocol;
 pub use recovery::{Clash, RecoveryRule, Restores};
+pub use search::Findings;
 pub use state::{Basalt, Block, Clock, Motion, Payout, Set, State};
-pub use steps::{Protocol, Step};
+pub use steps::Step;
 
 /// How much is explored.
 #[derive(Clone, Copy, Debug)]

@@ -2,18 +2,9 @@
 
 use stateright::{Model, Property};
 
-use crate::device::{Rules, SignRequest, View};
-use crate::memo::Memo;
+use crate::device::{SignRequest, View};
 use crate::state::{Block, Clock, Device, Disk, Lineage, Motion, Payout, Set, State, Tenure};
-use crate::{Bounds, properties};
-
-/// The model.
-pub struct Protocol {
-    pub(crate) bounds: Bounds,
-    pub(crate) rules: Rules,
-    pub(crate) recoveries: Memo<State, bool>,
-    pub(crate) payments: Memo<Lineage, Vec<usize>>,
-}
+use crate::{Bounds, Protocol, properties};
 
 /// One thing that happens. A number is a place in the sorted list of devices, so it may change at each step.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,11 +30,6 @@ pub enum Step {
 }
 
 impl Protocol {
-    /// Makes the real blocks that the model stands on.
-    pub fn new(bounds: Bounds) -> Self {
-        Self { rules: Rules::new(&bounds), bounds, recoveries: Memo::default(), payments: Memo::default() }
-    }
-
     /// How many honest devices a seal, or a payout on the normal leaf, takes.
     pub(crate) fn quorum(&self) -> usize {
         self.bounds.federation.1.saturating_sub(self.bounds.liars)

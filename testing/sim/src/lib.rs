@@ -17,7 +17,8 @@
 //! | [`Rigging`] | has all the devices and a miner attack the election |
 //! | `conflicting_seal.rs` | ends a run with a seal that no node may follow |
 //! | [`Checker`] | checks what users were told, and Basalt's blocks, against the promises |
-//! | [`run()`] | puts these together |
+//! | [`Trial`] | puts these together |
+//! | [`run()`] | draws a trial from a seed |
 
 mod amenders;
 mod check;
@@ -32,6 +33,7 @@ mod permanent_faults;
 mod rigging;
 mod run;
 mod topology;
+mod trial;
 mod users;
 mod withdrawals;
 
@@ -41,10 +43,10 @@ pub use depositors::Depositors;
 pub use operators::Operators;
 pub use rigging::{Rigging, Tactic};
 pub use run::{
-    FIRST_SEED_WITH_REBOOTS, Failure, Summary, Trial, amend_the_fees, lose_deposits, refuse_to_sign,
-    reorganize_in_an_emergency, run, slow_the_devices,
+    Failure, amend_the_fees, lose_deposits, refuse_to_sign, reorganize_in_an_emergency, run, slow_the_devices,
 };
 pub use topology::{FederationSize, Topology};
+pub use trial::{FIRST_SEED_WITH_REBOOTS, Summary, Trial};
 pub use users::Users;
 
 /// The only source of chance.

@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use vault::Tier;
 
 use crate::check::Accomplice;
-use crate::run::TICK;
+use crate::trial::TICK;
 use crate::{Cluster, FederationSize, HostId, SeededRng, Topology, Trial, Violation, faults};
 
 /// How long the members are left in peace after each election, to attest it.
@@ -65,12 +65,12 @@ impl Rigging {
         trial.cluster.connect_to_all(accomplice);
         trial.checker.set_accomplice(Accomplice { keys: trial.cluster.keys(accomplice), percent });
         trial.cluster.devices().chain([accomplice]).for_each(|host| trial.cluster.compromise(host));
-        Self { trial, accomplice, has_reorganized: false, rng: crate::run::stream(seed, 3) }
+        Self { trial, accomplice, has_reorganized: false, rng: crate::trial::stream(seed, 3) }
     }
 
     /// The short run that a seed stands for.
     pub(crate) fn play(seed: u64) -> Result<(), (Millis, Violation)> {
-        let mut rng = crate::run::stream(seed, 4);
+        let mut rng = crate::trial::stream(seed, 4);
         let federation = if rng.random_ratio(1, 4) { FederationSize::FIFTEEN } else { FederationSize::FOUR };
         let percent = [5, 19, 19, 32, 32, 32][rng.random_range(0..6)];
         let mut rigging = Self::new(federation, 5, rng.random_range(60..=100), percent, seed);

@@ -1,5 +1,7 @@
 //! What the network's users do, and their own record of it.
 
+use std::collections::BTreeSet;
+
 use basalt::faucet::{self, Faucet};
 use basalt::{Rate, filler};
 use bitcoin::opcodes::OP_TRUE;
@@ -8,14 +10,14 @@ use bitcoin::script::{Builder, PushBytesBuf};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
 use chain::testing::account;
 use chain::{Reference, Request};
-use primitives::{Height, Key, Sats};
+use primitives::{Height, Key, RequestId, Sats};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use vault::Vault;
 
 use crate::topology::ACCOUNTS;
 use crate::withdrawals::{Payer, Signing, Withdrawal};
-use crate::{Checker, Cluster, Depositors, HostId, SeededRng};
+use crate::{Cluster, Depositors, HostId, SeededRng};
 
 /// A pin or a filler is this many tenths of the largest transaction, and so fills most of its cluster.
 const LARGE_TENTHS: u64 = 8;
@@ -108,15 +110,15 @@ impl Users {
     }
 
     /// Users look for their unsaved withdrawals on the chain of a host that has just answered, and so has synced its disk.
-    pub(crate) fn look_at(&mut self, cluster: &Cluster, checker: &Checker, host: HostId) {
+    pub(crate) fn look_at(&mut self, cluster: &Cluster, saved: &BTreeSet<RequestId>, host: HostId) {
         if cluster.is_ready(host) && !cluster.is_hostile(host) {
-            self.withdrawals.iter_mut().for_each(|it| it.look_at(cluster, checker, host));
+            self.withdrawals.iter_mut().for_each(|it| it.look_at(cluster, saved, host));
         }
     }
 
     /// Sends `host` the unsaved withdrawals again.
-    pub(crate) fn resend(&self, cluster: &mut Cluster, checker: &Checker, host: HostId) {
-        self.withdrawals.iter().for_each(|it| it.resend(cluster, checker, host));
+    pub(crate) fn resend(&self, cluster: &mut Cluster, saved: &BTreeSet<RequestId>, host: HostId) {
+        self.withdrawals.iter().for_each(|it| it.resend(cluster, saved, host));
     }
 
     /// Pays `vault` on Basalt, for a new account.

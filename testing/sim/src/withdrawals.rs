@@ -1,12 +1,14 @@
 //! The payments that users ask for, and the requests that they sign and keep sending for each.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{Amount, ScriptBuf, TxOut};
 use chain::testing::account;
 use chain::{Action, Once, Reference, Request, RequestStatus, SAVED_DEPTH, duplicate_id};
 use primitives::{GenesisHash, Height, RequestId, Sats};
 
 use crate::topology::OPENING_BALANCE;
-use crate::{Checker, Cluster, HostId};
+use crate::{Cluster, HostId};
 
 /// More than a request pays at the fee cap, with the reserve empty.
 const HIGHEST_FEE: Sats = Sats(200_000);
@@ -98,28 +100,28 @@ impl Withdrawal {
     }
 
     /// The id of the try that is saved, or else of the first.
-    pub(crate) fn id(&self, checker: &Checker) -> RequestId {
-        self.tries.iter().find(|it| checker.is_saved(it.id)).unwrap_or(&self.tries[0]).id
+    pub(crate) fn id(&self, saved: &BTreeSet<RequestId>) -> RequestId {
+        self.tries.iter().find(|it| saved.contains(&it.id)).unwrap_or(&self.tries[0]).id
     }
 
     /// The tries that a block must still record. One with a nonce must use it up even if another is paid.
-    fn open_tries(&self, checker: &Checker) -> impl Iterator<Item = &Try> {
+    fn open_tries(&self, saved: &BTreeSet<RequestId>) -> impl Iterator<Item = &Try> {
         self.tries.iter().filter(|it| match it.request.once {
-            Once::Nonce(_) => !checker.is_saved(it.id) && !checker.is_saved(duplicate_id(it.id)),
-            Once::Named { .. } => !checker.is_saved(self.id(checker)),
+            Once::Nonce(_) => !saved.contains(&it.id) && !saved.contains(&duplicate_id(it.id)),
+            Once::Named { .. } => !saved.contains(&self.id(saved)),
         })
     }
 
     /// Whether it is saved, and so is the nonce of each try.
-    pub(crate) fn is_settled(&self, checker: &Checker) -> bool {
-        checker.is_saved(self.id(checker)) && self.open_tries(checker).next().is_none()
+    pub(crate) fn is_settled(&self, saved: &BTreeSet<RequestId>) -> bool {
+        saved.contains(&self.id(saved)) && self.open_tries(saved).next().is_none()
     }
 
     /// Notes which unsaved tries are 12 deep on a host's chain.
-    pub(crate) fn look_at(&mut self, cluster: &Cluster, checker: &Checker, host: HostId) {
+    pub(crate) fn look_at(&mut self, cluster: &Cluster, saved: &BTreeSet<RequestId>, host: HostId) {
         let Some(replica) = cluster.replica(host) else { return };
         for it in self.tries.iter_mut().filter(|it| it.seen_deep.is_none() && !it.may_expire) {
-            let status = (!checker.is_saved(it.id)).then(|| replica.chain().request_status(it.id)).flatten();
+            let status = (!saved.contains(&it.id)).then(|| replica.chain().request_status(it.id)).flatten();
             if matches!(status, Some(RequestStatus::Recorded { depth: SAVED_DEPTH.., .. })) {
                 it.seen_deep = Some((host, cluster.disk_number(host)));
             }
@@ -128,8 +130,8 @@ impl Withdrawal {
 
     /// Sends `host` the open tries again. A user who has seen one 12 deep leaves it to the network, unless the disk on
     /// which it was seen is gone: that may have held the only copy.
-    pub(crate) fn resend(&self, cluster: &mut Cluster, checker: &Checker, host: HostId) {
-        for it in self.open_tries(checker) {
+    pub(crate) fn resend(&self, cluster: &mut Cluster, saved: &BTreeSet<RequestId>, host: HostId) {
+        for it in self.open_tries(saved) {
             if it.seen_deep.is_none_or(|(witness, disk)| cluster.disk_number(witness) != disk) {
                 cluster.call(host, |replica, _| _ = replica.submit(it.request.clone()));
             }

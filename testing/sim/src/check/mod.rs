@@ -96,7 +96,7 @@ pub struct Checker {
     blocks: Vec<BlockSummary>,
     /// The saved withdrawals, in order.
     queue: Vec<RequestId>,
-    saved: BTreeSet<RequestId>,
+    pub(crate) saved: BTreeSet<RequestId>,
     offices: BTreeMap<Epoch, Vault>,
     /// The epochs that were ever missing between two offices of a host.
     passed_over: BTreeSet<Epoch>,
@@ -239,7 +239,7 @@ impl Checker {
         epoch: Epoch,
         not_due: &BTreeMap<Txid, usize>,
     ) -> Option<String> {
-        let unsaved = users.withdrawals.iter().filter(|it| !it.is_settled(self)).count();
+        let unsaved = users.withdrawals.iter().filter(|it| !it.is_settled(&self.saved)).count();
         let unpaid = users.withdrawals.len().saturating_sub(payments::count_mined(cluster, users));
         let credits: usize = self.blocks.iter().map(|block| block.credited.len()).sum();
         let credits = credits.saturating_sub(self.undone_credits());

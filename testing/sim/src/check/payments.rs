@@ -30,7 +30,7 @@ impl Checker {
         users: &Users,
     ) -> Result<(), Violation> {
         let asked: BTreeMap<&TxOut, RequestId> =
-            users.withdrawals.iter().map(|it| (&it.payment, it.id(self))).collect();
+            users.withdrawals.iter().map(|it| (&it.payment, it.id(&self.saved))).collect();
         // For each baton, all that is paid on the way to it.
         let mut paths = BTreeMap::from([(cluster.genesis().basalt.baton, Vec::new())]);
         for &Signed { txid, ref tx, saved } in signed {

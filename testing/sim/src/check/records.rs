@@ -17,7 +17,7 @@ impl Checker {
         let ledger = cluster.ledger();
         let basalt = (0..=ledger.height()).filter_map(|height| ledger.block_at(height));
         let submitted = users.withdrawals.iter().map(|it| Submitted {
-            id: it.id(self),
+            id: it.id(&self.saved),
             account: chain::testing::account(it.payer).key(),
             submitted_at: None,
             refused: None,

@@ -17,9 +17,9 @@ use primitives::{Millis, Seq};
 use rand::{Rng, SeedableRng};
 use replica::{Action, Event, Misbehaviour};
 
-use self::basalt::{Basalt, Caller};
-use self::host::Host;
+use self::basalt::Basalt;
 pub use self::host::HostId;
+use self::host::{Caller, Host};
 pub use self::network::LinkConditions;
 use self::network::{Network, Packet};
 use crate::{SeededRng, Topology};
