@@ -181,7 +181,7 @@ impl Thrift {
             if duty == Duty::Payout && history.refused_at.is_none() && mempool.pending.is_none() {
                 let own_plan =
                     plan::best(view, mempool, plan::Task::up_to(view.chain.sealed()), own.cheapest);
-                require(!matches!(own_plan, Err(None)), Refusal::Wasteful)?;
+                require(own_plan.is_ok(), Refusal::Wasteful)?;
             }
             let (since, at) = *history.refused_at.get_or_insert((height, cx.now));
             // Blocks that came before anyone had a payout signed show no stall, and nor does the first after it.

@@ -1,0 +1,100 @@
+//! Hostile signers try to turn the exceptions in the devices' thrift, and a session that outlasts a block, to their use.
+
+use bitcoin::OutPoint;
+use chain::Params;
+use chain::testing::account;
+use cosign::{Delay, ForwardTerms, JointTerms, PayoutTerms, Refusal, Terms};
+use primitives::{Epoch, FeeRate, Millis, Sats};
+use vault::AddressTerms;
+
+use crate::bench::{Bench, COIN, devices, members};
+use crate::forwarding::pay_to;
+use crate::joint::undo_payment;
+use crate::thrift::verdict;
+
+#[test]
+fn blocks_in_which_a_withdrawal_waits_for_a_sweep_are_no_stall_of_the_payouts() {
+    let mut bench = Bench::with(&[COIN; 20], COIN, Params::default());
+    bench.unsweepable = Some(Epoch(0));
+    bench.hand_over();
+    bench.save(&[15 * COIN]);
+    bench.mine_slowly(4);
+    assert_eq!((bench.delay(), bench.mempool_len()), (Some(Delay::AwaitingSweeps), 0));
+
+    for _ in 0..4 {
+        // A price this high is worth posting, so the policy allows the payout.
+        let (rate, fee) = (FeeRate::from_sat_per_kvb(7_250), Sats(15_000));
+        let terms = PayoutTerms { rate, fee, ..bench.payout_terms() };
+        assert_eq!(verdict(&mut bench, 0, Terms::Payout(terms)), Err(Refusal::Wasteful));
+        bench.mine(1);
+        bench.run(Millis(3_000));
+    }
+}
+
+/// It is the same transaction by any spend path, so devices cannot tell that it pays for the script.
+#[test]
+fn one_device_can_double_the_fee_of_a_joint_forward_and_not_triple_it() {
+    let (mut bench, _) = undo_payment(Bench::with_connector(&[COIN; 5]), 1, |bench| {
+        pay_to(bench, 1, AddressTerms::numbered(account(1).key(), Sats(4_096), 7), 5 * COIN)
+    });
+    bench.set_market(40);
+    bench.run(Millis(30_000));
+    let Terms::Joint(JointTerms { forward: fair, .. }) = bench.proposals.pop().unwrap().terms else {
+        panic!()
+    };
+    bench.mute = devices(0..15);
+    for signers in [Epoch(1), Epoch(0)] {
+        let [double, triple] = [2, 3].map(|times| {
+            let forward = ForwardTerms { fee: fair.fee.saturating_mul(times), ..fair.clone() };
+            Terms::Joint(JointTerms { signers, forward })
+        });
+        assert_eq!(verdict(&mut bench, 0, double), Ok(()));
+        assert_eq!(bench.signed_for(triple).err(), Some(Refusal::FeeTooHigh));
+    }
+}
+
+const DEADLINE: u32 = 10;
+
+fn with_early_deadline() -> Bench {
+    Bench::with(&[COIN; 20], COIN, Params { emergency_delay_blocks: DEADLINE, ..Params::default() })
+}
+
+/// Whether a spend of `coin` is signed within a minute, while Basalt has a block every 700 ms.
+fn is_spent_beside_quick_blocks(bench: &mut Bench, coin: OutPoint) -> bool {
+    (0..85).any(|_| {
+        bench.ledger.mine();
+        bench.run(Millis(700));
+        bench.signed.iter().flat_map(|tx| &tx.input).any(|it| it.previous_output == coin)
+    })
+}
+
+#[test]
+fn sweeps_that_outlast_blocks_at_an_address_that_hangs_do_not_shut_out_the_next_address() {
+    let mut bench = with_early_deadline();
+    bench.unsweepable = Some(Epoch(0));
+    bench.hand_over();
+    bench.mine(DEADLINE + 2);
+    bench.hand_over();
+    let late = bench.deposit(1, &account(1), 10 * COIN);
+
+    assert!(is_spent_beside_quick_blocks(&mut bench, late));
+}
+
+#[test]
+fn the_last_coordinator_pays_by_the_emergency_leaf_although_its_signing_outlasts_blocks() {
+    for is_sealed in [false, true] {
+        let mut bench = with_early_deadline();
+        bench.mine(DEADLINE + 1);
+        (bench.hung, bench.mute) = (&devices(0..7) | &members(1..4), devices(0..14));
+        bench.record(&[50_000]);
+        bench.grow(4);
+        if is_sealed {
+            bench.network.seal_deep(&mut bench.chain);
+        }
+        let baton = bench.witness().basalt().baton().unwrap().outpoint;
+
+        assert!(is_spent_beside_quick_blocks(&mut bench, baton));
+        bench.mine(1);
+        assert_eq!(bench.paid(), bench.requested);
+    }
+}
