@@ -1,28 +1,28 @@
-//! The amendments of the daily fee limit, by the rules in `docs/formats.md` and without the nodes' code for them.
+//! The amendments of the fee settings, by the rules in `docs/formats.md` and without the nodes' code for them.
 
 use std::collections::BTreeMap;
 
-use api::{AmendedPart, Amendment, BlockSummary};
+use api::{AmendedPart, Amendment, BlockSummary, FeeSettings};
 use chain::Genesis;
-use primitives::{Key, Sats};
+use primitives::Key;
 use vault::Member;
 
 use crate::Election;
 
-/// Each limit, by the height from which a payout that relies on it must keep to it. `devices` are those of each of `elections`.
-pub(crate) fn daily_fee_limits(
+/// The settings, by the height from which they are in force. `devices` are those of each of `elections`.
+pub(crate) fn fee_settings(
     genesis: &Genesis,
     blocks: &[BlockSummary],
     committees: &[Vec<Member>],
     elections: &[Election],
     devices: &[Vec<Key>],
-) -> BTreeMap<u64, Sats> {
+) -> BTreeMap<u64, FeeSettings> {
     let (params, threshold) = (&genesis.params, genesis.federation.threshold());
     let (mut seated, mut voters) = (genesis.federation.devices(), genesis.committee.clone());
     let mut approvals = BTreeMap::<Key, Amendment>::new();
     let (mut next, mut complete) = (1, None::<(Amendment, &BlockSummary)>);
 
-    let mut limits = BTreeMap::from([(0, params.daily_fee_limit)]);
+    let mut settings = BTreeMap::from([(0, params.into())]);
     for (epoch, chain) in blocks.chunks(params.epoch_blocks as usize).enumerate() {
         for block in chain {
             approvals.extend(block.requests.iter().filter_map(|it| Some((it.account, it.amends?))));
@@ -45,7 +45,7 @@ pub(crate) fn daily_fee_limits(
                 AmendedPart::Fees(fees)
                     if has_waited && block.slot.0 >= at.slot.0 + params.device_change_delay_seconds =>
                 {
-                    limits.insert(block.height.0, fees.daily_fee_limit);
+                    settings.insert(block.height.0, fees);
                 }
                 _ => continue,
             }
@@ -58,5 +58,5 @@ pub(crate) fn daily_fee_limits(
             }
         }
     }
-    limits
+    settings
 }

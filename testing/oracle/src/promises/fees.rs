@@ -1,17 +1,24 @@
-//! The guarantees on fees: they come from the reserve alone, and within the daily limit.
+//! The guarantees on fees: they come from the reserve alone, within the daily limit and the cap.
 
 use std::collections::BTreeMap;
 
 use chain::BURIED_DEPTH;
-use primitives::{BasaltHeight, Sats};
+use primitives::{BasaltHeight, Epoch, Sats, VBytes};
 
 use crate::audit::signed;
-use crate::{Audit, Promise, Records, VaultHistory};
+use crate::{Audit, Commitment, Promise, Records, VaultHistory};
 
 /// The limit refills in this many Basalt blocks.
 const BLOCKS_PER_DAY: i128 = 144;
+/// A signer's newest seal may be this many blocks after the one that a payout relies on, or as many as come in this long.
+const RECENT_BLOCKS: u64 = 6;
+const RECENT_MILLIS: u64 = 2_000;
+/// The margin at most doubles the price.
+const LARGEST_MARGIN: u64 = 2;
+/// A fee may be set for signatures that the witness then lacks. Each is under twice as long as its key in the script.
+const MOST_SHRINKAGE: u64 = 3;
 
-/// No sweep burns more than its fee outputs, the reserve is never negative, and no run of blocks passes the limit.
+/// No sweep burns more than its fee outputs, the reserve is never negative, no run of blocks passes the limit, and no payout the cap.
 pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
     let history = &audit.history;
     let sweeps = history.spends.iter().filter(|spend| spend.is_sweep());
@@ -32,8 +39,8 @@ pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
     let mut limit = opening;
     for (payout, commitment) in history.commitments() {
         limit = commitment.daily_fee_limit.unwrap_or(limit);
-        let amended = audit.daily_fee_limits.range(..=commitment.relies_on.0).next_back();
-        if amended.map(|(_, it)| it.0 / 2) != Some(limit.0 / 2) {
+        let amended = audit.fee_settings.range(..=commitment.relies_on.0).next_back();
+        if amended.map(|(_, it)| it.daily_fee_limit.0 / 2) != Some(limit.0 / 2) {
             breaches
                 .push(format!("payout {} keeps to a limit of {limit}, which is not in force", payout.txid));
         }
@@ -44,12 +51,39 @@ pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
             breaches.push(format!("the payouts up to block {} take {in_use} sat, above the limit", height.0));
         }
     }
+    breaches.extend(above_the_cap(audit, records));
     let made: Sats = history.spends.iter().map(|spend| spend.fee_outputs_made).sum();
     Promise::new(
         "fees",
         format!("{made} in fee outputs; at most {most} of the limit's {limit} in use"),
         breaches,
     )
+}
+
+/// The chains do not show the market fee rate, but a payout's price and its fee each show the least that its coordinator can have claimed.
+///
+/// Every payout gets the whole allowance, since a reorg can move it next to the one before.
+fn above_the_cap(audit: &Audit, Records { genesis, .. }: &Records) -> Vec<String> {
+    let (params, settings) = (&genesis.params, &audit.fee_settings);
+    let recent = RECENT_BLOCKS.max(RECENT_MILLIS / genesis.real_time(params.block_seconds).0.max(1));
+    let (mut holder, mut breaches) = (Epoch::ZERO, Vec::new());
+    for (payout, Commitment { relies_on: (relies_on, _), price, .. }) in audit.history.commitments() {
+        // A signer reads the cap at its newest seal, or in an emergency at depth 12, which may be any later block.
+        let deadline = audit.history.vaults.get(&holder).map(|it| it.signers().deadline());
+        let later = if Some(payout.height.plus(BURIED_DEPTH)) > deadline { u64::MAX } else { recent };
+        let amended = settings.range(relies_on..=relies_on.saturating_add(later));
+        let caps = settings.range(..=relies_on).next_back().into_iter().chain(amended);
+        let cap = caps.map(|(_, it)| it.fee_cap).max().unwrap_or_default();
+        holder = payout.baton_to.unwrap_or(holder);
+
+        if u64::from(price) > cap.sat_per_kvb().saturating_mul(LARGEST_MARGIN) {
+            breaches.push(format!("payout {} posts {price} sat/kvB, and the cap is {cap}", payout.txid));
+        }
+        if payout.fee > cap.fee_for(VBytes(MOST_SHRINKAGE * payout.size.0) + params.max_cluster_size) {
+            breaches.push(format!("payout {} pays {}, and the cap is {cap}", payout.txid, payout.fee));
+        }
+    }
+    breaches
 }
 
 /// The largest share of the daily limit that was ever in use.
