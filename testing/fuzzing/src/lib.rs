@@ -5,10 +5,13 @@
 //! code, so they follow every change of format.
 
 mod api;
+mod api_client;
+mod api_samples;
 mod basalt_client;
 mod basalt_p2p;
 mod basalt_rpc;
 mod books;
+mod bulletin;
 mod damage;
 mod decoders;
 mod files;
@@ -21,11 +24,14 @@ mod policy;
 mod receipt;
 mod record;
 mod record_files;
+mod released_store;
 mod replica;
 mod sessions;
 mod signer_frames;
 mod store_files;
 mod transport;
+mod wallet_files;
+mod wallet_list;
 
 /// One thing to fuzz.
 pub struct Target {
@@ -78,6 +84,11 @@ pub const TARGETS: &[Target] = &[
     target!(record),
     target!(record_files),
     target!(store_files),
+    target!(released_store),
+    target!(api_client),
+    target!(bulletin),
+    target!(wallet_list),
+    target!(wallet_files),
 ];
 
 fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {

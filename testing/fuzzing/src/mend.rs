@@ -23,6 +23,8 @@ pub(crate) fn message(network: GenesisHash, bytes: &[u8]) -> Vec<u8> {
     let Some((&tag, body)) = bytes.split_first() else { return Vec::new() };
     let mender = Mender(network);
     let mended = try_as(body, |block| mender.block(block))
+        .or_else(|| try_as(body, |compact| mender.compact(compact)))
+        .or_else(|| try_as(body, |(_, compact): &mut (Stamp, _)| mender.compact(compact)))
         .or_else(|| try_as(body, |seal| mender.seal(seal)))
         .or_else(|| try_as(body, |message| mender.sealing(message)))
         .or_else(|| {
@@ -64,6 +66,13 @@ impl Mender {
         self.requests(&mut body.requests);
         header.body = body.digest();
         *signature = producer(header.rig.0 as usize).sign(&header.digest(self.0));
+    }
+
+    /// Tags stand for requests that are not at hand, so a block that has any must stay as it is.
+    fn compact(&self, (rest, tags): &mut (Block, Vec<Option<u64>>)) {
+        if tags.iter().all(Option::is_none) {
+            self.block(rest);
+        }
     }
 
     fn seal(&self, seal: &mut Seal) {

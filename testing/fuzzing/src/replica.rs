@@ -28,6 +28,10 @@ const MOST_MESSAGES: usize = 8;
 /// How much of the honest story goes on after the input, so that what it planted gets used.
 const SEQUEL: usize = 8;
 
+const GOSSIP_OF_REQUESTS: u8 = 2;
+const GOSSIP_OF_COMPACT_BLOCK: u8 = 5;
+const DIRECT_COMPACT_BLOCK: u8 = 16;
+
 static STORY: LazyLock<Story> = LazyLock::new(Story::record);
 
 /// One message, and how it comes.
@@ -60,12 +64,33 @@ struct Host {
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let seed = |(moment, line): (u8, &Line)| encode(&(moment, Line { mend: true, ..line.clone() }));
     let (last, unheard) = (STORY.heard.len() as u8 - 1, unheard());
-    (0..=u8::MAX).zip(&STORY.heard).chain(unheard.iter().map(|line| (last, line))).map(seed).collect()
+    let heard = (0..=u8::MAX).zip(&STORY.heard);
+    let compact = heard.clone().flat_map(|(moment, line)| compact_seeds(moment, line));
+    heard.chain(unheard.iter().map(|line| (last, line))).map(seed).chain(compact).collect()
+}
+
+/// The story's blocks are too small to go compact. If `line` has one, these send its requests and then the block, with tags for the last few.
+fn compact_seeds(moment: u8, line: &Line) -> Vec<Vec<u8>> {
+    let Ok((_, block)) = borsh::from_slice::<(u8, chain::Block)>(&line.bytes) else { return Vec::new() };
+    let (requests, stamp) = (&block.body.requests, mend::Stamp::default());
+    let say = |gossip, bytes| Line { gossip, mend: true, bytes, ..*line };
+    let seeds = |whole: usize| {
+        let mut rest = block.clone();
+        let tagged = rest.body.requests.split_off(whole);
+        let tags = tagged.iter().map(|it| it.signature.0.first_chunk::<8>());
+        let compact = (rest, Vec::from_iter(std::iter::repeat_n(None, whole).chain(tags)));
+        let first = say(true, encode(&(GOSSIP_OF_REQUESTS, stamp, &tagged)));
+        [
+            say(true, encode(&(GOSSIP_OF_COMPACT_BLOCK, stamp, &compact))),
+            say(false, encode(&(DIRECT_COMPACT_BLOCK, &compact))),
+        ]
+        .map(|second| encode(&(moment, &first, second)))
+    };
+    (0..=requests.len()).flat_map(seeds).collect()
 }
 
 /// A message of every kind and a request with every action, since the story has only some.
 fn unheard() -> Vec<Line> {
-    const GOSSIP_OF_REQUESTS: u8 = 2;
     let line = |gossip, bytes| Line { after_ms: 0, from: 1, gossip, mend: true, bytes };
     let files = ["wire-replica.hex", "wire-roll-calls.hex", "wire-undone.hex", "wire-chain.hex"];
     let lines = |(heading, bytes): (String, Vec<u8>)| {

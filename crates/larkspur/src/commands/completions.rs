@@ -14,7 +14,7 @@ pub(crate) struct Args {
 pub(crate) fn run(Args { shell }: Args, mut program: clap::Command) -> anyhow::Result<ExitCode> {
     // The generator panics if it cannot write, as to a closed pipe.
     let mut script = Vec::new();
-    clap_complete::generate(shell, &mut program, env!("CARGO_BIN_NAME"), &mut script);
+    clap_complete::generate(shell, &mut program, env!("CARGO_PKG_NAME"), &mut script);
     io::stdout().write_all(&script)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -28,7 +28,7 @@ mod signer;
 mod sim;
 #[cfg(feature = "lab")]
 mod spread;
-mod wallet;
+pub(crate) mod wallet;
 
 use std::process::ExitCode;
 

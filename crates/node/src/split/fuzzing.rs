@@ -1,4 +1,4 @@
-//! What the fuzz targets need of a signer's private parts: the frames on its socket, and the files of its record.
+//! What the fuzz targets need of a signer's private parts: the frames on its socket, its bulletin, and the files of its record.
 
 use std::io;
 
@@ -8,11 +8,17 @@ use replica::{Bytes, Misbehaviour, PeerId, Verdict};
 use signer::Storage;
 
 use super::frame::{self, FromNode, FromSigner, Hello};
+use crate::bulletin::with_signer;
 use crate::{Config, Error};
 
 /// Opens the record of `key` as a signer does.
 pub fn open_record(config: &Config, network: GenesisHash, key: Key) -> Result<Storage, Error> {
     crate::record::open(config, network, &[key]).map(|(storage, _)| storage)
+}
+
+/// What a node whose `own` status this is shows once its signer has sent `bulletin`, unless it cannot read that.
+pub fn status_with(own: api::Status, bulletin: &[u8]) -> Option<api::Status> {
+    Some(with_signer(own, Some(&serde_json::from_slice(bulletin).ok()?)))
 }
 
 /// A frame of each shape.

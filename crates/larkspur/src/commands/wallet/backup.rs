@@ -77,7 +77,7 @@ fn words_in(text: &str) -> Vec<&str> {
 }
 
 /// No error quotes a word.
-fn key_of(text: &str) -> Result<SecretKey, String> {
+pub(super) fn key_of(text: &str) -> Result<SecretKey, String> {
     let typed = words_in(text);
     if text.contains("larksecret1") {
         return Err("that is a key file and not its words, so name it with --key".into());

@@ -71,16 +71,16 @@ pub(in crate::commands::wallet) struct SubmitArgs {
 /// Named requests without their signatures. The machine that wrote it is not trusted, so it holds only what the signatures cover.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Unsigned {
+pub(super) struct Unsigned {
     genesis: GenesisHash,
     account: Bech32Key,
     last_height: Height,
-    payments: Vec<Draft>,
+    pub(super) payments: Vec<Draft>,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Draft {
+pub(super) struct Draft {
     reference: Reference,
     action: Action,
 }
@@ -170,7 +170,7 @@ impl Wallet {
 
 impl Draft {
     /// The chain sets the fee, so only its limit can be judged here.
-    fn check(&self, consent: Consent) -> Result<(), api::Error> {
+    pub(super) fn check(&self, consent: Consent) -> Result<(), api::Error> {
         let checked = match self.action {
             Action::Withdraw { .. } | Action::Transfer { .. } | Action::Cancel
                 if !self.reference.is_empty() =>

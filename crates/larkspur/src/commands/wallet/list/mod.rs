@@ -4,6 +4,8 @@ mod assent;
 mod cold;
 mod columns;
 mod delivery;
+#[cfg(feature = "lab")]
+pub(super) mod fuzzing;
 mod payment;
 mod plan;
 mod problems;

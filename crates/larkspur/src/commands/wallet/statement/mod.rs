@@ -3,7 +3,7 @@
 mod deposits;
 mod line;
 mod print;
-mod range;
+pub(super) mod range;
 
 use std::io::{self, BufWriter};
 
