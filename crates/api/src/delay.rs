@@ -1,6 +1,7 @@
 //! Why payments or deposits are late, as a status, a quote, a request or a deposit says it.
 
 use serde::{Deserialize, Serialize};
+use strum::{EnumIter, EnumMessage};
 use utoipa::ToSchema;
 
 /// Why payments or deposits are late.
@@ -13,7 +14,7 @@ pub struct Delay {
 }
 
 /// What holds payments up. None of these loses a payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum DelayCause {
     /// Too few devices are online.

@@ -3,6 +3,7 @@
 use bitcoin::Txid;
 use primitives::{BasaltHeight, Bech32Key, Epoch, Sats};
 use serde::{Deserialize, Serialize};
+use strum::{EnumIter, EnumMessage};
 use utoipa::ToSchema;
 
 use crate::Delay;
@@ -79,7 +80,7 @@ pub struct Deposit {
 }
 
 /// Where a deposit is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum DepositState {
     /// It is in no Basalt block. Its sender can still replace it.
@@ -90,7 +91,7 @@ pub enum DepositState {
     Confirming,
     /// A Larkspur block has credited it.
     Credited,
-    /// That block is sealed.
+    /// The block that credited it is sealed.
     Saved,
     /// It stays at its deposit address until the account reclaims it.
     NotForwarded,
@@ -112,16 +113,16 @@ pub struct DepositProblem {
 }
 
 /// Why a deposit is not credited.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum DepositCause {
-    /// Forwarding it would cost more than its address allows.
+    /// Forwarding it would cost more than its address allows. Wait for the market fee rate to fall, or reclaim it.
     FeeAboveLimit,
-    /// It does not exceed its fee.
+    /// It does not exceed its fee. Wait for the market fee rate to fall, or reclaim it. One with a memo is lost.
     TooSmall,
-    /// It is too near its reclaim to be forwarded.
+    /// It is too near its reclaim to be forwarded. Reclaim it.
     TooOld,
-    /// The signer set of its address no longer forwards.
+    /// The signer set of its address no longer forwards. Reclaim it.
     SetRetired,
     /// It is at an old address of the vault, and has to be swept first.
     AwaitingSweep,
@@ -129,7 +130,7 @@ pub enum DepositCause {
     NoMemo,
     /// Its memo names more than it holds.
     MemoTooLarge,
-    /// The signers of its address have spent it, and have not forwarded it.
+    /// The signers of its address have spent it, and have not forwarded it. Pay that address no more.
     Stolen,
     /// The account has had an advance, which its deposits repay before they add to its balance.
     RepaysAdvance,

@@ -1,6 +1,7 @@
 //! The one format of every error.
 
 use serde::{Deserialize, Serialize};
+use strum::{EnumIter, EnumMessage};
 use utoipa::ToSchema;
 
 /// The body of every answer that is not a success.
@@ -26,12 +27,12 @@ pub struct Error {
 }
 
 /// Why a call failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     /// The path, query or body cannot be read.
     Malformed,
-    /// The API has no such path, or the path takes another method.
+    /// The API has no such path. If the path only takes another method, the status is 405.
     NoSuchRoute,
     /// The path is for the node's operator, and the call lacks the node's cookie.
     Unauthorized,

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use bitcoin::{OutPoint, Txid};
 use primitives::{Height, Sats};
 use serde::{Deserialize, Serialize};
+use strum::{EnumIter, EnumMessage};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{Deposit, PageQuery};
@@ -79,7 +80,7 @@ pub struct FeedEntry {
 }
 
 /// A deposit has at most one entry of each kind, unless Basalt undoes six blocks or more.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum FeedEntryKind {
     /// The account has the money, and the entry says whose it is. Credit the customer now.

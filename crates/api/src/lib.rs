@@ -20,6 +20,7 @@ mod events;
 mod faults;
 mod federation;
 mod feed;
+mod meanings;
 mod money;
 mod paging;
 mod pause;
@@ -59,6 +60,7 @@ pub use events::{Cursor, Event};
 pub use faults::Fault;
 pub use federation::{Approval, ApprovedChange, DeviceChange, Federation, ProposedChange};
 pub use feed::{FeedCursor, FeedEntry, FeedEntryKind, FeedPage, FeedQuery};
+pub use meanings::meanings;
 pub use money::{
     Account, AddressRole, AtRisk, Balance, Coin, Hold, HoldCause, Prices, Quote, QuoteQuery, Recycle,
     SafeToForget, VaultAddress, VaultSummary, Waypoint,

@@ -3,6 +3,7 @@
 use bitcoin::{OutPoint, ScriptBuf};
 use primitives::{BasaltHeight, Epoch, FeeRate, Key, RequestId, Sats};
 use serde::{Deserialize, Serialize};
+use strum::{EnumIter, EnumMessage};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Delay;
@@ -45,7 +46,7 @@ pub struct Hold {
 }
 
 /// What keeps a nonce from being used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum HoldCause {
     /// This node has no request with it. Send that request again, or a cancellation in its place.
@@ -218,7 +219,7 @@ pub struct VaultAddress {
 }
 
 /// What an address is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum AddressRole {
     /// The baton has left it, and its UTXOs are being swept.

@@ -3,6 +3,7 @@
 use bitcoin::ScriptBuf;
 use primitives::{Key, Sats};
 use serde::{Deserialize, Serialize};
+use strum::{EnumIter, EnumMessage};
 use utoipa::ToSchema;
 
 /// Where one node stands on its way back to signing.
@@ -25,7 +26,7 @@ pub struct Recovery {
 }
 
 /// The steps of a recovery, in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum Awaits {
     /// The Larkspur blocks that undo the credits. The figures are not complete yet.

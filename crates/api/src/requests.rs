@@ -4,12 +4,26 @@ use bitcoin::{ScriptBuf, Txid};
 use chain::Reference;
 use primitives::{BasaltHeight, Height, Key, RequestId, Sats, Seq};
 use serde::{Deserialize, Serialize};
+use strum::{EnumIter, EnumMessage};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{Delay, Error};
 
 /// How far a request has come. Only withdrawals go beyond `saved`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    EnumIter,
+    EnumMessage,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
     /// In the node's mempool, waiting for a block. Keep the signed request: a mempool is not durable.
@@ -106,7 +120,7 @@ pub struct Waiting {
 }
 
 /// What keeps a submitted request out of the next block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum WaitingCause {
     /// The fee is above its maximum. Wait, sign it again with a higher maximum, or cancel it.

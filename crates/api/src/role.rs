@@ -4,6 +4,7 @@ use std::fmt;
 
 use primitives::{Key, Weight};
 use serde::{Deserialize, Serialize};
+use strum::{EnumIter, EnumMessage};
 use utoipa::ToSchema;
 
 /// The build that a node runs.
@@ -34,7 +35,7 @@ pub struct Role {
 }
 
 /// A node's role.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum RoleKind {
     /// It holds the key of a device in office.

@@ -4,6 +4,7 @@ use bitcoin::{OutPoint, Txid};
 use chain::Reference;
 use primitives::{Bech32Key, Height, Millis, Sats};
 use serde::{Deserialize, Serialize};
+use strum::{EnumIter, EnumMessage};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::RequestStatus;
@@ -67,7 +68,7 @@ pub struct Entry {
 }
 
 /// What an entry records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum EntryKind {
     /// The balance that genesis gave the account.

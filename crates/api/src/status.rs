@@ -3,6 +3,7 @@
 use bitcoin::Txid;
 use primitives::{BasaltHeight, BlockHash, Epoch, GenesisHash, Key, Millis, Sats, SealNumber};
 use serde::{Deserialize, Serialize};
+use strum::{EnumIter, EnumMessage};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
@@ -88,7 +89,7 @@ impl Status {
 }
 
 /// A node's sync state, which decides whether it may answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum SyncState {
     /// It is up to date with both chains.
@@ -127,7 +128,7 @@ pub struct Bump {
 }
 
 /// Why a payout was bumped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum BumpCause {
     /// Basalt's market fee rate rose above what it paid.

@@ -59,7 +59,7 @@ struct Plan {
     /// When the chains begin. Leave the hosts time to start.
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: u32,
-    /// Basalt's port. Each node takes two of those that follow.
+    /// The first port. Basalt takes two, and each node takes three of those that follow.
     #[arg(long, default_value_t = 9_000)]
     port: u16,
     /// Where to write this host's logs and results.

@@ -27,6 +27,7 @@ pub(super) fn complete(mut document: Value) -> Value {
     request["then"] = json!({"properties": {"last_height": {"type": "null"}}});
     request["else"] = has("last_height");
     name_variants(schemas);
+    explain_values(schemas);
     let cookie = "The contents of the operator's cookie file.";
     document["components"]["securitySchemes"]["cookie"] =
         json!({"type": "http", "scheme": "bearer", "description": cookie});
@@ -143,6 +144,51 @@ fn name_variants(schemas: &mut Value) {
     named.into_iter().for_each(|(name, variant)| schemas[name] = variant);
 }
 
+/// Adds what an enum's values mean to its description. With a `oneOf` of constants, generators would write no enum.
+fn explain_values(schemas: &mut Value) {
+    for (name, list) in api::meanings() {
+        // The public port lacks the operator's schemas.
+        if let Some(Value::String(description)) = schemas.pointer_mut(&format!("/{name}/description")) {
+            *description = format!("{description}\n{list}");
+        }
+    }
+}
+
 fn members(object: &mut Value) -> impl Iterator<Item = (&String, &mut Value)> {
     object.as_object_mut().into_iter().flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Port, v1};
+    use super::*;
+
+    fn schemas() -> Value {
+        v1(Port::Operator).1["components"]["schemas"].take()
+    }
+
+    fn meaning<'a>(schema: &'a Value, value: &str) -> &'a str {
+        let mut lines = schema["description"].as_str().unwrap().lines();
+        lines.find_map(|line| line.strip_prefix(&format!("- `{value}`: "))).unwrap_or_default()
+    }
+
+    #[test]
+    fn every_value_of_every_enum_is_explained() {
+        let mut explained = Vec::new();
+        for (name, schema) in members(&mut schemas()) {
+            for value in schema["enum"].as_array().into_iter().flatten().filter_map(Value::as_str) {
+                assert!(meaning(schema, value).starts_with(char::is_uppercase), "{name} lacks {value}");
+                explained.push(value.to_owned());
+            }
+        }
+        assert!(explained.contains(&"passed_over".into()));
+    }
+
+    #[test]
+    fn an_error_code_comes_with_its_remedy_its_status_and_whether_to_retry() {
+        let codes = &schemas()["ErrorCode"];
+
+        assert!(meaning(codes, "busy").ends_with("here or to another node. (Status 503, retryable.)"));
+        assert!(meaning(codes, "nonce_used").ends_with("next nonce. (Status 409, not retryable.)"));
+    }
 }
