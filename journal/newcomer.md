@@ -74,6 +74,9 @@ We then read every page beside the OpenAPI document, `--help`, the programs' mes
 Without performance.md, docs/ went from 40,000 words to 37,100 by `wc -w`, so **the aim is missed.** About 4,400 of those are commands, formulas and the rules of tables.
 What is left is mostly said once: the formats that a verifier needs, the scenario contract, the limits of the threat model, and the runbook's steps with their rehearsal.
 
-We first cut the table of a deposit's states too, because each variant has a doc comment. That was a wrong guess: the OpenAPI document that a node serves lists an enum's values without their comments.
+We first cut the table of a deposit's states too, because each variant has a doc comment. That was a wrong guess: the OpenAPI document that a node serves listed an enum's values without their comments. [It explains them now](openapi.md#the-meaning-of-an-enums-values).
 
 The reading found two faults. The runbook lacked the alarm `conflicting_votes`, and its 9 GiB of disk a year was the figure of the old storage engine.
+
+The cut was checked independently, against the diff, release 0.1.0's documents and the list of promises. That brought back about 40 facts, among them which errors are retryable, the log lines that an operator searches for, how to read `safe_to_forget`,
+and the rules for fee outputs that every signer derives. Two promises, on `--ca-cert` and `wallet deposits --wait`, had lost their sentences earlier.

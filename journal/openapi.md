@@ -21,6 +21,14 @@ Schemathesis 4.32 with its defaults reported 44 failures in 448 cases.
   (`routes/document.rs`) states each form once, by the field's name. A new field with a new name gets no pattern, and the test then reports it.
 - **"A nonce or a last height" as a `oneOf`** would make a generator write two models of a request. `if`, `then` and `else` say the same to a validator, and generators skip them.
 
+## The meaning of an enum's values
+
+utoipa writes an enum without fields as a bare list of strings, so the document named the error codes, causes and states but explained none. We noticed when we shortened the guide and referred its readers there.
+
+OpenAPI 3.1's own form is a `oneOf` of constants, each with a description. We did not try it, because it changes the released schemas and what generators make of them. `x-enum-descriptions` is read by only some tools.
+So each enum's description ends with a list of its variants' doc comments, which strum supplies. An error code also has its remedy, its status and whether it is retryable, from the functions that fill in a real error.
+The enums are named by hand in `api/src/meanings.rs`, and a test fails if the document has one that is missing there.
+
 ## What the test allows, and why
 
 With no settings schemathesis still reports calls that no schema can rule out: a wrong checksum, a wrong signature, or parameters that do not go together. The test teaches it the two formats, and allows 422 and 503 everywhere and 400 on five routes.
