@@ -161,10 +161,11 @@ impl Context {
             self.outbox.hold_for_sync();
             self.assign_seats();
         }
-        // Nodes on either side of a conflict must stop, so both seals are shown to everyone.
+        // Nodes on either side of a conflict must stop, so both seals are shown to everyone. Gossip drops a seal that it has carried lately.
         if let Some(conflict) = self.chain.conflict().filter(|_| !knew_of_conflict) {
             self.outbox.hold_for_sync();
             for seal in [&conflict.theirs].into_iter().chain(self.chain.last_seal()) {
+                self.outbox.send(self.peers.keys().copied(), &Direct::Seal(seal.clone()));
                 self.outbox.publish(&Gossip::Seal(seal.clone()));
             }
         }
