@@ -27,8 +27,9 @@ const BLOCK_BYTES: usize = 620_000;
 const MOST_ROUNDS: u32 = 20;
 const IWANT: u8 = 2;
 
+/// It begins with a zero, like a block. Some other kinds cannot be asked for.
 fn message(number: u32) -> Vec<u8> {
-    number.to_le_bytes().repeat(BLOCK_BYTES / 4)
+    number.to_be_bytes().repeat(BLOCK_BYTES / 4)
 }
 
 /// Publishes the next message for each line of its input, and ends with that input.
