@@ -95,7 +95,8 @@ pub struct OfficeSummary {
     /// The epoch in office.
     pub newest: Epoch,
     count: u32,
-    digest: Digest,
+    /// It is short because every status has it. Only a seating changes what is hashed, so nobody can search for a collision.
+    digest: [u8; 8],
 }
 
 /// Which seals a node has no need of.
@@ -192,7 +193,8 @@ impl OfficeSummary {
     pub fn of(epochs: impl IntoIterator<Item = Epoch>) -> Self {
         let epochs = Vec::from_iter(epochs);
         let newest = epochs.last().copied().unwrap_or_default();
-        Self { newest, count: epochs.len() as u32, digest: Digest::of("offices", &epochs) }
+        let Digest([a, b, c, d, e, f, g, h, ..]) = Digest::of("offices", &epochs);
+        Self { newest, count: epochs.len() as u32, digest: [a, b, c, d, e, f, g, h] }
     }
 }
 
