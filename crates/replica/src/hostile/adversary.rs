@@ -172,11 +172,11 @@ impl Adversary {
             }
             Ok(Direct::Sealing(_)) if self.forks.can_rig(&cx) => None,
             Ok(Direct::Sealing(message)) => self.slow_voter.censor(&cx, message).map(Direct::Sealing),
-            Ok(Direct::Block(block) | Direct::CompactBlock(CompactBlock { rest: block, .. }))
-                if is_rigging && !cx.is_accomplice(&block.header.producer) =>
-            {
-                None
-            }
+            Ok(
+                Direct::Block(block)
+                | Direct::CompactBlock(CompactBlock { rest: block, .. })
+                | Direct::FilledBlock(CompactBlock { rest: block, .. }),
+            ) if is_rigging && !cx.is_accomplice(&block.header.producer) => None,
             // Accomplices need each other's help to stay ready. And a whole federation that always lied about its
             // chain would leave the members unsure of theirs, and so unable to be fooled.
             message if to.iter().all(|peer| cx.accomplices.contains(peer)) => message.ok(),

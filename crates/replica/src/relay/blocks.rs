@@ -13,7 +13,7 @@ use super::route::Route;
 use crate::context::Context;
 use crate::peers::BYTES_PER_UNIT;
 use crate::presence::Presence;
-use crate::wire::{CompactBlock, Direct, Gossip};
+use crate::wire::{CompactBlock, Direct, Gossip, encoded_len};
 use crate::{Action, Misbehaviour, PeerId, Verdict, compact};
 
 /// This is more than one, because two live copies of a rig make two blocks of each ticket.
@@ -50,12 +50,14 @@ impl BlockRelay {
         Ok(verdict)
     }
 
+    /// A block that `is_filled` has had its chance, and is asked for whole if it still cannot be rebuilt.
     pub(crate) fn handle_compact(
         &mut self,
         cx: &mut Context,
         presence: &Presence,
         from: PeerId,
         compact: CompactBlock,
+        is_filled: bool,
         now: Now,
     ) -> Result<(), Misbehaviour> {
         let (route, id) = (Route::Direct(from), compact.rest.id());
@@ -63,27 +65,34 @@ impl BlockRelay {
             return Ok(());
         }
         let held = cx.chain.block(id).map(|block| block.body.requests).unwrap_or_default();
-        cx.peers.charge(
-            from,
-            (compact.tags.len() + held.len() + cx.chain.pending_count()) / SCANNED_PER_UNIT,
-            now,
-        );
+        let scan = (compact.tags.len() + held.len() + cx.chain.pending_count()) / SCANNED_PER_UNIT;
+        cx.peers.charge(from, scan, now);
         match compact::rebuild(&compact, cx.chain.pending().chain(&held)) {
             Some(block) => {
                 if self.take_in(cx, route, &block, now)?.1 {
                     cx.spread_compact(ahead_of_gossip(cx, presence, from), compact, now);
                 }
             }
-            None => cx.outbox.send([from], &Direct::WantBlock(id)),
+            None if is_filled => cx.outbox.send([from], &Direct::WantBlock(id)),
+            None => {
+                cx.peers.charge(from, scan, now);
+                let places = compact::places_to_fill(&compact, cx.chain.pending().chain(&held));
+                let want =
+                    places.map_or(Direct::WantBlock(id), |places| Direct::WantFilled { block: id, places });
+                cx.outbox.send([from], &want);
+            }
         }
         Ok(())
     }
 
-    /// Answers a peer that could not rebuild a compact block.
-    pub(crate) fn send_whole(cx: &mut Context, to: PeerId, id: BlockId, now: Now) {
+    /// Answers a peer that could not rebuild a compact block, with the requests at `places` filled in, or else with the whole block.
+    pub(crate) fn send_again(cx: &mut Context, to: PeerId, id: BlockId, places: Option<Vec<u16>>, now: Now) {
         if let Some(block) = cx.chain.block(id) {
-            let bytes = Direct::Block(block).encode();
-            cx.peers.charge(to, 1 + bytes.len() / BYTES_PER_UNIT, now);
+            cx.peers.charge(to, 1 + encoded_len(&block) / BYTES_PER_UNIT, now);
+            let bytes = match places {
+                Some(places) => Direct::FilledBlock(compact::fill(block, places)).encode(),
+                None => Direct::Block(block).encode(),
+            };
             // The network counts only a bulk message in full against the one peer that it waits for.
             cx.outbox.push(Action::Send { to: vec![to], bytes, bulk: true });
         }

@@ -65,7 +65,7 @@ impl Replica {
         match message {
             Gossip::Block(block) => relay.blocks.handle(cx, presence, Route::Gossip(from), block, now),
             Gossip::CompactBlock { block, .. } => {
-                relay.blocks.handle_compact(cx, presence, from, block, now).map(|()| Verdict::Ignore)
+                relay.blocks.handle_compact(cx, presence, from, block, false, now).map(|()| Verdict::Ignore)
             }
             Gossip::Seal(seal) => relay.seals.handle(cx, presence, tracker, Route::Gossip(from), seal, now),
             Gossip::Polka { lock, .. } => {
@@ -88,7 +88,10 @@ impl Replica {
             return Ok(());
         }
         let message = Direct::decode(bytes)?;
-        if matches!(message, Direct::Block(_) | Direct::CompactBlock(_) | Direct::Batch(_)) {
+        if matches!(
+            message,
+            Direct::Block(_) | Direct::CompactBlock(_) | Direct::FilledBlock(_) | Direct::Batch(_)
+        ) {
             self.hold_needed_blocks();
         }
         if matches!(message, Direct::Settlement(_)) {
@@ -103,8 +106,16 @@ impl Replica {
             Direct::GetBlocks(request) => sync::serve(cx, from, &request, now),
             Direct::Batch(batch) => downloader.handle_batch(cx, tracker, from, batch, now)?,
             Direct::Block(block) => _ = relay.blocks.handle(cx, presence, route, block, now)?,
-            Direct::CompactBlock(block) => relay.blocks.handle_compact(cx, presence, from, block, now)?,
-            Direct::WantBlock(id) => BlockRelay::send_whole(cx, from, id, now),
+            Direct::CompactBlock(block) => {
+                relay.blocks.handle_compact(cx, presence, from, block, false, now)?
+            }
+            Direct::FilledBlock(block) => {
+                relay.blocks.handle_compact(cx, presence, from, block, true, now)?
+            }
+            Direct::WantBlock(id) => BlockRelay::send_again(cx, from, id, None, now),
+            Direct::WantFilled { block, places } => {
+                BlockRelay::send_again(cx, from, block, Some(places), now)
+            }
             Direct::Seal(seal) => _ = relay.seals.handle(cx, presence, tracker, route, seal, now)?,
             Direct::Requests(requests) => relay.requests.handle_rebroadcast(cx, from, requests, now)?,
             Direct::Inventory(message) => lingering::handle(cx, from, message, now),

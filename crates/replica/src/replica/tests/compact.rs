@@ -46,19 +46,46 @@ fn a_node_that_has_the_old_requests_rebuilds_the_block_and_passes_it_on_once() {
     assert_eq!(node.gossip(Gossip::Block(block)), IGNORE);
 }
 
-#[test]
-fn a_node_that_lacks_a_request_asks_every_sender_and_passes_the_block_on_whole() {
-    let (mut producer, block, compact) = mine();
-    let mut node = holding(&block.body.requests[1..]);
-    let gossip = Gossip::CompactBlock { salt: node.status().timestamp, block: compact }.encode();
-    for from in [OTHER_PEER, PEER] {
-        let asked = sent(&node.step(Event::Gossip { from, id: GossipId(0), bytes: gossip.clone() }));
-        assert!(matches!(&asked[..], [(to, Direct::WantBlock(id))] if *to == [from] && *id == block.id()));
-    }
+/// The first thing that `node` says to a message.
+fn answer(node: &mut Harness, message: &Direct) -> Direct {
+    sent(&node.direct(PEER, message)).remove(0).1
+}
 
-    let (_, answer) = sent(&producer.direct(PEER, &Direct::WantBlock(block.id()))).remove(0);
-    let passed_on = sent(&node.direct(PEER, &answer));
-    assert!(matches!(&passed_on[..], [(to, Direct::Block(it))] if *to == [OTHER_PEER] && *it == block));
+#[test]
+fn a_node_that_lacks_a_request_asks_every_sender_for_it_and_passes_the_block_on_with_it() {
+    let (mut producer, block, compact) = mine();
+    let requests = &block.body.requests;
+    let mut node = holding(&requests[1..OLD]);
+    let gossip = Gossip::CompactBlock { salt: node.status().timestamp, block: compact }.encode();
+    let [_, want] = [OTHER_PEER, PEER].map(|from| {
+        let mut asked = sent(&node.step(Event::Gossip { from, id: GossipId(0), bytes: gossip.clone() }));
+        assert!(matches!(&asked[..], [(to, Direct::WantFilled { .. })] if *to == [from]));
+        asked.remove(0).1
+    });
+
+    let passed_on = compact_among(&node.direct(PEER, &answer(&mut producer, &want))).unwrap();
+    assert_eq!(node.replica.chain().tip(), block.id());
+    assert_eq!(passed_on.rest.body.requests, [requests[0].clone(), requests[OLD].clone()]);
+}
+
+#[test]
+fn a_node_asks_for_the_whole_block_and_passes_that_on_if_filling_it_would_not_help() {
+    let (mut producer, block, compact) = mine();
+    let mut mistaken = compact.clone();
+    mistaken.tags.swap(0, 1);
+    let cases = [
+        (OLD - 1, Direct::CompactBlock(compact.clone())),
+        (0, Direct::CompactBlock(mistaken)),
+        (1, Direct::FilledBlock(compact)),
+    ];
+    for (lacking, message) in cases {
+        let mut node = holding(&block.body.requests[lacking..]);
+        let want = answer(&mut node, &message);
+        assert!(matches!(want, Direct::WantBlock(id) if id == block.id()));
+
+        let passed_on = sent(&node.direct(PEER, &answer(&mut producer, &want)));
+        assert!(matches!(&passed_on[..], [(to, Direct::Block(it))] if *to == [OTHER_PEER] && *it == block));
+    }
 }
 
 #[test]
