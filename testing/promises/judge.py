@@ -15,7 +15,7 @@ from parts import folders_of
 from record import Record
 
 # The record shows only a part of these. The list says which.
-SEEN_IN_PART = {52, 53, 64, 65, 66, 71, 88, 89, 97, 98, 106, 107, 117, 128, 130, 132, 137}
+SEEN_IN_PART = {52, 53, 64, 65, 66, 71, 88, 89, 97, 98, 106, 107, 117, 128, 130, 132, 137, 158}
 
 
 def promises():

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Shows that the judge can fail: `plant.py DIR` plants one fault at a time in a real run's record, and expects more complaints from the checks named.
 
-A fault needs something to be planted in, so it is tried in each part of a whole check until it is caught. `plant.py DIR PATTERN` plants only those whose name, check or module matches.
+Each fault is planted in every part that has something to plant it in. It must be caught in all of those, and there must be one.
+`plant.py DIR PATTERN` plants only those whose name, check or module matches.
 """
 
 import copy
@@ -115,6 +116,32 @@ def nothing_is_signed_for_whole_epochs_on_a_quiet_machine(record):
     for tx in record.vault.payouts:
         tx.outs[1] = (0, commitment_of(tx)._replace(height=0).script().hex())
     record.lines["starved"] = []
+
+
+def skip_sets_beside_a_dear_market(record, share_of_cap, has_alarm, till=NEVER):
+    """The market rises just before the first status, so with an alarm it could seem to excuse the whole run."""
+    nothing_is_signed_for_whole_epochs_on_a_quiet_machine(record)
+    for call in record.replies("/status"):
+        call.reply["alarms"] = [{"name": "fees_too_high", "stops_signing": False}] * has_alarm
+    first = min(call.t for call in record.replies("/status"))
+    rates = {first - 0.1: share_of_cap * record.elections.limits.fees_at(0 if share_of_cap > 1 else NEVER).fee_cap / 1000, first + till: 5}
+    faults = [SimpleNamespace(t=time, do="market_rate", nodes=["basalt"], sat_per_vb=rate) for time, rate in rates.items()]
+    record.lines["fault"] = sorted(faults + [fault for fault in record.lines["fault"] if fault.do != "market_rate"], key=lambda fault: fault.t)
+
+
+@caught_by("every_boundary")
+def nodes_blame_a_market_that_is_below_the_cap(record):
+    skip_sets_beside_a_dear_market(record, 0.9, has_alarm=True)
+
+
+@caught_by("every_boundary")
+def sets_are_skipped_in_a_dear_market_that_no_node_blames(record):
+    skip_sets_beside_a_dear_market(record, 1.5, has_alarm=False)
+
+
+@caught_by("every_boundary")
+def sets_are_skipped_after_the_market_has_fallen(record):
+    skip_sets_beside_a_dear_market(record, 1.5, has_alarm=True, till=1)
 
 
 @caught_by("every_boundary")
@@ -252,6 +279,14 @@ def a_set_never_takes_office_although_its_term_ended_with_a_quorum(record):
 
 
 @caught_by("every_boundary")
+def devices_are_back_for_nine_seconds_and_neither_ready_nor_seat_the_set(record):
+    _, end = _term(record, record.epoch_of[list(record.vault.held)[1]])
+    unseat(record, dead_devices=5)
+    record.lines["fault"].insert(1, SimpleNamespace(t=end - 9, do="start", nodes=record.lines["fault"][0].nodes))
+    record.lines["starved"] = []
+
+
+@caught_by("every_boundary")
 def a_set_never_takes_office_while_devices_seal_and_refuse_to_pay(record):
     unseat(record, dead_devices=0)
     record.lines["refusing"].append(SimpleNamespace(t=1))
@@ -358,7 +393,7 @@ def a_node_lags_by_a_moment(record):
 
 @caught_by("catches_up", "never_stale", "fresh_10s", "knows_what_is_paid")
 def a_restarted_node_forgets(record):
-    paid_at = {id: call.t for call, id, status, _ in reversed(record.told) if status and status["state"] == "paid"}
+    paid_at = {id: call.t for call, id, status, saved in reversed(record.told) if saved and status["state"] == "paid"}
     undone = {output for _, tx in record.accepted if record.unmined[tx.txid] for output in tx.outs}
     firm = {request.id for request in record.ledger.queue if (request.amount, request.script) not in undone}
     deny(record, lambda call, id: id in firm and paid_at.get(id, call.t) < call.born - 11)
@@ -460,34 +495,53 @@ def breaches(record, name):
 
 
 def is_caught(plant):
-    """It runs in a child process of its own, whose `loaded` record is a copy."""
-    checks = missed_by = PLANTS[plant]
-    before = {name: breaches(loaded, name) for name in checks}
+    """None if the record has nothing to plant it in. It runs in a child process of its own, whose `loaded` record is a copy."""
+    name = plant.__name__.replace("_", " ")
     try:
         plant(loaded)
+    except (StopIteration, LookupError, ValueError) as error:
+        print(f"    not planted, for {error!r}: {name}", flush=True)
+        return None
+    try:
         loaded.derive()
-        missed_by = [name for name in checks if breaches(loaded, name) <= before[name]]
-        result = f"not seen by {', '.join(missed_by)}" if missed_by else "caught"
+        missed_by = [check for check in PLANTS[plant] if breaches(loaded, check) <= before[check]]
     except Exception as error:
-        result = f"not planted, for {error!r}"
-    print(f"    {result}: {plant.__name__.replace('_', ' ')}", flush=True)
+        missed_by = [f"a judge that failed with {error!r}"]
+    print(f"    {'NOT SEEN by ' + ', '.join(missed_by) if missed_by else 'caught'}: {name}", flush=True)
     return not missed_by
 
 
+def real_breaches(check):
+    return breaches(loaded, check)
+
+
+def on_copies(function, items):
+    """Each copy of the record can grow to several gigabytes."""
+    with multiprocessing.get_context("fork").Pool(min(6, len(os.sched_getaffinity(0))), maxtasksperchild=1) as pool:
+        return dict(zip(items, pool.map(function, items, chunksize=1)))
+
+
 def main():
-    global loaded
+    global loaded, before
     gc.disable()
     word = "".join(sys.argv[2:3])
-    chosen = left = [plant for plant, checks in PLANTS.items() if re.search(word, " ".join([plant.__module__, plant.__name__, *checks]))]
+    chosen = [plant for plant, checks in PLANTS.items() if re.search(word, " ".join([plant.__module__, plant.__name__, *checks]))]
+    if not chosen:
+        return f"no fault matches {word}"
+    parts = {}
     for folder in folders_of(Path(sys.argv[1])):
-        if left:
-            print(folder, flush=True)
-            loaded = Record(folder)
-            # Each copy can grow to several gigabytes.
-            with multiprocessing.get_context("fork").Pool(min(6, len(os.sched_getaffinity(0))), maxtasksperchild=1) as pool:
-                left = [plant for plant, caught in zip(left, pool.map(is_caught, left, chunksize=1)) if not caught]
-    print(f"{len(chosen) - len(left)} of {len(chosen)} faults were caught", *(f"MISSED: {plant.__name__}" for plant in left), sep="\n")
-    return 1 if left else 0
+        print(folder, flush=True)
+        loaded = Record(folder)
+        before = on_copies(real_breaches, list({check for plant in chosen for check in PLANTS[plant]}))
+        parts[folder.name] = on_copies(is_caught, chosen)
+    failures = []
+    for plant in chosen:
+        if missed_in := [part for part, caught in parts.items() if caught[plant] is False]:
+            failures.append(f"MISSED in {' and '.join(missed_in)}: {plant.__name__}")
+        elif not any(caught[plant] for caught in parts.values()):
+            failures.append(f"NEVER PLANTED: {plant.__name__}")
+    print(f"{len(chosen) - len(failures)} of {len(chosen)} faults were caught wherever they were planted", *failures, sep="\n")
+    return 1 if failures else 0
 
 
 if __name__ == "__main__":

@@ -169,6 +169,11 @@ def a_node_does_not_say_that_a_request_was_cancelled(record: Record) -> None:
             outcome.get("refused", {})["cancelled"] = False
 
 
+@caught_by("final_means_used")
+def a_node_that_is_not_ready_calls_that_final(record: Record) -> None:
+    next(call for call in record.lines["call"] if call.status == 503).reply["final"] = True
+
+
 @caught_by("always_answers")
 def a_node_that_is_behind_keeps_its_genesis_back(record: Record) -> None:
     lines_for(record, "probe", "always_answers")[0].status = 503

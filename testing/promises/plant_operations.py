@@ -2,8 +2,11 @@
 
 from types import SimpleNamespace
 
+from acts.amending import TIGHT_LIMIT_SATS
 from checks.findings import lines_for
-from planting import caught_by
+from checks.recycles import _markets_above_the_cap
+from checks.reserve import _miners_fee
+from planting import caught_by, needs
 from record import Record
 
 
@@ -34,6 +37,7 @@ def a_restart_ends_a_pause(record: Record) -> None:
 
 @caught_by("amendments_follow_approvals", "posted_limits")
 def the_devices_amend_alone(record: Record) -> None:
+    needs(record.elections.limits.amended)
     for request in record.ledger.requests.values():
         if request.amendment and record.names[request.account].startswith("producer"):
             request.amendment = None
@@ -41,6 +45,7 @@ def the_devices_amend_alone(record: Record) -> None:
 
 @caught_by("amendments_follow_approvals")
 def an_amendment_comes_into_force_after_half_of_its_delay(record: Record) -> None:
+    needs(record.elections.limits.amended)
     record.params.device_change_delay_seconds *= 2
 
 
@@ -52,7 +57,24 @@ def a_block_records_an_approval_that_names_the_emergency_quorums(record: Record)
 
 @caught_by("fee_cap_holds")
 def a_payout_is_made_above_the_fee_cap(record: Record) -> None:
-    add_payout(record, max(record.faults("market_rate"), key=lambda fault: fault.sat_per_vb).t + 3)
+    add_payout(record, next(_markets_above_the_cap(record))[0] + 3)
+
+
+def under_the_tight_limit(record: Record) -> list[SimpleNamespace]:
+    return [tx for tx in record.vault.payouts if record.elections.limits.at(tx.relies_on) == TIGHT_LIMIT_SATS]
+
+
+@caught_by("fee_limit")
+def payouts_take_a_tenth_more_than_their_half_of_the_limit(record: Record) -> None:
+    """A negative output raises the fee, and changes no coin that a later payout spends."""
+    dearest = max(under_the_tight_limit(record), key=_miners_fee)
+    dearest.outs.append((TIGHT_LIMIT_SATS // -20, "6a"))
+
+
+@caught_by("fee_limit")
+def fee_outputs_take_more_than_their_half_of_the_limit(record: Record) -> None:
+    tx = under_the_tight_limit(record)[0]
+    tx.outs.append((TIGHT_LIMIT_SATS // 2 + 1, tx.outs[0][1]))
 
 
 @caught_by("alarms_end")
@@ -104,6 +126,7 @@ def a_node_on_the_old_release_says_that_it_is_ready(record: Record) -> None:
 
 @caught_by("upgrade_keeps_all")
 def the_upgrade_pays_an_old_withdrawal_again(record: Record) -> None:
+    needs(record.lines["stragglers"])
     request = next(request for request in record.ledger.queue if request.id in record.signed)
     record.vault.payouts[-1].outs.append((request.amount, request.script))
 
@@ -121,12 +144,18 @@ def the_winners_of_an_election_that_a_third_was_kept_out_of_take_office(record: 
         told["members"] = [{"key": key, "weight": producers.count(key)} for key in set(producers)]
 
 
+def nodes_voted_unasked(record: Record) -> bool:
+    return not record.faults("force_vote") and any(request.kind == "vote" for request in record.ledger.requests.values())
+
+
 @caught_by("votes_lower_the_rate")
 def nodes_vote_after_half_of_their_wait(record: Record) -> None:
+    needs(nodes_voted_unasked(record))
     record.lines["settings"][0].self_vote_seconds *= 2
 
 
 @caught_by("votes_lower_the_rate")
 def nodes_never_vote(record: Record) -> None:
+    needs(nodes_voted_unasked(record))
     for block in record.blocks:
         block.requests = [request for request in block.requests if request.kind != "vote"]

@@ -14,3 +14,9 @@ def caught_by(*checks: str) -> Callable[[Plant], Plant]:
         return plant
 
     return register
+
+
+def needs(something: object) -> None:
+    """A fault that would change nothing in this record is not planted, as if its own search had found nothing."""
+    if not something:
+        raise LookupError

@@ -2,10 +2,12 @@
 
 import time
 
-from cluster import MARKET_RATE, Node
-from stage import Stage, stops_payments, until
+from cluster import EPOCH_BLOCKS, MARKET_RATE, Node
+from stage import Stage, until
 
 LOWER_FEE_CAP = 100
+# At the peak load, a market near that cap uses up the payouts' half of this limit in about three seconds.
+TIGHT_LIMIT_SATS = 1_000_000
 
 
 def approve(stage: Stage, nodes: list[Node], *settings: object) -> str:
@@ -31,14 +33,34 @@ def amendment(stage: Stage) -> None:
     stage.cluster.note("amended_by_both", approved, f"every signer's operator approved: {stage.ask('/amendments')}")
 
 
-@stops_payments
+def amend_limit(stage: Stage, sats: int) -> None:
+    signers = stage.seated() + [node for node, _ in stage.committee()]
+    approve(stage, signers, "--fee-cap", LOWER_FEE_CAP, "--daily-fee-limit", f"{sats}sat")
+    in_force = stage.mine_until(120, lambda: stage.ask("/amendments")["fees"]["daily_fee_limit"] == sats, pause=2)
+    stage.cluster.note("amended_by_both", in_force, f"every signer's operator approved {sats} sat: {stage.ask('/amendments')}")
+
+
+def tight_limit(stage: Stage) -> None:
+    """Both layers lower the daily limit to 0.01 BTC. The market jumps so that payouts would cost more, and they raise the limit again."""
+    cluster = stage.cluster
+    stage.drain_deposits()
+    amend_limit(stage, TIGHT_LIMIT_SATS)
+    # The limit excuses no late handover, so the jump leaves the rest of this term free. Users' price cannot follow it in four blocks.
+    stage.at(EPOCH_BLOCKS // 3)
+    stage.mine(pause=0.5)
+    cluster.control("market_rate", sat_per_vb=0.8 * LOWER_FEE_CAP)
+    stage.mine(4, pause=2)
+    cluster.control("market_rate", sat_per_vb=MARKET_RATE)
+    amend_limit(stage, 700_000_000)
+
+
 def dear_market(stage: Stage) -> None:
     """The market rises to one and a half times the fee cap that is in force."""
     cluster = stage.cluster
     stage.drain_deposits()
     cap = stage.ask("/amendments")["fees"]["fee_cap"] / 1000
-    cluster.log("refusing")
     cluster.control("market_rate", sat_per_vb=1.5 * cap)
     stage.mine(4, pause=2.5)
+    stage.statuses(cluster.devices)  # The judge looks for their alarms.
     cluster.control("market_rate", sat_per_vb=MARKET_RATE)
     time.sleep(1)

@@ -9,7 +9,6 @@ from pathlib import Path
 from embit import bech32
 
 from clients import TOO_LOW_A_FEE
-from cluster import EPOCH_BLOCKS
 from encoding import Key, unhex
 from reader.requests import CANCEL, named_id, request_id
 from stage import STRANGER_ADDRESS, Stage, stops_payments, until
@@ -88,7 +87,9 @@ def fortnight(stage: Stage) -> None:
     cluster.log("leap")
     stage.mine_to(cluster.rpc("getblockcount") + 2020)
     stage.calm("the leap")
-    stage.at(EPOCH_BLOCKS // 2)
+    # The devices die before this election can be sealed, and return about two seconds before the next can.
+    stage.at(2)
     cluster.fault("kill", cluster.devices)
     time.sleep(4)
     wallet(stage, "reclaim", small, *reclaim, "--through", cluster.rpc("getblockcount"), without_devices=True)
+    stage.at(5)

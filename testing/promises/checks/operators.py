@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import bisect
 import math
 from collections.abc import Iterator
 from types import SimpleNamespace
@@ -11,7 +10,7 @@ from typing import TYPE_CHECKING
 from basalt_format import commitment_of
 
 from .findings import Findings, describe, lines_for
-from .recycles import SEAL_DEPTH, SIGNING_SECONDS, _has_quorum, _signing
+from .recycles import SEAL_DEPTH, SIGNING_SECONDS, _has_quorum, _height_at, _markets_above_the_cap, _signing
 
 if TYPE_CHECKING:
     from record import Record
@@ -21,16 +20,12 @@ PAUSE_SECONDS = 3 * 86_400
 FORK_BLOCKS = 2
 ROLL_CALL_SECONDS, BELIEVED_SECONDS = 3, 10
 # The harness has ended the cause of each of these by the end of a run.
-PASSING_ALARMS = {"emergency", "withdrawal_overdue", "signer_paused", "fees_too_high", "clock_behind", "key_in_use_elsewhere"}
+PASSING_ALARMS = {"emergency", "withdrawal_overdue", "signer_paused", "fees_too_high", "fee_limit", "clock_behind", "key_in_use_elsewhere"}
 
 
 def _payouts_between(record: Record, since: float, till: float) -> list[str]:
     known = {tx.txid for time, tx in record.accepted if time <= since}
     return [tx.txid for time, tx in record.accepted if time < till and tx.txid not in known and commitment_of(tx)]
-
-
-def _height_at(record: Record, time: float) -> int:
-    return bisect.bisect(record.blocks, time, key=record.time_of)
 
 
 def _next(record: Record, after: float, *kinds: str, node: str | None = None) -> float:
@@ -94,13 +89,9 @@ def approvals_valid(record: Record) -> Findings:
 
 
 def fee_cap_holds(record: Record) -> Findings:
-    """The servers' estimates are up to a twentieth off, so the market must be a tenth above every cap of that time."""
-    for fault in record.faults("market_rate"):
-        till = _next(record, fault.t, "market_rate")
-        heights = _height_at(record, fault.t) - 2 * SEAL_DEPTH, _height_at(record, till)
-        if 1000 * fault.sat_per_vb > 1.1 * max(record.elections.limits.fees_at(height).fee_cap for height in heights):
-            payouts = _payouts_between(record, fault.t + SIGNING_SECONDS, till)
-            yield not payouts, f"{payouts} were made at {fault.sat_per_vb} sat/vB, from {record.when(fault.t)}"
+    for since, till in _markets_above_the_cap(record):
+        payouts = _payouts_between(record, since + SIGNING_SECONDS, till)
+        yield not payouts, f"{payouts} were made while the market was above the cap, from {record.when(since)}"
 
 
 def alarms_end(record: Record) -> Findings:

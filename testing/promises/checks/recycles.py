@@ -1,10 +1,15 @@
 """Elections, and the moving of the vault after them."""
 
+import bisect
+import math
+
 from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, signer_set, weight_of
 
 SEAL_DEPTH, CREDIT_DEPTH = 12, 6
 # How long a set may take to derive its address and sign its handover, once it is in office and nothing stops it.
 HANDOVER_SECONDS = 8
+# How long a quorum that has come back may take to catch up, derive the new address and seat that set.
+SEATING_SECONDS = 8
 # A payout may rely on a block that is this far behind the newest sealed one.
 STALE_BLOCKS = 7
 # How long a payout that was begun before a change of office may take to reach Basalt.
@@ -139,13 +144,40 @@ def _term(record, epoch):
     return [record.time_of(record.blocks[height - 1]) for height in heights]
 
 
+def _height_at(record, time):
+    return bisect.bisect(record.blocks, time, key=record.time_of)
+
+
+def _markets_above_the_cap(record):
+    """The servers' estimates are up to a twentieth off, so the market must be a tenth above every cap of that time."""
+    faults = record.faults("market_rate")
+    for fault, till in zip(faults, [*(fault.t for fault in faults[1:]), math.inf]):
+        heights = _height_at(record, fault.t) - 2 * SEAL_DEPTH, _height_at(record, till)
+        if 1000 * fault.sat_per_vb > 1.1 * max(record.elections.limits.fees_at(height).fee_cap for height in heights):
+            yield fault.t, till
+
+
+def _waits_for_the_market(record):
+    """Those of these times in which a node also said that the market held payouts up."""
+    said = [call.t for call in record.replies("/status") if any(alarm["name"] == "fees_too_high" for alarm in call.reply["alarms"])]
+    return [(since, till) for since, till in _markets_above_the_cap(record) if any(since < time < till for time in said)]
+
+
+def _overlap(spans, since, till):
+    return sum(max(0, min(till, ended) - max(since, began)) for began, ended in spans)
+
+
 def _chances(record, epoch, starved=()):
-    """The Basalt blocks that came while that epoch's set was in office, and had had undisturbed time to sign its handover."""
+    """The Basalt blocks that came while that epoch's set was in office, and had had undisturbed time to sign its handover.
+
+    That time begins anew after an outage. A market above the cap only stops the clock.
+    """
     start, end = _term(record, epoch)
-    outages, chances = list(_outages(record)), []
+    outages, waits, chances = list(_outages(record)), _waits_for_the_market(record), []
     for height, time in _mined_at(record).items():
         since = max([start, *(till for began, till in outages if began <= time)])
-        if time < end and time - since - _denied(starved, since, time) > HANDOVER_SECONDS:
+        seconds = time - since - _denied(starved, since, time) - _overlap(waits, since, time)
+        if time < end and seconds > HANDOVER_SECONDS and not any(began <= time <= till for began, till in waits):
             chances.append(height)
     return chances
 
@@ -196,8 +228,8 @@ def every_boundary(record):
     """The baton may skip a set only if no Basalt block could have held its handover, and the next handover names it.
     The newest set is held to the same, but that no handover has come to name it.
 
-    An epoch may have no set at all only if no quorum could seal during its whole term, or if its election was void and an outage
-    had kept the handover before it from being buried.
+    An epoch may have no set at all only if the quorum was away when its term began and came back too late to seat it, or if its
+    election was void and an outage had kept the handover before it from being buried.
     """
     newest = max(record.scripts)
     # Otherwise nothing would be missed if sets stopped taking office for good.
@@ -220,13 +252,15 @@ def _unseated(record, epoch):
     unseated = f"no set took office for {_describe(record, epoch)}"
     if not any(since <= start and end <= till for since, till in _until_calm(record, _losses_of_quorum)):
         return False, f"{unseated}, although a quorum was there"
-    # How long they take to be ready is up to the nodes.
+    # The nodes decide when they are ready, so only the harness's own faults say for how long a quorum was back.
     calm = max((ready.t for ready in record.lines["ready"] if ready.t <= start), default=0)
-    known_until = start
-    for began, till in _spans_without_quorum(record, calm, end):
-        if began <= known_until:
-            known_until = max(known_until, till)
-    return known_until == end, Doubt(f"{unseated}, while a quorum was back and not all nodes were ready")
+    away, starved = list(_spans_without_quorum(record, calm, end)), record.lines["starved"]
+    seconds = end - start - _overlap(away, start, end)
+    denied = _denied(starved, start, end) - sum(_denied(starved, max(start, began), till) for began, till in away)
+    unseated += f", although a quorum was back for {seconds:.1f} s of its term"
+    if seconds - denied > SEATING_SECONDS:
+        return False, unseated
+    return seconds <= SEATING_SECONDS, Doubt(f"{unseated}, while other work took the cores or the disk")
 
 
 def _election(record, epoch):

@@ -1,10 +1,13 @@
 """What the vault holds and owes, and what it spends on fees."""
 
+import math
 from collections.abc import Iterator
 from types import SimpleNamespace
 from typing import Any
 
 from basalt_format import commitment_of
+
+from .recycles import CREDIT_DEPTH
 
 
 def solvent(record):
@@ -43,17 +46,42 @@ def posted_limits(record: Any) -> Iterator[tuple[bool, str]]:
             yield posted == due, f"{tx.txid} posts the limit {posted}, and the amendments call for {due}"
 
 
+def _miners_fee(tx: SimpleNamespace) -> int:
+    return int(sum(value for value, _ in tx.coins) - sum(value for value, _ in tx.outs))
+
+
+def _earned(record: Any, tx: SimpleNamespace) -> int:
+    """The users' fees that have passed to the vault with that payout, by the blocks and not by its own word."""
+    blocks = record.blocks[: tx.relies_on]
+    whole = next((block for block in reversed(blocks) if block.withdrawals <= tx.paid), SimpleNamespace(fees_due=0, withdrawals=0))
+    return int(whole.fees_due + sum(request.fee for request in record.ledger.queue[whole.withdrawals : tx.paid]))
+
+
+def _returned(vault: Any, since: int, till: int) -> int:
+    """What the sweeps that were buried from one height until before another did not need of their fee outputs."""
+    return sum(
+        sum(value for outpoint, (value, _) in zip(tx.ins, tx.coins) if outpoint in vault.fee_outputs) - _miners_fee(tx)
+        for tx in vault.sweeps
+        if since <= tx.height + CREDIT_DEPTH - 1 < till
+    )
+
+
 def fee_limit(record):
-    """Payouts' fees and fee outputs fill a bucket that leaks the limit in 144 blocks. It counts as exercised only above a quarter."""
-    level, height = 0, 0
+    """One bucket takes what payouts cost beyond their users' fees, and one the fee outputs that have not come back.
+
+    Each holds half of the limit, and leaks that in 144 blocks. It counts as exercised only while one is over half full.
+    """
+    vault, for_payouts, for_sweeps, height, users_fees = record.vault, 0, 0, 0, 0
     for tx, limit, is_new in _limits(record):
-        if is_new:
-            level = 0
-        fee = sum(value for value, _ in tx.coins) - sum(value for value, _ in tx.outs)
-        fee_outputs = sum(value for vout, (value, _) in enumerate(tx.outs) if (tx.txid, vout) in record.vault.fee_outputs)
-        level, height = max(0, level - limit * (tx.height - height) // 144) + fee + fee_outputs, tx.height
-        if level > limit // 4:
-            yield level <= limit, f"by {tx.txid} the reserve has spent {level - limit} sat more than the limit allows"
+        half, earned = limit // 2, _earned(record, tx)
+        leak = math.inf if is_new else half * (tx.height - height) // 144
+        fee_outputs = sum(value for vout, (value, _) in enumerate(tx.outs) if (tx.txid, vout) in vault.fee_outputs)
+        for_payouts = max(0, for_payouts - leak) + _miners_fee(tx) - (earned - users_fees)
+        for_sweeps = max(0, for_sweeps - leak - _returned(vault, height, tx.height)) + fee_outputs
+        height, users_fees = tx.height, earned
+        for purpose, level in (("payouts", for_payouts), ("sweeps", for_sweeps)):
+            if level > half // 2:
+                yield level <= half, f"by {tx.txid} the reserve has spent {level} sat on {purpose}, and the limit allows {half}"
 
 
 def deep_halts(record):

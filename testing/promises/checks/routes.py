@@ -43,6 +43,14 @@ def unknown_parameters(record: Record) -> Findings:
             yield probe.status == 400 and json.loads(probe.error)["code"] == "malformed", str(probe)
 
 
+def final_means_used(record: Record) -> Findings:
+    errors = [call.reply for call in record.lines["call"] if call.status >= 400 and call.reply]
+    errors += [outcome["refused"] for call in record.replies("/requests/batch") for outcome in call.reply if "refused" in outcome]
+    for error in errors:
+        if error.get("final") or error["code"] == "nonce_used":
+            yield error.get("final") and error["code"] in ("nonce_used", "reference_used"), f"a node answered {error}"
+
+
 def waits_explained(record: Record) -> Findings:
     for sample in record.lines["sample"]:
         for status in sample.reply if (sample.path, sample.status) == ("/requests/lookup", 200) else []:
