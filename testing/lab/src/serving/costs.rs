@@ -16,6 +16,8 @@ pub(super) struct Spent {
     cpu_seconds: f64,
     pub(super) sent_kb: f64,
     wakes: f64,
+    /// Blocks come at random, and each adds to the other figures.
+    blocks: f64,
 }
 
 impl Spent {
@@ -36,6 +38,7 @@ impl Spent {
                 cpu_seconds: (after.cpu_seconds - before.cpu_seconds) / seconds,
                 sent_kb: (after.sent_kb - before.sent_kb) / seconds,
                 wakes: (after.wakes - before.wakes) / seconds,
+                blocks: (after.blocks - before.blocks) / seconds,
             });
         }
         Ok(rates)
@@ -47,6 +50,7 @@ impl Spent {
             cpu_seconds: cluster.usage_since_start(node)?.cpu.as_secs_f64(),
             sent_kb: metrics.bytes_sent as f64 / 1e3,
             wakes: cluster.wakes_since_start(node)? as f64,
+            blocks: metrics.blocks_seen as f64,
         })
     }
 }
@@ -80,6 +84,7 @@ async fn report(stage: &mut Stage<'_>, phase: &str) -> anyhow::Result<()> {
             ("cpu_percent", 100.0 * mean(|it| it.cpu_seconds)),
             ("sent_kb_per_second", mean(|it| it.sent_kb)),
             ("wakes_per_second", mean(|it| it.wakes)),
+            ("blocks_per_minute", 60.0 * mean(|it| it.blocks)),
         ];
         stage.report(&format!("{phase}_{role}"), figures);
     }
