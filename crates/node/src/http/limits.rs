@@ -40,6 +40,9 @@ pub(super) const OPERATOR_LIMITS: Limits = Limits { connections: 64, bytes: 16 <
 pub(super) const SOCKET_BUFFER_BYTES: u32 = 32 << 10;
 /// The same for a stream for a single account, which mostly carries one status at a time.
 pub(super) const STREAM_SOCKET_BUFFER_BYTES: usize = 8 << 10;
+/// A client acknowledges a lone TCP segment only after 40 ms, so either buffer must hold several. On the loopback interface, where
+/// a reverse proxy connects, one segment could otherwise fill it.
+pub(super) const SEGMENT_BYTES: u32 = STREAM_SOCKET_BUFFER_BYTES as u32 / 2;
 
 /// How many long responses may be under construction, and so not yet charged to a connection.
 pub(super) const LONG_ANSWERS_AT_ONCE: usize = 16;

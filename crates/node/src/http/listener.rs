@@ -23,18 +23,20 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_io_timeout::TimeoutWriter;
 
-use super::limits::{MAX_HEAD_BYTES, SOCKET_BUFFER_BYTES, STREAM_SOCKET_BUFFER_BYTES};
+use super::limits::{MAX_HEAD_BYTES, SEGMENT_BYTES, SOCKET_BUFFER_BYTES, STREAM_SOCKET_BUFFER_BYTES};
 use super::stream_writer;
 use crate::timeouts;
 
 const BACKLOG: u32 = 1024;
 
-/// Opens an HTTP port. Its connections inherit the sizes of its buffers.
+/// Opens an HTTP port. Its connections inherit the sizes of its buffers and segments.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    // Some systems allow this only on a connected socket.
+    _ = SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES);
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
@@ -134,4 +136,20 @@ async fn answer_calls(
 fn is_stalled_write(error: &hyper::Error) -> bool {
     let cause = std::error::Error::source(error).and_then(|cause| cause.downcast_ref::<io::Error>());
     cause.is_some_and(|cause| cause.kind() == io::ErrorKind::TimedOut)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_smallest_send_buffer_holds_several_segments_even_for_a_local_client() {
+        let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (accepted, _) = listener.accept().await.unwrap();
+        let accepted = SockRef::from(&accepted);
+        accepted.set_send_buffer_size(STREAM_SOCKET_BUFFER_BYTES).unwrap();
+
+        assert!(accepted.send_buffer_size().unwrap() >= 4 * accepted.tcp_mss().unwrap() as usize);
+    }
 }
