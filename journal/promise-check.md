@@ -338,3 +338,41 @@ We played seed 15701 once at 9ee07b99, beside builds and simulations that kept a
 
 Promises 7 and 101 are **undecided,** by one election of 90. No set took office for epoch 37, which closed 45 s into `lagging_emergency`, while a quorum was back but not every node was ready. We did not trace that, and it needs a run on a quiet machine.
 Promise 77 did not break in this run, but its open risk stands.
+
+## Strict again, and a fee limit that binds
+
+[An independent reading](tests-that-were-changed.md#the-promise-check-since-58308ab1) found four changes less strict. Commit 46b865c5 undoes them.
+
+- **`FORGETTING` is back in `faults`,** in its old place, and `operations` still plays it with separate signers. That adds 330 s, so `flood`, `restored_wallet` and `hashrate_quits` (210 s) moved to `operations`. They run there on ordinary devices with upgraded stores, but no longer among the splits and lost disks.
+  A fourth network would have kept them in place, but two seeds would then not fit on 32 cores.
+- **`plant.py` plants each fault in every part, and fails for a miss in any.** It also fails for a fault that no part could take, a judge that raises an error, and a pattern that matches nothing. Five plants changed nothing in a record that lacked their act, and now say so.
+  `a_restarted_node_forgets` could pick a provisional payment, which nobody had called saved, and now picks a saved one.
+- **A dear market only stops the handover's clock.** The act no longer declares an excuse. The judge takes the cap from the chain and the rate from the record, and also wants a node to have raised `fees_too_high` meanwhile. The 8 s do not begin anew afterwards. Three planted faults cover a market below the cap, a missing alarm and a skip after the fall.
+- **`fortnight` again kills every device just after an election,** and now starts them about two seconds before that term ends, so that the undecided case is played on purpose.
+
+### A quorum that returns at the end of a term
+
+Both undecided verdicts, of seeds 15613 and 15701, were of one kind. The quorum was away when a term began, and the harness started the devices again before it ended. The judge called that undecided whether they had been back for a millisecond or for 23 s, so the gap was the judge's.
+
+It now counts the seconds of the term for which the harness's own faults left a quorum, and ignores when nodes say that they are ready. Up to 8 s pass, and more breaks the promise. It is undecided only if other work on the machine explains the excess.
+We took the 8 s from the handover's allowance, before we measured anything. The rule is looser than before below 8 s, and stricter above. A planted return of 9 s is caught.
+
+| Replay at 8d8a3175, on a busy machine | From the last start to the next seating |
+|---|---|
+| `lagging_emergency`, seed 15701 | 0.3 s |
+| `emergency`, seed 15701 | 1.1 s |
+| `fortnight`, seeds 15701 and 15702 | 6.1 s and 5.5 s, of which other work had about half. The quorum was back for the last 2.5 s and 0.8 s of the lost term. |
+
+The first record of seed 15701 was not kept, so we could not judge it again, and its verdict stands. Its log puts the end of that term about 72 s into the act, and the next act at 82 s. In the replay the calm took 8 s, so the devices probably returned in the term's last moments.
+
+The replay with seed 15701 broke promise 89 by a gap in so short a run. It had 41 deposits and none for the reclaiming account, so the wallet truly said that it had found nothing. We changed nothing for that.
+
+### The daily fee limit
+
+Payouts at the peak load cost far less than 5 BTC a day, even in `fee_spike`. The new act `tight_limit` amends the limit to 0.01 BTC, raises the market from 5 to 80 sat/vB for four blocks, and amends the limit back.
+In two short runs the payouts' half filled to 490,063 and 493,597 of 500,000 sat, and payouts shrank to five payments and to one until the market fell. The sweeps' half stayed under half full.
+
+The old check could not have judged that. It added up whole fees, where the promise is about what the reserve loses, so it would have blamed payouts that their users had paid for. It now subtracts those users' fees, which it works out from the blocks, and what buried sweeps returned.
+It also holds each bucket to its half, where it had held only their sum. Planted faults overdraw the first by a tenth and the second by one satoshi.
+
+Promises 157 to 163 come from a reading of the README, security.md, api.md, wallet.md, customers.md and recovery.md against the list. Two have a check, and five name their tests.
