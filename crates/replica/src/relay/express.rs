@@ -11,10 +11,10 @@ use crate::PeerId;
 use crate::context::Context;
 use crate::presence::Presence;
 use crate::timeouts::EXPRESS_INTERVAL;
-use crate::wire::Direct;
+use crate::wire::{Direct, MAX_REQUESTS};
 
-/// More than these are left to gossip, whose rounds then fill quickly. Both together stay within a peer's rate limit.
-const MOST_AT_ONCE: usize = 16;
+/// A longer message uses up more intervals, so that express and gossip together stay within a peer's rate limit.
+const PER_INTERVAL: usize = 16;
 
 /// All times here are steady times.
 #[derive(Debug, Default)]
@@ -28,8 +28,9 @@ impl Express {
         (!self.waiting.is_empty()).then_some(self.send_at)
     }
 
+    /// What exceeds a message is left to gossip, where so many fill a round and do not wait.
     pub(super) fn extend(&mut self, requests: &[Request]) {
-        self.waiting.extend(requests.iter().take(MOST_AT_ONCE - self.waiting.len()).cloned());
+        self.waiting.extend(requests.iter().take(MAX_REQUESTS - self.waiting.len()).cloned());
     }
 
     pub(super) fn clear(&mut self) {
@@ -38,7 +39,7 @@ impl Express {
 
     pub(super) fn step(&mut self, cx: &mut Context, presence: &Presence, now: Millis) {
         if self.next_wake().is_some_and(|at| at <= now) {
-            self.send_at = now + EXPRESS_INTERVAL;
+            self.send_at = now + EXPRESS_INTERVAL.times(self.waiting.len().div_ceil(PER_INTERVAL) as u64);
             cx.outbox.send(next_hop(cx, presence, now), &Direct::Requests(std::mem::take(&mut self.waiting)));
         }
     }

@@ -114,3 +114,17 @@ fn the_hub_sends_each_new_request_to_the_members_once() {
     }
     assert_eq!(expressed(&wait(&mut harness, EXPRESS_INTERVAL)), [(vec![OTHER_PEER], vec![first, second])]);
 }
+
+#[test]
+fn a_burst_goes_by_express_in_one_message_and_the_next_waits_longer() {
+    let mut harness = Harness::new(vec![]);
+    harness.meet_devices(0..15);
+    make_busy(&mut harness);
+    let burst = Vec::from_iter((0..40).map(|nonce| harness.network.withdrawal(1, nonce, Sats(1_000))));
+    burst.iter().for_each(|request| _ = harness.replica.submit(request.clone()).unwrap());
+
+    let hub = in_seat(&harness, 10);
+    assert_eq!(expressed(&wait(&mut harness, Millis::ZERO)), [(hub.clone(), burst)]);
+    let routes = [2, 3, 3].map(|client| express_route(&mut harness, client));
+    assert_eq!(routes, [vec![], vec![], hub]);
+}
