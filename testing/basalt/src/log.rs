@@ -44,6 +44,8 @@ pub enum Event {
         #[serde(with = "bitcoin::consensus::serde::With::<bitcoin::consensus::serde::Hex>")]
         tx: Transaction,
     },
+    /// The miner chose the next block's transactions. What is accepted while it saves that block is too late for it.
+    Filled,
     /// A block joined the best chain.
     Connected {
         /// Its height.

@@ -74,6 +74,7 @@ async fn the_acceptance_log_goes_on_after_a_kill_that_tore_its_last_line() {
 
     let story = log::read(&path).unwrap().filter_map(|record| match record.unwrap().event {
         Event::Started { height, .. } => Some(format!("started at {height}")),
+        Event::Filled => Some("filled".into()),
         Event::Connected { height, .. } => Some(format!("+{height}")),
         Event::Disconnected { height, .. } => Some(format!("-{height}")),
         Event::MarketRate { .. } => None,
@@ -84,7 +85,7 @@ async fn the_acceptance_log_goes_on_after_a_kill_that_tore_its_last_line() {
     });
     assert_eq!(
         story.collect::<Vec<_>>().join(", "),
-        "started at 0, 1000 sats for 96 vB, +1, started at 1, -1, +1, +2"
+        "started at 0, 1000 sats for 96 vB, filled, +1, started at 1, -1, +1, +2"
     );
 }
 

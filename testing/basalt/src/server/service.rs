@@ -237,7 +237,10 @@ impl Service {
     }
 
     fn mine_one(&self, miner: &mut Miner) -> Result<BlockHash, Error> {
-        let branch = self.ledger.blocking_read().plan_block(unix_time());
+        let ledger = self.ledger.blocking_read();
+        self.log.note(Event::Filled);
+        let branch = ledger.plan_block(unix_time());
+        drop(ledger);
         self.save_and_adopt(miner, &branch)?;
         Ok(self.tip().hash)
     }

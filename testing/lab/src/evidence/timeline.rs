@@ -34,23 +34,39 @@ impl Timeline {
         history: &VaultHistory,
         queue: &[Option<TxOut>],
     ) -> io::Result<Self> {
+        let (log, records) = (basalt::log::read(&evidence.acceptance_log)?, &evidence.records);
+        let chain = records.basalt.iter().map(|block| block.block_hash());
+        Self::follow(log, chain, records.genesis.basalt.baton, |output| history.is_payment(output), queue)
+    }
+
+    fn follow(
+        log: impl Iterator<Item = io::Result<Record>>,
+        final_chain: impl Iterator<Item = BlockHash>,
+        first_baton: OutPoint,
+        is_payment: impl Fn(&TxOut) -> bool,
+        queue: &[Option<TxOut>],
+    ) -> io::Result<Self> {
         let mut timeline = Self { accepted: vec![None; queue.len()], ..Self::default() };
         let mut mined = HashMap::<BlockHash, Moment>::new();
         // How far the queue is paid at each baton that Basalt ever accepted.
-        let mut batons = HashMap::from([(evidence.records.genesis.basalt.baton, 0)]);
+        let mut batons = HashMap::from([(first_baton, 0)]);
         let (mut payout, mut payout_id, mut reorg_tip) = (None::<Payout>, None, None);
-        for record in basalt::log::read(&evidence.acceptance_log)? {
+        // The payouts that the miner had to choose from.
+        let mut offered = None;
+        for record in log {
             let Record { ms, event } = record?;
             match event {
+                Event::Filled => offered = Some((timeline.payouts, payout)),
                 Event::Started { height, hash } | Event::Connected { height, hash } => {
+                    let offered = offered.take().unwrap_or((timeline.payouts, payout));
                     timeline.tips.push((Millis(ms), BasaltHeight(height)));
                     mined.entry(hash).or_insert(Moment {
                         at: Millis(ms),
                         market: timeline.market.unwrap_or(Rate::from_sat_per_vb(0)),
                         is_from_reorg: reorg_tip.is_some_and(|tip| height <= tip),
                         follows_reorg: reorg_tip.is_some_and(|tip| height == tip + 1),
-                        payouts: timeline.payouts,
-                        payout,
+                        payouts: offered.0,
+                        payout: offered.1,
                     });
                     payout = payout.map(|it| Payout { is_new: false, ..it });
                 }
@@ -58,7 +74,7 @@ impl Timeline {
                 Event::Accepted { txid, tx, vsize, fee } => {
                     if let Some(&first) = tx.input.first().and_then(|it| batons.get(&it.previous_output)) {
                         let rate = Rate::from_sat_per_kvb(fee.to_sat().saturating_mul(1_000) / vsize.max(1));
-                        let accepted = timeline.accept(Millis(ms), (&tx, rate), history, queue, first);
+                        let accepted = timeline.accept(Millis(ms), (&tx, rate), &is_payment, queue, first);
                         batons.insert(OutPoint::new(txid, 0), accepted.paid);
                         (payout, payout_id) = (Some(accepted), Some(txid));
                     } else if tx.input.iter().any(|it| Some(it.previous_output.txid) == payout_id) {
@@ -69,8 +85,7 @@ impl Timeline {
                 Event::Disconnected { height, .. } => reorg_tip = reorg_tip.max(Some(height + 1)),
             }
         }
-        timeline.blocks =
-            evidence.records.basalt.iter().map(|block| mined.get(&block.block_hash()).copied()).collect();
+        timeline.blocks = final_chain.map(|hash| mined.get(&hash).copied()).collect();
         Ok(timeline)
     }
 
@@ -94,12 +109,12 @@ impl Timeline {
         &mut self,
         time: Millis,
         (transaction, rate): (&Transaction, Rate),
-        history: &VaultHistory,
+        is_payment: impl Fn(&TxOut) -> bool,
         queue: &[Option<TxOut>],
         first: usize,
     ) -> Payout {
         let (mut seq, mut payment_vbytes) = (first, 0);
-        for payment in transaction.output.iter().filter(|output| history.is_payment(output)) {
+        for payment in transaction.output.iter().filter(|output| is_payment(output)) {
             if let (Some(Some(owed)), Some(accepted)) = (queue.get(seq), self.accepted.get_mut(seq))
                 && owed == payment
             {
@@ -112,5 +127,35 @@ impl Timeline {
         let relies_on = Height(Commitment::of(transaction).map_or(0, |it| it.relies_on.0));
         let vbytes = transaction.vsize() as u64;
         Payout { paid: seq, relies_on, rate, vbytes, payment_vbytes, has_children: false, is_new: true }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hashes::Hash;
+    use bitcoin::{Amount, TxIn, absolute, transaction};
+
+    use super::*;
+
+    #[test]
+    fn a_payout_that_is_accepted_while_a_block_is_saved_was_not_offered_to_that_block() {
+        let tx = Transaction {
+            version: transaction::Version::TWO,
+            lock_time: absolute::LockTime::ZERO,
+            input: vec![TxIn::default()],
+            output: vec![TxOut::NULL],
+        };
+        let payout = Event::Accepted { txid: tx.compute_txid(), vsize: 100, fee: Amount::ZERO, tx };
+        let offered = |events: [Event; 2]| {
+            let hash = BlockHash::all_zeros();
+            let log = events.into_iter().chain([Event::Connected { height: 0, hash }]);
+            let log = log.map(|event| Ok(Record { ms: 0, event }));
+            let timeline = Timeline::follow(log, [hash].into_iter(), OutPoint::null(), |_| true, &[]);
+            let block = timeline.unwrap().blocks[0].unwrap();
+            (block.payouts, block.payout.map(|it| it.paid))
+        };
+
+        assert_eq!(offered([payout.clone(), Event::Filled]), (1, Some(1)));
+        assert_eq!(offered([Event::Filled, payout]), (0, None));
     }
 }
