@@ -6,12 +6,12 @@
 //! No money rests on this file, and nothing in it is stored. Whatever an operator has accepted, the signing policy counts the advances
 //! as owed, and approves no payment while the vault is short.
 
-use chain::{Chain, Peg};
+use chain::{Chain, Credit, Peg};
 use ledger::books::alarm::Alarm;
 use ledger::books::follower::Follower;
 use ledger::books::ledger::Books;
 use ledger::tx::top_ups;
-use primitives::Sats;
+use primitives::{Height, Sats};
 
 /// Where a node stands after Basalt has undone a credit.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +23,8 @@ pub struct Recovery {
     /// What the vault lacks.
     pub deficit: Sats,
     alarm: Alarm,
+    /// The credit that raised the alarm, and the sealed height at that time.
+    cause: (Credit, Height),
 }
 
 /// The steps of a recovery, in order.
@@ -42,16 +44,18 @@ impl Recovery {
     /// The recovery that is under way now, given the one that was.
     pub(super) fn update(earlier: Option<Self>, chain: &Chain, follower: &Follower) -> Option<Self> {
         let firm = chain.last_firm_credit();
-        let (alarm, accepted) = match earlier {
-            // Only Basalt's word ends it. A node that is reading a second reorg cannot say yet what is undone.
+        let undone = || firm.filter(|credit| follower.has_undone(credit));
+        let (alarm, cause, accepted) = match earlier {
+            // Only Basalt's word or a seal ends it. A node that is reading a second reorg cannot say yet what is undone.
             Some(_) if follower.holds(firm) && follower.backs(chain) => return None,
-            Some(earlier) => (earlier.alarm, earlier.accepted),
+            // The books of a node that syncs stay behind its seals, so they cannot vouch for the newest credit.
+            Some(earlier) if earlier.is_rewound_by_a_seal(chain) && undone().is_none() => return None,
+            Some(earlier) => (earlier.alarm, earlier.cause, earlier.accepted),
             None => {
-                let deposit =
-                    firm.filter(|credit| follower.has_undone(credit) && follower.can_read())?.deposit;
-                let alarm = Alarm::CreditUndone { deposit };
+                let credit = undone().filter(|_| follower.can_read())?;
+                let alarm = Alarm::CreditUndone { deposit: credit.deposit };
                 tracing::error!(%alarm, "signing has stopped");
-                (alarm, None)
+                (alarm, (credit.clone(), chain.sealed().height), None)
             }
         };
         let (books, loss) = (follower.books(), follower.loss(chain));
@@ -67,7 +71,12 @@ impl Recovery {
         } else {
             Awaits::Seal
         };
-        Some(Self { awaits, accepted, deficit: deficit(chain, follower), alarm })
+        Some(Self { awaits, accepted, deficit: deficit(chain, follower), alarm, cause })
+    }
+
+    fn is_rewound_by_a_seal(&self, chain: &Chain) -> bool {
+        let (credit, sealed) = &self.cause;
+        chain.undone_credit(credit.deposit, credit.account).is_some_and(|it| it.undone_at > *sealed)
     }
 
     pub(super) fn alarm(&self) -> Option<&Alarm> {
