@@ -48,6 +48,8 @@ impl Client {
     /// One page of them.
     pub async fn deposits_page(&self, key: Key, page: PageQuery) -> Result<Page<Deposit>> {
         let call = self.get(&format!("accounts/{}/deposits", Bech32Key(key))).query(&page);
-        self.json(call).await
+        let Page { items, next } = self.json(call).await?;
+        // A page may be empty, so a caller would follow for ever one that leads no further back.
+        Ok(Page { items, next: next.filter(|&next| page.from.is_none_or(|from| next < from)) })
     }
 }
