@@ -31,6 +31,8 @@ const SEQUEL: usize = 8;
 const GOSSIP_OF_REQUESTS: u8 = 2;
 const GOSSIP_OF_COMPACT_BLOCK: u8 = 5;
 const DIRECT_COMPACT_BLOCK: u8 = 16;
+const DIRECT_WANT_FILLED: u8 = 18;
+const DIRECT_FILLED_BLOCK: u8 = 19;
 
 static STORY: LazyLock<Story> = LazyLock::new(Story::record);
 
@@ -69,11 +71,13 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     heard.chain(unheard.iter().map(|line| (last, line))).map(seed).chain(compact).collect()
 }
 
-/// The story's blocks are too small to go compact. If `line` has one, these send its requests and then the block, with tags for the last few.
+/// The story's blocks are too small to go compact. If `line` has one, these send its last few requests, then the block with tags for
+/// those, and then ask for it back.
 fn compact_seeds(moment: u8, line: &Line) -> Vec<Vec<u8>> {
     let Ok((_, block)) = borsh::from_slice::<(u8, chain::Block)>(&line.bytes) else { return Vec::new() };
     let (requests, stamp) = (&block.body.requests, mend::Stamp::default());
     let say = |gossip, bytes| Line { gossip, mend: true, bytes, ..*line };
+    let last = say(false, encode(&(DIRECT_WANT_FILLED, block.id(), vec![0_u16, 2])));
     let seeds = |whole: usize| {
         let mut rest = block.clone();
         let tagged = rest.body.requests.split_off(whole);
@@ -83,8 +87,9 @@ fn compact_seeds(moment: u8, line: &Line) -> Vec<Vec<u8>> {
         [
             say(true, encode(&(GOSSIP_OF_COMPACT_BLOCK, stamp, &compact))),
             say(false, encode(&(DIRECT_COMPACT_BLOCK, &compact))),
+            say(false, encode(&(DIRECT_FILLED_BLOCK, &compact))),
         ]
-        .map(|second| encode(&(moment, &first, second)))
+        .map(|second| encode(&(moment, &first, second, &last)))
     };
     (0..=requests.len()).flat_map(seeds).collect()
 }
