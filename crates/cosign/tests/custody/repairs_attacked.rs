@@ -1,13 +1,16 @@
-//! Hostile signers try to turn the exceptions in the devices' thrift, and a session that outlasts a block, to their use.
+//! Hostile signers try to misuse the exceptions in thrift, sessions that outlast a block, and backups that give way.
 
-use bitcoin::OutPoint;
+use std::cell::Cell;
+use std::rc::Rc;
+
+use bitcoin::{OutPoint, Transaction};
 use chain::Params;
 use chain::testing::account;
-use cosign::{Delay, ForwardTerms, JointTerms, PayoutTerms, Refusal, Terms};
+use cosign::{Delay, ForwardTerms, JointTerms, Message, PayoutTerms, Refusal, SweepTerms, Terms};
 use primitives::{Epoch, FeeRate, Millis, Sats};
-use vault::AddressTerms;
+use vault::{AddressTerms, SpendPath};
 
-use crate::bench::{Bench, COIN, devices, members};
+use crate::bench::{Bench, COIN, TICK, devices, members};
 use crate::forwarding::pay_to;
 use crate::joint::undo_payment;
 use crate::thrift::verdict;
@@ -96,5 +99,59 @@ fn the_last_coordinator_pays_by_the_emergency_leaf_although_its_signing_outlasts
         assert!(is_spent_beside_quick_blocks(&mut bench, baton));
         bench.mine(1);
         assert_eq!(bench.paid(), bench.requested);
+    }
+}
+
+/// The first four sweepers keep their sweeps back, and a member stalls the session of each backup until they have broadcast its batch.
+#[test]
+fn each_time_that_hostile_sweepers_make_a_backup_give_way_costs_them_a_sweep() {
+    let mut bench = Bench::with(&[COIN; 600], COIN, Params::default());
+    bench.elect();
+    bench.run(TICK);
+    (bench.mute, bench.hung) = (devices(11..15), members([0]));
+    bench.mine(1);
+    let fair = |batch| {
+        let terms = bench.most_expensive_sweep(0, batch, SpendPath::KeyPath).ok()?;
+        let fee = Sats(6 * bench.signed_for(Terms::Sweep(terms)).ok()?.vsize() as u64);
+        bench.signed_for(Terms::Sweep(SweepTerms { fee, ..terms })).ok()
+    };
+    let kept_back = Vec::from_iter((0..).map_while(fair));
+    assert_eq!(kept_back.len(), 6);
+
+    let (has_stepped_in, honest) = (Rc::new(Cell::new(false)), devices(1..11));
+    let seen = has_stepped_in.clone();
+    bench.intercepts = Box::new(move |from, it| {
+        seen.update(|was| was || (honest.contains(&from) && matches!(it, Message::NonceRequest(_))));
+        false
+    });
+    let mut released = 0;
+    let ticks = (0..2_400).position(|_| {
+        bench.run(TICK);
+        let is_free =
+            |it: &&Transaction| bench.ledger.mempool().spender(&it.input[0].previous_output).is_none();
+        let Some(next) = kept_back.iter().find(is_free) else { return true };
+        if has_stepped_in.take() {
+            bench.ledger.submit(next.clone()).unwrap();
+            released += 1;
+        }
+        false
+    });
+    assert!(ticks.is_some() && released > 1, "{ticks:?} ticks, and {released} hostile sweeps");
+}
+
+#[test]
+fn a_leader_that_leaves_room_in_a_full_payout_holds_back_at_most_a_64th_of_its_payments() {
+    let paid = |before_it_hangs: usize| {
+        let mut bench = Bench::new(&[100 * COIN; 5]);
+        bench.save(&vec![50_000; before_it_hangs]);
+        bench.hung = devices(0..4);
+        bench.save(&[50_000; 200]);
+        bench.run(Millis(5_000));
+        bench.mine(1);
+        bench.paid().len()
+    };
+    let full = paid(2_200);
+    for room in [full / 100, full / 60] {
+        assert!(64 * paid(full - room) >= 63 * full);
     }
 }
