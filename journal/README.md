@@ -75,6 +75,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [network-costs](network-costs.md): what idle devices, eager readers and full mempools cost.
 - [serving-second-round](serving-second-round.md): profiles of reads, signed requests and floods, and what each repair gained.
 - [serving-third-round](serving-third-round.md): the pace of roll calls, a device that hangs, and why signatures are not checked in batches.
+- [serving-fourth-round](serving-fourth-round.md): a stall of long answers, why mimalloc and LTO stay out, and why three speed targets are missed.
 - [slow-devices](slow-devices.md): devices that take as long as hardware, and the hot key.
 - [attack-amendments-and-the-signer](attack-amendments-and-the-signer.md): an independent attempt on amendments, the separate signer, the record's commit and the pause.
 - [posing-as-basalt](posing-as-basalt.md): what a lying Basalt server can get signed, why the signer asks who runs it, and the memory that a hacked node can use.
