@@ -85,15 +85,12 @@ def judge_input(tx, index, signers, signed):
 
 
 def posts_a_price(run, tx):
-    """Whether it cures a price that was off by a factor of two, or replaces a payout that did.
-
-    The new price may lie anywhere from 3/4 of the fair one to 5/4 of it plus 2 sat/vB.
-    """
+    """Whether it posts a price that has halved or has risen by more than 2/5, or replaces a payout that did."""
     baton = tx.inputs[0].spends
     standing = Commitment.of(run.transactions[baton.txid]) if baton.txid in run.payouts else run.commitments[0]
     commitments = (Commitment.of(payout.tx) for payout in run.payouts.values() if payout.tx.inputs[0].spends == baton and not payout.payments)
     old = standing.price if standing else 0
-    return any(commitment.price >= old * 2 * 3 // 4 or commitment.price <= min(old - 1, old * 5 // 8 + 2_000) for commitment in commitments if commitment)
+    return any(5 * commitment.price > 7 * old or commitment.price <= min(old - 1, (old + 1) // 2) for commitment in commitments if commitment)
 
 
 def settles_a_block(run, tx, signers):
