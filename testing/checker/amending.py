@@ -101,7 +101,7 @@ class Amender:
         self.offer(id, bytes.fromhex(asked["script"]), asked["amount"], max(max_fee, asked["max_fee"]), self.requests[id].get("reference"))
 
     def offer(self, id, script, sats, max_fee, reference):
-        max_fee = min(max_fee, MAX_FEE)
+        max_fee = min(max_fee, self.probe.max_fee)
         self.probe.write("offer", id=id, max_fee=max_fee)
         self.requests[id] = signed(self.secret, self.probe.genesis, self.nonce, script, sats, max_fee, reference)
         self.send(id, self.requests[id])

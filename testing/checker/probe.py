@@ -26,6 +26,7 @@ POLL_S, POLL_WHILE_AWAY_S = 0.25, 0.02
 # One process cannot ask a thousand nodes at that rate.
 SELDOM = 20
 RESEND_S = 2
+AFFORDED_REQUESTS = 100_000
 ROAMERS, FOLLOWERS, AMENDERS = 4, 3, 6
 
 
@@ -36,6 +37,7 @@ class Probe:
         self.unsaved = {}  # The probe's own requests, by id, until then.
         self.account = self.genesis = None
         self.nonce = self.balance = 0  # The next one, and the least that can be left once all before it are recorded.
+        self.max_fee = MAX_FEE
         self.height, self.until_height = 0, until_height
 
     def write(self, kind, **fields):
@@ -119,9 +121,9 @@ class Probe:
     def take_nonce(self):
         """None once it is too late for another withdrawal, or if the account might not cover it."""
         with self.lock:
-            if self.height >= self.until_height or self.balance < MOST_SATS + MAX_FEE:
+            if self.height >= self.until_height or self.balance < MOST_SATS + self.max_fee:
                 return None
-            self.nonce, self.balance = self.nonce + 1, self.balance - MOST_SATS - MAX_FEE
+            self.nonce, self.balance = self.nonce + 1, self.balance - MOST_SATS - self.max_fee
             return self.nonce - 1
 
     def withdraw(self, nodes, secret, per_second):
@@ -132,13 +134,15 @@ class Probe:
         self.write("opening", account=account_name(account), **opening)
         with self.lock:
             self.account, self.nonce, self.balance = account_name(account), opening["nonce"], opening["balance"]
+            # Requests that a jump in the market has priced out would be recorded only once it falls, as the run ends.
+            self.max_fee = max(MAX_FEE, self.balance // AFFORDED_REQUESTS)
         resent = time.monotonic()
         while not self.stop.wait(1 / per_second):
             script, sats = b"\0\x14" + random.randbytes(20), random.randrange(10_000, MOST_SATS)
             if (nonce := self.take_nonce()) is not None:
                 id = withdrawal_id(account, nonce, script, sats)
                 self.write("request", id=id.hex(), account=self.account, nonce=nonce, script=script.hex(), sats=sats)
-                request = signed(secret, genesis, nonce, script, sats)
+                request = signed(secret, genesis, nonce, script, sats, self.max_fee)
                 with self.lock:
                     self.unsaved[id.hex()] = request
                 for node in random.sample(nodes, min(2, len(nodes))):
