@@ -119,6 +119,11 @@ pub(crate) enum Entry<'a> {
         finished: bool,
         reason: Option<&'a str>,
     },
+    /// A node's committees, if one more has taken office since the end.
+    Committees {
+        node: NodeId,
+        committees: Vec<serde_json::Value>,
+    },
     /// From here on, another cluster may listen at the nodes' addresses.
     Stop,
 }

@@ -17,7 +17,7 @@ mod summary;
 pub use costs::{RecycleCpu, Term};
 pub use deposits::AddressDeposits;
 pub use figures::{Figures, Waits};
-pub(crate) use files::write;
+pub(crate) use files::{committee_line, write};
 pub use lateness::Lateness;
 pub use network::NetworkFigures;
 pub use recycles::Recycle;

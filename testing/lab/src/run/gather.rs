@@ -21,6 +21,7 @@ use crate::evidence::{Evidence, orders_of};
 use crate::observe::history::Entry;
 use crate::observe::network::{Endpoint, Network};
 use crate::observe::watcher;
+use crate::report::committee_line;
 use crate::scenario::{Action, Scenario};
 
 const ATTEMPTS: u32 = 200;
@@ -53,6 +54,7 @@ impl Player {
         let (tip, books) = match &ending {
             Ok(closing) => {
                 let books = read_books(&network, scenario, closing).await;
+                self.record_late_committees(closing).await;
                 (Some(closing.status.clone()), books.map_err(|error| warn("reading the books", error)).ok())
             }
             Err(_) => (last_word(&network).await, None),
@@ -109,6 +111,21 @@ impl Player {
     async fn dismiss_users(&mut self) {
         self.tasks.shutdown().await;
         (self.operators, self.device_operators, self.replacements) = Default::default();
+    }
+
+    /// Larkspur runs on while the books are read, and the final chain does not show who has taken office since.
+    async fn record_late_committees(&mut self, FinalState { endpoint, status, .. }: &FinalState) {
+        let history = &self.network.history;
+        // Basalt accepts nothing from here on, so the answer names every address that it has seen a handover to.
+        if let Err(error) = self.cluster.pause(ProcessId::Basalt) {
+            history.warn(format!("pausing Basalt: {error:#}"));
+        }
+        let offices = endpoint.api.committees().await.unwrap_or_default();
+        if offices.last().is_some_and(|office| office.epoch > status.office) {
+            let node = endpoint.node;
+            let committees = offices.iter().map(|office| committee_line(&node.to_string(), office)).collect();
+            history.record(Entry::Committees { node, committees });
+        }
     }
 
     async fn read_basalt(&mut self) -> anyhow::Result<Vec<Block>> {
