@@ -124,6 +124,9 @@ def allowance(run, tx):
 
 def judge_destination(run, tx, signers):
     in_office = {line["epoch"] for line in run.committees}
+    if run.accepted_ms.get(tx.txid, 0) > run.end_ms:
+        # The winners of the last election may have taken office since the lab asked.
+        in_office |= {line["epoch"] for report in run.recorded("committees") for line in report["committees"]}
     to = run.signer_sets.get(tx.outputs[0].script)
     if to is None or to.epoch not in in_office or to.epoch < signers.epoch:
         yield "not to a set that took office", tx.txid
