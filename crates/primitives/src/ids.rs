@@ -1,11 +1,10 @@
 //! Counters and hashes as types, so that a height, a slot and a place in the queue cannot be mixed up.
 
-use std::fmt;
-use std::str::FromStr;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
+
+use crate::hex_bytes::hex_bytes;
 
 macro_rules! counter {
     ($(#[$attribute:meta])* $name:ident) => {
@@ -46,33 +45,7 @@ macro_rules! counter {
 
 macro_rules! hash {
     ($(#[$attribute:meta])* $name:ident) => {
-        $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-        #[serde(transparent)]
-        pub struct $name(#[serde(with = "hex")] pub [u8; 32]);
-
-        crate::byte_order::ordered_by_bytes!($name);
-
-        impl fmt::Display for $name {
-            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.pad(&hex::encode(self.0))
-            }
-        }
-
-        impl fmt::Debug for $name {
-            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                write!(f, "{}({self:.12})", stringify!($name))
-            }
-        }
-
-        impl FromStr for $name {
-            type Err = hex::FromHexError;
-
-            fn from_str(text: &str) -> Result<Self, Self::Err> {
-                hex::FromHex::from_hex(text).map(Self)
-            }
-        }
+        hex_bytes! { $(#[$attribute])* $name, 32, debug_digits = 12 }
     };
 }
 

@@ -4,8 +4,8 @@
 
 mod backoff;
 mod bech32_keys;
-mod byte_order;
 pub mod codec;
+mod hex_bytes;
 mod ids;
 mod keys;
 mod rate_limiter;
