@@ -116,7 +116,7 @@ Only the first 11 devices have the key path, so spreading triples the fees. The 
 
 Of the two runs in [docs/performance.md](../docs/performance.md#slow-devices), the first had neither repair and the second lacked the last. In the second, Basalt found no block for 20 minutes while a handover of six inputs
 was pending, so its median wait was 1.02 s. In the two block intervals after that, the mean was 0.51 s. We mined two blocks by hand after its last sweep was signed.
-The payout of 721 inputs waited 158 s before this round and 75 s after it, in one run each.
+The payout of 721 inputs waited 158 s before these changes and 75 s after them, in one run each.
 
 ## What we got wrong
 

@@ -78,6 +78,8 @@ pub(super) struct Size {
     #[arg(long, value_name = "MS", default_value_t = 0)]
     device_operation_ms: u32,
     /// Each node has its keys in a signer process of its own.
+    // That is how operators run signers, so turn it on to test the split. It is off because it nearly doubles a run's CPU time
+    // and memory (journal/signer-process.md).
     #[arg(long)]
     separate_signers: bool,
     /// Every producer is behind a SOCKS5 proxy that adds this many real milliseconds each way.
