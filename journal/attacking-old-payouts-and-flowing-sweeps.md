@@ -29,7 +29,7 @@ They also win if, with hostile members, they really stall sessions for 30 s. The
 Both 197cc9a6 and f58e709f were then checked independently once more.
 
 - **In a halt, one device is enough. We ran this.** A lone device asked for a forward by the script with a fee of 44,080 sat, where the address states 4,096. An honest device refused it, and accepted it after a deep reorg had halted the vault, because thrift judges nothing then.
-  Only the deposits of an account with an advance are forwarded in a halt. Devices now ask for five voices in a halt too. One test failed before that repair, and another shows that a halted vault still gets such a payment back when every session stalls. The repair has had no attack of its own.
+  Only the deposits of an account with an advance are forwarded in a halt. Devices now ask for five voices in a halt too. One test failed before that repair, and another shows that a halted vault still gets such a payment back when every session stalls. [A later attack](final-fuzzing.md#attacks-on-the-last-repairs) found that it misses joint forwards.
   A joint forward's fee allows for the connector's script in any case. After the address's deadline one device is enough too, as was known.
 - **Staying away gains nothing. We ran this.** A device allows the script at once if those online have no aggregate key. With all members online, none of the 1,940 sets of one to four absent devices brings that about.
 - **Four devices have a third way, which we only read.** A coordinator has one timer for all addresses, and a spend by the script does not end it. While another address's sweeps truly go by the script, a single stalled session therefore makes it the fifth voice.

@@ -8,4 +8,4 @@ A coordinator tries the normal quorum first, and needs about 2 s of timeouts to 
 In seed 82 the first device was hostile, and the others stepped in for one pass at a time, so nearly every try was cut short. With real blocks that would be rare.
 
 A sweep or forward now outlasts a block if its address's emergency leaf is open and its inputs are still unspent. Both seeds pass with that, and so does a new test that failed before.
-We did not make every sweep outlast a block, since with quick signers it is better to plan again. The change has not been checked independently.
+We did not make every sweep outlast a block, since with quick signers it is better to plan again. The change was later [checked independently](final-fuzzing.md#attacks-on-the-last-repairs).
