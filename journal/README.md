@@ -129,6 +129,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [seed-82](seed-82.md): a sweep that never reached the emergency leaf.
 - [baseline](baseline.md): the first version that did the whole job.
 - [long-runs](long-runs.md): the results of the longest test runs.
+- [final-fuzzing](final-fuzzing.md): attacks on the last repairs, the last fuzz targets, and the oracle's check of the cap.
 - [promise-check](promise-check.md): every run of the outside check of the promises.
 - [attacking-the-anchor](attacking-the-anchor.md): an independent check of the rules for a device that restarts.
 - [attacking-the-segments-and-thrift](attacking-the-segments-and-thrift.md): an independent check of the store, and of the devices' refusal of waste.
