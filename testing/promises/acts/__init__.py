@@ -23,7 +23,8 @@ SHUFFLED = [
     *(churn, clock_jump, blackout, power_cut, no_quorum),
     *(boundary_fork, even_split, uneven_split, forgetful_split, silent_cuts),
     *(amnesia, mass_amnesia, empty_disks, old_disks, missed_address),
-    *(basalt_down, basalt_behind, deep_reorg, hostile_minority),
+    *(basalt_down, basalt_behind, deep_reorg),
+    *(flood, hostile_minority, restored_wallet),
 ]
 FORGETTING = [total_amnesia, rolling_reboot, restored_machines, new_machines, cold_power_cut, cold_blackout, restored_quorum]
 OTHERS = [
@@ -48,7 +49,7 @@ OTHERS = [
 ERRANDS = [other_machine, awaited_deposit, stolen_deposit]
 WITH_SIGNERS = [half_faults, operators_pause, slow_disks, readyz_reboot, churn]
 ELECTIONS = [silenced_producers, self_vote]
-OTHERS += [flood, restored_wallet, separate_signers, rival_amendments, amendment, tight_limit, dear_market, fortnight, robbery]
+OTHERS += [separate_signers, rival_amendments, amendment, tight_limit, dear_market, fortnight, robbery]
 BY_NAME = {act.__name__: act for act in SHUFFLED + FORGETTING + OTHERS + ERRANDS + WITH_SIGNERS + ELECTIONS}
 
 __all__ = ["BY_NAME", "begin", "end", "long_elections", "operations", "programme", "robbery", "upgrade"]
@@ -56,19 +57,17 @@ __all__ = ["BY_NAME", "begin", "end", "long_elections", "operations", "programme
 
 def programme(rng, seed):
     """The acts of the part `faults`. Those that leap ahead on Basalt come last."""
-    middle = SHUFFLED + ([void_election] if seed % 2 else [])
+    middle = [*SHUFFLED, void_election if seed % 2 else hashrate_quits]
     rng.shuffle(middle)
     leaps = [reclaim, emergency, lagging_emergency, cold_emergency, refusing_signers]
     return [outage, replace_device, *middle[:2], drop_index, *middle[2:], *FORGETTING, fee_spike, *leaps, hostile_devices]
 
 
-def operations(rng, seed):
+def operations(rng, _seed):
     """No errand restarts a node, so the rival amendments keep their approvals. The real one comes into force among the faults."""
-    # These are here so that this part and `faults` last about as long.
-    ordinary = [restored_wallet, flood] + ([] if seed % 2 else [hashrate_quits])
     faults = rng.sample(WITH_SIGNERS, len(WITH_SIGNERS))
     last = [tight_limit, dear_market, fortnight, robbery]
-    return [upgrade, *ordinary, separate_signers, rival_amendments, *ERRANDS, amendment, *faults, *FORGETTING, *last]
+    return [upgrade, separate_signers, rival_amendments, *ERRANDS, amendment, *faults, *FORGETTING, *last]
 
 
 def long_elections(_rng, _seed):

@@ -260,7 +260,15 @@ def _unseated(record, epoch):
     unseated += f", although a quorum was back for {seconds:.1f} s of its term"
     if seconds - denied > SEATING_SECONDS:
         return False, unseated
-    return seconds <= SEATING_SECONDS, Doubt(f"{unseated}, while other work took the cores or the disk")
+    if seconds > SEATING_SECONDS:
+        return False, Doubt(f"{unseated}, while other work took the cores or the disk")
+    if not any(began <= start < till for began, till in away):
+        return False, Doubt(f"{unseated}, and was there when that began")
+    # A return too late for this set must at least have seated the next one in that time.
+    back = away[-1][1]
+    seated = min((call.t for call in record.replies("/status") if call.reply["office"] > epoch), default=math.inf)
+    was_prompt = seated - back - _denied(starved, back, seated) <= SEATING_SECONDS
+    return seconds < 0.001 or was_prompt, Doubt(f"{unseated}, and took {seated - back:.1f} s to seat a later set")
 
 
 def _election(record, epoch):
