@@ -20,7 +20,7 @@ from basalt_format import SEATS, commitment_of, policy_leaf
 from checks import outcome
 from checks.recycles import Doubt, _term
 from parts import folders_of
-from planting import PLANTS, caught_by
+from planting import PLANTS, NothingToPlantError, caught_by
 from reader.blocks import Extension
 from record import NEVER, Record
 
@@ -499,9 +499,12 @@ def is_caught(plant):
     name = plant.__name__.replace("_", " ")
     try:
         plant(loaded)
-    except (StopIteration, LookupError, ValueError) as error:
+    except (NothingToPlantError, StopIteration) as error:
         print(f"    not planted, for {error!r}: {name}", flush=True)
         return None
+    except Exception as error:
+        print(f"    NOT PLANTED, for {error!r}: {name}", flush=True)
+        return False
     try:
         loaded.derive()
         missed_by = [check for check in PLANTS[plant] if breaches(loaded, check) <= before[check]]

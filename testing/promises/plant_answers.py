@@ -4,12 +4,12 @@ from types import SimpleNamespace
 from typing import Any
 
 from checks.findings import lines_for
-from planting import caught_by
+from planting import caught_by, needs
 from record import Record
 
 
 def a_command(record: Record, check: str, code: int = 0) -> SimpleNamespace:
-    return [command for command in lines_for(record, "command", check) if command.code == code][-1]
+    return [command for command in needs(lines_for(record, "command", check)) if command.code == code][-1]
 
 
 def a_listing(record: Record, of: str, items: int = 3) -> SimpleNamespace:
@@ -148,7 +148,7 @@ def a_question_about_a_payment_takes_half_a_minute(record: Record) -> None:
 
 @caught_by("theft_is_named")
 def a_stolen_deposit_is_called_reclaimed(record: Record) -> None:
-    record.replies(f"/deposits/{record.lines['stolen'][0].txid}")[-1].reply[0]["state"] = "reclaimed"
+    record.replies(f"/deposits/{needs(record.lines['stolen'])[0].txid}")[-1].reply[0]["state"] = "reclaimed"
 
 
 @caught_by("addresses_stay_good")

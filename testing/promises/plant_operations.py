@@ -22,12 +22,12 @@ def add_payout(record: Record, time: float) -> None:
 
 @caught_by("pauses_stop_payments")
 def seals_go_on_while_five_devices_are_paused(record: Record) -> None:
-    add_status(record, record.faults("operator_pause")[1].t + 1, "follower-0")
+    add_status(record, needs(record.faults("operator_pause"))[1].t + 1, "follower-0")
 
 
 @caught_by("pauses_stop_payments")
 def a_payout_is_signed_while_most_of_the_weight_is_paused(record: Record) -> None:
-    add_payout(record, record.faults("operator_pause")[2].t + 3)
+    add_payout(record, needs(record.faults("operator_pause"))[2].t + 3)
 
 
 @caught_by("pause_lasts")
@@ -61,7 +61,7 @@ def a_payout_is_made_above_the_fee_cap(record: Record) -> None:
 
 
 def under_the_tight_limit(record: Record) -> list[SimpleNamespace]:
-    return [tx for tx in record.vault.payouts if record.elections.limits.at(tx.relies_on) == TIGHT_LIMIT_SATS]
+    return needs([tx for tx in record.vault.payouts if record.elections.limits.at(tx.relies_on) == TIGHT_LIMIT_SATS])
 
 
 @caught_by("fee_limit")
@@ -84,43 +84,43 @@ def an_alarm_outlasts_its_cause(record: Record) -> None:
 
 @caught_by("conflicts_halt")
 def a_node_goes_on_without_the_baton(record: Record) -> None:
-    record.lines["after_the_robbery"][0].state = "ready"
+    needs(record.lines["after_the_robbery"])[0].state = "ready"
 
 
 @caught_by("audit_finds_thefts")
 def the_audit_passes_a_theft_that_the_reserve_covers(record: Record) -> None:
-    lines_for(record, "command", "audit_finds_thefts")[0].code = 0
+    needs(lines_for(record, "command", "audit_finds_thefts"))[0].code = 0
 
 
 @caught_by("clocks_distrusted")
 def a_producer_mines_the_blocks_of_its_wrong_clock(record: Record) -> None:
-    add_status(record, record.faults("skew_clock")[0].t + 1, "producer-0")
+    add_status(record, needs(record.faults("skew_clock"))[0].t + 1, "producer-0")
 
 
 @caught_by("readyz_is_enough")
 def a_cold_device_passes_readyz(record: Record) -> None:
-    record.lines["readyz"][0].cold = True
+    needs(record.lines["readyz"])[0].cold = True
 
 
 @caught_by("operator_in_a_flood")
 def a_flood_shuts_the_operator_out(record: Record) -> None:
-    lines_for(record, "probe", "operator_in_a_flood")[0].status = 0
+    needs(lines_for(record, "probe", "operator_in_a_flood"))[0].status = 0
 
 
 @caught_by("orders_need_the_socket")
 def a_node_passes_an_order_on_to_its_signer(record: Record) -> None:
-    record.lines["order_at_node"][0].signer["until_ms"] = 1
+    needs(record.lines["order_at_node"])[0].signer["until_ms"] = 1
 
 
 @caught_by("node_speaks_for_its_signer")
 def a_node_is_ready_while_its_signer_is_frozen(record: Record) -> None:
-    fault = [fault for fault in record.faults("pause") if fault.nodes[0].endswith("-signer")][-1]
+    fault = needs([fault for fault in record.faults("pause") if fault.nodes[0].endswith("-signer")])[-1]
     add_status(record, fault.t + 4, fault.nodes[0].removesuffix("-signer"))
 
 
 @caught_by("versions_keep_apart")
 def a_node_on_the_old_release_says_that_it_is_ready(record: Record) -> None:
-    line = record.lines["stragglers"][0]
+    line = needs(record.lines["stragglers"])[0]
     add_status(record, line.since + 1, line.nodes[0])
 
 
@@ -138,7 +138,7 @@ def a_set_is_called_safe_to_forget_a_week_early(record: Record) -> None:
 
 @caught_by("silencing_gains_a_third", "void_elections")
 def the_winners_of_an_election_that_a_third_was_kept_out_of_take_office(record: Record) -> None:
-    epoch, length = record.lines["silenced"][-1].epoch, record.params.epoch_blocks
+    epoch, length = needs(record.lines["silenced"])[-1].epoch, record.params.epoch_blocks
     producers = [header.producer for block in record.blocks[(epoch - 1) * length : epoch * length] for header in (block, *block.orphans)]
     for told in (each for each in record.told_sets() if each["epoch"] == epoch):
         told["members"] = [{"key": key, "weight": producers.count(key)} for key in set(producers)]

@@ -1,9 +1,11 @@
 """The register of the faults that `plant.py` plants."""
 
 from collections.abc import Callable
+from typing import TypeVar
 
 from record import Record
 
+Found = TypeVar("Found")
 Plant = Callable[[Record], None]
 PLANTS: dict[Plant, tuple[str, ...]] = {}
 
@@ -16,7 +18,11 @@ def caught_by(*checks: str) -> Callable[[Plant], Plant]:
     return register
 
 
-def needs(something: object) -> None:
-    """A fault that would change nothing in this record is not planted, as if its own search had found nothing."""
+class NothingToPlantError(Exception):
+    """The record lacks the act that a fault belongs in."""
+
+
+def needs(something: Found) -> Found:
     if not something:
-        raise LookupError
+        raise NothingToPlantError
+    return something
