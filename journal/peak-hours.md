@@ -80,7 +80,7 @@ A refusal now starts that count only if the device would make a payout itself.
 
 - **The hard hours** were 0.021, 0.014 and 0.025 over the reachable mean, and had its p99.
 - **The worst hour** was 0.93, 0.08 and 0.06 over the ideal's mean. Seed 321 missed, with 0.87 from `signing`, and its logs were not kept. [Four blocks closely follow another](stepping-in.md#the-worst-hours-seed-321) on that seed.
-- **The hostile hour** paid 1.34 times the market on seed 313, [mostly because of its long blocks](stepping-in.md#the-hostile-hours-seed-313).
+- **The hostile hour** paid 1.34 times the market on seed 313, where [an honest payer would pay 1.20](stepping-in.md#the-hostile-hours-seed-313).
 - **Its seed 212** once had only 96.0% in the first block. With the old rules on three cores it had 94.2%. Seals stalled for up to 17 s at the end of a long interval, while honest signers took 3 to 4 s to answer, so we take the cause to be a lack of CPU.
   On 32 cores it now has 97.9%, with a mean signing wait of 121 ms, and the report puts nearly all the rest down to `sealing`. With only about ten blocks in the peak, one late seal can cost 2%.
 

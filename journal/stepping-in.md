@@ -11,7 +11,7 @@ Every run here had 23 processes on three cores of an overloaded machine, and at 
 
 | What we saw | Cause | Change, and what it gains alone in custody's test |
 |---|---|---|
-| While a full payout was pending, one backup after another stepped in. Eight devices then had the next block's payout signed at once, in 1.1 to 1.9 s. One alone had taken 0.3 s. | A backup has not met the saboteurs, so it plans with a smaller witness, and fitted 2,943 payments where the pending payout had 2,938. A device that has stepped in stays for 15 s. | A backup steps in with a full payout only if that adds over 1/64 to the payments. With one staller and a backlog, **one device coordinates in place of ten.** |
+| While a full payout was pending, one backup after another stepped in. Eight devices then had the next block's payout signed at once, in 1.1 to 1.9 s. One alone had taken 0.3 s. | A backup has not met the saboteurs, so it plans with a smaller witness, and fits a few more payments. The logs do not show its plan, but the test reproduces this. A device that has stepped in stays for 15 s. | A backup steps in with a full payout only if that adds over 1/64 to the payments. With one staller and a backlog, **one device coordinates in place of ten.** |
 | Three devices had the same sweep signed. | Backups step in while the first sweeper is finding the saboteurs, and a pass lasts until the next block. | A backup looks at the mempool twice a second, and stops if another has made the sweep that it is working on. With ten stallers, six batches take **8 signed sweeps in place of 18.** |
 
 The first costs up to 46 payments of one block, if the leader dies with its payout nearly full. The second lets a hostile device end a backup's pass by making a sweep, as it could already put one off. Neither changes what a signer accepts.
@@ -28,8 +28,8 @@ Only a payout that is signed on the pending baton could use such a block, and [f
 
 ## The hostile hour's seed 313
 
-**Most of its fee is the price of replacing a payout at every seal.** A replacement pays 0.1 sat/vB more on its whole size, and never a lower rate. So a seal with few withdrawals raises the rate for the rest of the block.
-This seed's peak has blocks of 35, 29 and 29 minutes. [`long_and_short_blocks.py`](prototypes/long_and_short_blocks.py) plays an honest payer on each seed's intervals, 1,000 times.
+**Over half of its excess fee is the price of replacing a payout at every seal.** A replacement pays 0.1 sat/vB more on its whole size, and never a lower rate. So a seal with few withdrawals raises the rate for the rest of the block.
+This seed's peak has blocks of 35 and 29 minutes. [`long_and_short_blocks.py`](prototypes/long_and_short_blocks.py) plays an honest payer on each seed's intervals, 1,000 times.
 
 | Payer | Seed 311 | 312 | 313 | Late because of that, % |
 |---|---|---|---|---|
@@ -45,10 +45,10 @@ All 258 payments of that block then paid it. [`script-for-rate.patch`](prototype
 `DRAW=1 TO_COME=2500 cargo test --test custody measure_uneven -- --ignored --nocapture`. Under every attack, three draws paid 1.12, 1.14 and 1.12, against 1.12, 1.15 and 1.12 without it.
 We left it out. That gain is too small for using up the [roomy witnesses](../docs/signing-policy.md#what-devices-also-refuse) that a coordinator needs when a session stalls.
 
-**The 335 vB need no attack to explain them.** Each level of the script tree adds 8 vB, and the election decides how deep the leaf without the ten hostile signers lies. In our run the honest coordinator's own leaf took 333 vB a UTXO.
+**The 335 vB need no attack to explain them.** Each level of the script tree adds 8 vB, and the election decides how deep the leaf without the ten hostile signers lies. In our run, which had an election of its own, the honest coordinator's own leaf took 333 vB a UTXO.
 The hard hour, with those signers only dead, has had 325. Another tree would change every address, so we did not try one.
 
-**The hostile hour ends well.** With `--epoch-blocks 160 --hours 1.2` and both changes, this seed reached its closing checks after 954 s and three more elections, and every promise held. It paid 96.2% in the first block, at 1.17 times the market, with 401 vB a UTXO.
+**The hostile hour ends well.** With `--epoch-blocks 160 --hours 1.2` and both changes, this seed reached its closing checks after 954 s and three elections, and every promise held. It paid 96.2% in the first block, at 1.17 times the market, with 401 vB a UTXO.
 On three cores it made three sweeps in 270 s. The hostile processes build their attacks at normal priority, while honest signers sign sweeps at a lower one. We then gave it eight cores, of which it used 6.5, and the sweeps were signed within two minutes.
 
 ## The recycle's seed 4223
@@ -58,7 +58,7 @@ Six of the eight blocks after its handover come within 4 s at 60×. The same scr
 | Sweeps a second, and speed | Seed 4223 | Draws within 15% |
 |---|---|---|
 | 4 at 60×, as on the shared cores | 12 | 64% |
-| 12 at 60×, as in the run that had them to itself | 9 | 98% |
+| 12 at 60×, as in the quickest run | 9 | 98% |
 | 4 at 20× | 9 | 98% |
 | 4 at real speed | 9 | 100% |
 
@@ -75,13 +75,13 @@ The five regions met both their targets.
 
 ## Wrong guesses
 
-- We expected a hostile leader behind seed 321. In both runs honest devices were signing when the blocks were lost.
-- We expected hostile sweeps by the deepest leaf behind the 335 vB.
+- We expected a hostile leader behind seed 321. In both runs honest devices were signing when block 14 was lost.
+- We expected hostile sweeps by the deepest leaf behind the 335 vB. They may have added to it, but an honest leaf can be nearly as large.
 - We suspected that validating thefts in a backlog takes most of the CPU, since each builds a full payout. Our one profile was flat, but that run had paid nothing yet, so it settles nothing.
 
 ## What is left
 
 - Starved signers are blamed like saboteurs. After the starved 270 s, the first two sweepers went on by the script, and 16 of 88 full sweeps took 633 to 761 vB a UTXO. Backups made the rest by two keys.
-- Backups still step in when signers are merely slow, and all eleven did so for the sweeps of that run. The new rule stops them only once a sweep is made.
+- Backups still step in when signers are merely slow, and all ten honest ones did so for the sweeps of that run. The new rule stops them only once a sweep is made.
 - A backup learns who the saboteurs are only by meeting them, since another device's word could be false.
 - Both points under [peak-hours](peak-hours.md#what-is-left) stand. At real speed, the gang's 1.9 s would make 0.3% miss a block.
