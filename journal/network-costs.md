@@ -1,6 +1,6 @@
 # What the network costs when nobody withdraws
 
-[The second round](#the-second-round) replaced the rounds of gossip and the whole blocks that the first sections describe.
+[The second round](#the-second-round) replaced the rounds of gossip and the whole blocks that the first sections describe. [The third](#the-third-round) counted the bytes of each kind of message.
 
 ## The problem
 
@@ -203,7 +203,7 @@ The release's p99 is 2 to 3 on 32 cores, so these tails come from the lack of co
 | Full mempools | 52, 53 | 48, 41, 48 | 29 to 39 |
 
 We had worked out 10.4 and about 27, and have not found where the difference goes. Roll calls changed between the two measurements. Full mempools may differ enough that blocks are fetched whole, or requests may still be spreading.
-Counting bytes by the kind of message would tell.
+[On a busy machine we later saw both.](#the-third-round)
 
 ### The second round on 32 cores
 
@@ -245,4 +245,68 @@ On each seed, both builds played the same number of events and measured the same
 - **A device checks the votes in its own seal a second time.** That is 0.5% of the CPU, and it guards finality, so we kept it.
 - **Link-time optimization and another allocator** gained [4% and 2%](signing-wait.md#what-we-tried-and-dropped) when we last tried them. We did not try them again.
 
-The express and compact blocks were [checked independently](attacking-old-payouts-and-flowing-sweeps.md#compact-blocks-the-express-path-and-a-seals-round-trip), but only by reading. Compact blocks have unit tests, and no story of the simulation is written for them.
+The express and compact blocks were [checked independently](attacking-old-payouts-and-flowing-sweeps.md#compact-blocks-the-express-path-and-a-seals-round-trip), but only by reading.
+
+## The third round
+
+Two attempts had left a device at 11.1 to 11.5 kB/s when idle and at 41 to 48 with full mempools, against targets of 11 and of 29 to 39. This time we counted before we changed anything.
+**The idle target is now met. On our machine the other was still missed in the usual window of 15 s,** and met in one run of 45 s. [The manual](../docs/performance.md#what-the-network-costs) has the figures from a quiet machine.
+
+[A patch](prototypes/count-traffic.patch) logs each message that a node sends, adds a script that sums the logs, and can switch two of the changes off. All runs below had 24 producers, on eight cores that other tests were using too.
+
+### Where the bytes go
+
+An idle device sent 10.7 kB/s. Statuses were 6.2 of that, roll calls 2.4, and the framing of 54 packets a second 1.9. With full mempools, in kB/s:
+
+| Kind | Before, three runs | After, three runs | After, `--seconds 45` |
+|---|---|---|---|
+| Whole blocks, with downloads | 41, 43, 0 | no block came | 1.8 |
+| Compact blocks | 1.0, 2.7, 0 | no block came | 1.8 |
+| Requests that were still spreading | 22, 32, 25 | 35, 26, 50 | 2.7 |
+| Offers of tags | 5.0, 4.1, 4.9 | 5.2, 5.0, 4.4 | 5.6 |
+| Statuses, roll calls and framing | 13, 13, 12 | 12, 11, 12 | 11 |
+
+- **Compact blocks failed just when they were needed.** A node that lacked one request of a thousand fetched all 152 kB from every sender, and then passed the block on whole.
+- **The window does not measure what it is meant to, if the nodes are short of CPU.** The benchmark waits one window for 20,000 requests to spread, which takes 35 s of CPU for the signatures alone. A node refuses requests once it is 200 ms behind with them, and we take that to be how gossip lost them.
+  When the window opened, peers still asked for 2 to 3% of each offer. Offers repair that slowly, and each repaired request is gossiped again. We did not count on a quiet machine.
+- **The figure depends on the draw.** Three windows of five have no block. The benchmark now reports how many blocks came. Its load and its window are as they were.
+
+### The changes, each by itself
+
+| Change | Measured by | Without | With |
+|---|---|---|---|
+| **Filled blocks.** A node asks only for the requests that it lacks, and passes the block on with those filled in. It asks for the whole block only if that fails, or if it has under 100 of them. | A new story of the simulation, in which ten nodes each hold another request for one nonce. The unit is the size of the block, over 20 seeds. | 67 to 76 | 6 to 8 |
+| **A status has 8 bytes of the offices' digest,** and not 32. | An idle device's statuses without framing, in kB/s. Each went from 175 bytes to 151. | 6.2, 6.3, 6.6 | 5.7, 5.4, 5.5 |
+| **Seals and compact blocks are not offered beyond the mesh.** Nodes' copies differ, so peers fetched what they had already. A status makes up for a lost one as quickly. | The copies of each seal that a device gossips, in the idle phase with `--speed 50` on three cores | 7.1, 6.5, 6.9 | 5.6, 5.8, 6.1 |
+| | The same for a producer | 4.4, 4.5, 4.3 | 3.8, 3.7, 4.4 |
+| | All that the network sends for each seal, in kB | 771, 750, 758 | 743, 758, 778 |
+
+The first change also showed on real processes, in the first run of each side. While mempools differed, the block in the earlier run's window caused 25 MB of whole copies. Two blocks just before the later run's window caused 0.6 MB each, all of it downloads.
+It costs a second round trip if a filled block cannot be rebuilt either.
+
+**The third change gains nothing that shows in the totals.** We had worked out a quarter of a device's traffic in the hard hour, by assuming that every offered peer fetches every seal. We kept it because it sends fewer copies and caused no more downloads (31 to 46, against 37 to 59). We did not play the hard hour for it.
+
+It did make us read how conflicting seals spread. A node published both, but gossip drops a message that it has carried lately, so the node could not pass on the very seal that had halted it. It now also sends both to every peer.
+
+### Before and after
+
+`larkspur bench serving network --seconds 15` ran on bddbe195 and on 20afed51 in turn, both with the patch.
+
+| A device, kB sent a second | Before | After | Target |
+|---|---|---|---|
+| Idle | 10.8, 10.7, 11.7 | 9.7, 10.7, 10.7 | 11 |
+| Full mempools | 82, 96, 43 | 51, 43, 66 | 29 to 39 |
+| Idle, one run with `--seconds 45` | 10.9 | 9.7 | 11 |
+| Full mempools, the same run | 36 | 23 | 29 to 39 |
+
+The second row shows no gain of ours. Two of the earlier windows had a block and none of the later ones, so those differ only in how many requests were still spreading.
+The last row is one run of each, and the earlier one just missed a block that would have made it 54.
+
+### What we left
+
+| Option | It would save | Why not |
+|---|---|---|
+| Gossip no request that an offer has brought. | Up to 22 to 38 kB/s while mempools are being repaired | A request that only one node holds would spread by offers alone, and wait far longer to be recorded. |
+| Back off from offers for the whole node, and not for each peer. A device has 38 peers, so its backoff takes over four minutes to reach its end. | About 4 kB/s until then | Peers were using most of those offers. Repair would be up to eight times slower. |
+| Wait before downloading a block that a status names, in case its compact form is on the way. | 1.8 kB/s | It would delay a node that really has missed the block. |
+| Tags of 6 bytes | 0.6 kB/s in blocks and 1.4 in offers | Hiding a request behind another's tag would take 2^33 tries, and not 2^49. |
