@@ -135,12 +135,14 @@ def loss_at(run, credits, tip):
 def old_batons(run):
     """The statements of the books at a baton that was spent in a block which the node had said it had read, or the client had seen."""
     spent_in = {payout.tx.inputs[0].spends: run.mined_at[payout.tx.txid] for payout in run.mined_payouts}
-    statuses = run.recorded("status")
+    statuses = {}
+    for each in run.recorded("status"):
+        statuses.setdefault(each["node"], []).append(each)
     for line in run.recorded("vault"):
         height = spent_in.get(Outpoint.parse(line["baton"]))
         if height is None or any(block["height"] == height for block in run.undone_since(line["sent_ms"])):
             continue
-        own = (each["basalt_height"] or 0 for each in statuses if each["node"] == line["node"] and each["ms"] < line["sent_ms"])
+        own = (each["basalt_height"] or 0 for each in statuses.get(line["node"], []) if each["ms"] < line["sent_ms"])
         if height <= max([line.get("demand", [0, 0])[1], *own]):
             yield "the books are at an old baton", f"{line['node']} at {line['ms']} has {line['baton']}, which block {height} spent"
 

@@ -27,8 +27,9 @@ def one_request_for_each_nonce(run):
             yield "a nonce was used twice", f"nonce {nonce} of {account}: {sorted(ids & run.heights.keys())}"
     rivals = {id: ids - {id} for ids in by_nonce.values() for id in ids}
     sent = run.recorded("sent")
+    forks = [line["depth"] for line in run.history if line["type"] == "fault" and line.get("chain") == "larkspur"]
     for line in sent:
-        if reason := judge_sending(run, line, rivals[line["id"]]):
+        if reason := judge_sending(run, line, rivals[line["id"]], forks):
             yield reason, str(line)
 
     cancels = {line["id"] for line in run.recorded("cancel")}
@@ -42,7 +43,7 @@ def one_request_for_each_nonce(run):
     return f"{len(contested)} contested nonces {dict(ends)}; {len(sent)} answers, {sum(line['final'] for line in sent)} of them final"
 
 
-def judge_sending(run, line, rivals):
+def judge_sending(run, line, rivals, forks):
     lost_at = min((run.heights[id] for id in rivals if id in run.heights), default=None)
     if line["final"] != (line["code"] == "nonce_used"):
         return "final is not nonce_used"
@@ -51,7 +52,7 @@ def judge_sending(run, line, rivals):
             return "final, yet recorded"
         if lost_at is None:
             return "final, though its nonce was free"
-        if lost_at > (line["seen"] or [0])[0] or not could_be_sealed(run, lost_at, line["ms"]):
+        if lost_at > (line["seen"] or [0])[0] or not could_be_sealed(run, lost_at, line["ms"], forks):
             return "final before the seal"
     elif line["code"] not in NODES_OWN_TROUBLES:
         if lost_at is not None and lost_at <= line["demand"][0]:
@@ -61,9 +62,8 @@ def judge_sending(run, line, rivals):
     return None
 
 
-def could_be_sealed(run, height, ms):
+def could_be_sealed(run, height, ms, forks):
     """The header is the node's own word, so the block must also have been deep enough, but for orphans."""
-    forks = [line["depth"] for line in run.history if line["type"] == "fault" and line.get("chain") == "larkspur"]
     depth = bisect_right(run.made_ms, ms) - height + 1
     return depth >= SAVED_DEPTH - ORPHANS - max(forks, default=0)
 
