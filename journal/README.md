@@ -130,6 +130,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [seed-82](seed-82.md): a sweep that never reached the emergency leaf.
 - [baseline](baseline.md): the first version that did the whole job.
 - [long-runs](long-runs.md): the results of the longest test runs.
+- [final-checks](final-checks.md): every fault scenario and a thousand nodes on the final code, and the five failures before that.
 - [final-fuzzing](final-fuzzing.md): attacks on the last repairs, the last fuzz targets, and the oracle's check of the cap.
 - [promise-check](promise-check.md): every run of the outside check of the promises.
 - [attacking-the-anchor](attacking-the-anchor.md): an independent check of the rules for a device that restarts.

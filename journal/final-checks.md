@@ -1,0 +1,76 @@
+# The fault scenarios and a thousand nodes, on the final code
+
+The fault scenarios had not all been played since the store, gossip, roll calls and the coordinator were reworked. No run of 1,000 nodes on one machine had had the probe, and [none](long-runs.md) could be repeated from the repository.
+So we played the scenarios once before the nodes' code was frozen, to find what to fix, and everything again afterwards. All runs were on one machine of 32 cores, with their stores in memory.
+
+## The first results, at 8d8a3175
+
+We played the 38 files of `scenarios/`, `random-1` to `3`, and `jump` and `steady-500-many-coins` of `scenarios/fees`. The files had `--seed 5601`. Four or five runs shared twelve cores with builds and tests.
+The other four files of `scenarios/fees` were stopped or not begun, because the machine was needed.
+
+**38 passed, and five failed.** None made a wrong payment.
+
+| Scenario | Complaint | At fault |
+|---|---|---|
+| `credit-recovered` | A wiped node said `halted` after the seal that ended the halt. | **The node.** |
+| `fee-limit` | The run came nowhere near the limit. | The scenario. |
+| `small-reserve` | A payout was for nothing. | The checker. |
+| `device-replaced` | A payout went to no set that took office. | The lab's record. |
+| `fees/jump` | An account's balance was wrong, and saved withdrawals were lost. | The probe, which outlasted the run. |
+
+### An alarm outlasted its seal
+
+A node that syncs from an empty disk through an old recovery raises `credit_undone` on its way, since its chain has a credit that Basalt lacks. The alarm ended only once the books held the *newest* sealed credit.
+But the books of such a node trail its seals, because they need each committee before they can follow the baton. This node had sealed block 749, a hundred past the seal of the rewind, with its books at Basalt's block 20 of 27, and still said `halted`.
+That lasted 0.2 s. With a longer history it would last longer, and ask an operator to look into a loss that was settled long ago.
+
+The alarm now also ends when a newer seal has rewound the credit that raised it, unless the books show that the newest sealed credit is undone too. That seal takes the operators of both layers, and it leaves the node as a restart would.
+`the_seal_of_a_rewind_ends_the_alarm_at_a_node_whose_books_are_behind` fails without the change. We first thought of ending the alarm at any newer sealed credit, but that would let [a false halt](bug-false-halt-outlasts-the-repair.md) come and go.
+
+### Four hostile devices no longer reach the fee limit
+
+`fee-limit` must show that payouts use two thirds of their 100,000 sat. They used 3,726, because honest devices now [refuse needless fees](../docs/signing-policy.md#what-devices-also-refuse). Every promise held, but the limit was not tested.
+
+We tried five hostile devices and then fifteen. Both stopped the seals within a minute, as they may, and we ended those runs. The file now keeps its four hostile devices, its traffic and its limit, and the market doubles from 1,200 s to 6,000 s.
+With the same seed and binary, payouts used 96,546 sat, waited, and went on when the market fell. What the scenario no longer shows is the limit stopping hostile devices alone. The simulation and the tests of custody cover that.
+
+### The checker had an older rule for prices
+
+A payout raised the price by 46% and did nothing else. The policy allows that for a rise of more than 2/5, and has said so since before the release. The checker wanted a half, and it accepted a fall to 5/8 where the policy wants a half.
+It now has the policy's two bounds, with a test on each side of each. So it is looser for rises and stricter for falls. The same record passes.
+
+### A handover as the lab stopped
+
+Larkspur runs on while the lab reads the books. An election closed in that time, and Basalt accepted its handover 69 ms after the lab wrote `stop`. The checker [leaves out such a handover](tests-that-were-changed.md#an-election-that-closes-after-the-run) only if a node
+has reported its address, and it ignores answers from after `stop`. Eight nodes named that very address to the probe within the next second.
+
+We left that rule alone. The lab now pauses Basalt, then asks a node for its committees, and writes them into the history if there is a new one. The old record cannot be mended, and stays failed.
+
+To try this we played five small networks with epochs of 14 and 24 blocks. Two recorded such a line, and one of those showed a second gap: an election that closed before the end, and whose winners took office after it.
+For a transaction that Basalt accepted after the end, the checker now takes any node's word that the set is in office. It still derives that set from the election. That record then passed.
+
+### The probe was priced out until the end
+
+The probe offered at most 200,000 sat for a withdrawal, and the jump took the fee to 1,600,000. Some 140 of its requests waited until the backlog was nearly paid. The last 22 were recorded after the lab had read the final chain, so both judges took them for lost.
+The balance that the oracle expected is exactly the one that nodes had stated before those 22. The probe now offers a 100,000th of its balance if that is more. No judge changed.
+
+That run, on starved cores, also had Basalt reject 144 payouts as replacements. In the first of them, which we read, a signature took up to 4 s, so several devices coordinated at once and bid the same.
+
+### Seen, and not changed
+
+In `device-replaced`, 2,441 withdrawals waited from Basalt's block 9 to 21. Its epochs last two Basalt blocks, and four times the sweep with most of the vault was mined together with the next handover, and so arrived at an old address.
+[Seed 1009436](long-runs.md#the-runs-before-those-at-cc0e35d6) had shown that for deposits. At full length an epoch has 144 Basalt blocks.
+
+## How the thousand nodes are staged
+
+`scripts/thousand` has 15 devices, 20 pools and 965 small producers carry the peak load for 7,500 s of chain time. Before the election, a tenth of the small producers are wiped, another paused, and another rebooted onto old disks, each with some signers.
+A third of them are then cut off silently, and a fourth tenth is wiped with the leader and the heaviest pool. As the new set takes office, all 1,000 machines reboot, a fifth of them onto old or empty disks. Then the network splits in half.
+
+| Choice | Why |
+|---|---|
+| 20× speed | With 250 nodes a small producer used 1.6% of a core at 20×, and 1.4% at 10×, over 15 s. So a lower speed would make the run longer and hardly lighter. |
+| The probe asks the 35 signers as usual, and every other node every 5 s. | The usual rate takes a quarter of a core for 35 nodes, and the probe is one Python process. |
+| Deposits stop at 3,600 s. | A credit takes seven Basalt blocks, which the run would otherwise spend idle at the end. |
+| A run also fails if the baton never moves, or if any node does not answer the probe after the last fault. | Neither judge demands that a node comes back. |
+
+A trial with 60 nodes passed at 8d8a3175, with seed 5610.
