@@ -23,7 +23,7 @@ pub struct Recovery {
     /// What the vault lacks.
     pub deficit: Sats,
     alarm: Alarm,
-    /// The credit that raised the alarm, and the sealed height at that time.
+    /// The firm credit that was last seen undone, and the sealed height at that time.
     cause: (Credit, Height),
 }
 
@@ -44,18 +44,19 @@ impl Recovery {
     /// The recovery that is under way now, given the one that was.
     pub(super) fn update(earlier: Option<Self>, chain: &Chain, follower: &Follower) -> Option<Self> {
         let firm = chain.last_firm_credit();
-        let undone = || firm.filter(|credit| follower.has_undone(credit));
+        let undone =
+            || firm.filter(|it| follower.has_undone(it)).map(|it| (it.clone(), chain.sealed().height));
         let (alarm, cause, accepted) = match earlier {
             // Only Basalt's word or a seal ends it. A node that is reading a second reorg cannot say yet what is undone.
             Some(_) if follower.holds(firm) && follower.backs(chain) => return None,
             // The books of a node that syncs stay behind its seals, so they cannot vouch for the newest credit.
             Some(earlier) if earlier.is_rewound_by_a_seal(chain) && undone().is_none() => return None,
-            Some(earlier) => (earlier.alarm, earlier.cause, earlier.accepted),
+            Some(earlier) => (earlier.alarm, undone().unwrap_or(earlier.cause), earlier.accepted),
             None => {
-                let credit = undone().filter(|_| follower.can_read())?;
+                let (credit, sealed) = undone().filter(|_| follower.can_read())?;
                 let alarm = Alarm::CreditUndone { deposit: credit.deposit };
                 tracing::error!(%alarm, "signing has stopped");
-                (alarm, (credit.clone(), chain.sealed().height), None)
+                (alarm, (credit, sealed), None)
             }
         };
         let (books, loss) = (follower.books(), follower.loss(chain));
