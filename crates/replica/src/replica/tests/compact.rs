@@ -68,6 +68,15 @@ fn a_node_that_lacks_a_request_asks_every_sender_for_it_and_passes_the_block_on_
     assert_eq!(passed_on.rest.body.requests, [requests[0].clone(), requests[OLD].clone()]);
 }
 
+/// A stranger can draw a long question again and again, and never read it.
+#[test]
+fn the_question_is_charged_in_full_to_the_peer_that_it_waits_for() {
+    let (_, block, compact) = mine();
+    let actions = holding(&block.body.requests[1..OLD]).direct(PEER, &Direct::CompactBlock(compact));
+    assert!(matches!(&sent(&actions)[..], [(_, Direct::WantFilled { .. })]));
+    assert!(actions.iter().any(|it| matches!(it, Action::Send { bulk: true, .. })));
+}
+
 #[test]
 fn a_node_asks_for_the_whole_block_and_passes_that_on_if_filling_it_would_not_help() {
     let (mut producer, block, compact) = mine();
