@@ -90,7 +90,7 @@ def posts_a_price(run, tx):
     standing = Commitment.of(run.transactions[baton.txid]) if baton.txid in run.payouts else run.commitments[0]
     commitments = (Commitment.of(payout.tx) for payout in run.payouts.values() if payout.tx.inputs[0].spends == baton and not payout.payments)
     old = standing.price if standing else 0
-    return any(5 * commitment.price > 7 * old or commitment.price <= min(old - 1, (old + 1) // 2) for commitment in commitments if commitment)
+    return any(5 * commitment.price > 7 * old or commitment.price <= min(old - 1, old // 2) for commitment in commitments if commitment)
 
 
 def settles_a_block(run, tx, signers):
