@@ -62,6 +62,8 @@ class Crowd:
         # By the name of a client, the requests that it waits for, and the cursor of its stream.
         self.open, self.cursors = {}, {}
         self.deposits, self.vault_scripts = [], []
+        # By the name of a client that deposits, whether it has yet to notice that `depositing` is off.
+        self.depositors = {}
         # The txids of the payments that should stay at their deposit addresses.
         self.unforwarded = []
 
@@ -303,11 +305,13 @@ class Depositor(Client):
     def __init__(self, crowd, index):
         super().__init__(crowd, index)
         self.given = {"memo": [], "address": []}
+        crowd.depositors[self.name] = False
 
     def step(self):
         time.sleep(0.2)
         if not self.crowd.depositing:
             self.given["address"].clear()
+            self.crowd.depositors[self.name] = False
             return
         rng, small = self.rng, self.crowd.small
         via, dice, node = "memo" if rng.random() < 0.35 else "address", rng.random(), self.pick()

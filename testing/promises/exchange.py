@@ -20,6 +20,7 @@ class Cashier(Depositor):
     def step(self) -> None:
         time.sleep(0.4)
         if not self.crowd.depositing or self.cluster.on_release:
+            self.crowd.depositors[self.name] = False
             return
         key, node, customer = self.crowd.exchange, self.pick(), self.rng.choice([1, CUSTOMERS, self.rng.randint(1, CUSTOMERS)])
         if not (batch := self.get(f"/accounts/{key.text}/deposit-addresses?first={customer}&last={customer}", node=node, timeout=3)):

@@ -128,13 +128,17 @@ class Stage:
         return until(seconds, is_paid)
 
     def drain_deposits(self):
-        """Stops the depositor, and gives the payments that are under way time to be forwarded while their addresses are good."""
+        """Stops the depositors, and gives the payments that are under way time to be forwarded while their addresses are good."""
 
         def is_unspent(deposit):
-            return deposit.good and deposit.via == "address" and not deposit.closed and self.cluster.rpc("gettxout", deposit.txid, 0, False)
+            # With the mempool Basalt shows a payment that is not mined yet, and without it one whose forward is not.
+            outputs = (self.cluster.rpc("gettxout", deposit.txid, 0, with_mempool) for with_mempool in (True, False))
+            return deposit.good and deposit.via == "address" and not deposit.closed and any(outputs)
 
-        self.crowd.depositing = False
-        self.mine_until(60, lambda: not any(map(is_unspent, self.crowd.deposits)))
+        crowd = self.crowd
+        crowd.depositing = False
+        crowd.depositors = dict.fromkeys(crowd.depositors, True)
+        self.mine_until(60, lambda: not any(crowd.depositors.values()) and not any(map(is_unspent, crowd.deposits)))
 
     # The calm
 
