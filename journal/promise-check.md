@@ -376,3 +376,28 @@ The old check could not have judged that. It added up whole fees, where the prom
 It also holds each bucket to its half, where it had held only their sum. Planted faults overdraw the first by a tenth and the second by one satoshi.
 
 Promises 157 to 163 come from a reading of the README, security.md, api.md, wallet.md, customers.md and recovery.md against the list. Two have a check, and five name their tests.
+
+### What a second reading changed
+
+[That commit was checked independently](tests-that-were-changed.md#the-promise-check-at-46b865c5), and four things were still looser than they had to be. All four were repaired before the next run.
+The three acts are back in `faults`, so a whole check takes 34 minutes and misses our aim of 27. A late return now passes only if it seats the next set within the 8 s.
+
+The rule still has one gap, on the strict side. It counts devices with old disks as back, even while a split keeps them from the seals that they have forgotten. That lasts about 25 s in acts such as `total_amnesia`, so a term that falls wholly inside one would be called broken.
+
+## The check at 4a0445d1
+
+Seeds 15801 and 15802 ran once, side by side, with the harness of b426d136. Their five networks kept about 95% of 32 cores busy, and each counts the others as other work.
+
+| Seed | Signed requests | Payments | Elections | First result |
+|---|---|---|---|---|
+| 15801 | 256,880 | 220,115 | 114 | None broke, and none was undecided or not exercised. 112 held, 18 held in part, and 33 are left to tests. |
+| 15802 | 216,656 | 185,661 | 108 | **Seven broke:** 18, 40, 91, 100, 111, 125 and 151. 105 held, 17 held in part, and 33 are left to tests. As with every even seed, 53 was not exercised. |
+
+**All seven share one complaint of `forwarded`,** about one of 5,767 deposits, and a race in the harness caused it. `reclaim` stops the depositors, waits for their payments to be forwarded, and then mines two weeks of blocks.
+One depositor was already asking for an address, and paid it 0.1 s into the act, 47 ms after block 375. The wait asked Basalt only about mined outputs, so it took that payment for spent.
+The payment was mined in block 376, the first of 2,020 blocks that took 1.14 s. Signers give up after 864 blocks, and the nodes truly called it `not_forwarded` and `too_old`, with the height from which it can be reclaimed.
+
+The verdicts stand. Since 6c59197d the wait also covers the mempool, and lasts until both depositors have stopped. It drops no payment, and the judge is the same.
+
+Promises 7 and 101 held with both seeds. After `lagging_emergency` a set took office 0.2 s after the last device had started, and after `fortnight` 5.2 s and 5.3 s. In the first of those no other work took the cores, so most of that time is the nodes' own.
+Only seed 15801 had the devices back before the lost term ended, by 0.3 s. Promises 49 and 133 held, with the payouts' half at 495,818 and 493,939 of 500,000 sat. Promise 77 did not break, but its open risk stands.

@@ -290,3 +290,15 @@ The two stories that d0a1ef6f restaged were [checked independently](attacking-ol
 ## Damage to the store's new pages
 
 `a_sound_page_in_the_wrong_place…` and `damage_that_nobody_reads…` find the bytes that they damage at other offsets, since pages have another layout. That was checked independently, by reading. They do the same damage, and no assertion changed.
+
+## The promise check at 46b865c5
+
+That commit [undid the four looser changes](promise-check.md#strict-again-and-a-fee-limit-that-binds), and was checked independently, by reading. The repairs are those that the reading proposed, and end with b426d136. They were not read again.
+
+| Change | Verdict | Repair |
+|---|---|---|
+| A set may go unseated if its quorum was back for at most 8 s of its term | **Looser.** It did not test that the quorum was away when the term began. Nor had it any evidence that a seating works in 8 s, so `fortnight` passed by construction. | The verdict stays undecided unless the quorum was away then, and a later set is seated within 8 s of its return, less what other work took. The evidence is a node's status, which clients read more often than the committees. Promise 7 states the 8 s. |
+| `flood`, `restored_wallet` and `hashrate_quits` moved to `operations` | **Looser,** as the move of `FORGETTING` was. It also gave every seed another order of acts. | They are back in their old places. |
+| `plant.py` took any lookup error for a record with nothing to plant a fault in | **Looser.** A plant with a bug passed if another part caught it. | Only `needs`, or a search that finds nothing, says so. Any other error fails. |
+| `fee_limit` subtracts users' fees and returned change, and holds each bucket to its half | Faithful to the rule, and stricter for each bucket. | Promise 49 says that the loss is net. |
+| `tight_limit`, `a_restarted_node_forgets`, `FORGETTING` and `dear_market` | Sound. | |
