@@ -305,7 +305,10 @@ class Depositor(Client):
     def __init__(self, crowd, index):
         super().__init__(crowd, index)
         self.given = {"memo": [], "address": []}
-        crowd.depositors[self.name] = False
+
+    def guard(self):
+        self.crowd.depositors[self.name] = False
+        super().guard()
 
     def step(self):
         time.sleep(0.2)

@@ -138,7 +138,9 @@ class Stage:
         crowd = self.crowd
         crowd.depositing = False
         crowd.depositors = dict.fromkeys(crowd.depositors, True)
-        self.mine_until(60, lambda: not any(crowd.depositors.values()) and not any(map(is_unspent, crowd.deposits)))
+        if not self.mine_until(60, lambda: not any(crowd.depositors.values()) and not any(map(is_unspent, crowd.deposits))):
+            self.cluster.log("undrained", depositors=crowd.depositors, txids=[each.txid for each in crowd.deposits if is_unspent(each)])
+            print("        deposits were still under way after 60 s", flush=True)
 
     # The calm
 
