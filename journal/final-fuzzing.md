@@ -43,3 +43,60 @@ The chains do show two consequences, and the oracle now checks both for every mi
 
 Our first guess was that the cap is read at the block that the payout relies on, like the daily limit. A signer reads it at its own newest seal, which may be six blocks later, or at depth 12 in an emergency. The oracle takes the highest cap in that range.
 Three planted faults are caught, each one step past a run that passes: a price, a fee, and a higher cap that is used too early.
+
+## Fuzzing
+
+Five targets are new. They read the wallet's lists, its other files and arguments, the API's answers, the bulletin, and a damaged store of release 0.1.0 through its conversion and migration. The program `larkspur` became a library so that they can link it.
+The signer's socket already had a target. Compact blocks reached `replica` only as a sample that could never be rebuilt, so it now has 18 seeds that send one after its requests, and then ask for it back.
+Seeds for the API's answers are made from the OpenAPI document, since a live node's answers leave most optional fields out.
+
+The rows of the present store, such as the books' packed UTXOs, still have no target. They lie behind checksums that `store_files` tests. Nor does a target cover what the wallet does with an answer once it has decoded it.
+
+All 23 targets ran under libFuzzer, at 3d0c41fc and then at 1a528b95, for **10,110,491 inputs in 46 minutes of CPU time.** They had the lowest priority on a busy machine, so the search was shallow, and we allowed an input 60 s in place of 20.
+`api`, `basalt_p2p`, `gossip` and `transport` ran only at the first of those commits. Later changes, among them the macro for keys and hashes, were not fuzzed.
+
+| Target | Inputs | CPU seconds |
+|---|---|---|
+| `wallet_list` (new) | 673,773 | 256 |
+| `wallet_files` (new) | 449,685 | 126 |
+| `api_client` (new) | 424,247 | 200 |
+| `bulletin` (new) | 409,130 | 53 |
+| `released_store` (new) | 31,500 | 160 |
+| `api` | 13,156 | 67 |
+| `basalt_client` | 67,514 | 55 |
+| `basalt_p2p` | 106,570 | 33 |
+| `basalt_rpc` | 135,495 | 56 |
+| `books` | 703,377 | 168 |
+| `decoders` | 1,988,501 | 164 |
+| `files` | 742,677 | 129 |
+| `gossip` | 12,588 | 60 |
+| `mempool` | 329,345 | 60 |
+| `policy` | 1,804,168 | 164 |
+| `receipt` | 960,155 | 115 |
+| `record` | 394,579 | 63 |
+| `record_files` | 50,416 | 67 |
+| `replica` | 47,203 | 365 |
+| `sessions` | 28,551 | 121 |
+| `signer_frames` | 706,122 | 66 |
+| `store_files` | 20,586 | 168 |
+| `transport` | 11,153 | 50 |
+
+There were two findings.
+
+- **A node could keep the wallet asking for one empty page of deposits for ever. This is fixed.** We saw it while writing `api_client`, and libFuzzer timed out on that input. A page whose cursor does not go back now ends the list. The wallet's lists of payments and its statement still follow any cursor.
+- **`released_store` failed once, when redb tried to allocate 256 GiB.** The input, `02 09 00 00 04 01 01 23 fc ff`, changes a page of the tree and forges its CRC. The allocation is in a walk that redb makes only with debug assertions, which cargo-fuzz turns on for every crate.
+  We gave the same damage to a release build of redb alone. It made no such allocation, and panicked where the node catches that and calls the store corrupt. We changed nothing, so `scripts/fuzz` can fail in this way again.
+
+## The model
+
+We ran every documented size on the code of 8d8a3175, before the changes above, and **every promise held in every state.**
+
+| Devices, seal, emergency | Liars | Replaced | Payouts | States |
+|---|---|---|---|---|
+| 5, 4, 3 | 0 | 0 | 2 | 6,984,277 |
+| 5, 4, 3 | 1 | 0 | 2 | 2,399,883 |
+| 5, 4, 3 | 0 | 1 | 1 | 1,414,672 |
+| 4, 3, 2 | 0 | 0 | 2 | 2,399,883 |
+| 3, 3, 2 | 0 | 0 | 3 | 2,691,251 |
+
+Each had two polkas. With only one payout, the third never saw payouts on rival forks, or a handover that ends an emergency.
