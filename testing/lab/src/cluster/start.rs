@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bitcoin::TxOut;
 use chain::Genesis;
+use futures::future::try_join_all;
 use node::config::{Basalt, Faults, Operator, P2p, Region};
 use primitives::Bech32Key;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -50,7 +51,8 @@ impl Cluster {
         make_room(&options.dir).with_context(|| format!("preparing {}", options.dir.display()))?;
         let mut cluster = Self::found(scenario, options, None, past).await?;
         let founders = cluster.nodes.iter_mut().take(scenario.federation.n + options.nodes);
-        for ManagedNode { id, client, operator_port, service, .. } in founders {
+        // Each answer waits for a roll call, so asking a thousand nodes in turn would take a minute of the run.
+        try_join_all(founders.map(|ManagedNode { id, client, operator_port, service, .. }| async move {
             // A node has a role once its signer has spoken.
             let is_up = async || match scenario.machines.separate_signers {
                 true => operator_port.status().await.is_ok_and(|it| it.role.is_some()),
@@ -63,7 +65,9 @@ impl Cluster {
                     api::Vouch { newest_seal: client.status().await?.seal_number, discard_record: false };
                 operator_port.as_operator(&service.dir.join(DATA_DIR))?.vouch(vouch).await?;
             }
-        }
+            anyhow::Ok(())
+        }))
+        .await?;
         cluster.begin().await?;
         Ok(cluster)
     }
