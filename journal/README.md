@@ -132,6 +132,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [long-runs](long-runs.md): the results of the longest test runs.
 - [final-checks](final-checks.md): every fault scenario and a thousand nodes on the final code, and the five failures before that.
 - [final-fuzzing](final-fuzzing.md): attacks on the last repairs, the last fuzz targets, and the oracle's check of the cap.
+- [last-review](last-review.md): three faults that reading found in the last changes.
 - [promise-check](promise-check.md): every run of the outside check of the promises.
 - [attacking-the-anchor](attacking-the-anchor.md): an independent check of the rules for a device that restarts.
 - [attacking-the-segments-and-thrift](attacking-the-segments-and-thrift.md): an independent check of the store, and of the devices' refusal of waste.

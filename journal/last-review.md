@@ -1,25 +1,17 @@
-# The last review
+# Reading the last changes
 
-Someone who wrote none of the fixes since c5b4744 looked once more at [where they meet](where-the-fixes-meet.md), for lost data, wrong answers, crashes and stalls that never end. It was a short review, of the code at cc0e35d6.
+The last changes to the nodes were checked independently, by reading, in three passes. The first covered the store, its snapshots, the conversion of released files and the relay, and found no fault. The other two found three, none of which loses money.
 
-## What broke
-
-[A hostile device could make one that restarted vote nil for ever](bug-lock-without-attestations.md). The simulation showed it, and it is fixed.
-
-## What was read
-
-- Rejoining, frontiers, stamps and pledges, beside the voter's locks and polkas.
-- Roll calls and readiness, beside settlements that a deep reorg has undone.
-- The checks on seals and late seatings, and the rules for void elections and renewals.
-- How the mempool treats stamps.
-
-Nothing else was found. These verdicts come from reading alone.
-
-| Seam | Why it holds |
+| Fault | Fix |
 |---|---|
-| A stamp, and a reorg that takes its block | The device signs it again at the new tip's nonce, and only descendants of a block that recorded it count as young. |
-| A stamp, and a full mempool | It evicts any request that is further from a block. To keep it out, an attacker must fill the pool with requests that are ready, and so pay for them. |
-| A renewal, and a pledge | A pledge is released by the buried baton's address and not by the set in office, so a renewal that leaves the baton where it is releases nothing. |
-| A lock that outlasts a long emergency, and the new check of locks | The chain keeps every election and every final header, so a device that starts can still check that lock. One on a block that Basalt has ruled out holds nobody up. |
+| A halt for an undone credit ended once a seal had rewound the credit that raised it. If over 100 credits took several rewinds, and a second reorg then took the books back, the halt lifted until they had caught up. We reproduced that with a test. | 72c3b402: the recovery remembers the credit that it last saw undone. |
+| A stranger could invent compact blocks, draw a question of 3.8 kB for each, and never read them. The peers' budget counted 1 kB of each, so by our arithmetic 55 strangers could hold 440 MiB. | 24b80d7b: the question goes on the stream for bulk data. |
+| The transactions of undone credits escaped that budget in the same way. | b540e4f5: any message to a single peer counts in full. |
 
-The building of payouts, deposits, the store, the API and the wallet were not reviewed, and no faults were played on real processes. The same reviewer [checked the last changes to tests](tests-that-were-changed.md).
+We first fixed the second fault as a special case, and the third showed that the rule was wrong. The network took every long urgent message for one that several peers share.
+
+## What is left
+
+- If the second reorg takes the books back before the first rewind's seal arrives, the alarm is still missing until they catch up. The node then knows as much as one that is syncing. It signs no payout, because that needs books that hold the newest credit.
+- A syncing node keeps the alarm past that seal if one deposit was undone twice, since only the first undoing is stored. That errs on the safe side.
+- The wallet's list of payments and its statement follow any cursor, so a faulty node can keep them paging.

@@ -69,3 +69,38 @@ Our first model only delayed single messages, and 87% of its seals failed round 
 ### An earlier run of that size
 
 At 47f4ddf, 1,000 nodes ran on 36 machines of four cores, in three sites 80 ms apart, at 30× speed. The p99 signing wait was 616 ms, which met its target of 741. The first block took 98.08%, which missed 99.0%, and the p99 wait was 2 blocks.
+
+## Both questions again, at 4a0445d1
+
+The store's pages, gossip, roll calls and the wait for a proposal all changed after 58308ab1, so those answers no longer covered the code. We repeated each run once, on the same numbers of machines and under the same conditions.
+
+### Losses of power
+
+**Nothing was lost.** We played [the scenario](prototypes/power-losses.json) with seed 5611. The power again failed twice at one machine, twice at two, and six times at all four, once 12 s after a restart.
+
+| Check | Result |
+|---|---|
+| The lab's oracle | All 47,720 withdrawals were paid once and in order, and all 1,779 payments to deposit addresses were credited. |
+| The checker | All 30 lines held, over 572,002 answers about requests and 192 returns of a node. |
+| Each record against its anchor | In all 112 cases the disk had every write that the anchor had. |
+| The nodes' logs | No warning concerned a store, and no node raised an alarm. |
+
+The mean wait was 1.29 blocks, against the ideal payer's 1.18. These disks still cannot tear a write or lose a renaming.
+
+### Five regions
+
+The oracle and all 30 lines of the checker held in both runs, with the probe on 21 nodes. The ten round trips were 150, 150, 175, 200, 225, 225, 250, 275, 300 and 300 ms. We had not written down those of the first runs, so they may have differed within that range.
+
+| | The hard hour, seed 5612 | A region is lost, seed 5613 |
+|---|---|---|
+| Withdrawals measured | 1,947 | 1,991 |
+| Signing wait: median, mean and longest, s | 1.48, 1.56, 3.10 | 1.15, 1.14, 1.44 |
+| In the first block, at 10× speed | 97.79% | 99.25% |
+| Longest wait, blocks | 2 | 2 |
+| Seals in round 0 | all 204 | all 295 |
+| The recycle, and what block space allowed, blocks | 6, 4 | 3, 3 |
+| A block's spread: median and p99, ms | 292, 657 | 195, 438 |
+| Peak memory of a device and of a producer, MiB | 133, 52 | 134, 51 |
+
+The model was right that the longer wait for a proposal keeps every seal in round 0. The hard hour's mean wait fell by 0.23 s, but it is still 0.06 s over the 1.5 s that we aim for on links without loss.
+At real speed these waits would make 0.26% and 0.19% miss a block. Only six and three payouts were mined in the peaks, so the shares are mostly luck. We did not trace why the first recycle took two blocks more than it needed.

@@ -302,3 +302,18 @@ That commit [undid the four looser changes](promise-check.md#strict-again-and-a-
 | `plant.py` took any lookup error for a record with nothing to plant a fault in | **Looser.** A plant with a bug passed if another part caught it. | Only `needs`, or a search that finds nothing, says so. Any other error fails. |
 | `fee_limit` subtracts users' fees and returned change, and holds each bucket to its half | Faithful to the rule, and stricter for each bucket. | Promise 49 says that the loss is net. |
 | `tight_limit`, `a_restarted_node_forgets`, `FORGETTING` and `dear_market` | Sound. | |
+
+## The judges and scenarios at 4a0445d1
+
+These changes followed from [the last run of every fault scenario](final-checks.md) and from the last changes to the network. They were checked independently, by reading.
+
+| Change | Verdict |
+|---|---|
+| `fee-limit.json` doubles the market (80c2e21e) | The workload changed, but the limit and the required evidence did not. The scenario no longer shows the limit stopping hostile devices alone, since devices now refuse that waste first. |
+| The checker's `posts_a_price` (818ceb87) | It is looser for rises and stricter for falls, and is now the documented rule. It rounded a halved price the wrong way, which e775409b corrects. |
+| Committees that take office as the lab stops (29f89128, 10bd438c) | The exception covers only transactions after the end, and the checker still derives the address itself. |
+| A rich probe bids more (75502639) | No judge is weaker. The probe's ordinary requests are priced out less often, so they exercise that case less. |
+| The cause `crowded_out` (3f636da8) | It changes the cause that is given for a wait, and not the wait. |
+| The tests of compact blocks | They are stricter, and cover all three ways of falling back to a whole block. |
+| `gossip_buffers`, and the adversary that rigs elections | Both attacks are as strong. Every message can still be asked for, and filled blocks are withheld too. |
+| The promise check waits for deposits in the mempool (6c59197d) | It is as strict, and the diagnosis is right: the signers had 0.75 s between that payment's block and the 864th after it. Promises 40 and 125 do not state that limit, so their first verdict stands. A depositor that never ran made three acts wait a minute each, which cccac04b corrects. |
