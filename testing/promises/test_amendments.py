@@ -20,6 +20,8 @@ DEVICES, MEMBER, STRANGER = [f"{seat:064x}" for seat in range(15)], "aa" * 32, "
 BOTH_LAYERS = [*DEVICES[:11], MEMBER]
 VAULT = "5120" + "cc" * 32
 LIMIT, IN_FORCE = 1_440_000, 17
+# Payouts may spend half of a limit, and sweeps the other half.
+HALF = LIMIT // 2
 PARAMS = SimpleNamespace(
     epoch_blocks=10,
     block_seconds=10,
@@ -42,6 +44,7 @@ def record_of(payouts, limit=2 * LIMIT, approvers=None):
     approvers = {2: BOTH_LAYERS} if approvers is None else approvers
     blocks = [SimpleNamespace(height=at, slot=10 * at, producer=MEMBER, orphans=[], basalt_height=0) for at in range(1, 36)]
     for block in blocks:
+        block.withdrawals = block.fees_due = 0
         block.requests = [approval(key, limit) for key in approvers.get(block.height, [])]
     genesis = {"committee": [{"key": MEMBER, "weight": 10}], "federation": {"devices": DEVICES}}
     txs = [SimpleNamespace(txid="0", ins=[], outs=[(10**10, VAULT)])]
@@ -50,7 +53,8 @@ def record_of(payouts, limit=2 * LIMIT, approvers=None):
         outs = [(txs[-1].outs[0][0] - fee, VAULT), (0, commitment.script().hex())]
         txs.append(SimpleNamespace(txid=str(len(txs)), ins=[(txs[-1].txid, 0)], outs=outs))
     vault = Vault([[tx] for tx in txs], {VAULT: 0}, VAULT)
-    return SimpleNamespace(lines=defaultdict(list), elections=Elections(genesis, PARAMS, blocks), vault=vault)
+    elections, ledger = Elections(genesis, PARAMS, blocks), SimpleNamespace(queue=[])
+    return SimpleNamespace(lines=defaultdict(list), elections=elections, vault=vault, blocks=blocks, ledger=ledger)
 
 
 def broken(*arguments, **options):
@@ -91,27 +95,27 @@ class ComingIntoForce(unittest.TestCase):
 
 class AmendedLimits(unittest.TestCase):
     def test_without_an_amendment_the_limit_is_that_of_genesis(self):
-        record = record_of([(20, LIMIT, None)], approvers={})
+        record = record_of([(20, HALF, None)], approvers={})
         self.assertEqual((outcome(record, "fee_limit"), outcome(record, "posted_limits")), ((1, []), (0, [])))
-        self.assertEqual(broken([(20, LIMIT + 1, None)], approvers={}), ["fee_limit"])
+        self.assertEqual(broken([(20, HALF + 1, None)], approvers={}), ["fee_limit"])
 
     def test_an_amended_limit_starts_full_and_a_payout_over_it_is_found(self):
         for limit in 2 * LIMIT, LIMIT // 2:
-            before, full = (IN_FORCE - 1, LIMIT, None), (IN_FORCE, limit, limit)
+            before, full = (IN_FORCE - 1, HALF, None), (IN_FORCE, limit // 2, limit)
             self.assertEqual(outcome(record_of([before, full], limit), "posted_limits"), (1, []))
-            self.assertEqual(broken([before, full, (20, limit // 144, None)], limit), [])
-            self.assertEqual(broken([before, (IN_FORCE, limit + 1, limit)], limit), ["fee_limit"])
-            self.assertEqual(broken([before, full, (20, limit // 144 + 1, None)], limit), ["fee_limit"])
+            self.assertEqual(broken([before, full, (20, limit // 2 // 144, None)], limit), [])
+            self.assertEqual(broken([before, (IN_FORCE, limit // 2 + 1, limit)], limit), ["fee_limit"])
+            self.assertEqual(broken([before, full, (20, limit // 2 // 144 + 1, None)], limit), ["fee_limit"])
 
     def test_a_posted_limit_that_no_amendment_allows_is_found_and_raises_nothing(self):
         for approvers in {}, {2: DEVICES + [STRANGER]}, {2: BOTH_LAYERS[1:]}, {10: DEVICES, 11: [MEMBER]}:
-            self.assertEqual(broken([(35, 2 * LIMIT, 2 * LIMIT)], approvers=approvers), ["posted_limits", "fee_limit"])
-        self.assertEqual(broken([(IN_FORCE - 1, 2 * LIMIT, 2 * LIMIT)]), ["posted_limits", "fee_limit"])
-        self.assertEqual(broken([(IN_FORCE, 3 * LIMIT, 3 * LIMIT)]), ["posted_limits", "fee_limit"])
+            self.assertEqual(broken([(35, 2 * HALF, 2 * LIMIT)], approvers=approvers), ["posted_limits", "fee_limit"])
+        self.assertEqual(broken([(IN_FORCE - 1, 2 * HALF, 2 * LIMIT)]), ["posted_limits", "fee_limit"])
+        self.assertEqual(broken([(IN_FORCE, 3 * HALF, 3 * LIMIT)]), ["posted_limits", "fee_limit"])
 
     def test_a_new_limit_is_posted_exactly_once(self):
         self.assertEqual(broken([(IN_FORCE, 1, None)]), ["posted_limits"])
-        self.assertEqual(broken(2 * [(IN_FORCE, 2 * LIMIT, 2 * LIMIT)]), ["posted_limits", "fee_limit"])
+        self.assertEqual(broken(2 * [(IN_FORCE, 2 * HALF, 2 * LIMIT)]), ["posted_limits", "fee_limit"])
 
     def test_the_fault_that_is_planted_in_real_records_is_found(self):
         record = record_of([(20, 1, None)], approvers={})
