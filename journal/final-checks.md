@@ -3,6 +3,23 @@
 The fault scenarios had not all been played since the store, gossip, roll calls and the coordinator were reworked. No run of 1,000 nodes on one machine had had the probe, and [none](long-runs.md) could be repeated from the repository.
 So we played the scenarios once before the nodes' code was frozen, to find what to fix, and everything again afterwards. All runs were on one machine of 32 cores, with their stores in memory.
 
+## The last results, at e775409b
+
+Each ran once, beside builds and other tests. The nodes have changed once since, in how they count the memory of messages (b540e4f5).
+
+| Run | Result |
+|---|---|
+| `scripts/thousand --seed 5612` | The oracle and all 30 lines of the checker passed it, in 504 s. **Its first three faults were [shorter than planned](#the-first-faults-came-late).** |
+| The five scenarios that [had failed](#the-first-results-at-8d8a3175), again with `--seed 5601` | All passed. `fee-limit` was the new file. |
+| The other 34 files of `scenarios/` and the four steady markets of `scenarios/fees`, with `--seed 5602`, and `random-1` to `3` | All 41 passed. |
+| `overload` again, at b540e4f5 | It passed. |
+
+We did not play `scenarios/long`, for lack of time.
+
+The thousand paid 5,577 withdrawals once and in order, credited all 255 deposits, and moved 1,145 UTXOs in a recycle of three Basalt blocks. The checker judged 214,894 answers for freshness, from all 1,000 nodes.
+The first block took 96.9% of the withdrawals, and the second all the others. The median signing wait was 390 ms, and the longest 37 s, in the split that left no quorum.
+After all had rebooted, the median node was ready in 7.9 s and the last in 10.8 s. Devices peaked at 94 MiB and other nodes at 57. The nodes used about 19 cores.
+
 ## The first results, at 8d8a3175
 
 We played the 38 files of `scenarios/`, `random-1` to `3`, and `jump` and `steady-500-many-coins` of `scenarios/fees`. The files had `--seed 5601`. Four or five runs shared twelve cores with builds and tests.
@@ -26,6 +43,9 @@ That lasted 0.2 s. With a longer history it would last longer, and ask an operat
 
 The alarm now also ends when a newer seal has rewound the credit that raised it, unless the books show that the newest sealed credit is undone too. That seal takes the operators of both layers, and it leaves the node as a restart would.
 `the_seal_of_a_rewind_ends_the_alarm_at_a_node_whose_books_are_behind` fails without the change. We first thought of ending the alarm at any newer sealed credit, but that would let [a false halt](bug-false-halt-outlasts-the-repair.md) come and go.
+
+**That fix had a hole, which an independent reading found.** A recovery can take several rewinds. Once a seal had rewound the first credit, a second reorg could lift the halt while the node read it, although earlier credits were still undone.
+The node now remembers the credit that it last saw undone (72c3b402), and `a_second_reorg_does_not_lift_a_halt_between_two_rewinds` tests that.
 
 ### Four hostile devices no longer reach the fee limit
 
@@ -74,3 +94,11 @@ A third of them are then cut off silently, and a fourth tenth is wiped with the 
 | A run also fails if the baton never moves, or if any node does not answer the probe after the last fault. | Neither judge demands that a node comes back. |
 
 A trial with 60 nodes passed at 8d8a3175, with seed 5610.
+
+### The first faults came late
+
+The lab asked each node in turn whether it was up, and with 1,000 it finished 83 s after the chains had begun. The requests and faults that were due by then fired back to back.
+So the first wiped tenth was away for about 6 s instead of 15, the pause lasted about a second instead of 20, and the old disks were under half a minute old instead of 50 s. All the later faults ran in full, and the split lasted 35 s.
+A trial with 250 nodes had begun late too, and we overlooked that.
+
+The lab now asks all nodes at once (f0f9f7ea). We have not played the thousand again since.

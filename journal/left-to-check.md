@@ -49,6 +49,9 @@ No peer on real processes has trickled out [the transactions of undone deposits]
 
 ## Tests
 
+- `scripts/thousand` has run once at full size, and [its pause lasted only a second](final-checks.md#the-first-faults-came-late). It has not run since the lab was mended. `scenarios/long` has not been played on the final code.
+- `fee-limit` [no longer shows](final-checks.md#four-hostile-devices-no-longer-reach-the-fee-limit) the daily limit stopping hostile devices alone.
+- If the lab's last question about committees fails, it says nothing. A handover at that moment then [fails a sound run](final-checks.md#a-handover-as-the-lab-stopped).
 - The simulation's hostile devices propose no joint forwards and send no floods of stamps, and no run on real processes has had a payment to a lapsed set.
 - `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` has [too few devices to fail](bug-26-own-precommit.md#checked-independently). The test with four covers its case.
 - Bitcoin Core has not been asked for [the largest answer about a reclaim](bug-answer-about-a-reclaim-too-large.md#cost), so we do not know whether it sends that in time.

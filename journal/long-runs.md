@@ -1,6 +1,6 @@
 # Long runs, and the checks that we changed after them
 
-These are the results of the longest test runs, newest first. [docs/testing.md](../docs/testing.md) describes the tools.
+These are the results of the longest test runs, newest first. Those on the final code are in [final-checks.md](final-checks.md). [docs/testing.md](../docs/testing.md) describes the tools.
 
 ## The last runs
 
