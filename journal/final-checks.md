@@ -11,8 +11,9 @@ Each ran once, beside builds and other tests. The nodes have changed once since,
 |---|---|
 | `scripts/thousand --seed 5612` | The oracle and all 30 lines of the checker passed it, in 504 s. **Its first three faults were [shorter than planned](#the-first-faults-came-late).** |
 | The five scenarios that [had failed](#the-first-results-at-8d8a3175), again with `--seed 5601` | All passed. `fee-limit` was the new file. |
-| The other 34 files of `scenarios/` and the four steady markets of `scenarios/fees`, with `--seed 5602`, and `random-1` to `3` | All 41 passed. |
+| The other 34 files of `scenarios/` and five of `scenarios/fees`, with `--seed 5602`, and `random-1` to `3` | All 42 passed. |
 | `overload` again, at b540e4f5 | It passed. |
+| The day of `scripts/exchange-day`, on a release build of b540e4f5 | It passed. 20,000 deposits and as many payments took 461 s, while workers were killed 461 times and their node 31 times. |
 
 We did not play `scenarios/long`, for lack of time.
 
@@ -101,4 +102,4 @@ The lab asked each node in turn whether it was up, and with 1,000 it finished 83
 So the first wiped tenth was away for about 6 s instead of 15, the pause lasted about a second instead of 20, and the old disks were under half a minute old instead of 50 s. All the later faults ran in full, and the split lasted 35 s.
 A trial with 250 nodes had begun late too, and we overlooked that.
 
-The lab now asks all nodes at once (f0f9f7ea). We have not played the thousand again since.
+The lab now asks all nodes at once (f0f9f7ea), and with 250 nodes it then began on time. We have not played the thousand again since.
