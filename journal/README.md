@@ -129,6 +129,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [seed-2101909](seed-2101909.md): a payout for a seal that a power cut took from every disk.
 - [seed-82](seed-82.md): a sweep that never reached the emergency leaf.
 - [baseline](baseline.md): the first version that did the whole job.
+- [final-figures](final-figures.md) and [earlier-figures](earlier-figures.md): every run behind the published figures, and those of older commits.
+- [first-block-luck](first-block-luck.md): whether the hard hour had regressed, a wrong label, and bursts of requests.
 - [long-runs](long-runs.md): the results of the longest test runs.
 - [final-checks](final-checks.md): every fault scenario and a thousand nodes on the final code, and the five failures before that.
 - [final-fuzzing](final-fuzzing.md): attacks on the last repairs, the last fuzz targets, and the oracle's check of the cap.

@@ -230,7 +230,7 @@ On each seed, both builds played the same number of events and measured the same
 | 843 | 9ee07b99 | 214 | 752 | 262, 208, 265 | 64, 57, 52 | 192, 88, 58 |
 
 - **Fewer withdrawals made the first block on every seed, and the target of a p99 of 1 was missed in all three.** The means are 99.5% and 97.8%, although the mean signing wait is no longer. We have not found the cause.
-  A run has only about a dozen Basalt blocks in its peak, so one or two payouts decide its share, and it may be luck. But signing explains only 0.6% on average, and none of the 82 that were crowded out. Four hours on more seeds would tell.
+  A run has only about a dozen Basalt blocks in its peak, so one or two payouts decide its share, and it may be luck. But signing explains only 0.6% on average, and none of the 82 that were crowded out. We [looked into it later](first-block-luck.md).
 - **The recording wait is not back at 2 to 3 blocks.** Its median is 4, as before this round. The release had a 5 too, so three runs do not tell the builds apart.
 - **CPU fell by 29%, 34% and 26%.** That includes all other work since the release.
 - **The recycle is neither slower nor dearer.** It took 4 blocks in every run, which is what block space allowed, and the builds' vB agree to 0.01. So the seed decides the vB, and two of these seeds miss the target of 300.

@@ -82,7 +82,7 @@ A hook on `free` then found the log's records, of up to 2.6 MB. Streaming those 
 
 ## Three sizes
 
-These are single runs on four cores of a machine whose load was over 100, so only the CPU times mean much. [docs/performance.md](../docs/performance.md#a-year-of-history) has those of a quiet one.
+These are single runs on four cores of a machine whose load was over 100, so only the CPU times mean much. [docs/performance.md](earlier-figures.md#a-year-of-history) has those of a quiet one.
 
 | Days | 100, the release | 100 | 200 | 400 | 20 busy ones, twice |
 |---|---|---|---|---|---|

@@ -105,7 +105,7 @@ short bounds in inner pages, and a cache for those pages that leaves cannot empt
 The first shortcut for deposits is not exact: a deep reorg can mine a credited deposit again at a new height. So the list of pending deposits now checks each row as it is read.
 We weighed a Bloom filter in memory for each segment instead. It would have served a hundred days, but takes hundreds of MB at five busy years, where the shortcuts cost nothing.
 
-[docs/performance.md](../docs/performance.md#a-year-of-history) has the results. The builds alternated three times at ten days. At 100 days the release did not finish in the few minutes that we had left for it, so the factor of 3 is known only for ten.
+[docs/performance.md](earlier-figures.md#a-year-of-history) has the results. The builds alternated three times at ten days. At 100 days the release did not finish in the few minutes that we had left for it, so the factor of 3 is known only for ten.
 
 | Days | 10 | 30 | 100 | 300, on three cores of a very busy machine |
 |---|---|---|---|---|
