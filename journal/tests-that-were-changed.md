@@ -293,7 +293,7 @@ The two stories that d0a1ef6f restaged were [checked independently](attacking-ol
 
 ## The promise check at 46b865c5
 
-That commit [undid the four looser changes](promise-check.md#strict-again-and-a-fee-limit-that-binds), and was checked independently, by reading. The repairs are those that the reading proposed, and end with b426d136. They were not read again.
+That commit [undid the four looser changes](promise-check.md#strict-again-and-a-fee-limit-that-binds), and was checked independently, by reading. So were the two later changes at the end of the table. The repairs are those that the readings proposed, and were not read again.
 
 | Change | Verdict | Repair |
 |---|---|---|
@@ -302,6 +302,8 @@ That commit [undid the four looser changes](promise-check.md#strict-again-and-a-
 | `plant.py` took any lookup error for a record with nothing to plant a fault in | **Looser.** A plant with a bug passed if another part caught it. | Only `needs`, or a search that finds nothing, says so. Any other error fails. |
 | `fee_limit` subtracts users' fees and returned change, and holds each bucket to its half | Faithful to the rule, and stricter for each bucket. | Promise 49 says that the loss is net. |
 | `tight_limit`, `a_restarted_node_forgets`, `FORGETTING` and `dear_market` | Sound. | |
+| `drain_deposits` also waits for the mempool and the depositors (6c59197d) | The [diagnosis](promise-check.md#the-check-at-4a0445d1) is right. But `upgrade` makes a depositor that never runs, so each later drain would have waited a minute and mined some 50 more blocks. | Since cccac04b only running depositors count, and a timeout is recorded. No run had the mistake. |
+| `test_amendments.py` spends halves of a limit, and its record has blocks (08e67ebe) | As strict. The new `fee_limit` had broken this test, which nobody ran before CI did. Every case stays, each bound is still tried at the limit and one satoshi over, and the posted limits are the same. | None. Its users pay no fees and it has no sweeps, so only real records and planted faults test those terms. |
 
 ## The judges and scenarios at 4a0445d1
 
