@@ -5,7 +5,7 @@ from typing import Any
 
 from checks.findings import lines_for
 from planting import caught_by, needs
-from record import Record
+from record import NEVER, Record
 
 
 def a_command(record: Record, check: str, code: int = 0) -> SimpleNamespace:
@@ -153,6 +153,7 @@ def a_stolen_deposit_is_called_reclaimed(record: Record) -> None:
 
 @caught_by("addresses_stay_good")
 def an_address_is_called_good_for_twice_as_long(record: Record) -> None:
+    needs(record.vault.stopped_forwarding_at(record.scripts[0]) < NEVER)
     for call in record.replies(".*/deposit-address"):
         call.reply["good_for_seconds"] *= 2
 
