@@ -402,5 +402,12 @@ The verdicts stand. Since 6c59197d the wait also covers the mempool, and lasts u
 Promises 7 and 101 held with both seeds. After `lagging_emergency` a set took office 0.2 s after the last device had started, and after `fortnight` 5.2 s and 5.3 s. In the first of those no other work took the cores, so most of that time is the nodes' own.
 Only seed 15801 had the devices back before the lost term ended, by 0.3 s. Promises 49 and 133 held, with the payouts' half at 495,818 and 493,939 of 500,000 sat. Promise 77 did not break, but its open risk stands.
 
-**`plant.py` fails on the record of seed 15801, with 120 of 121 faults caught wherever they were planted.** That is 303 of 304 plantings. `an_address_is_called_good_for_twice_as_long` is caught in two parts and missed in `elections`, which has five handovers, so that no address there expires.
-The plant should begin with `needs(record.vault.stopped_forwarding_at(record.scripts[0]) < NEVER)`. With that line it passed on the same record, but the code was frozen by then. Until it is added, expect this miss with every odd seed. We planted nothing in the record of seed 15802.
+**`plant.py` first failed on the record of seed 15801, with 120 of 121 faults caught wherever they were planted.** That is 303 of 304 plantings. `an_address_is_called_good_for_twice_as_long` is caught in two parts and missed in `elections`, which has five handovers, so that no address there expires.
+It is now planted only where a set has stopped forwarding, and passed when it was run alone on the same record. We planted nothing in the record of seed 15802.
+
+## After the last fixes, at b540e4f5
+
+Seed 15802 was played once more after the last change to the nodes, with the harness of cccac04b. It took 32 minutes, partly beside CI. Its clients signed 210,408 requests and were paid 179,923 times, over 102 elections.
+**No promise broke, and none was undecided.** 112 held, 17 held in part, and 33 are left to tests. Promise 53 was not exercised, and no wait for deposits timed out.
+
+There was room for only one seed. So the part `elections`, promise 53 and an odd seed's `emergency` were last checked at 4a0445d1. The race in `reclaim` depends on timing, so this pass does not prove its repair, which we tried on a made-up Basalt.

@@ -293,7 +293,7 @@ The two stories that d0a1ef6f restaged were [checked independently](attacking-ol
 
 ## The promise check at 46b865c5
 
-That commit [undid the four looser changes](promise-check.md#strict-again-and-a-fee-limit-that-binds), and was checked independently, by reading. So were the two later changes at the end of the table. The repairs are those that the readings proposed, and were not read again.
+That commit [undid the four looser changes](promise-check.md#strict-again-and-a-fee-limit-that-binds), and was checked independently, by reading. So were the three later changes at the end of the table. The repairs are those that the readings proposed, and were not read again.
 
 | Change | Verdict | Repair |
 |---|---|---|
@@ -304,6 +304,7 @@ That commit [undid the four looser changes](promise-check.md#strict-again-and-a-
 | `tight_limit`, `a_restarted_node_forgets`, `FORGETTING` and `dear_market` | Sound. | |
 | `drain_deposits` also waits for the mempool and the depositors (6c59197d) | The [diagnosis](promise-check.md#the-check-at-4a0445d1) is right. But `upgrade` makes a depositor that never runs, so each later drain would have waited a minute and mined some 50 more blocks. | Since cccac04b only running depositors count, and a timeout is recorded. No run had the mistake. |
 | `test_amendments.py` spends halves of a limit, and its record has blocks (08e67ebe) | As strict. The new `fee_limit` had broken this test, which nobody ran before CI did. Every case stays, each bound is still tried at the limit and one satoshi over, and the posted limits are the same. | None. Its users pay no fees and it has no sweeps, so only real records and planted faults test those terms. |
+| `an_address_is_called_good_for_twice_as_long` is planted only where a set has stopped forwarding | Sound. A doubled claim is false only once some address has expired. | |
 
 ## The judges and scenarios at 4a0445d1
 
