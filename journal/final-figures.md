@@ -28,6 +28,69 @@ The expected share keeps a run's signing waits and [draws Basalt's blocks anew](
 | 4e7d5a0f | 266, 315, 263 | 1,500, 1,589, 1,518 | 61, 61, 63 | 52, 54, 53 | 49, 48, 51 | 237, 203, 218 |
 | 4a0445d1 | 282, 354, 255 | 1,008, 1,114, 1,007 | 63, 63, 68 | 59, 57, 60 | 53, 52, 54 | 193, 166, 208 |
 
+## The hostile hour
+
+The builds took turns on nine cores, while the runs of the next two sections had the other 23. A star marks the two turns in which the host was overloaded: our cores waited for it for 1,536 and 1,091 s, against under 10 s in the others.
+
+A run had to end within nine minutes. So the pools rushed through an idle first epoch, and the peak lasted one hour. Once every withdrawal was paid and 99% of the UTXOs were swept, `hostile_pair.sh` mined an extra Basalt block every 3 s.
+It began earlier if time was short, which happened in 4a0445d1's second run with 1,862 UTXOs left. That can change the recycle's figures, but no wait. All six runs finished, and every promise held.
+
+| Seed, withdrawals | Build | First block, % | Wait: p99, longest | Signing wait: mean, p99, longest, ms | Payouts over the market | Recycle: blocks, vB | CPU, s | A device's peak, MiB |
+|---|---|---|---|---|---|---|---|---|
+| 9201, 2,529 | 4e7d5a0f | 13.76 | 2, 2 | 17,262, 44,818, 45,218 | 3.74 | 9, 422 | 1,409 | 72 |
+| | 4a0445d1\* | 100 | 1, 1 | 314, 1,244, 2,327 | 1.12 | 6, 288 | 1,281 | 65 |
+| 9202, 2,480 | 4e7d5a0f\* | 4.03 | 2, 2 | 65,438, 153,202, 153,552 | 4.73 | 8, 565 | 1,907 | 76 |
+| | 4a0445d1 | 98.87 | 2, 2 | 240, 1,000, 1,014 | 1.38 | 6, 318 | 1,717 | 76 |
+| 9203, 2,473 | 4e7d5a0f | 9.18 | 3, 3 | 17,482, 56,331, 56,681 | 4.19 | 8, 621 | 1,579 | 65 |
+| | 4a0445d1 | 97.90 | 2, 2 | 159, 963, 1,357 | 1.12 | 4, 289 | 959 | 63 |
+
+Seed 9202 has a Basalt block that took five times the usual interval, and [long blocks raise the fee](stepping-in.md#where-each-row-stands). In a rehearsal on three starved cores, a slightly earlier build took 483 vB a UTXO.
+
+## Peaks and a large recycle
+
+Only 4a0445d1 played these, on six to ten cores each, with the same extra blocks at the end. After each slash come the ideal payer, and then the same without the empty blocks of a reorg.
+
+| Run | Seed | Verdict | First block, % | Mean wait | p99 | Payouts over the market | vB | Recycle | CPU, s | Blocks lost on average, by cause |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `hard-hours` | 9201 | **three checks broken** | 42.53 | 2.322/1.346/2.174 | 5/3/5 | 1.19 | 269 | 20/9 | 1,033 | reorg 0.85, signing 0.12, full 0.01 |
+| | 9202\* | held | 78.97 | 1.244/1.132/1.208 | 3/2/3 | 1.17 | 281 | 23/9 | 970 | reorg 0.08, signing 0.01, sealing 0.01 |
+| | 9203 | held | 79.76 | 1.339/1.108/1.315 | 4/2/4 | 1.19 | 250 | 15/9 | 752 | reorg 0.22 |
+| `worst-hour` | 9201\* | held | 11.79 | 2.635/2.212 | 4/4 | 1.08 | 281 | 9/4 | 789 | costly payout 0.37, full 0.05 |
+| | 9202 | held | 35.26 | 1.778/1.715 | 3/3 | 1.08 | 313 | 8/4 | 485 | full 0.06 |
+| | 9203 | held | 11.62 | 3.860/3.800 | 6/6 | 1.10 | 258 | 5/4 | 627 | full 0.06 |
+| | 321, which had missed before | held | 29.85 | 2.405/2.267 | 4/4 | 1.12 | 274 | 5/4 | 493 | sealing 0.07, signing 0.05, full 0.01 |
+| 24,000 UTXOs | 9201 | held | 100 | 1/1 | 1/1 | 1.07 | 260 | 8/8 | 350 | |
+| | 9202\* | held | 100 | 1/1 | 1/1 | 1.16 | 244 | 8/8 | 473 | |
+| | 9203 | held | 100 | 1/1 | 1/1 | 1.08 | 284 | 9/9 | 391 | |
+
+The recycles of 24,000 ran at 20× speed, and the earlier ones at 60×, so they do not show a gain. In the second of the hard hours, the extra blocks began with 2,903 UTXOs left.
+
+### The run that failed three checks
+
+In the hard hours of seed 9201, the lab called `one_committee`, `nothing_stranded` and `books` broken. The other checks held. We have only each verdict's first line and the last line of progress, since the machine kept no files.
+That line had all 41,556 withdrawals paid at height 609, two blocks before the second election could be seated. The verdict counted two committees.
+
+We infer that our script caused it. The lab stops Basalt's miner, takes a node's closing state, and reads Basalt's chain some seconds later. The script's blocks ignore that stop.
+A handover that it mined in between would go to a set that the closing state lacks, leave every UTXO at an old address, and change the books. Those are exactly the three checks.
+**That is an inference.** Five small runs in which we mined through the lab's end all passed, and we did not check whether any of them mined a handover in that gap.
+
+## Serving and the network's costs
+
+The manual has these runs' main figures. Those for signed requests are medians of three runs in each turn, which gave these thousands a second:
+
+| | First turn\* | Second | Third |
+|---|---|---|---|
+| Single requests, 4e7d5a0f | 10.4, 9.8, 6.6 | 10.4, 12.1, 10.2 | 10.0, 10.1, 12.3 |
+| 4a0445d1 | 21.6, 20.8, 23.3 | 23.8, 26.3, 24.8 | 24.2, 21.5, 23.4 |
+| Batches, 4e7d5a0f | 12.1, 14.5, 12.6 | 12.9, 17.0, 17.5 | 12.8, 11.3, 11.7 |
+| 4a0445d1 | 31.6, 34.4, 36.5 | 39.6, 41.5, 42.0 | 40.1, 46.1, 43.5 |
+
+- A read took 86\*, 57 and 69 µs of CPU time, against the release's 170\*, 126 and 158. When a device died, the slowest took 95\*, 86 and 56 ms, against 438\*, 97 and 98.
+- We stopped each of the release's three runs of `streams` after 150 s. In a rehearsal it held 4,096 streams in 689 MiB.
+- Of the windows with full mempools, only the first had a Larkspur block with 4a0445d1, and the first and third with the release. That flatters the third pair.
+- One more run with `--seconds 45` had two blocks in that window, and a device sent 20.5 kB/s. Idle, it sent 9.6 and took 1.2% of a core, and with eager readers 6.8%.
+- With 200 producers\* on ten cores, a device took 2.2% idle and 8.1% with eager readers. It sent 320 kB/s with full mempools, where an earlier commit sent 60 on a quiet machine. The requests may still have been spreading, but we did not check.
+
 ## At real speed
 
 Up to three of these ran at once on three cores of a busy machine, with their files in memory. We chose new seeds whose Basalt blocks let a run end within the hour. Each command begins with `larkspur bench`, and has `--speed 1 --keys 200 --share-derivations`.
@@ -37,8 +100,12 @@ Up to three of these ran at once on three cores of a busy machine, with their fi
 | `five-regions --nodes 5 --seed 9316` | held | 420 | 100 | 1,131 | all | 4, 4 |
 | `whole-recycle --nodes 20 --proxy-delay-ms 500 --seed 9335` | held | 741 | 100 | 2,650 | all | 4, 4 |
 | `whole-recycle --nodes 4 --device-operation-ms 100 --seed 9320` | held | 975 | 100 | 651 | all | 5, 4 |
+| The same with seed 9322 | **unfinished** | 1,590 | 100 | 603 | all | 2,787 UTXOs left |
 | The same with seed 9313 | **stopped** | none | | | | |
 
 On seed 9313 the processes that fail held exactly half of the first committee's weight, since an election of 120 blocks is a small sample. Seals stopped, as they must, and the status named that cause. We ended the run after 25 minutes, with nothing broken.
+
+On seed 9320 the sweeps were signed in 843 s. Seed 9322 reached its time limit after 58 minutes, with nothing broken. All its mined sweeps took the normal leaf, at 713 vB a UTXO, and used the five blocks that they had as well as space allowed.
+Perhaps no two-key leaf had only live members, but we did not check.
 
 These presets hurry both chains once the recycle is over, and do not time the withdrawals of that part. Behind the proxy, 40 of those missed a block.
