@@ -72,7 +72,13 @@ That line had all 41,556 withdrawals paid at height 609, two blocks before the s
 
 We infer that our script caused it. The lab stops Basalt's miner, takes a node's closing state, and reads Basalt's chain some seconds later. The script's blocks ignore that stop.
 A handover that it mined in between would go to a set that the closing state lacks, leave every UTXO at an old address, and change the books. Those are exactly the three checks.
-**That is an inference.** Five small runs in which we mined through the lab's end all passed, and we did not check whether any of them mined a handover in that gap.
+The lab waits for an elected committee before it ends, but not for the renewal that follows a void election. With 40% of the hashrate down, the second election is likely to be void.
+
+We staged that on 4a0445d1 with four devices, two producers and an epoch of 100 blocks. Three fifths of the hashrate left at the start, and the last event paused a device at height 104, which slows the lab's end.
+**With an extra block every 0.4 s, exactly those three checks broke,** the first with "coins went to epoch 1, which never took office". Without extra blocks, every promise held. For the large run it remains an inference, and we did not repeat that.
+
+Ten earlier tries had no void election. Nine passed, and in at least two of those our loop had mined nothing. The tenth ended before its election closed, so the oracle did not know the new address and took the handover for a theft.
+The lab should read Basalt only up to the closing state's height. We left that undone.
 
 ## Serving and the network's costs
 
