@@ -12,6 +12,7 @@ Each ran once, beside builds and other tests. The nodes have changed once since,
 | `scripts/thousand --seed 5612` | The oracle and all 30 lines of the checker passed it, in 504 s. **Its first three faults were [shorter than planned](#the-first-faults-came-late).** |
 | The five scenarios that [had failed](#the-first-results-at-8d8a3175), again with `--seed 5601` | All passed. `fee-limit` was the new file. |
 | The other 34 files of `scenarios/` and five of `scenarios/fees`, with `--seed 5602`, and `random-1` to `3` | All 42 passed. |
+| `larkspur sim --seeds 2300000..2302000` | All 2,000 new seeds passed. They paid 282,122 withdrawals through 64,574 faults and 8,619 recycles. |
 | `overload` again, at b540e4f5 | It passed. |
 | The day of `scripts/exchange-day`, on a release build of b540e4f5 | It passed. 20,000 deposits and as many payments took 461 s, while workers were killed 461 times and their node 31 times. |
 

@@ -78,6 +78,7 @@ We staged that on 4a0445d1 with four devices, two producers and an epoch of 100 
 **With an extra block every 0.4 s, exactly those three checks broke,** the first with "coins went to epoch 1, which never took office". Without extra blocks, every promise held. For the large run it remains an inference, and we did not repeat that.
 
 Ten earlier tries had no void election. Nine passed, and in at least two of those our loop had mined nothing. The tenth ended before its election closed, so the oracle did not know the new address and took the handover for a theft.
+That second kind of false verdict was also seen independently, with a lab that was made to wait before it read Basalt. It came only in runs that got a late block.
 The lab should read Basalt only up to the closing state's height. We left that undone.
 
 ## Serving and the network's costs
