@@ -279,15 +279,14 @@ impl Records {
         is_forward(&*self.store, payment, spending)
     }
 
-    /// The rows about the outputs of one transaction, on any branch.
-    pub(crate) fn of_transaction(&self, txid: Txid) -> (Vec<Payment>, Vec<Arrival>) {
-        let first = output_key(OutPoint::new(txid, 0));
-        let payments = |limit| PAYMENTS.scan(&*self.store, &first, limit);
-        let arrivals = |limit| ARRIVALS.scan(&*self.store, &(first, Default::default()), limit);
-        (
-            scan_while(payments, |it| it.announcement.deposit.outpoint.txid == txid),
-            scan_while(arrivals, |it| it.deposit.txid == txid),
-        )
+    /// The payments among the outputs of one transaction, on any branch.
+    pub(crate) fn payments_of(&self, txid: Txid) -> impl Iterator<Item = Payment> {
+        PAYMENTS.under(&*self.store, txid.to_byte_array()).take(MOST_ROWS)
+    }
+
+    /// The same for its arrivals.
+    pub(crate) fn arrivals_of(&self, txid: Txid) -> impl Iterator<Item = Arrival> {
+        ARRIVALS.under(&*self.store, txid.to_byte_array()).take(MOST_ROWS)
     }
 
     /// It is only a hint. The log of credits has the last word.
@@ -387,13 +386,6 @@ fn place_before((position, (mut txid, vout)): (u64, OutputKey)) -> Option<(u64, 
         }
     }
     Some((position.checked_sub(1)?, (txid, u64::MAX)))
-}
-
-/// Most transactions have one row, so it reads a few before it reads many.
-fn scan_while<T>(scan: impl Fn(usize) -> Vec<T>, belongs: impl Fn(&T) -> bool) -> Vec<T> {
-    const FEW: usize = 4;
-    let rows = |limit| Vec::from_iter(scan(limit).into_iter().take_while(&belongs));
-    Some(rows(FEW)).filter(|few| few.len() < FEW).unwrap_or_else(|| rows(MOST_ROWS))
 }
 
 /// A forward's memo has one entry for each input after the connector.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::basalt::{Request, Witnesses};
@@ -68,12 +69,8 @@ impl Spenders {
     }
 
     /// The reclaims of one transaction's outputs.
-    pub(crate) fn reclaims(&self, txid: Txid) -> Vec<Reclaim> {
-        let rows = |limit| {
-            let rows = RECLAIMS.scan(&*self.store, &output_key(OutPoint::new(txid, 0)), limit).into_iter();
-            Vec::from_iter(rows.take_while(|row| row.deposit.txid == txid))
-        };
-        if rows(1).is_empty() { Vec::new() } else { rows(MOST_ROWS) }
+    pub(crate) fn reclaims(&self, txid: Txid) -> impl Iterator<Item = Reclaim> {
+        RECLAIMS.under(&*self.store, txid.to_byte_array()).take(MOST_ROWS)
     }
 
     /// Whether `spending` is the owner's reclaim. `None` until the witnesses of its block have been read.

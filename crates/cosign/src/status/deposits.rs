@@ -151,13 +151,12 @@ pub(crate) struct Reader<'a> {
 
 impl Reader<'_> {
     pub(crate) fn of_transaction(&self, txid: Txid) -> Vec<DepositStatus> {
-        let (payments, arrivals) = self.tracker.records.of_transaction(txid);
         let mut rows = BTreeMap::<_, (Option<Payment>, Vec<Arrival>)>::new();
-        for payment in payments {
+        for payment in self.tracker.records.payments_of(txid) {
             let deposit = payment.announcement.deposit;
             rows.entry((deposit.outpoint, Some(deposit.account))).or_default().0 = Some(payment);
         }
-        for arrival in arrivals {
+        for arrival in self.tracker.records.arrivals_of(txid) {
             rows.entry((arrival.deposit, arrival.account)).or_default().1.push(arrival);
         }
         for reclaim in self.tracker.spenders.reclaims(txid) {

@@ -375,3 +375,27 @@ fn a_reclaims_witness_on_an_output_that_is_not_taproot_is_no_reclaim() {
     let (listed, _) = custody.deposits().of_account(&chain, owner.key(), None, 10);
     assert_eq!(Vec::from_iter(listed.iter().map(|it| it.outpoint)), [outpoints[0]]);
 }
+
+#[test]
+fn a_reorg_and_a_lookup_read_few_more_rows_than_their_transactions_have() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay(&mut bench, 0, 1, 400_000, Sats(256));
+    let dust = deposit.address(&bench.vault(0)).output(Sats(330));
+    bench.send(&vec![dust.clone(); 2_000]);
+    bench.mine(1);
+    let txids = Vec::from_iter((0..20).map(|_| bench.send(&vec![dust.clone(); 4]).txid));
+    bench.mine(1);
+    let scanned = |bench: &Bench| bench.stores[&shop()].rows_scanned();
+
+    let before = scanned(&bench);
+    for &txid in &txids {
+        assert_eq!(bench.nodes[&shop()].deposits().of_transaction(&bench.chain, txid).len(), 4);
+    }
+    assert!(scanned(&bench) - before < 1_000, "the lookups read {} rows", scanned(&bench) - before);
+
+    let before = scanned(&bench);
+    bench.ledger.reorg(1).unwrap();
+    bench.run(Millis(200));
+    assert_eq!(bench.nodes[&shop()].basalt().block(), Some(bench.ledger.tip()));
+    assert!(scanned(&bench) - before < 1_000, "the reorg read {} rows", scanned(&bench) - before);
+}
