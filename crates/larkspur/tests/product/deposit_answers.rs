@@ -624,34 +624,83 @@ async fn a_payment_to_an_address_that_is_still_good_is_forwarded_after_its_node_
     reaches(&node, txid, DepositState::Saved).await;
 }
 
+async fn reads_the_tip(network: &Network) {
+    let tip = network.basalt().rpc("getblockcount", json!([])).await.unwrap();
+    network.until("device-1", "it has read Basalt", |it| it.basalt_height == Some(tip)).await;
+}
+
+/// Where the spend of `baton` in the mempool sends it.
+async fn handed_to(network: &Network, baton: OutPoint) -> Option<ScriptBuf> {
+    let (basalt, asked) = (network.basalt(), json!([[{"txid": baton.txid, "vout": baton.vout}]]));
+    let spends: Value = basalt.rpc("gettxspendingprevout", asked).await.unwrap();
+    let hex: String = basalt.rpc("getrawtransaction", json!([spends[0].get("spendingtxid")?])).await.ok()?;
+    Some(deserialize_hex::<Transaction>(&hex).unwrap().output.remove(0).script_pubkey)
+}
+
+/// Gets an address of the newest set, and has a reorg undo the handover to it. Returns the baton too.
+async fn address_of_an_undone_handover(network: &Network) -> (api::DepositAddress, OutPoint) {
+    let (node, basalt) = (network.client("device-1"), network.basalt());
+    reads_the_tip(network).await;
+    let baton = answer(async || node.vault().await).await.unwrap().baton;
+    until("a handover is pending", async || handed_to(network, baton).await).await;
+    basalt.mine(1).await.unwrap();
+    reads_the_tip(network).await;
+    let to = address(&node, network.key("wallet"), None).await;
+    basalt.reorg(1).await.unwrap();
+    reads_the_tip(network).await;
+    (to, baton)
+}
+
 #[tokio::test]
 async fn a_payment_to_an_address_whose_set_the_baton_skips_after_a_reorg_is_forwarded() {
     let network = with_basalt_paused().await;
-    let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
-    let reads_the_tip = async || {
-        let tip = basalt.rpc("getblockcount", json!([])).await.unwrap();
-        network.until("device-1", "it has read Basalt", |it| it.basalt_height == Some(tip)).await;
-    };
-    reads_the_tip().await;
-    let baton = answer(async || node.vault().await).await.unwrap().baton;
-    let handed_to = async || {
-        let asked = json!([[{"txid": baton.txid, "vout": baton.vout}]]);
-        let spends: Value = basalt.rpc("gettxspendingprevout", asked).await.unwrap();
-        let hex: String =
-            basalt.rpc("getrawtransaction", json!([spends[0].get("spendingtxid")?])).await.ok()?;
-        Some(deserialize_hex::<bitcoin::Transaction>(&hex).unwrap().output.remove(0).script_pubkey)
-    };
-    until("a handover is pending", async || handed_to().await).await;
-    basalt.mine(1).await.unwrap();
-    reads_the_tip().await;
-    let to = address(&node, account, None).await;
+    let (to, baton) = address_of_an_undone_handover(&network).await;
     let key = bitcoin::XOnlyPublicKey::from_slice(&to.internal_key.0).unwrap();
     let skipped = bitcoin::ScriptBuf::new_p2tr(&primitives::SECP, key, Some(to.merkle_root));
 
-    basalt.reorg(1).await.unwrap();
-    until("the baton goes to a later set", async || handed_to().await.filter(|it| *it != skipped)).await;
+    until("the baton goes to a later set", async || {
+        handed_to(&network, baton).await.filter(|it| *it != skipped)
+    })
+    .await;
     let txid = pay(&network, &[(&to.script, COIN)]).await;
-    basalt.resume().await.unwrap();
+    network.basalt().resume().await.unwrap();
 
+    assert_eq!(reaches(&network.client("device-1"), txid, DepositState::Saved).await.epoch, Some(to.epoch));
+}
+
+#[tokio::test]
+async fn a_set_whose_handover_a_reorg_has_undone_still_has_addresses_and_takes_announcements() {
+    let network = with_basalt_paused().await;
+    let (node, (to, _)) = (network.client("device-1"), address_of_an_undone_handover(&network).await);
+    let txid = pay(&network, &[(&unwatched(&to), COIN)]).await;
+
+    let query = api::DepositAddressQuery { epoch: Some(to.epoch), max_fee: Some(to.max_fee), customer: None };
+    assert_eq!(
+        answer(async || node.deposit_address(to.account, query).await).await.unwrap().script,
+        to.script
+    );
+    for epoch in [None, Some(to.epoch)] {
+        let account = Bech32Key(to.account);
+        let payment = AnnounceDeposit { txid, account, vout: None, epoch, max_fee: None, customer: None };
+        assert_eq!(answer(async || node.announce_deposit(payment).await).await.unwrap().len(), 1);
+    }
+
+    network.basalt().resume().await.unwrap();
     assert_eq!(reaches(&node, txid, DepositState::Saved).await.epoch, Some(to.epoch));
+}
+
+#[tokio::test]
+async fn an_announcement_of_an_output_that_is_no_deposit_fails_although_another_output_is_one() {
+    let network = with_basalt_paused().await;
+    let node = network.client("device-1");
+    let to = address(&node, alice(), None).await;
+    let txid = pay(&network, &[(&to.script, COIN), (&api::script_of(RECIPIENT).unwrap(), COIN)]).await;
+
+    let announce = async |vout| {
+        let (account, vout) = (Bech32Key(alice()), Some(vout));
+        let payment = AnnounceDeposit { txid, account, vout, epoch: None, max_fee: None, customer: None };
+        answer(async || node.announce_deposit(payment).await).await.map(|it| it.len()).map_err(|it| it.code())
+    };
+
+    assert_eq!([announce(0).await, announce(1).await], [Ok(1), Err(Some(ErrorCode::NotFound))]);
 }

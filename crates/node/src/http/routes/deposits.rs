@@ -140,11 +140,14 @@ pub(super) async fn announce(
             "Announce it again with `vout`, the index of the output that pays you (`--vout` in the wallet). A Basalt server without a transaction index needs that if thousands of earlier outputs are spent. Check the transaction id too, and that it has reached Basalt.",
         ));
     }
-    if deposits.is_empty() {
+    if !deposits.iter().any(|it| asked.vout.is_none_or(|vout| vout == it.vout)) {
+        let subject = if asked.vout.is_some() { "that output is" } else { "that transaction has" };
         return Err(HttpError::advise(
             ErrorCode::NotFound,
-            "that transaction has no unspent payment to a deposit address of that account, or the address is too old",
-            "Check the transaction id and the account. Check the balance too, since the payment may have been forwarded already. A payment to an address that is too old can be taken back after a week, with `larkspur wallet reclaim --scan`.",
+            format!(
+                "{subject} no unspent payment to a deposit address of that account, or the address is too old"
+            ),
+            "Check the transaction id, the account and the customer number. Check the balance too, since the payment may have been forwarded already. A payment to an address that is too old can be taken back after a week, with `larkspur wallet reclaim --scan`.",
         ));
     }
     Ok(Json(deposits))

@@ -15,10 +15,15 @@ use crate::http::error::{HttpError, Result};
 const SPARE_EPOCHS: usize = 1;
 
 impl View<'_> {
-    /// The vaults of the sets that still forward, or only that of `epoch`.
+    /// The vaults of the offices that forward or have yet to, or only that of `epoch`.
     fn forwarding(&self, epoch: Option<Epoch>) -> Result<Vec<Vault>> {
         let is_asked = |vault: &&Vault| epoch.is_none_or(|epoch| epoch == vault.epoch());
-        let vaults = Vec::from_iter(self.custody.deposits().forwarding(self.chain).filter(is_asked).cloned());
+        let offices = self
+            .custody
+            .deposits()
+            .payable(self.chain)
+            .filter(|it| self.chain.office_of(it.epoch()).is_some());
+        let vaults = Vec::from_iter(offices.filter(is_asked).cloned());
         if epoch.is_none() || vaults.is_empty() {
             self.or_hurry(self.custody.addresses().in_use(self.chain).map(drop))
                 .ok_or_else(HttpError::no_address)?;
@@ -36,7 +41,7 @@ impl View<'_> {
 
     /// The same for a payment that has been made. The devices may have kept back the seating of a set whose address was given out.
     pub(in crate::http) fn forwarding_payments(&self, epoch: Option<Epoch>) -> Result<Vec<Vault>> {
-        let named = epoch.and_then(|epoch| self.custody.deposits().forwarding_set(epoch));
+        let named = self.custody.deposits().payable(self.chain).find(|it| Some(it.epoch()) == epoch);
         named.map_or_else(|| self.forwarding(epoch), |vault| Ok(vec![vault.clone()]))
     }
 
