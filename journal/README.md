@@ -306,3 +306,5 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [dashboard-misreads-two-states](bug-dashboard-misreads-two-states.md): the dashboard showed a provisional payment as done, and a deposit that repaid an advance as held up.
 - [withdrawal-to-a-missed-address](bug-withdrawal-to-a-missed-address.md): a node that was cut off took a withdrawal to the vault's new address.
 - [lock-without-attestations](bug-lock-without-attestations.md): a hostile device could make one that restarted vote nil for ever.
+- [reorg-freezes-every-node](bug-reorg-freezes-every-node.md): a reorg of one block with many small payments silenced every node.
+- [announcement-refused-after-a-reorg](bug-announcement-refused-after-a-reorg.md): an announcement was refused for good while a reorg had undone a handover.
