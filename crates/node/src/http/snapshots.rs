@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use api::Status;
 use p2p::inbox::Priority;
-use replica::{Answer, Awaited, Progress, Read};
+use replica::{Answer, Awaited, Progress, Read, Scope};
 use tokio::runtime;
 use tokio::sync::watch;
 
@@ -49,7 +49,7 @@ impl Snapshots {
 
     /// The status, which says `ready` only if it is as new as any that another node has given.
     pub(super) async fn status(&self) -> Result<Status, Stopped> {
-        self.fresh().await.map(|it| it.value.status(it.is_current))
+        self.fresh().await.map(|it| it.value.status(it.is_current_in(Scope::BothChains)))
     }
 
     fn join(&self) -> watch::Receiver<Option<Fresh>> {

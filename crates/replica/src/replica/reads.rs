@@ -10,8 +10,8 @@ use crate::sync::TipChecks;
 use crate::timeouts::ROLL_CALL_PATIENCE;
 use crate::{SyncState, Ticket};
 
-/// What an answer rests on. The node must be in sync with that much.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What an answer rests on. The node must be in sync with that much. Each scope includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Scope {
     /// Nothing but the node itself. The answer reports the sync state, or its client has said that an old one will do.
     Node,
@@ -51,12 +51,17 @@ pub enum Unready {
 type Look<T> = Box<dyn FnOnce(&mut Replica, Now, bool) -> T + Send>;
 
 /// A client's question, on its way to an answer.
-pub struct Read<T>(Stage<T>);
+pub struct Read<T> {
+    /// What its roll calls must cover.
+    scope: Scope,
+    stage: Stage<T>,
+}
 
 enum Stage<T> {
     New(Look<T>),
     FirstRollCall(Look<T>, Awaited, Finality),
-    SecondRollCall(T, Awaited),
+    /// With what the first has covered.
+    SecondRollCall(T, Awaited, Scope),
 }
 
 /// What [`Read::advance`] comes to.
@@ -72,8 +77,9 @@ pub enum Progress<T> {
 pub struct Answer<T> {
     /// What the replica showed.
     pub value: T,
-    /// Whether no node had said more when the read began, and none will say less from now on.
-    pub is_current: bool,
+    /// What the read needed its roll calls to cover, and what they did.
+    needed: Scope,
+    covered: Scope,
 }
 
 /// A roll call that a read waits for.
@@ -91,6 +97,7 @@ pub struct Awaited {
 pub struct Confirmations {
     begun: Ticket,
     ticket: Ticket,
+    ticket_on_basalt: Ticket,
     tip_asked: u64,
     tip_passed: u64,
     tip_failed: u64,
@@ -105,40 +112,40 @@ struct Finality {
 }
 
 impl<T> Read<T> {
-    /// A read that looks at the replica in any case, and tells `look` whether the node has caught up.
+    /// A read that looks at the replica in any case, and tells `look` whether the node has caught up on Larkspur.
     pub fn anyway(look: impl FnOnce(&mut Replica, Now, bool) -> T + Send + 'static) -> Self {
-        Self(Stage::New(Box::new(look)))
+        Self { scope: Scope::Larkspur, stage: Stage::New(Box::new(look)) }
     }
 
     /// Goes as far as it can without waiting. The replica must be flushed afterwards.
     pub fn advance(self, replica: &mut Replica, now: Now) -> Progress<T> {
-        let outcome =
-            |it: Awaited| it.outcome(replica.confirmations()).or((now.steady >= it.until).then_some(false));
-        let done = |value, is_current| Progress::Done(Answer { value, is_current });
-        match self.0 {
+        let (scope, so_far) = (self.scope, replica.confirmations());
+        let covered_by = |it: Awaited| it.outcome(so_far).unwrap_or(Scope::Node);
+        let waits = |stage, awaited| Progress::Waits(Self { scope, stage }, awaited);
+        let done = |value, covered| Progress::Done(Answer { value, needed: scope, covered });
+        match self.stage {
             Stage::New(look) => match replica.await_roll_call(now) {
-                Some(awaited) => {
-                    Progress::Waits(Self(Stage::FirstRollCall(look, awaited, replica.finality())), awaited)
-                }
-                None => done(look(replica, now, false), false),
+                Some(awaited) => waits(Stage::FirstRollCall(look, awaited, replica.finality()), awaited),
+                None => done(look(replica, now, false), Scope::Node),
             },
-            Stage::FirstRollCall(_, awaited, _) | Stage::SecondRollCall(_, awaited)
-                if outcome(awaited).is_none() =>
+            Stage::FirstRollCall(_, awaited, _) | Stage::SecondRollCall(_, awaited, _)
+                if awaited.outcome(so_far).is_none() && now.steady < awaited.until =>
             {
                 Progress::Waits(self, awaited)
             }
-            Stage::FirstRollCall(look, awaited, covered) => {
-                let has_caught_up = outcome(awaited) == Some(true);
+            Stage::FirstRollCall(look, awaited, finality) => {
+                let covered = covered_by(awaited);
+                let has_caught_up = covered >= scope;
                 let value = look(replica, now, has_caught_up);
-                if !has_caught_up || replica.finality() == covered {
-                    return done(value, has_caught_up);
+                if !has_caught_up || replica.finality() == finality {
+                    return done(value, covered);
                 }
                 match replica.await_roll_call(now) {
-                    Some(awaited) => Progress::Waits(Self(Stage::SecondRollCall(value, awaited)), awaited),
-                    None => done(value, false),
+                    Some(awaited) => waits(Stage::SecondRollCall(value, awaited, covered), awaited),
+                    None => done(value, Scope::Node),
                 }
             }
-            Stage::SecondRollCall(value, awaited) => done(value, outcome(awaited) == Some(true)),
+            Stage::SecondRollCall(value, awaited, covered) => done(value, covered.min(covered_by(awaited))),
         }
     }
 }
@@ -146,17 +153,30 @@ impl<T> Read<T> {
 impl<T> Read<Result<T, Unready>> {
     /// A read that looks only at a node which has caught up, and is in sync with `scope` at that instant.
     pub fn of(scope: Scope, look: impl FnOnce(&Replica, Now) -> T + Send + 'static) -> Self {
-        Self::anyway(move |replica, now, has_caught_up| {
+        let read = Self::anyway(move |replica, now, has_caught_up| {
             replica.check_sync(scope, now)?;
             has_caught_up.then(|| look(replica, now)).ok_or(Unready::NoWord)
-        })
+        });
+        Self { scope: scope.max(read.scope), ..read }
+    }
+}
+
+impl<T> Answer<T> {
+    /// Whether no node had said more when the read began, and none will say less from now on, of what the read rests on.
+    pub fn is_current(&self) -> bool {
+        self.covered >= self.needed
+    }
+
+    /// The same, of all that rests on `scope` too.
+    pub fn is_current_in(&self, scope: Scope) -> bool {
+        self.covered >= self.needed.max(scope)
     }
 }
 
 impl<T> Answer<Result<T, Unready>> {
     /// The value, unless it could be stale.
     pub fn if_current(self) -> Result<T, Unready> {
-        self.is_current.then_some(self.value?).ok_or(Unready::NoWord)
+        self.is_current().then_some(self.value?).ok_or(Unready::NoWord)
     }
 }
 
@@ -168,11 +188,17 @@ impl Awaited {
         so_far.begun < self.ticket && (self.tip_check == 0 || so_far.tip_asked < self.tip_check)
     }
 
-    /// Whether it has succeeded, once that is known.
-    pub fn outcome(self, so_far: Confirmations) -> Option<bool> {
-        let has_passed = so_far.tip_passed >= self.tip_check;
-        (so_far.ticket >= self.ticket && (has_passed || so_far.tip_failed >= self.tip_check))
-            .then_some(has_passed)
+    /// What it covers, once that is known. One that has failed covers nothing but the node itself.
+    pub fn outcome(self, so_far: Confirmations) -> Option<Scope> {
+        if so_far.ticket < self.ticket {
+            None
+        } else if so_far.tip_passed < self.tip_check {
+            (so_far.tip_failed >= self.tip_check).then_some(Scope::Node)
+        } else if so_far.ticket_on_basalt < self.ticket {
+            Some(Scope::Larkspur)
+        } else {
+            Some(Scope::BothChains)
+        }
     }
 }
 
@@ -202,6 +228,7 @@ impl Replica {
         Confirmations {
             begun: self.roll_calls.begun(),
             ticket: self.confirmed(),
+            ticket_on_basalt: self.roll_calls.confirmed_on_basalt(),
             tip_asked,
             tip_passed,
             tip_failed,

@@ -67,7 +67,7 @@ fn there_is_no_second_roll_call_without_a_new_block_or_after_the_first_has_faile
     let is_current_at_once = |cluster: &mut Cluster, read: Read<_>| {
         cluster.run_for(replica::ROLL_CALL_PATIENCE);
         match cluster.call(host, |replica, now| read.advance(replica, now)).unwrap() {
-            Progress::Done(answer) => Some(answer.is_current),
+            Progress::Done(answer) => Some(answer.is_current()),
             Progress::Waits(..) => None,
         }
     };
@@ -155,4 +155,22 @@ fn a_later_client_can_share_a_read_only_until_its_roll_call_has_begun() {
     run_until(cluster, |it| !awaited.is_yet_to_begin(so_far(it)));
 
     assert_eq!(awaited.outcome(so_far(cluster)), None, "a client could join after the devices had spoken");
+}
+
+#[test]
+fn a_node_that_loses_its_server_during_a_call_gives_no_answer_from_a_block_that_the_devices_lack() {
+    let cluster = &mut busy_network(Topology { epoch_blocks: 10_000, ..Topology::default() }).cluster;
+    let (host, height) = (cluster.followers().next().unwrap(), hold_all_servers(cluster));
+    let of_basalt = begin(cluster, host, read_heights());
+    let of_larkspur = begin(cluster, host, Read::of(Scope::Larkspur, |_, _| ()));
+    cluster.run_for(seconds(1));
+    cluster.hold_server_at(host, Some(height + 1));
+    run_until(cluster, |it| basalt_height(it, host) == Some(BasaltHeight(height + 1)));
+
+    // Both answers are made now, and wait for a second roll call.
+    let (of_basalt, of_larkspur) = (begin(cluster, host, of_basalt), begin(cluster, host, of_larkspur));
+    cluster.hide_basalt(&[host]);
+
+    assert_eq!(await_answer(cluster, host, of_larkspur), Ok(()));
+    assert_eq!(await_answer(cluster, host, of_basalt), Err(Unready::NoWord));
 }
