@@ -10,8 +10,8 @@ use p2p::inbox::{Call, Inbox, Input, Priority};
 use p2p::queue_limit::{Capacity, QueueLimit};
 use p2p::{Network, Traffic};
 use primitives::Now;
-use replica::{Answer, Confirmations, Progress, Read, Replica, Report};
-use tokio::sync::{broadcast, oneshot, watch};
+use replica::{Answer, Awaited, Confirmations, Progress, Read, Replica, Report};
+use tokio::sync::{Semaphore, SemaphorePermit, broadcast, oneshot, watch};
 
 use crate::block_metrics::BlockMetrics;
 use crate::clock::Clock;
@@ -75,14 +75,18 @@ impl Handle {
         priority: Priority,
         call: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        let (reply, answer) = oneshot::channel();
+        // The value waits for the disk with its caller, and so is dropped if the client disconnects. Its memory could not be charged to
+        // anyone after that.
+        let ((reply, answer), (release, is_on_disk)) = (oneshot::channel(), oneshot::channel());
         let call: Call = Box::new(move |replica, now| {
-            // The call is skipped if its client has disconnected, because the answer's memory could not be charged to
-            // anyone.
-            let value = (!reply.is_closed()).then(|| call(replica, now))?;
-            Some(Box::new(move || drop(reply.send(value))))
+            if reply.is_closed() {
+                return None;
+            }
+            reply.send(call(replica, now)).ok()?;
+            Some(Box::new(move || _ = release.send(())))
         });
-        self.ask(priority, call, answer).await
+        self.ask(priority, call, is_on_disk).await?;
+        answer.await.map_err(|_| Stopped)
     }
 
     /// Reads the replica without waiting for the disk. What it saw may leave the process only after a later
@@ -108,6 +112,20 @@ impl Handle {
         self.finish(priority, self.call_at(priority, |replica, now| read.advance(replica, now)).await?).await
     }
 
+    /// The same, for a read whose answer is made only under one of `permits`. The first roll call takes none.
+    pub(crate) async fn read_with_permit<'a, T: Send + 'static>(
+        &self,
+        permits: &'a Semaphore,
+        read: Read<T>,
+    ) -> Result<(Answer<T>, SemaphorePermit<'a>), Stopped> {
+        let begun = self.call(|replica, now| read.advance(replica, now)).await?;
+        if let Progress::Waits(_, awaited) = begun {
+            self.wait_for(awaited).await;
+        }
+        let permit = permits.acquire().await.map_err(|_| Stopped)?;
+        Ok((self.finish(Priority::Client, begun).await?, permit))
+    }
+
     /// The same, for a read that a [`call`](Self::call) has begun.
     pub(crate) async fn finish<T: Send + 'static>(
         &self,
@@ -118,13 +136,18 @@ impl Handle {
             match progress {
                 Progress::Done(answer) => return Ok(answer),
                 Progress::Waits(rest, awaited) => {
-                    let mut confirmed = self.confirmed.subscribe();
-                    let outcome = confirmed.wait_for(|&so_far| awaited.outcome(so_far).is_some());
-                    _ = tokio::time::timeout(self.clock.until(awaited.until), outcome).await;
+                    self.wait_for(awaited).await;
                     progress = self.call_at(priority, |replica, now| rest.advance(replica, now)).await?;
                 }
             }
         }
+    }
+
+    /// Returns when the roll call has an outcome, or its time is up.
+    async fn wait_for(&self, awaited: Awaited) {
+        let mut confirmed = self.confirmed.subscribe();
+        let outcome = confirmed.wait_for(|&so_far| awaited.outcome(so_far).is_some());
+        _ = tokio::time::timeout(self.clock.until(awaited.until), outcome).await;
     }
 
     async fn ask<T>(

@@ -2,13 +2,18 @@
 
 use std::net::SocketAddr;
 
+use bitcoin::{Amount, TxOut};
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use primitives::Bech32Key;
 use reqwest::Method;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use crate::deposits::{address, alice, with_basalt_paused};
 use crate::http::{answer, call, lone_node, recipient, signer};
 use crate::network::{Network, TIMEOUT, until};
 
@@ -107,4 +112,46 @@ async fn a_client_that_stops_sending_or_stops_reading_is_hung_up_on() {
     });
     timeout(TIMEOUT, join_all(stalls)).await.unwrap();
     until("the node hangs up", async || not_reading.write_all(b"\r\n").await.err()).await;
+}
+
+#[tokio::test]
+async fn streams_of_deposits_stay_within_the_budget_while_their_pages_wait_for_a_slow_disk() {
+    const FOLLOWER: &str = "producer-3";
+    let (_turn, mut network) = (ONE_FLOOD.lock().await, with_basalt_paused().await);
+    let node = network.client(FOLLOWER);
+    let script = address(&node, alice(), None).await.script;
+    let dust = vec![TxOut { value: Amount::from_sat(330), script_pubkey: script }; 1_000];
+    let txid = network.basalt().faucet(dust, None).await.unwrap();
+    network.basalt().mine(1).await.unwrap();
+    let is_listed = async || node.deposits(txid).await.ok().filter(|it| it.len() == 1_000);
+    until("the dust is listed", is_listed).await;
+    network.kill(FOLLOWER);
+    network.configure(FOLLOWER, |config| {
+        (config.keys.signing, config.keys.rig_owners, config.rigs) = Default::default();
+        (config.testing, config.faults.disk_sync_ms) = (true, Some(2_000));
+    });
+    network.start(FOLLOWER);
+    until("the node is back", is_listed).await;
+    let before = network.peak_mib(FOLLOWER);
+
+    let (account, port) = (Bech32Key(alice()), network.url(FOLLOWER).replace("http://", ""));
+    let call = format!("GET /v1/events?account={account}&deposits={account} HTTP/1.1\r\nHost: x\r\n\r\n");
+    let mut streams = FuturesUnordered::from_iter(
+        (0..700).map(async |_| while first_deposit(&port, &call).await.is_none() {}),
+    );
+    let served = timeout(TIMEOUT, streams.by_ref().take(20).count()).await;
+
+    let peak = network.peak_mib(FOLLOWER);
+    assert!(peak - before < MOST_GROWTH_MIB, "the peak went from {before} to {peak} MiB");
+    assert_eq!(served, Ok(20));
+}
+
+/// `None` if the stream is refused or evicted first.
+async fn first_deposit(port: &str, call: &str) -> Option<()> {
+    let mut stream = BufReader::new(TcpStream::connect(port).await.ok()?);
+    stream.write_all(call.as_bytes()).await.ok()?;
+    let mut lines = stream.lines();
+    lines.next_line().await.ok()?.filter(|status| status.contains("200"))?;
+    while !lines.next_line().await.ok()??.contains("vout") {}
+    Some(())
 }

@@ -44,7 +44,7 @@ pub(super) const STREAM_SOCKET_BUFFER_BYTES: usize = 8 << 10;
 /// a reverse proxy connects, one segment could otherwise fill it.
 pub(super) const SEGMENT_BYTES: u32 = STREAM_SOCKET_BUFFER_BYTES as u32 / 2;
 
-/// How many long responses may be under construction, and so not yet charged to a connection.
+/// How many long responses may be under construction, and so not yet charged to a connection. As many pages of streams may be.
 pub(super) const LONG_ANSWERS_AT_ONCE: usize = 16;
 
 /// A page or a batch costs one more call for every so many items.

@@ -38,6 +38,7 @@ use futures::FutureExt;
 use primitives::{Sats, SecretKey};
 use store::SharedStore;
 use tokio::net::{TcpListener, UnixListener};
+use tokio::sync::Semaphore;
 
 use self::app::{App, Port, Shared};
 pub(crate) use self::cookie::Cookie;
@@ -78,6 +79,7 @@ pub(crate) async fn serve(
     let app = App::new(Shared {
         port: Port::Public,
         streams: Some(ConnectionLimiter::new(limits::stream_limits())),
+        uncharged_pages: uncharged_pages(),
         owners: Arc::default(),
         checker: Checker::new(network, listeners.public_threads.count()),
         rates,
@@ -96,6 +98,7 @@ pub(crate) async fn serve(
         App::new(Shared {
             port: Port::Operator,
             streams: None,
+            uncharged_pages: uncharged_pages(),
             checker: Checker::new(network, 1),
             rates,
             node,
@@ -123,6 +126,7 @@ pub(crate) async fn serve_signer(listener: UnixListener, node: Handle, cookie: C
     let app = App::new(Shared {
         port: Port::Operator,
         streams: None,
+        uncharged_pages: uncharged_pages(),
         owners: Arc::default(),
         checker: Checker::new(node.genesis().hash(), 1),
         rates: Arc::new(ClientRateLimits::new(None)),
@@ -163,4 +167,8 @@ async fn around_route(State(gate): State<Arc<Gate>>, request: Request, route: Ne
     let route = |request| monotonic_reads::enforce(&app.node.seen, request, route);
     let answer = limits::admit(&app.rates, request, |request| memory::charge(request, route)).await;
     monotonic_reads::show(&app.node.seen, error::into_json_error(answer.into_response()).await)
+}
+
+fn uncharged_pages() -> Arc<Semaphore> {
+    Arc::new(Semaphore::new(limits::LONG_ANSWERS_AT_ONCE))
 }

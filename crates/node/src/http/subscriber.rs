@@ -152,10 +152,10 @@ impl Subscriber {
             feed.skip_round();
             return Some(());
         }
-        let asked = query.clone();
-        let answer =
-            self.app.read(move |view| view.deposits_of(account).map(|it| it.for_feed(account, asked)));
-        let Ok(Ok(answer)) = answer.await else {
+        let (app, asked) = (self.app.clone(), query.clone());
+        let page =
+            app.read_stream_page(move |view| view.deposits_of(account).map(|it| it.for_feed(account, asked)));
+        let Ok((answer, permit)) = page.await else {
             // The reader is sent the status, which says why, and then this is tried again.
             tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
             self.statuses.mark_changed();
@@ -164,6 +164,7 @@ impl Subscriber {
         let read = answer.deposits.len();
         self.unsent = feed.update(query, answer).into_iter().map(Event::Deposit).collect();
         self.charge_for(self.unsent.capacity());
+        drop(permit);
         self.quota.pay_for(read).await;
         // A long round must not hold up the withdrawals' events.
         if self.statuses.has_changed().ok()? { self.await_status().await } else { Some(()) }

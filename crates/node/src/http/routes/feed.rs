@@ -97,8 +97,10 @@ impl Subscriber {
             } else if !self.has_more {
                 self.statuses.changed().await.ok()?;
             }
-            let page = match read(&self.app, self.account, self.query).await {
-                Ok(page) => page,
+            let (account, query) = (self.account, self.query);
+            let (page, permit) = match self.app.read_stream_page(move |view| view.feed(account, query)).await
+            {
+                Ok(read) => read,
                 Err(_) if self.sent == Sent::Paused => continue,
                 Err(error) => {
                     self.sent = Sent::Paused;
@@ -106,6 +108,7 @@ impl Subscriber {
                 }
             };
             self.charge.set((page.items.len() + page.pending.len()) * ITEM_BYTES);
+            drop(permit);
             self.quota.pay_for(size(&page, self.query)).await;
             if page.more && self.query.cursor == Some(page.cursor) {
                 tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
