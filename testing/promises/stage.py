@@ -30,6 +30,8 @@ class Stage:
         self.unused_guests = list(crowd.guests)
         # A signer set whose control blocks are known, so that thefts from it can be signed.
         self.theft_target = None
+        # The transactions that took payments from deposit addresses.
+        self.deposit_thefts = []
 
     # How the network stands
 

@@ -48,7 +48,7 @@ def end(stage):
     source = signers[heights.index(max(heights))]
     chains = {"vault": vault(stage), "t": time.time(), "larkspur": larkspur_blocks(source), "basalt": cluster.basalt_blocks()}
     cluster.note("harness", chains["larkspur"], "no node served its blocks, so the verdicts that need the final chain mean nothing")
-    chains["hints"] = audit(cluster, [source, *cluster.devices[:3]])
+    chains["hints"] = audit(cluster, [source, *cluster.devices[:3]], stage.deposit_thefts)
     (cluster.out / "chains.json").write_text(json.dumps(chains))
     if max(heights):
         try_thefts(stage)
@@ -90,13 +90,14 @@ def larkspur_blocks(node):
     return blocks
 
 
-def audit(cluster, nodes):
-    """Runs `larkspur audit`, and returns who it says has signed each transaction."""
+def audit(cluster, nodes, thefts):
+    """Runs `larkspur audit`, and returns who it says has signed each transaction. It must pass, or name the first of the staged `thefts`."""
     for node in nodes:
         servers = ["--node", node.url, "--basalt", f"127.0.0.1:{cluster.basalt.api}"]
         code, said = cluster.cli("audit", "--signers", "--genesis", "genesis.json", *servers, timeout=300)
         if code != 1:  # That code means that it could not finish.
             break
     findings = {name: value for name, value in said.items() if name != "signed"} if isinstance(said, dict) else said
-    cluster.note("audit", code == 0, f"exit {code}: {str(findings)[:1500]}")
+    is_right = code == 3 and thefts[0] in str(findings) if thefts else code == 0
+    cluster.note("audit", is_right, f"exit {code}: {str(findings)[:1500]}")
     return said.get("signed", []) if isinstance(said, dict) else []

@@ -50,6 +50,7 @@ def stolen_deposit(stage: Stage) -> None:
     stage.mine(7, pause=0.5)
     until(30, lambda: any(entry["final"] for entry in cluster.get(cluster.followers[0], f"/deposits/{txid}") or []))
     cluster.log("stolen", txid=txid, theft=theft)
+    stage.deposit_thefts.append(theft)
     stage.crowd.unforwarded.append(txid)
     for node in cluster.nodes:
         cluster.call(node, f"/deposits/{txid}", timeout=5)
@@ -62,21 +63,21 @@ def robbery(stage: Stage) -> None:
     def holder() -> tuple[int, str]:
         return next((each["epoch"], each["script"]) for each in stage.ask("/vault")["addresses"] if each["role"] == "current")
 
-    def audit(after: str) -> None:
+    def audit(after: str, theft: str) -> None:
         servers = ["--node", cluster.followers[0].url, "--basalt", f"127.0.0.1:{cluster.basalt.api}"]
-        cluster.command("audit_finds_thefts", "audit", "--genesis", "genesis.json", *servers, timeout=300, after=after)
+        cluster.command("audit_finds_thefts", "audit", "--genesis", "genesis.json", *servers, timeout=300, after=after, theft=theft)
 
     cluster.control("pause")
     epoch, script = holder()
-    steal(stage, epoch, Outpoint(cluster.pay((500_000, script)), 0), (500_000, script))
+    theft = steal(stage, epoch, Outpoint(cluster.pay((500_000, script)), 0), (500_000, script))
     stage.mine(pause=2)
-    audit("the theft of a small coin")
+    audit("the theft of a small coin", theft)
 
     (epoch, script), baton = holder(), Outpoint.parse(stage.ask("/vault")["baton"])
-    steal(stage, epoch, baton, (round(cluster.rpc("gettxout", *baton, False)["value"] * 10**8), script))
+    theft = steal(stage, epoch, baton, (round(cluster.rpc("gettxout", *baton, False)["value"] * 10**8), script))
     stage.mine(6, pause=0.2)
     until(20, lambda: all(status.get("sync_state") == "halted" for status in stage.statuses(cluster.nodes)))
     time.sleep(1)
     for node, status in zip(cluster.nodes, stage.statuses(cluster.nodes), strict=True):
         cluster.log("after_the_robbery", node=node.name, state=status.get("sync_state"), alarms=status.get("alarms", []))
-    audit("the theft of the baton")
+    audit("the theft of the baton", theft)

@@ -108,4 +108,4 @@ def statements_true(record: Record) -> Findings:
 
 def audit_finds_thefts(record: Record) -> Findings:
     for command in lines_for(record, "command", "audit_finds_thefts"):
-        yield command.code == 3, f"after {command.after}, {describe(record, command)}"
+        yield command.code == 3 and command.theft in str(command.said), f"after {command.after}, {describe(record, command)}"

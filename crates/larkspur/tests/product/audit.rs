@@ -1,6 +1,9 @@
 //! An outsider who audits thieves, honest signers and a node that hides what it knows.
 
-use api::SyncState;
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use api::{DepositAddressQuery, SyncState};
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::{OutPoint, TxOut};
 use primitives::{Epoch, Sats, SecretKey};
@@ -8,16 +11,22 @@ use serde_json::{Value, json};
 use vault::Tier;
 use vault::testing::{Keyring, spend};
 
-use crate::deposits::with_basalt_paused;
-use crate::network::{NODES, Network, until};
+use crate::deposits::{alice, pay, with_basalt_paused};
+use crate::http::answer;
+use crate::network::{NODES, Network, Pace, RECIPIENT, until};
 use crate::proxy;
 
 const FAILED: i32 = 3;
 const UNDECIDED: i32 = 4;
+const COIN: Sats = Sats(1_000_000);
 
 /// The exit code of `larkspur audit`, and all that it printed. It is run again until it comes to a verdict.
 async fn audit(network: &Network) -> (i32, String) {
-    let verdict = async || Some(audit_at(network, &network.url("device-1")).await).filter(|it| it.0 != 1);
+    verdict_at(network, &network.url("device-1")).await
+}
+
+async fn verdict_at(network: &Network, node: &str) -> (i32, String) {
+    let verdict = async || Some(audit_at(network, node).await).filter(|it| it.0 != 1);
     until("the audit has a verdict", verdict).await
 }
 
@@ -119,8 +128,7 @@ async fn a_node_that_withholds_its_seals_cannot_make_an_audit_accuse_honest_sign
     let (code, text) = audit(&network).await;
     assert!(code == 0 && audit::NOT_COVERED.iter().all(|loss| text.contains(loss)), "{text}");
 
-    let verdict = async || Some(audit_at(&network, &proxy).await).filter(|it| it.0 != 1);
-    let (code, text) = until("the audit ends", verdict).await;
+    let (code, text) = verdict_at(&network, &proxy).await;
 
     assert_eq!(code, UNDECIDED, "the node's word was enough for this verdict: {text}");
 }
@@ -214,4 +222,89 @@ async fn an_audit_passes_two_honest_changes_of_device_whose_handovers_a_deep_reo
     // Basalt mines both handovers again in one block, unless the signers replace them first by one that the audit cannot judge.
     let expected = if text.contains("more than one new device") { UNDECIDED } else { 0 };
     assert_eq!(code, expected, "every signer was honest, and the audit says: {text}");
+}
+
+#[tokio::test]
+async fn an_audit_passes_a_reclaim_and_finds_the_theft_of_a_payment_from_its_deposit_address() {
+    let network = in_its_first_epoch().await;
+    let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
+    let query = DepositAddressQuery { epoch: Some(Epoch::ZERO), max_fee: Some(Sats(256)), customer: None };
+    let sighted = async |account| {
+        let to = answer(async || node.deposit_address(account, query).await).await.unwrap();
+        let txid = pay(&network, &[(&to.script, COIN)]).await;
+        basalt.mine(1).await.unwrap();
+        until("it is sighted", async || node.deposits(txid).await.ok()?.pop().filter(|it| !it.provisional))
+            .await;
+        OutPoint::new(txid, 0)
+    };
+    let (_reclaimed, stolen) = (sighted(account).await, sighted(alice()).await);
+    basalt.mine(vault::RECLAIM_AFTER_BLOCKS.into()).await.unwrap();
+    until("it is reclaimed", async || network.run(&["wallet", "reclaim", RECIPIENT]).await.ok()).await;
+    basalt.mine(1).await.unwrap();
+    let (code, text) = audit(&network).await;
+    assert_eq!(code, 0, "{text}");
+
+    let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
+    let address = thieves.vault().deposit_address(alice(), Sats(256));
+    let loot = TxOut { value: Sats(COIN.0 / 2).into(), script_pubkey: cosign::hostile::loot() };
+    let theft = spend(thieves.vault().leaf(Tier::Normal), [stolen], vec![loot]);
+    let mut theft =
+        thieves.sign(Tier::Normal, &theft, &[address.output(COIN)], thieves.signers().seats()).unwrap();
+    theft.input[0].witness = address.leaf_witness(&theft.input[0].witness);
+    basalt.rpc::<Value>("sendrawtransaction", json!([serialize_hex(&theft), 0])).await.unwrap();
+    basalt.mine(1).await.unwrap();
+
+    let (code, text) = audit(&network).await;
+    assert!(code == FAILED && text.contains(&format!("from the deposit {stolen}")), "{code}: {text}");
+}
+
+#[tokio::test]
+async fn an_audit_does_not_pass_at_a_node_that_repeats_its_old_seals_once_later_blocks_are_buried() {
+    let network = in_its_first_epoch().await;
+    let first_answers = Mutex::new(BTreeMap::new());
+    let repeat = move |path: &str, _, answer: &mut Value| {
+        if path.starts_with("/v1/seals") {
+            *answer = first_answers.lock().unwrap().entry(path.to_owned()).or_insert(answer.take()).clone();
+        }
+    };
+    let cache = proxy::start(network.operator_url("device-1"), repeat).await;
+    assert_eq!(verdict_at(&network, &cache).await.0, 0);
+
+    network.basalt().mine(2 * chain::BURIED_DEPTH).await.unwrap();
+
+    assert_eq!(audit(&network).await.0, 0);
+    let (code, text) = verdict_at(&network, &cache).await;
+    assert!(code == UNDECIDED && text.contains("was made before"), "{code}: {text}");
+}
+
+#[tokio::test]
+async fn a_node_that_withholds_sealed_blocks_or_names_false_committees_leaves_an_audit_undecided() {
+    let network = in_its_first_epoch().await;
+    network.until("device-1", "it has a seal", |it| it.sealed.height.0 > 0).await;
+
+    for (route, field, lie) in
+        [("/v1/blocks", "/items", json!([])), ("/v1/committees", "/items/0/epoch", json!(7))]
+    {
+        let alter = move |path: &str, _, answer: &mut Value| {
+            if path.starts_with(route) {
+                *answer.pointer_mut(field).unwrap() = lie.clone();
+            }
+        };
+        let liar = proxy::start(network.operator_url("device-1"), alter).await;
+        let (code, text) = verdict_at(&network, &liar).await;
+        assert_eq!(code, UNDECIDED, "{route}: {text}");
+    }
+}
+
+/// A network whose Basalt mines only when told to, and whose first set stays in office for longer than a test takes.
+async fn in_its_first_epoch() -> Network {
+    let pace = Pace { epoch_blocks: 10_000, emergency_delay: 10_000, basalt_block_ms: 3_600_000 };
+    let mut network = Network::founded_at(pace).await;
+    network.basalt().pause().await.unwrap();
+    network.basalt().mine(1).await.unwrap();
+    NODES.into_iter().for_each(|node| network.start(node));
+    network.until("device-1", "it is ready", |status| status.sync_state == SyncState::Ready).await;
+    network
 }

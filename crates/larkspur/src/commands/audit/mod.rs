@@ -1,0 +1,155 @@
+//! `larkspur audit`: fetches the two chains for the `audit` crate, and prints its verdict.
+
+mod sources;
+mod verdict;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use api::{Client, Committee};
+use audit::{Finding, Replay, SignerLog, VaultHistory};
+use chain::{Genesis, Seal};
+use indicatif::ProgressBar;
+use vault::Vault;
+
+use self::sources::{Sources, blame_basalt, with_retries};
+use self::verdict::{WhoSigned, fail, show};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Any node's API, as a source of blocks. It is not trusted.
+    #[arg(
+        long,
+        env = "LARKSPUR_NODE",
+        hide_env_values = true,
+        value_name = "URL",
+        default_value = "http://127.0.0.1:7780"
+    )]
+    node: String,
+    /// Trust only the certificate authorities in this PEM file, instead of the system's.
+    #[arg(long, env = "LARKSPUR_CA_CERT", value_name = "FILE")]
+    ca_cert: Option<PathBuf>,
+    /// A Basalt server that you trust. If the URL holds a password, give it in the variable, since others can see a command line.
+    #[arg(
+        long,
+        env = "LARKSPUR_BASALT",
+        hide_env_values = true,
+        value_name = "URL",
+        default_value = "127.0.0.1:8332"
+    )]
+    basalt: String,
+    /// The network's genesis file. Without it the node's is used: then check the hash that is printed.
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// Also name who signed each of the vault's inputs, with totals by key. Basalt is then read once more, with its witnesses.
+    // It says whose keys signed a spend. It is off because of that reading, whose time was not measured. Turn it on after a
+    // theft or a shortfall. See journal/operators.md.
+    #[arg(long)]
+    signers: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let outcome = audit(&args).await;
+    let Some(finding) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Finding>()) else {
+        return args.output.finish(outcome);
+    };
+    if *finding == Finding::BasaltMoved {
+        return args.output.finish(outcome);
+    }
+    fail(args.output, finding, None)
+}
+
+async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
+    // The list of committees takes a roll call, and comes before the blocks and the seals.
+    let node = Client::new(&args.node).even_if_behind();
+    let sources = Sources {
+        node: node.with_tls(args.ca_cert.as_deref()).context("reading --ca-cert")?,
+        basalt: node::basalt::Client::connect(&args.basalt).await.map_err(blame_basalt)?,
+        progress: ProgressBar::new_spinner(),
+    };
+    let genesis = Arc::new(match &args.genesis {
+        Some(file) => read_genesis(file)?,
+        None => with_retries(|| sources.node.genesis()).await?,
+    });
+    if args.genesis.is_none() {
+        eprintln!(
+            "warning: the node chose genesis {}, and a false one can make honest signers look like thieves. Check that hash, or give --genesis.",
+            genesis.hash()
+        );
+    }
+
+    let mut history = VaultHistory::open(genesis.clone(), &*sources.first_block(&genesis).await?)?;
+    sources.read_basalt(&mut history).await?;
+    // A theft is a verdict even if the node then refuses to answer, or serves nonsense.
+    compare(args, &sources, genesis, &history).await.map_err(|error| {
+        let is_conclusive = error.downcast_ref().is_some_and(Finding::is_conclusive);
+        history.theft().filter(|_| !is_conclusive).map_or(error, Into::into)
+    })
+}
+
+async fn compare(
+    args: &Args,
+    sources: &Sources,
+    genesis: Arc<Genesis>,
+    history: &VaultHistory,
+) -> anyhow::Result<ExitCode> {
+    if history.theft().is_none() {
+        sources.await_seal(&genesis, history).await?;
+    }
+    // Both chains grow meanwhile. Each thing is fetched after those that it must account for.
+    let claimed = with_retries(|| sources.node.committees()).await?;
+    let seals = sources.seals().await?;
+    let mut later = history.clone();
+    sources.read_basalt(&mut later).await?;
+
+    let end = seals.iter().map(Seal::block).fold(history.relies_on(), Ord::max).height;
+    let mut replay = Replay::new(genesis.clone(), seals)?;
+    sources.read_larkspur(&mut replay, end, &later).await?;
+
+    let (mut signed, mut unnamed) = (None, None);
+    if args.signers {
+        let log = SignerLog::new(replay.vaults().iter().cloned());
+        let (entries, finding) = sources.read_signers(log, history).await?;
+        let totals = audit::signer_totals(&entries, replay.vaults().iter().map(Vault::signers));
+        (signed, unnamed) = (Some(WhoSigned { entries, totals }), finding);
+    }
+
+    let stolen = sources.find_stolen(replay.sighted_payments(&later), &later).await?;
+    let theft = later.theft().or(stolen);
+    let rescan = sources.read_again(replay.rescan_for(history)).await?;
+    sources.progress.finish_and_clear();
+    let report = match (replay.reconcile(history, &rescan), unnamed) {
+        (Ok(report), None) => report,
+        // After a theft, the operators must learn whose keys were used before they make the vault whole.
+        (Err(finding), _) if finding.is_conclusive() => return fail(args.output, &finding, signed),
+        (_, Some(finding)) | (Err(finding), None) => {
+            return fail(args.output, &theft.unwrap_or(finding), signed);
+        }
+    };
+    if let Some(theft) = theft {
+        return fail(args.output, &theft, signed);
+    }
+    let offices = Vec::from_iter(replay.offices().cloned());
+    let agrees = |(index, claim)| offices.get(index).is_some_and(|vault| is_the_same(claim, vault));
+    ensure!(claimed.iter().enumerate().all(agrees), Finding::FalseCommittees);
+    replay.check_is_up_to_date(history)?;
+    show(args.output, &genesis, &offices, &report, signed).map(|()| ExitCode::SUCCESS)
+}
+
+pub(super) fn read_genesis(file: &Path) -> anyhow::Result<Genesis> {
+    let read = || anyhow::Ok(serde_json::from_str(&node::config::read_text(file)?)?);
+    read().with_context(|| format!("genesis file {}", file.display()))
+}
+
+fn is_the_same(claim: &Committee, vault: &Vault) -> bool {
+    let members = vault.signers().members().iter().map(|member| (member.key, member.weight));
+    (claim.epoch, claim.script.as_script()) == (vault.epoch(), vault.script_pubkey())
+        && claim.devices == vault.signers().devices()
+        && members.eq(claim.members.iter().map(|member| (member.key, member.weight)))
+}

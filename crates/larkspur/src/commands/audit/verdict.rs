@@ -1,0 +1,155 @@
+//! What an audit prints, and its exit code.
+
+use std::process::ExitCode;
+
+use audit::{Finding, Report, Signed, SignerTotal};
+use chain::Genesis;
+use primitives::Bech32Key;
+use serde_json::json;
+use vault::{Tier, Vault};
+
+use crate::amount::Amount;
+use crate::commands::amendment;
+use crate::output::Output;
+
+/// The exit code of a failed audit. It differs from 1, which only means that the audit could not be made.
+const FAILED: u8 = 3;
+/// The exit code of an audit that found something which it can neither blame on the signers nor excuse.
+const UNDECIDED: u8 = 4;
+
+/// What `--signers` adds to the verdict.
+pub(super) struct WhoSigned {
+    pub(super) entries: Vec<Signed>,
+    pub(super) totals: Vec<SignerTotal>,
+}
+
+pub(super) fn fail(output: Output, finding: &Finding, signed: Option<WhoSigned>) -> anyhow::Result<ExitCode> {
+    let mut rows: Vec<_> = signed.iter().flat_map(WhoSigned::rows).collect();
+    let (code, text) = if finding.is_conclusive() {
+        (FAILED, format!("FAILED: {finding}."))
+    } else {
+        (
+            UNDECIDED,
+            format!(
+                "UNDECIDED: {finding}.\nThis is no pass. Ask another node, and find out whether Basalt has had a deep reorg."
+            ),
+        )
+    };
+    rows.push(("", text));
+    let mut verdict =
+        json!({"passed": false, "undecided": code == UNDECIDED, "finding": finding.to_string()});
+    if let Some(signed) = signed {
+        signed.add_to(&mut verdict);
+    }
+    output.show(&verdict, &rows)?;
+    Ok(ExitCode::from(code))
+}
+
+pub(super) fn show(
+    output: Output,
+    genesis: &Genesis,
+    vaults: &[Vault],
+    report: &Report,
+    signed: Option<WhoSigned>,
+) -> anyhow::Result<()> {
+    let address = |vault: &Vault| vault.address(api::NETWORK).to_string();
+    let committee = |vault: &Vault| {
+        let (members, fewest) = (vault.signers().members().len(), vault.leaf(Tier::Normal).fewest_members());
+        (
+            "committee",
+            format!(
+                "{}: {}, {members} members, of whom {fewest} can make a majority",
+                vault.epoch(),
+                address(vault)
+            ),
+        )
+    };
+    let mut rows = vec![
+        ("network", format!("{}, genesis {}", genesis.name, genesis.hash())),
+        ("read", format!("Larkspur to {}, and to {}", report.larkspur, report.basalt)),
+    ];
+    rows.extend(vaults.iter().map(committee));
+    for (before, after) in vaults.iter().zip(vaults.iter().skip(1)) {
+        let seats = std::iter::zip(before.signers().devices(), after.signers().devices()).enumerate();
+        for (seat, (old, new)) in seats.filter(|(_, (old, new))| old != new) {
+            rows.push(("new device", format!("{}: {new} replaced device {seat}, {old}", after.epoch())));
+        }
+    }
+    rows.extend(
+        report.void_elections.iter().map(|epoch| {
+            ("void", format!("{epoch}: its blocks came too slowly, so its winners got no seats"))
+        }),
+    );
+    rows.extend(report.amendments.iter().map(|&it| ("in force", amendment::summary(it.into()))));
+    if let Some(first) = report.other_prices.first() {
+        let count = report.other_prices.len();
+        let warning = format!(
+            "{count} Larkspur blocks, from {first} on, have a price that Basalt does not show. Only a Basalt reorg of six or more blocks explains that."
+        );
+        rows.push(("warning", warning));
+    }
+    if report.undone_credits > 0 {
+        let warning = format!(
+            "Larkspur has undone {} credits, which only a Basalt reorg of six or more blocks explains. Of those, {} was never deposited again, and the reserve has covered it.",
+            report.undone_credits,
+            Amount(report.loss)
+        );
+        rows.push(("warning", warning));
+    }
+    rows.extend(signed.iter().flat_map(WhoSigned::rows));
+    rows.extend([
+        ("deposits", format!("{} credits", report.deposits)),
+        (
+            "forwarded",
+            format!("{} payments; an account's payments in one forward are one credit", report.forwarded),
+        ),
+        ("withdrawals", format!("{} paid, {} waiting", report.paid, report.waiting)),
+        ("payouts", report.payouts.to_string()),
+        ("in the vault", Amount(report.holdings).to_string()),
+        ("owed", Amount(report.owed).to_string()),
+        ("reserve", Amount(report.reserve).to_string()),
+    ]);
+    rows.extend(audit::NOT_COVERED.map(|loss| ("not covered", loss.into())));
+    let passed =
+        "\nPassed: every payment is the recorded one, once and in order, and the money is all there.";
+    rows.push(("", passed.into()));
+    let as_json = |vault: &Vault| json!({"epoch": vault.epoch(), "address": address(vault), "devices": vault.signers().devices(), "members": vault.signers().members()});
+    let committees: Vec<_> = vaults.iter().map(as_json).collect();
+    let mut verdict =
+        json!({"passed": true, "genesis": genesis.hash(), "committees": committees, "figures": report});
+    verdict["not_covered"] = json!(audit::NOT_COVERED);
+    if let Some(signed) = signed {
+        signed.add_to(&mut verdict);
+    }
+    output.show(&verdict, &rows)
+}
+
+impl WhoSigned {
+    fn rows(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let total = |&SignerTotal { key, layer, seated_for, transactions, inputs }| {
+            (
+                layer,
+                format!(
+                    "{} signed {transactions} of {seated_for} transactions, {inputs} inputs",
+                    Bech32Key(key)
+                ),
+            )
+        };
+        self.entries.iter().map(|entry| ("signed", describe(entry))).chain(self.totals.iter().map(total))
+    }
+
+    fn add_to(&self, verdict: &mut serde_json::Value) {
+        verdict["signed"] = json!(self.entries);
+        verdict["signer_totals"] = json!(self.totals);
+    }
+}
+
+fn describe(Signed { height, txid, inputs, epoch, spend_path, seats }: &Signed) -> String {
+    let seats: Vec<_> = seats.iter().map(ToString::to_string).collect();
+    format!(
+        "{txid} at {height}, {} inputs of {epoch}, by the {}: {}",
+        inputs.len(),
+        spend_path.kind(),
+        seats.join(" ")
+    )
+}

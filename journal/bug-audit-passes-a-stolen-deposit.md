@@ -1,0 +1,26 @@
+# The audit passed a stolen deposit
+
+## How it showed
+
+We knew of it, and the audit printed it as "not covered". An independent test then showed on real processes that nodes call a deposit `stolen`, by sealed sightings, while `larkspur audit` exits with 0.
+
+## Cause
+
+The audit was written before blocks recorded sightings. Basalt alone does not show whose a deposit address is.
+
+## Fix
+
+The audit collects the sightings of the blocks that it replays, and reads Basalt once more to follow those payments. Each must still lie at its address, be reclaimed by its owner's leaf, or be spent by a forward that credits its account and keeps to its limit. Anything else is a theft, with exit code 3.
+
+Consensus does not check a sighting, so a miner could write a false one to accuse honest signers. One counts only if the transaction that it names pays that amount to the script of those terms. Its height is ignored, since a reorg can mine the payment elsewhere.
+We first thought of trusting the sightings of spends, as nodes do. A thief with both layers can keep those out of the blocks, so the audit finds the spends on Basalt itself.
+
+The promise check stages a stolen deposit in its part `operations`, and used to demand that the closing audit pass all the same. It now demands exit code 3 and that theft's txid. Its two later thefts must now be named too, or the first would have satisfied their check.
+
+## Cost
+
+An audit reads Basalt twice, and keeps every sighting in memory. A payment of which no sealed block has a sighting is still not covered, and the audit says so.
+
+## Tests
+
+`an_audit_passes_a_reclaim_and_finds_the_theft_of_a_payment_from_its_deposit_address` is in `crates/larkspur/tests/product/audit.rs`. The tests in `crates/audit/src/deposits.rs` cover an overcharge of one satoshi, another account, and false sightings.
