@@ -308,3 +308,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [lock-without-attestations](bug-lock-without-attestations.md): a hostile device could make one that restarted vote nil for ever.
 - [reorg-freezes-every-node](bug-reorg-freezes-every-node.md): a reorg of one block with many small payments silenced every node.
 - [announcement-refused-after-a-reorg](bug-announcement-refused-after-a-reorg.md): an announcement was refused for good while a reorg had undone a handover.
+- [answer-outruns-the-devices](bug-answer-outruns-the-devices.md): a node that lost its Basalt server gave an answer that no device could match.
+- [streams-exhaust-memory](bug-streams-exhaust-memory.md): streams of deposits took a node with a slow disk past 1 GiB.
+- [audit-passes-a-short-vault](bug-audit-passes-a-short-vault.md): the audit passed whatever old seals a node chose to show.
+- [audit-passes-a-stolen-deposit](bug-audit-passes-a-stolen-deposit.md): the audit passed a theft from a deposit address.
