@@ -312,3 +312,6 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [streams-exhaust-memory](bug-streams-exhaust-memory.md): streams of deposits took a node with a slow disk past 1 GiB.
 - [audit-passes-a-short-vault](bug-audit-passes-a-short-vault.md): the audit passed whatever old seals a node chose to show.
 - [audit-passes-a-stolen-deposit](bug-audit-passes-a-stolen-deposit.md): the audit passed a theft from a deposit address.
+- [restored-backup-ends-a-pause](bug-restored-backup-ends-a-pause.md): a restored backup, or a wrong clock, ended a pause.
+- [retraction-refused](bug-retraction-refused.md): a signer refused a retraction while its node was down.
+- [stale-anchor](bug-stale-anchor.md): an anchor that a device could not delete later made it warm.

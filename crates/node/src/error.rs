@@ -31,6 +31,9 @@ pub enum Error {
     /// Two processes with one key could sign anything twice.
     #[error("another node on this machine runs with one of these signing keys, and holds {}", .0.display())]
     KeyInUse(PathBuf),
+    /// The anchor would miss all that this process signs, and could later make the device warm.
+    #[error("can neither use nor delete the anchor {path}: {1}; as root, delete it or give it to this process's user", path = .0.display())]
+    AnchorInTheWay(PathBuf, io::Error),
     /// The settings name a rig that this node cannot run.
     #[error("rig {0} is not in the genesis file, or its owner's key is in none of `keys.rig_owners`")]
     Rig(u32),

@@ -15,6 +15,7 @@
 
 use chain::{Genesis, Header, MAX_CLOCK_SKEW};
 use primitives::{BasaltHeight, Millis, Now};
+use signer::BelievedTime;
 
 /// How long after its tip a node can start and still mine by its wall clock at once.
 const SHORT_OUTAGE: Millis = Millis(60_000);
@@ -32,6 +33,8 @@ pub(crate) struct Clock {
     first_tip: Header,
     /// The time of the latest tip that it has had. A clock that is put back takes that tip off the chain.
     latest_tip: Millis,
+    /// The time that the chain shows: that of a tip, plus the steady time since.
+    by_the_chain: Millis,
     /// The steady time at which the ceilings held.
     at: Millis,
     is_in_doubt: bool,
@@ -45,6 +48,7 @@ impl Clock {
             mining_ceiling: genesis.start_of(tip.slot) + SHORT_OUTAGE,
             first_tip: tip,
             latest_tip: Millis::ZERO,
+            by_the_chain: Millis::ZERO,
             at: now.steady,
             is_in_doubt: false,
             is_behind_the_seal: false,
@@ -58,6 +62,7 @@ impl Clock {
         let borne_out = self.ceiling.min(self.latest_tip + SHORT_OUTAGE);
         self.ceiling = (now.wall + MAX_CLOCK_SKEW).clamp(borne_out, self.ceiling + gain).max(sealed);
         self.mining_ceiling = (self.mining_ceiling + gain).max(tip);
+        self.by_the_chain = (self.by_the_chain + now.steady.since(self.at)).max(tip).max(sealed);
         self.at = now.steady;
         let doubt = now.wall.since(self.ceiling);
         let was_in_doubt = std::mem::replace(&mut self.is_in_doubt, doubt > Millis::ZERO);
@@ -82,6 +87,12 @@ impl Clock {
     /// `now`, without the part of a jump that is not believed yet.
     pub(crate) fn believed(&self, now: Now) -> Now {
         Now { wall: now.wall.min(self.ceiling), ..now }
+    }
+
+    /// The bounds on the time, for what must last however wrong the wall clock is, even at a start.
+    pub(crate) fn bounds(&self, now: Now) -> BelievedTime {
+        let (wall, chain) = (self.believed(now).wall, self.by_the_chain);
+        BelievedTime { earliest: wall.min(chain), latest: wall.max(chain), steady: now.steady }
     }
 
     /// The time whose tickets the node's rigs draw.

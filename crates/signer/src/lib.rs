@@ -11,12 +11,12 @@
 //! | `keys`, `hot_key`, `nonces` | The secrets. |
 //! | `work` | Nonces and signatures for Basalt, one operation at a time. |
 //! | `votes`, `word` | What devices sign for each other and for roll calls. |
-//! | `sign_state`, `pledges`, `marks`, `frontier`, `record` | What a device must not forget. |
+//! | `sign_state`, `pledges`, `marks`, `frontier`, `pause`, `record` | What a device must not forget. |
 //! | `storage` | The record's two copies, on the disk and in the anchor, and which of them counts. |
 //! | `testimony`, `rounds`, `recovery` | How a device that has no anchor comes to be trusted again. |
 //! | `permit` | What a device may sign meanwhile. |
 //! | `signer` | The handle. |
-//! | `voting`, `spending`, `requests`, `rejoining`, `sworn`, `pause`, `released` | The requests that it takes. |
+//! | `voting`, `spending`, `requests`, `rejoining`, `sworn`, `pausing`, `released` | The requests that it takes. |
 
 mod frontier;
 mod hot_key;
@@ -25,6 +25,7 @@ mod marks;
 mod meter;
 mod nonces;
 mod pause;
+mod pausing;
 mod permit;
 mod pledges;
 mod record;
@@ -51,6 +52,7 @@ pub use hot_key::Certificate;
 pub use marks::Marks;
 pub use meter::{Hardware, Purpose};
 pub use nonces::{MAX_SESSION_INPUTS, Nonces, NoncesId, PartialSignatures, SecretNonces, SpareNonce};
+pub use pause::{BelievedTime, Expiry};
 pub use permit::{Act, Wait};
 pub use record::MAX_RECORD_BYTES;
 pub use recovery::{Basalt, LEASE};
@@ -59,7 +61,7 @@ pub use requests::presence_digest;
 pub use sign_state::{Decision, SignState};
 pub use signer::Signer;
 pub use spending::Permitted;
-pub use storage::{Medium, Storage};
+pub use storage::{Medium, Storage, only_pauses};
 pub use sworn::Sworn;
 pub use testimony::Testimony;
 pub use votes::{Candidate, Forged, Lock, Phase, Polka, Proposal, Vote};

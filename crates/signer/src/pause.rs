@@ -2,36 +2,131 @@
 //!
 //! A saved withdrawal must be paid, so a pause stops what would save one as well as what would pay it. It is this signer's own affair,
 //! and neither chain hears of it. So it cannot put off a deadline, or keep a withdrawal from becoming overdue.
+//!
+//! Believing a pause is always safe. So it counts in any copy of the record, whether or not the rest of that copy does, until a copy
+//! shows that this very pause has ended.
 
-use chain::{Chain, DAY_SLOTS};
-use primitives::Millis;
-
-use crate::signer::Signer;
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{DAY_SLOTS, Genesis};
+use primitives::{Digest, Millis};
 
 /// A pause that its operator has forgotten must not hold payments up for good.
 const PAUSE_SECONDS: u64 = 3 * DAY_SLOTS;
 
-impl Signer {
-    /// Stops its attestations, its votes for statements and its signatures on payouts, for three days of chain time from `wall`.
-    /// The record holds that, so it outlasts a restart.
-    pub fn pause(&self, chain: &Chain, wall: Millis) {
-        let until = wall + chain.genesis().real_time(PAUSE_SECONDS);
-        self.bind(|state| state.record_mut().paused_until = until);
+/// The record is written whenever a pause has run for this long.
+const STEP_SECONDS: u64 = 3_600;
+
+/// An older disk than this many orders can bring back a pause that was ended, for what is left of its time.
+const REMEMBERED: usize = 32;
+
+/// What a node believes of the time. Its wall clock alone may be days out, in either direction.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BelievedTime {
+    /// The Unix time that both the wall clock and the chain bear out.
+    pub earliest: Millis,
+    /// The Unix time that either of them shows.
+    pub latest: Millis,
+    /// The steady clock.
+    pub steady: Millis,
+}
+
+/// When a pause will end by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Expiry {
+    /// The Unix time.
+    pub at: Millis,
+    /// How long that is from now.
+    pub left: Millis,
+}
+
+/// The operator's orders, as the record holds them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Pauses {
+    current: Option<Pause>,
+    /// The ids of the last pauses that were lifted, renewed or served in full, newest first.
+    ended: Vec<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Pause {
+    id: u64,
+    /// The Unix time at which it expires. Only this accounts for the time in which no process runs.
+    until: Millis,
+    /// How much longer processes hold it at most, by their steady clocks. It ends a pause that was ordered on a clock far ahead.
+    left: Millis,
+}
+
+/// What one process knows of the time, for the sake of a pause.
+#[derive(Default)]
+pub(crate) struct Timer {
+    /// `None` until the process is told, so a pause holds from the start.
+    now: Option<BelievedTime>,
+    /// The current pause was ordered in this process, whose steady clock therefore knows its whole age.
+    saw_the_order: bool,
+}
+
+impl Pauses {
+    /// What version 1 of the record held: the time at which the last pause expires, or zero.
+    pub(crate) fn expiring_at(until: Millis) -> Self {
+        let current = (until > Millis::ZERO).then_some(Pause { id: until.0, until, left: Millis::MAX });
+        Self { current, ended: Vec::new() }
     }
 
-    /// Ends the pause, if there is one.
-    pub fn unpause(&self) {
-        self.bind(|state| state.record_mut().paused_until = Millis::ZERO);
+    /// Takes in what another copy of the record says.
+    pub(crate) fn merge(&mut self, other: &Self) {
+        let pauses = [self.current, other.current].into_iter().flatten();
+        let live = pauses.filter(|it| !self.ended.contains(&it.id) && !other.ended.contains(&it.id));
+        self.current = live.reduce(|ours, theirs| Pause {
+            until: ours.until.max(theirs.until),
+            left: ours.left.max(theirs.left),
+            ..std::cmp::max_by_key(ours, theirs, |it| (it.until, it.id))
+        });
+        let unknown = Vec::from_iter(other.ended.iter().copied().filter(|id| !self.ended.contains(id)));
+        self.ended.splice(..0, unknown);
+        self.ended.truncate(REMEMBERED);
     }
 
-    /// Tells it the wall time, by which alone a pause expires. Call it at every step.
-    pub fn set_wall_time(&self, wall: Millis) {
-        self.lock().state.wall = wall;
+    /// Ends the pause, if there is one, in every copy that ever meets this one.
+    pub(crate) fn end(&mut self) {
+        if let Some(pause) = self.current.take() {
+            self.ended.insert(0, pause.id);
+            self.ended.truncate(REMEMBERED);
+        }
+    }
+}
+
+impl Timer {
+    /// Starts a new pause in place of any other. `entropy` differs at every start.
+    pub(crate) fn begin(&mut self, pauses: &mut Pauses, genesis: &Genesis, entropy: [u8; 32]) {
+        pauses.end();
+        let [a, b, c, d, e, f, g, h, ..] = Digest::of("signer/pause", &(entropy, &*pauses)).0;
+        let (id, left) = (u64::from_le_bytes([a, b, c, d, e, f, g, h]), genesis.real_time(PAUSE_SECONDS));
+        pauses.current = Some(Pause { id, until: self.now.unwrap_or_default().latest + left, left });
+        self.saw_the_order = true;
     }
 
-    /// The wall time at which the pause expires, while there is one.
-    pub fn paused_until(&self) -> Option<Millis> {
-        let state = &self.lock().state;
-        Some(state.record.paused_until).filter(|&until| state.wall < until)
+    /// Lets the time pass, and says whether the record should now be written.
+    pub(crate) fn advance(&mut self, pauses: &mut Pauses, genesis: &Genesis, now: BelievedTime) -> bool {
+        let elapsed = now.steady.since(self.now.replace(now).unwrap_or(now).steady);
+        let Some(pause) = &mut pauses.current else { return false };
+        let (before, step) = (*pause, genesis.real_time(STEP_SECONDS));
+        pause.left = pause.left.min(genesis.real_time(PAUSE_SECONDS)).since(elapsed);
+        if pause.left == Millis::ZERO {
+            pauses.end();
+            return true;
+        }
+        // The clock was behind at the order, and a later process would end the pause early.
+        if self.saw_the_order && now.earliest + pause.left > pause.until + step {
+            pause.until = now.earliest + pause.left;
+        }
+        let steps = |pause: &Pause| pause.left.0.div_ceil(step.0.max(1));
+        pause.until != before.until || steps(pause) != steps(&before)
+    }
+
+    /// When the pause expires, while there is one.
+    pub(crate) fn expiry(&self, pauses: &Pauses) -> Option<Expiry> {
+        let (Pause { until, left, .. }, now) = (pauses.current?, self.now.unwrap_or_default());
+        let left = if self.saw_the_order { left } else { left.min(until.since(now.earliest)) };
+        (left > Millis::ZERO).then_some(Expiry { at: until.min(now.latest + left), left })
     }
 }

@@ -7,6 +7,7 @@ use store::StoreError;
 
 use crate::frontier::Frontier;
 use crate::marks::Marks;
+use crate::pause::Pauses;
 use crate::pledges::Pledges;
 use crate::sign_state::SignState;
 
@@ -14,10 +15,10 @@ use crate::sign_state::SignState;
 pub const MAX_RECORD_BYTES: usize = 76 * 1024;
 
 /// The first byte of an encoded record.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Record {
+pub(crate) struct Record<P = Pauses> {
     pub(crate) network: GenesisHash,
     /// `None` unless the record has at some time held all that binds its device. What it holds binds the device either way.
     pub(crate) identity: Option<Identity>,
@@ -31,8 +32,8 @@ pub(crate) struct Record {
     pub(crate) marks: Option<Marks>,
     /// The seal that the marks name. If the few nodes that had it lost their stores, nobody could otherwise reach those marks again.
     pub(crate) seal: Option<Seal>,
-    /// The wall time at which its operator's last pause expires.
-    pub(crate) paused_until: Millis,
+    /// Version 1 had a time here, and differs in nothing else.
+    pub(crate) pauses: P,
 }
 
 /// Two records with one identity are two moments of one unbroken history.
@@ -55,8 +56,13 @@ impl Record {
             pledges: Pledges::default(),
             marks: None,
             seal: None,
-            paused_until: Millis::ZERO,
+            pauses: Pauses::default(),
         }
+    }
+
+    /// A record that keeps nothing of this one but its operator's pauses.
+    pub(crate) fn emptied(&self) -> Self {
+        Self { pauses: self.pauses.clone(), ..Self::blank(self.network) }
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
@@ -64,11 +70,19 @@ impl Record {
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
-        match borsh::from_slice(bytes) {
-            Ok((VERSION, record)) => Ok(record),
-            _ => Err(StoreError::Unreadable(
-                "the signing record has a format that this build does not know".into(),
-            )),
-        }
+        let record = match bytes.split_first() {
+            Some((&VERSION, rest)) => borsh::from_slice(rest).ok(),
+            Some((1, rest)) => borsh::from_slice(rest).ok().map(Self::of_version_1),
+            _ => None,
+        };
+        record.ok_or_else(|| {
+            StoreError::Unreadable("the signing record has a format that this build does not know".into())
+        })
+    }
+
+    fn of_version_1(old: Record<Millis>) -> Self {
+        let Record { network, identity, writes, votes, frontier, pledges, marks, seal, pauses } = old;
+        let pauses = Pauses::expiring_at(pauses);
+        Self { network, identity, writes, votes, frontier, pledges, marks, seal, pauses }
     }
 }

@@ -21,6 +21,7 @@ use vault::Federation;
 
 use crate::frontier::Frontier;
 use crate::marks::Marks;
+use crate::pause::Timer;
 use crate::record::{Identity, Record};
 use crate::rounds::Rounds;
 use crate::testimony::{Answer, Answers, Testimony};
@@ -35,10 +36,10 @@ const OLD_WORDS_EXPIRE_AFTER: Millis = Millis(LEASE.0 + LEASE.0 / 100);
 /// How far a device can trust its record. Within one process it only moves down this list, unless the operator discards the record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Recovery {
-    /// The record may lack anything, and the anchor is empty. The device has cast no vote and signed no payout since it started.
+    /// The record may lack anything, and the anchor holds none of it. The device has cast no vote and signed no payout since it started.
     Cold,
     /// It holds the seals and locks of five witnesses, and so every seal that was decided before it started, or a lock on it. It may
-    /// still lack a pledge, a mark, or the lock of a round that is open. The anchor is empty.
+    /// still lack a pledge, a mark, or the lock of a round that is open. The anchor holds none of it.
     Informed {
         /// The last stamp that it has signed.
         stamp: Option<RequestId>,
@@ -82,8 +83,7 @@ pub(crate) struct State {
     /// Secret, and different at every start.
     pub(crate) entropy: [u8; 32],
     started_at: Millis,
-    /// The wall time. It is zero until the signer is told, so a pause holds from the start.
-    pub(crate) wall: Millis,
+    pub(crate) timer: Timer,
     /// The last statement that this process has voted for. In the record, a later nil vote takes its place.
     pub(crate) last_backed: Option<StatementId>,
     pub(crate) rounds: Rounds,
@@ -111,7 +111,7 @@ impl State {
             vouched: None,
             entropy,
             started_at: now,
-            wall: Millis::ZERO,
+            timer: Timer::default(),
             last_backed: None,
             rounds: Rounds::default(),
             lacks_no_pledge: false,

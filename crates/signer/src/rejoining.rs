@@ -294,8 +294,7 @@ impl Signer {
     /// Forgets the votes, the lock, the pledges and the marks, for when they name something that no node has. The device is then cold.
     pub fn discard_record(&self) {
         self.bind(|state| {
-            let Record { writes, paused_until, network, .. } = state.record;
-            *state.record_mut() = Record { writes, paused_until, ..Record::blank(network) };
+            *state.record_mut() = Record { writes: state.record.writes, ..state.record.emptied() };
             state.recovery = Recovery::Cold;
             (state.rounds, state.lacks_no_pledge) = (Rounds::default(), false);
             state.signed.clear();

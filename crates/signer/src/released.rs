@@ -38,7 +38,7 @@ impl Signer {
             let identity =
                 self.device_key(chain).filter(|_| is_whole).map(|device| Identity { device, random });
 
-            *state.record_mut() = Record { identity, votes, pledges, ..Record::blank(chain.network()) };
+            *state.record_mut() = Record { identity, votes, pledges, ..state.record.emptied() };
             state.recovery = Recovery::Cold;
         });
         self.commit(chain)?;

@@ -33,7 +33,7 @@ impl Signer {
     /// A member's attestation of `block`, unless it is [paused](Self::pause).
     pub fn attest(&self, chain: &Chain, member: Key, block: BlockId) -> Option<Attestation> {
         let (secret, number) =
-            (self.keys.get(member).filter(|_| self.paused_until().is_none())?, chain.last_seal_number());
+            (self.keys.get(member).filter(|_| !self.is_paused())?, chain.last_seal_number());
         Some(self.meter.operate(Purpose::Vote, || Attestation::sign(chain.network(), secret, block, number)))
     }
 

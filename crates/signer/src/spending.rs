@@ -29,7 +29,7 @@ impl Signer {
     /// Accepts a transaction for signing. If it relies on an unsealed block, that block is pledged first.
     pub fn accept(&self, chain: &Chain, approved: Approved) -> Result<Permitted, Refusal> {
         let (txid, pledge) = (approved.spend().txid, approved.pledge());
-        require(!approved.is_payout() || self.paused_until().is_none(), Refusal::Paused)?;
+        require(!approved.is_payout() || !self.is_paused(), Refusal::Paused)?;
         // A forward relies on no block, and a halted vault needs it from devices that cannot rejoin.
         if !approved.spend().is_forward() {
             let act = if pledge.is_some() { Act::Pledge(txid) } else { Act::TakePart };

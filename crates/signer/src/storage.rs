@@ -1,12 +1,14 @@
 //! The two copies of the record, and which of them counts at a start.
 //!
 //! A disk can be restored from a backup, and then looks as valid as before. So a warm device also keeps its record in the *anchor*, in
-//! memory that outlasts the process and not the machine's boot. An anchor is never old without being gone.
+//! memory that outlasts the process and not the machine's boot. An anchor is never old without being gone. The anchor of any other signer
+//! holds only its operator's pauses.
 
 use primitives::GenesisHash;
 use store::{MemoryStore, SharedStore, StoreError};
 
 use crate::keys::Keys;
+use crate::pause::Pauses;
 use crate::record::Record;
 
 /// The row in which a [`SharedStore`] holds a record.
@@ -37,17 +39,24 @@ impl Storage {
 
     /// The record that counts, and whether the anchor vouches for it. Both copies agree with that afterwards.
     pub(crate) fn load(&mut self, network: GenesisHash, keys: &Keys) -> Result<(Record, bool), StoreError> {
-        let is_ours =
-            |it: &Record| it.network == network && it.identity.is_none_or(|it| keys.get(it.device).is_some());
         let on_disk = self.disk.read()?;
         let on_disk = (!on_disk.is_empty()).then(|| Record::decode(&on_disk)).transpose()?;
-        let on_disk = on_disk.filter(is_ours);
-        let (is_disk_empty, on_disk) = (on_disk.is_none(), on_disk.unwrap_or(Record::blank(network)));
+        let on_disk = on_disk.filter(|it| it.network == network);
+        let anchored = Record::decode(&self.anchor.read()?).ok().filter(|it| it.network == network);
+        let mut pauses = Pauses::default();
+        on_disk.iter().chain(&anchored).for_each(|copy| pauses.merge(&copy.pauses));
+        let is_disk_empty = !on_disk.as_ref().is_some_and(|it| it.identity.is_none() || is_of(it, keys));
+        let found = on_disk.unwrap_or(Record::blank(network));
+        let lacks_an_order = found.pauses != pauses;
+        let on_disk = Record { pauses: pauses.clone(), ..found };
         // With another identity, the key may have signed on another machine since this anchor was written.
-        let anchored = Record::decode(&self.anchor.read()?).ok().filter(is_ours);
-        let Some(anchored) = anchored.filter(|it| is_disk_empty || on_disk.identity == it.identity) else {
-            self.anchor.write(&[])?;
-            return Ok((on_disk, false));
+        let vouches = |it: &Record| is_of(it, keys) && (is_disk_empty || on_disk.identity == it.identity);
+        let Some(anchored) = anchored.filter(vouches).map(|it| Record { pauses, ..it }) else {
+            if lacks_an_order {
+                self.disk.write(&on_disk.encode())?;
+            }
+            self.anchor.write(&cold_anchor(&on_disk))?;
+            return Ok((if is_disk_empty { on_disk.emptied() } else { on_disk }, false));
         };
         let is_disk_current = !is_disk_empty && on_disk.writes >= anchored.writes;
         let mut record = if is_disk_current { on_disk } else { anchored };
@@ -62,7 +71,7 @@ impl Storage {
     /// The disk goes first, so that one which nobody has touched holds all that has left the process.
     pub(crate) fn save(&mut self, record: &mut Record, is_warm: bool) -> Result<(), StoreError> {
         if !is_warm {
-            self.anchor.write(&[])?;
+            self.anchor.write(&cold_anchor(record))?;
             return self.disk.write(&record.encode());
         }
         record.writes = record.writes.saturating_add(1);
@@ -70,6 +79,26 @@ impl Storage {
         self.disk.write(&bytes)?;
         self.anchor.write(&bytes)
     }
+}
+
+/// Whether `record` has at some time held all that binds one of `keys`.
+fn is_of(record: &Record, keys: &Keys) -> bool {
+    record.identity.is_some_and(|it| keys.get(it.device).is_some())
+}
+
+/// An anchor with no identity, which makes no device warm.
+fn cold_anchor(record: &Record) -> Vec<u8> {
+    if record.pauses == Pauses::default() { Vec::new() } else { record.emptied().encode() }
+}
+
+/// The value that must take the place of these anchors once they can no longer vouch for a record. It keeps their pauses.
+pub fn only_pauses<'a>(anchors: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
+    let records = anchors.into_iter().filter_map(|bytes| Record::decode(bytes).ok());
+    let merged = records.reduce(|mut all, other| {
+        all.pauses.merge(&other.pauses);
+        all
+    });
+    merged.as_ref().map(cold_anchor).unwrap_or_default()
 }
 
 /// Neither copy outlasts the process.

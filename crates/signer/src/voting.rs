@@ -58,7 +58,7 @@ impl Signer {
             Choice::Precommit(lock) => (Phase::Precommit, Some(lock.candidate.statement.id())),
         };
         let is_permitted = self.permits(chain, Act::Vote(next_decision(chain).1, round)).is_ok()
-            && (self.paused_until().is_none() || statement.is_some_and(|id| self.has_backed(id)));
+            && (!self.is_paused() || statement.is_some_and(|id| self.has_backed(id)));
         let statement = statement.filter(|_| is_permitted);
         let vote = self.change_votes(chain, |votes| {
             votes.may_vote(round, phase).then_some(())?;

@@ -43,7 +43,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
             &|| assert!(signer.propose(chain, 0, candidate.clone(), None).is_some()),
             &|| assert!(signer.vote(chain, 0, Choice::Prevote(id)).is_some()),
             &|| assert!(signer.vote(chain, 0, Choice::Precommit(Arc::new(lock.clone()))).is_some()),
-            &|| signer.pause(chain, Millis(5)),
+            &|| signer.pause(chain),
         ];
         let after = |step: &dyn Fn()| {
             step();

@@ -14,4 +14,9 @@ impl Client {
     pub async fn approve_amendment(&self, amendment: Option<Amendment>) -> Result<AmendmentApproval> {
         self.json(self.post("operator/amendment").json(&AmendmentApproval { amendment })).await
     }
+
+    /// The amendment that the node approves.
+    pub async fn approved_amendment(&self) -> Result<AmendmentApproval> {
+        self.json(self.get("operator/amendment")).await
+    }
 }

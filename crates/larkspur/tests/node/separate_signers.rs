@@ -41,6 +41,7 @@ async fn a_signer_outlasts_a_hostile_node_and_the_loss_of_either_process_and_obe
 
     an_amendment_is_approved_at_the_signers_sockets(&network).await;
     a_free_advertisement_reaches_the_rig_behind_a_node(&mut network).await;
+    a_signer_takes_retractions_while_its_node_is_down(&mut network).await;
 
     // Every seal and every payout now needs this signer.
     network.cluster.kill(NodeId::Device(1)).unwrap();
@@ -109,6 +110,26 @@ async fn an_amendment_is_approved_at_the_signers_sockets(network: &Network) {
         eventually("it is approved", async || bystander.amendments().await.ok()?.approved.pop()).await;
     assert_eq!(serde_json::to_value(approved.amendment).unwrap(), proposed["amendment"]);
     assert_eq!(approved.in_force_at, None);
+}
+
+async fn a_signer_takes_retractions_while_its_node_is_down(network: &mut Network) {
+    let propose = async || amendment(network, DEVICE, &["propose", "--fee-cap", "3000"]).await.ok();
+    let proposed = eventually("another amendment is proposed", propose).await["amendment"].take();
+    let proposed = Some(serde_json::from_value(proposed).unwrap());
+    let data_dir = network.config(DEVICE).signer.unwrap().data_dir;
+    let signer = network.cluster.operator_port(DEVICE).unwrap().as_operator(&data_dir).unwrap();
+    eventually("it is approved", async || signer.approve_amendment(proposed).await.ok()).await;
+
+    network.cluster.kill_half(DEVICE, Half::Node).unwrap();
+    eventually("the signer is not ready", async || signer.approve_amendment(proposed).await.err()).await;
+    assert!(signer.approved_amendment().await.unwrap().amendment.is_some());
+    signer.approve_amendment(None).await.unwrap();
+    assert!(signer.approved_amendment().await.unwrap().amendment.is_none());
+    signer.approve(None).await.unwrap();
+    assert!(signer.approval().await.unwrap().proposal.is_none());
+
+    network.cluster.restart(DEVICE).unwrap();
+    shows(network, SyncState::Ready).await;
 }
 
 async fn amendment(network: &Network, node: NodeId, args: &[&str]) -> Result<Value, String> {

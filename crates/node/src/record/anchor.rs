@@ -7,12 +7,12 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::{io, thread};
 
 use primitives::{GenesisHash, Key};
-use signer::Medium;
+use signer::{Medium, only_pauses};
 use store::StoreError;
 
 use super::memory::{Memory, is_fresh, touch};
 use super::slots::Slots;
-use crate::timeouts;
+use crate::{Error, timeouts};
 
 /// A device has one key, or a few while it is being replaced. A node with more than this is a producer's, and needs no anchor.
 const MAX_KEYS: usize = 4;
@@ -62,10 +62,19 @@ impl Anchor {
 pub(crate) struct NoAnchor;
 
 impl NoAnchor {
-    /// Deletes the files, which would be out of date by the time that they could be used again. Another user's may stay, and never counts.
-    pub(crate) fn new(memory: &Memory, network: GenesisHash, keys: &[Key]) -> Self {
-        keys.iter().for_each(|&key| _ = std::fs::remove_file(memory.anchor_of(key, network)));
-        Self
+    /// Deletes the files, which would be out of date by the time that they could be used again.
+    ///
+    /// Saved withdrawals can be lost if the node runs beside one that stays. Its owner's next process would take it for the whole record.
+    pub(crate) fn new(memory: &Memory, network: GenesisHash, keys: &[Key]) -> Result<Self, Error> {
+        for path in keys.iter().map(|&key| memory.anchor_of(key, network)) {
+            // Deleting fails on a read-only file system even if there is no file.
+            if let Err(error) = std::fs::remove_file(&path)
+                && !path.symlink_metadata().is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+            {
+                return Err(Error::AnchorInTheWay(path, error));
+            }
+        }
+        Ok(Self)
     }
 }
 
@@ -92,7 +101,8 @@ fn open_one(memory: &Memory, path: PathBuf) -> Result<(File, Slots), AnchorError
     }
     let mut slots = file.try_clone().and_then(Slots::in_memory).map_err(unusable)?;
     if !is_fresh(&file) {
-        slots.write(&[])?;
+        let pauses = only_pauses([slots.read()?.as_slice()]);
+        slots.write(&pauses)?;
     }
     touch(&file).map_err(unusable)?;
     Ok((file, slots))
@@ -102,7 +112,10 @@ impl Medium for Anchor {
     fn read(&mut self) -> Result<Vec<u8>, StoreError> {
         let mut values = self.copies.iter_mut().map(Slots::read).collect::<Result<Vec<_>, _>>()?;
         values.dedup();
-        Ok(<[_; 1]>::try_from(values).map(|[value]| value).unwrap_or_default())
+        Ok(match values.as_slice() {
+            [value] => value.clone(),
+            different => only_pauses(different.iter().map(Vec::as_slice)),
+        })
     }
 
     fn write(&mut self, value: &[u8]) -> Result<(), StoreError> {
@@ -124,6 +137,9 @@ impl Drop for Anchor {
 mod tests {
     use std::fs::{self, Permissions};
     use std::os::unix::fs::{PermissionsExt, symlink};
+
+    use primitives::Millis;
+    use signer::{Signer, Storage};
 
     use super::super::memory::backdate;
     use super::*;
@@ -179,6 +195,37 @@ mod tests {
     fn it_does_not_vouch_for_a_key_that_has_joined_the_node_since() {
         let (_directory, memory, _) = machine();
         assert_eq!(read(&memory, &[KEY, Key([2; 32])]).unwrap(), b"");
+    }
+
+    /// A directory stands in for another user's file, since root could delete that.
+    #[test]
+    fn a_node_does_without_an_anchor_only_once_the_old_one_is_gone() {
+        let (_directory, memory, path) = machine();
+        (0..2).for_each(|_| assert!(NoAnchor::new(&memory, NETWORK, &[KEY]).is_ok() && !path.exists()));
+
+        fs::create_dir(&path).unwrap();
+        assert!(matches!(read(&memory, &[KEY]), Err(AnchorError::Unusable(..))));
+        assert!(matches!(NoAnchor::new(&memory, NETWORK, &[KEY]), Err(Error::AnchorInTheWay(..))));
+    }
+
+    #[test]
+    fn an_anchor_that_has_expired_or_lacks_a_new_key_still_holds_its_pause() {
+        let (network, key) = (chain::testing::Network::default(), chain::testing::device(0));
+        for (age, keys) in [(3_601, &[KEY][..]), (0, &[KEY, Key([2; 32])])] {
+            let (_directory, memory, _) = machine();
+            let start_with_an_empty_disk = |keys| {
+                let anchor = Box::new(Anchor::open(&memory, network.id(), keys).unwrap());
+                let storage = Storage { anchor, ..Storage::default() };
+                Signer::open(network.id(), vec![key.clone()], storage, [1; 32], Millis::ZERO).unwrap()
+            };
+            let signer = start_with_an_empty_disk(&[KEY]);
+            signer.pause(&network.chain());
+            signer.commit(&network.chain()).unwrap();
+            drop(signer);
+
+            backdate(&memory.anchor_of(KEY, network.id()), age);
+            assert!(start_with_an_empty_disk(keys).is_paused());
+        }
     }
 
     #[test]

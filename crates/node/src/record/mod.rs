@@ -38,7 +38,7 @@ pub(crate) fn open(
         Ok(anchor) => Ok((Storage { disk, anchor: Box::new(anchor) }, None)),
         Err(AnchorError::InUse(path)) => Err(Error::KeyInUse(path)),
         Err(why) => Ok((
-            Storage { disk, anchor: Box::new(NoAnchor::new(&memory, network, keys)) },
+            Storage { disk, anchor: Box::new(NoAnchor::new(&memory, network, keys)?) },
             Some(why.to_string()),
         )),
     }

@@ -24,7 +24,8 @@ impl Replica {
 impl Operator<'_> {
     /// See [`signer::Signer::pause`]. [Sync](Replica::sync) before telling the operator.
     pub fn pause(self, now: Now) {
-        self.replica.cx.keys.signer.pause(&self.replica.cx.chain, now.wall);
+        self.replica.advance_clock(now);
+        self.replica.cx.keys.signer.pause(&self.replica.cx.chain);
     }
 
     /// Ends the pause, if there is one.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chain::{Amendment, DeviceProposal};
 use primitives::{BlockId, Key, Millis};
-use signer::{Absence, Purpose};
+use signer::{Absence, Expiry, Purpose};
 
 use super::Replica;
 
@@ -42,9 +42,9 @@ impl<'a> Signers<'a> {
         self.replica.rejoining.standing.is_cold
     }
 
-    /// The wall time at which the operator's pause expires, while there is one.
-    pub fn paused_until(self) -> Option<Millis> {
-        self.replica.cx.keys.signer.paused_until()
+    /// When the operator's pause expires, while there is one.
+    pub fn pause_expiry(self) -> Option<Expiry> {
+        self.replica.cx.keys.signer.pause_expiry()
     }
 
     /// The seats of the devices that are proved to have voted for two statements at once. Only a device hears of that.

@@ -20,7 +20,7 @@ impl Replica {
         if self.was_paused(now) {
             self.resume(now);
         }
-        self.cx.keys.signer.set_wall_time(now.wall);
+        self.cx.keys.signer.set_time(&self.cx.chain, self.clock.bounds(now));
         self.stepped_at = now;
     }
 

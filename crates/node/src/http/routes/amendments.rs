@@ -5,6 +5,7 @@ use axum::Json;
 use axum::extract::State;
 use replica::Scope;
 
+use super::operator::set_approval;
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
 
@@ -17,7 +18,7 @@ pub(super) async fn amendments(State(app): State<App>) -> Result<Json<Amendments
 /// The amendment that this node approves, until it lapses, or it or another with its number is complete.
 #[utoipa::path(get, path = "/operator/amendment", tag = "operator", responses((status = OK, body = AmendmentApproval)))]
 pub(super) async fn approved_amendment(State(app): State<App>) -> Result<Json<AmendmentApproval>> {
-    let amendment = app.mutate(|replica, _| replica.signers().approved_amendment()).await?;
+    let amendment = app.node.call(|replica, _| replica.signers().approved_amendment()).await?;
     Ok(Json(AmendmentApproval { amendment: amendment.map(Into::into) }))
 }
 
@@ -31,15 +32,15 @@ pub(super) async fn approve_amendment(
     Json(approval): Json<AmendmentApproval>,
 ) -> Result<Json<AmendmentApproval>> {
     let amendment = approval.amendment.map(Into::into);
-    app.mutate(move |replica, _| replica.operator().approve_amendment(amendment)).await?.map_err(
-        |refusal| {
+    set_approval(&app, amendment, |operator, amendment| operator.approve_amendment(amendment))
+        .await?
+        .map_err(|refusal| {
             let what_to_do = match refusal {
                 replica::Unapprovable::UnknownRules(_) => "Upgrade this node, and then approve it again.",
                 _ => "Compare it with `larkspur amendment inspect`, and ask its author for another.",
             };
             HttpError::advise(ErrorCode::InvalidRequest, refusal, what_to_do)
-        },
-    )?;
+        })?;
     tracing::warn!(?amendment, "the operator set the amendment that this node approves");
     Ok(Json(approval))
 }

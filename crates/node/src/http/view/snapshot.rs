@@ -33,7 +33,7 @@ impl View<'_> {
     pub(in crate::http) fn status_of(&self, node: &Handle) -> Status {
         let identity = node.identity.unwrap_or(self.replica.id().into());
         let mut own = self.status(identity, &node.roles, node.traffic(), &node.basalt);
-        own.alarms.extend(self.replica.signers().paused_until().map(|_| Alarm {
+        own.alarms.extend(self.replica.signers().pause_expiry().map(|_| Alarm {
             name: PAUSED.into(),
             message:
                 "its operator has paused this signer, which saves and pays no withdrawal meanwhile".into(),

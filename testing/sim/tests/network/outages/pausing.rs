@@ -108,22 +108,45 @@ fn a_pause_that_is_never_lifted_cannot_keep_the_emergency_leaf_shut() {
     withdraw(&mut trial);
 
     assert!(trial.finish().unwrap().emergency_payouts > 0);
-    assert!(trial.cluster.replica(HostId(0)).unwrap().signers().paused_until().is_some());
+    assert!(trial.cluster.replica(HostId(0)).unwrap().signers().pause_expiry().is_some());
 }
 
 #[test]
 fn a_pause_that_is_not_renewed_ends_by_itself() {
     let mut trial = network(100_000);
     let almost = trial.cluster.genesis().real_time(3 * DAY_SLOTS).since(seconds(10));
-    for host in [HostId(0), HostId(1)] {
-        trial.cluster.call(host, |it, now| {
-            it.operator().pause(primitives::Now { wall: now.wall.since(almost), ..now })
-        });
-    }
+    pause(&mut trial.cluster, [HostId(0), HostId(1)]);
+    // The processes are frozen for most of that time, which is quicker to play.
+    let (hosts, to_catch_up) = (Vec::from_iter(trial.cluster.hosts()), seconds(30));
+    hosts.iter().for_each(|&host| trial.cluster.pause(host));
+    trial.cluster.run_for(almost.since(to_catch_up));
+    hosts.iter().for_each(|&host| trial.cluster.resume(host));
+    trial.cluster.run_for(to_catch_up);
     let saved = trial.cluster.saved();
     withdraw(&mut trial);
     trial.watch_for(seconds(10).since(Millis(100))).unwrap();
 
     assert_eq!(trial.cluster.saved(), saved);
     assert_eq!(trial.finish().unwrap().emergency_payouts, 0);
+}
+
+#[test]
+fn a_pause_outlasts_a_wrong_clock_before_or_after_the_order_with_or_without_a_restart() {
+    for (days_before, days_after, restarts) in [(0, 4, false), (0, 4, true), (-4, 0, false), (-4, 0, true)] {
+        let mut trial = network(100_000);
+        let day = trial.cluster.genesis().real_time(DAY_SLOTS).0.cast_signed();
+        trial.cluster.skew_clock(HostId(1), days_before * day);
+        pause(&mut trial.cluster, [HostId(0), HostId(1)]);
+        let saved = trial.cluster.saved();
+        withdraw(&mut trial);
+        trial.cluster.run_for(seconds(10));
+
+        if restarts {
+            trial.cluster.crash(HostId(1));
+        }
+        trial.cluster.skew_clock(HostId(1), days_after * day);
+        trial.cluster.start(HostId(1));
+        trial.cluster.run_for(seconds(20));
+        assert_eq!(trial.cluster.saved(), saved, "{days_before} {days_after} {restarts}");
+    }
 }
