@@ -67,14 +67,14 @@ pub struct Lookup {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct RequestQuery {
-    /// Finds the account's first request with this reference.
+    /// Finds the account's request with this reference. If release 0.1.0 recorded several, it is the first payment among them.
     #[param(value_type = Option<String>)]
     pub reference: Option<Reference>,
     /// Finds the request with this id.
     #[param(value_type = Option<String>)]
     pub id: Option<RequestId>,
     /// Finds the account's newest request without a reference that would have this id under nonce 0. The id of a withdrawal
-    /// of 2^64 - 1 sat stands for any amount to its recipient.
+    /// of 2^64 - 1 sat stands for any amount to its recipient, and that of a watch with such a fee for any price.
     #[param(value_type = Option<String>)]
     pub like: Option<RequestId>,
     /// With `like`, passes over the requests with higher nonces.

@@ -150,10 +150,22 @@ impl Action {
         self.id(account, 0)
     }
 
-    /// The same for its withdrawals of any amount to this one's recipient. `None` unless this is a withdrawal.
+    /// The same for its withdrawals of any amount to this one's recipient, or for its watches of these addresses at any price.
+    /// `None` for any other action.
     pub fn terms_of_any_amount(&self, account: Key) -> Option<RequestId> {
-        let Self::Withdraw { script, max_fee, .. } = self else { return None };
-        Some(Self::Withdraw { script: script.clone(), amount: Sats::MAX, max_fee: *max_fee }.terms(account))
+        let any = match *self {
+            Self::Withdraw { ref script, max_fee, .. } => {
+                Self::Withdraw { script: script.clone(), amount: Sats::MAX, max_fee }
+            }
+            Self::Watch { watch, .. } => Self::Watch { watch, fee: Sats::MAX },
+            _ => return None,
+        };
+        Some(any.terms(account))
+    }
+
+    /// Whether it is a withdrawal or a transfer.
+    pub fn is_payment(&self) -> bool {
+        matches!(self, Self::Withdraw { .. } | Self::Transfer { .. })
     }
 
     /// What leaves the account, besides the fee.

@@ -7,7 +7,7 @@ use chain::{
     Action, Block, Body, Chain, Ending, Header, InvalidBlock, Obstacle, Once, Request, RequestError,
     Submitted,
 };
-use primitives::{Height, Sats, Seq};
+use primitives::{Epoch, Height, Sats, Seq};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use store::{MemoryStore, Store};
@@ -101,6 +101,41 @@ fn old_blocks_may_repeat_a_reference_which_then_stays_used_after_a_seal_and_a_re
     for once in [NAMED, Once::Nonce(2)] {
         assert_invalid(&net, &mut chain, &[rent(once)], RequestError::ReferenceContested);
     }
+}
+
+/// Release 0.2.0 wrote neither kind of row, so the test takes them out and migrates.
+#[test]
+fn a_reference_that_old_blocks_cancelled_and_then_paid_names_the_payment_and_a_watch_is_found_at_any_price() {
+    let (net, store, key) = (Network::default(), MemoryStore::shared(), account(0).key());
+    let mut chain = net.open(store.clone());
+    let [cancel_rent, cancel_tax, tax, rent, rent_again] = [
+        (0, "rent", Action::Cancel),
+        (1, "tax", Action::Cancel),
+        (2, "tax", transfer(7_000)),
+        (3, "rent", withdraw(8_000)),
+        (4, "rent", withdraw(9_000)),
+    ]
+    .map(|(nonce, reference, action)| sign(&net, Once::Nonce(nonce), reference, action));
+    let first = old_block(&net, &net.genesis.header(), [cancel_rent, cancel_tax, tax.clone()]);
+    net.feed(&mut chain, [&first, &old_block(&net, &first.header, [rent.clone(), rent_again])]);
+    let watch = chain::Watch { epoch: Epoch(0), account: key, max_fee: Sats(4_096), customers: None };
+    let bought = sign(&net, Once::Nonce(5), "", Action::Watch { watch, fee: Sats(5_000) });
+    chain.submit(bought.clone()).unwrap();
+    mine(&net, &mut chain);
+    let any_price = Action::Watch { watch, fee: Sats::MAX }.terms(key);
+    let found = || {
+        let [rent, tax] = [&rent, &tax].map(|it| chain.request_named(key, &it.reference));
+        [rent, tax, chain.request_like(key, any_price, u64::MAX)]
+    };
+    let expected = [&rent, &tax, &bought].map(|it| Some(it.clone()));
+    assert_eq!(found(), expected);
+
+    store::rewrite_table(&*store, "chain/later-payments", |_, _| None);
+    store::rewrite_table(&*store, "chain/terms", |_, _| None);
+    assert_ne!(found(), expected);
+    chain::complete_request_index(&*store);
+
+    assert_eq!(found(), expected);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use super::released::ReleasedStore;
 
 /// It covers every table's name, and the encoding of every key and value. A release that changes one of these raises it, and adds
 /// a migration. The `golden` crate records the names and the encodings.
-pub const STORE_VERSION: u32 = 5;
+pub const STORE_VERSION: u32 = 6;
 
 /// The version of release 0.1.0, whose row holds the hash alone.
 const UNNUMBERED: u32 = 4;
@@ -40,13 +40,12 @@ pub(super) fn is_known(version: u32) -> bool {
 ///
 /// The rows and their version reach the disk in one sync. A crash thus leaves the old store or the new one, and never loses a vote.
 pub(super) fn raise(store: &dyn Store, genesis: GenesisHash, from: Option<u32>) -> Result<(), StoreError> {
-    if from == Some(UNNUMBERED) {
-        info!(
-            from = UNNUMBERED,
-            to = STORE_VERSION,
-            "migrating the store, which older builds will then refuse"
-        );
-        replica::migrate(store);
+    if let Some(from) = from.filter(|&it| it < STORE_VERSION) {
+        info!(from, to = STORE_VERSION, "migrating the store, which older builds will then refuse");
+        if from == UNNUMBERED {
+            replica::migrate(store);
+        }
+        replica::migrate_from_0_2_0(store);
     }
     if from != Some(STORE_VERSION) {
         SCHEMA.put(store, &(), &(genesis, STORE_VERSION));
