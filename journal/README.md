@@ -104,6 +104,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [client-mistakes](client-mistakes.md): ways in which a careful client still paid twice, never, or to the vault.
 - [search-index](search-index.md): an optional index that never has to undo anything.
 - [paying-by-name](paying-by-name.md): which of the clients' guards the rule on references replaced.
+- [one-place-for-a-payments-fate](one-place-for-a-payments-fate.md): what became of a payment, from the outbox and the node together.
 - [paying-a-list](paying-a-list.md): lists, cold keys and statements.
 - [openapi](openapi.md): a document that generators and validators can use.
 - [account-page](account-page.md): the dashboard's account page and search.
@@ -302,6 +303,16 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [announcement-uses-up-its-quota](bug-announcement-uses-up-its-quota.md): a large announcement was refused for the quota that it had used up itself.
 - [stream-misses-a-late-theft](bug-stream-misses-a-late-theft.md): an open stream never reported a theft that its node heard of late.
 - [reference-paid-during-a-call](bug-reference-paid-during-a-call.md): the wallet and the example called a reference cancelled that had been paid while they waited.
+- [paid-payment-called-never-made](bug-paid-payment-called-never-made.md): the wallet said that a payment would never be made, which another machine had made.
+- [paid-reference-called-cancelled](bug-paid-reference-called-cancelled.md): a reference that release 0.1.0 had cancelled and then paid was called cancelled.
+- [reference-cancelled-by-id-is-paid](bug-reference-cancelled-by-id-is-paid.md): a reference that was cancelled by its id could be paid from another machine.
+- [cancel-takes-back-another-payment](bug-cancel-takes-back-another-payment.md): `wallet cancel` took back another payment than the one it named.
+- [restart-frees-a-nonce](bug-restart-frees-a-nonce.md): after a node's restart, a new payment took the nonce of a held one.
+- [restart-frees-a-reference](bug-restart-frees-a-reference.md): after a node's restart, one wallet accepted two payments under one reference.
+- [second-payment-dropped](bug-second-payment-dropped.md): a second, equal payment was dropped with exit code 0.
+- [watch-bought-twice](bug-watch-bought-twice.md): `wallet watch` bought a watch again once its own purchase had raised the price.
+- [scan-skips-noted-customers](bug-scan-skips-noted-customers.md): a scan with `--customers` left out the customers that the wallet had noted.
+- [held-payments-left-out-of-the-funds](bug-held-payments-left-out-of-the-funds.md): the wallet spent money that a held withdrawal needed.
 - [reruns-after-a-cancellation](bug-reruns-after-a-cancellation.md): the wallet paid a cancelled reference when it was run again, and two smaller slips.
 - [dashboard-misreads-two-states](bug-dashboard-misreads-two-states.md): the dashboard showed a provisional payment as done, and a deposit that repaid an advance as held up.
 - [withdrawal-to-a-missed-address](bug-withdrawal-to-a-missed-address.md): a node that was cut off took a withdrawal to the vault's new address.

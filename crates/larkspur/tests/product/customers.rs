@@ -86,6 +86,20 @@ async fn a_customers_address_that_was_derived_offline_is_found_by_its_number() {
 }
 
 #[tokio::test]
+async fn a_scan_for_some_customers_also_finds_those_that_the_wallet_has_noted() {
+    let network = with_basalt_paused().await;
+    let noted = network.run(&["wallet", "addresses", "7"]).await.unwrap();
+    let script = api::script_of(noted["address"].as_str().unwrap()).unwrap();
+    let txid = pay(&network, &[(&script, COIN)]).await;
+    network.basalt().mine(1_009).await.unwrap();
+
+    let scan = network.command(&["wallet", "reclaim", RECIPIENT, "--scan", "--customers", "100-200"]);
+    let (_, said) = network.output(scan).await;
+
+    assert!(said.contains(&format!("of customer 7 at {txid}:0 is sent back")), "{said}");
+}
+
+#[tokio::test]
 async fn addresses_that_the_wallet_derives_under_a_paid_watch_show_in_one_feed_at_every_node() {
     let network = with_basalt_paused().await;
     let ([first, second], account) =

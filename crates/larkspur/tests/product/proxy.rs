@@ -7,16 +7,40 @@ use tokio::net::{TcpListener, TcpStream};
 
 /// Passes each call on to `node`, and returns its own URL. `alter` is given the path, the call's `Larkspur-Seen` and a successful answer.
 pub(crate) async fn start(node: String, alter: impl Fn(&str, Seen, &mut Value) + Send + 'static) -> String {
+    start_lossy(node, |_| Loss::Nothing, alter).await
+}
+
+/// What goes missing of one call.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Loss {
+    Nothing,
+    Call,
+    Answer,
+}
+
+/// The same, but it drops the connection when `loss`, which is given the path, says so.
+pub(crate) async fn start_lossy(
+    node: String,
+    mut loss: impl FnMut(&str) -> Loss + Send + 'static,
+    alter: impl Fn(&str, Seen, &mut Value) + Send + 'static,
+) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
         while let Ok((mut client, _)) = listener.accept().await {
             let (path, seen, sent) = read_call(&mut client).await;
+            let loss = loss(&path);
+            if loss == Loss::Call {
+                continue;
+            }
             let http = reqwest::Client::builder().no_proxy().build().unwrap();
             let method = if sent.is_empty() { reqwest::Method::GET } else { reqwest::Method::POST };
             let call =
                 http.request(method, format!("{node}{path}")).header("content-type", "application/json");
             let answer = call.body(sent).send().await.unwrap();
+            if loss == Loss::Answer {
+                continue;
+            }
             let mut status = answer.status().as_u16();
             let shown = answer.headers().get(SEEN_HEADER).map(|it| it.to_str().unwrap());
             let shown = shown.map(|it| format!("{SEEN_HEADER}: {it}\r\n")).unwrap_or_default();

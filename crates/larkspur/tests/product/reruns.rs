@@ -34,6 +34,16 @@ pub(crate) async fn withdrawals_made(network: &Network) -> u64 {
     network.client("device-1").status().await.unwrap().withdrawals.recorded
 }
 
+/// Has a request of `wallet.key` saved that has only a nonce, as a client of one's own would.
+pub(crate) async fn use_nonce(network: &Network, nonce: u64, action: Action) {
+    let (node, secret) =
+        (network.client("device-1"), node::keys::read_one(&network.path("wallet.key")).unwrap());
+    let request = Request::sign(node.status().await.unwrap().genesis, &secret, nonce, action);
+    answer(async || node.submit(&request).await).await.unwrap();
+    until("it is saved", async || node.request(request.id()).await.ok()?.filter(RequestStatus::is_saved))
+        .await;
+}
+
 /// It counts only those with nonces.
 async fn requests_made(network: &Network) -> u64 {
     network.run(&["wallet", "balance"]).await.unwrap()["next_nonce"].as_u64().unwrap()
@@ -381,8 +391,8 @@ async fn a_reference_whose_nonce_was_cancelled_is_paid_only_if_the_owner_names_a
     let withdraw = async |how: &[&str]| {
         network.run(&[&["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "rent"], how].concat()).await
     };
-    let waiting = withdraw(&["--max-fee", "1sat", "--nonce", "0"]).await.unwrap();
-    network.run(&["wallet", "cancel", id_of(&waiting)]).await.unwrap();
+    withdraw(&["--max-fee", "1sat", "--nonce", "0"]).await.unwrap();
+    use_nonce(&network, 0, Action::Cancel).await;
 
     let refusal = withdraw(&["--wait"]).await.expect_err("it paid what was cancelled");
 
@@ -517,9 +527,8 @@ async fn nor_does_it_pay_a_reference_that_was_cancelled_meanwhile() {
     let network = Network::running().await;
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1"];
     let cancel_another_run = async {
-        let held_up =
-            network.run(&[&withdraw[..], &["--max-fee", "1sat", "--nonce", "0"]].concat()).await.unwrap();
-        network.run(&["wallet", "cancel", id_of(&held_up), "--wait"]).await.unwrap();
+        network.run(&[&withdraw[..], &["--max-fee", "1sat", "--nonce", "0"]].concat()).await.unwrap();
+        use_nonce(&network, 0, Action::Cancel).await;
     };
 
     let has_succeeded = overtake(&network, &withdraw, cancel_another_run).await;
@@ -534,14 +543,13 @@ async fn a_run_that_waits_does_not_call_a_reference_cancelled_that_was_paid_mean
     let network = Network::running().await;
     restore_elsewhere(&network).await;
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1", "--wait"];
-    let held_up =
-        network.run(&[&withdraw[..6], &["--max-fee", "1sat", "--nonce", "0"]].concat()).await.unwrap();
+    network.run(&[&withdraw[..6], &["--max-fee", "1sat", "--nonce", "0"]].concat()).await.unwrap();
     let mut command = network.command(&[&withdraw[..], &["--max-fee", "1sat"]].concat());
     let mut waiting = Process::start(&mut command, &network.path("waiting.log"));
     until("it waits", async || network.read("waiting.log").contains("but waiting").then_some(())).await;
 
     waiting.signal("STOP");
-    network.run(&["wallet", "cancel", id_of(&held_up), "--wait", "--key", "restored.key"]).await.unwrap();
+    use_nonce(&network, 0, Action::Cancel).await;
     let by_hand = [&withdraw[..], &["--nonce", "1", "--key", "restored.key"]].concat();
     let paid = network.run(&by_hand).await.unwrap();
     waiting.signal("CONT");
@@ -557,9 +565,8 @@ async fn nor_does_a_run_that_starts_just_before_it_is_paid() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1"];
-    let held_up =
-        network.run(&[&withdraw[..], &["--max-fee", "1sat", "--nonce", "0"]].concat()).await.unwrap();
-    network.run(&["wallet", "cancel", id_of(&held_up), "--wait"]).await.unwrap();
+    network.run(&[&withdraw[..], &["--max-fee", "1sat", "--nonce", "0"]].concat()).await.unwrap();
+    use_nonce(&network, 0, Action::Cancel).await;
     let by_hand = [&withdraw[..], &["--nonce", "1", "--key", "restored.key"]].concat();
     let paid = network.run(&by_hand).await.unwrap();
     let has_arrived = AtomicBool::new(false);
@@ -601,7 +608,8 @@ async fn a_run_whose_nonce_was_lost_does_not_pay_a_reference_whose_next_request_
     waiting.signal("STOP");
     let elsewhere =
         async |command: &[&str]| network.run(&[command, &["--key", "restored.key"]].concat()).await.unwrap();
-    elsewhere(&["wallet", "withdraw", "0.5btc", RECIPIENT, "--nonce", "0", "--wait"]).await;
+    let other = Action::Withdraw { script: recipient(), amount: Sats(50_000_000), max_fee: Sats::MAX };
+    use_nonce(&network, 0, other).await;
     let next = elsewhere(&withdraw).await;
     cancellation
         .send(network.command(&["wallet", "cancel", id_of(&next), "--wait", "--key", "restored.key"]))

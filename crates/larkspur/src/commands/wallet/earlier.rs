@@ -3,15 +3,16 @@
 
 use std::time::Duration;
 
-use api::{Account, RequestQuery};
-use chain::{Once, Reference, Request};
+use api::{Account, RequestStatus};
+use chain::{Once, Request};
 use primitives::{Key, RequestId};
 
 use super::Wallet;
+use super::fate::{Fate, Records, terms_of};
 use super::order::Order;
 use super::outbox::Command;
 use super::progress::Progress;
-use super::send::{GOING_ON, with_next_step};
+use super::send::GOING_ON;
 use crate::output::{advise, explain};
 
 const POLL: Duration = Duration::from_millis(500);
@@ -19,63 +20,114 @@ const POLL: Duration = Duration::from_millis(500);
 impl Wallet {
     pub(super) async fn send_without_reference(&self, order: &Order) -> anyhow::Result<()> {
         let outbox = self.outbox().await?;
-        let command = outbox.command(self.secret()?.key(), &order.action, order.options.nonce);
-        let (account, earlier) = self.earlier_run(order, &command).await?;
-        let fresh = Once::Nonce(order.options.nonce.unwrap_or(account.next_nonce));
-        let mut request = self.sign_order(order, &account, earlier.as_ref(), fresh).await?;
-        let claimed = command.claim(&request)?;
-        if earlier.is_some() || claimed.is_some() {
-            eprintln!("{GOING_ON}");
-        }
-        if let Some(it) = claimed {
-            request = self.sign(it.once, order.repeating(&it), Reference::default(), order.is_all).await?;
-        }
-        // Under the same nonce it is the same request, and the version with the higher maximum fee is sent.
-        let request = outbox.keep(request)?;
-        match self.deliver(&request, order.options.wait).await {
-            // Its owner may well run the command again to offer more, even just after a block has recorded it.
-            Ok(status) if status.waiting.is_some() => Ok(()),
-            Ok(_) => command.finish(request.id()),
-            Err(error) => {
-                // A request is given up only once it is certain that no block will ever record it.
-                if explain(&error).is_final {
-                    outbox.close(request.id()).and_then(|()| command.finish(request.id()))?;
-                }
-                Err(with_next_step(&error, &request))
+        let terms = terms_of(&order.action, self.secret()?.key(), order.is_all);
+        let command = outbox.command(terms, order.options.nonce);
+        loop {
+            let request = self.file_order(order, &command).await?;
+            let error = match self.deliver(&request, order.options.wait).await {
+                // Its owner may well run the command again to offer more, even just after a block has recorded it.
+                Ok(RequestStatus { waiting: Some(_), .. }) => return command.leave_waiting(),
+                Ok(_) => return command.finish(request.id()),
+                Err(error) => error,
+            };
+            let is_final = explain(&error).is_final;
+            if is_final && self.in_place_of(order, &request).await?.is_some() {
+                continue;
             }
+            let failure = self.failure_of(&error, &request).await?;
+            // A request is given up only once it is certain that no block will ever record it.
+            if is_final {
+                outbox.close(request.id()).and_then(|()| command.finish(request.id()))?;
+            }
+            return Err(failure.into());
         }
     }
 
-    /// The account, and the request to go on with, unless a new one is to be made.
-    ///
-    /// Nothing tells another try from a second payment like the first, so it fails where the owner may mean either.
-    pub(super) async fn earlier_run(
-        &self,
-        order: &Order,
-        command: &Command<'_>,
-    ) -> anyhow::Result<(Account, Option<Request>)> {
+    /// Signs the order, or an earlier run's request again, and files that as the command's.
+    async fn file_order(&self, order: &Order, command: &Command<'_>) -> anyhow::Result<Request> {
         let mut progress = None;
         loop {
             // The account is read first, so the search covers every nonce that it calls saved.
-            let account = self.own_account().await?;
-            let (unfinished, last) = (command.unfinished()?, command.last()?);
-            if unfinished.is_some() {
-                return Ok((account, unfinished));
+            let records = self.records().await?;
+            let (account, unfinished) =
+                (&records.account, self.unfinished_run(order, &records, command).await?);
+            let last = command.last()?;
+            let earlier = match (unfinished.clone(), order.options.nonce) {
+                (Some(it), _) => Some(it),
+                (None, Some(nonce)) => self.under_nonce(order, account.key, nonce, last.clone()).await?,
+                (None, None) => self.open_run(order, &records, last.clone()).await?,
+            };
+            let earlier = match earlier {
+                Some(it) => Some(self.in_place_of(order, &it).await?.unwrap_or(it)),
+                // Money is lost if a payment takes any but the first nonce that is not saved. Another machine may run the same command
+                // at a node that has heard nothing of this one, and only their common nonce then keeps both from being paid.
+                None if order.options.nonce.is_none()
+                    && order.action.is_payment()
+                    && account.next_nonce > account.saved.nonce =>
+                {
+                    wait_to_sign(account, order.options.wait, &mut progress).await?;
+                    continue;
+                }
+                None => None,
+            };
+            let fresh = Once::Nonce(order.options.nonce.unwrap_or(account.next_nonce));
+            let request = self.sign_order(order, &records, earlier.as_ref(), fresh).await?;
+            let Some(lock) = self.lock_for(&records, &request).await? else { continue };
+            // Another run of this command may have made a request meanwhile.
+            if (command.unfinished()?, command.last()?) != (unfinished, last) {
+                continue;
             }
-            if let Some(nonce) = order.options.nonce {
-                return Ok((account, self.under_nonce(order, account.key, nonce, last).await?));
+            if earlier.is_some() {
+                eprintln!("{GOING_ON}");
             }
-            let earlier = self.open_run(order, account.key, last).await?;
-            // Money is lost if a payment takes any but the first nonce that is not saved. Another machine may run the same command
-            // at a node that has heard nothing of this one, and only their common nonce then keeps both from being paid.
-            if earlier.is_some() || !order.is_payment() || account.next_nonce <= account.saved.nonce {
-                return Ok((account, earlier));
-            }
-            wait_to_sign(&account, order.options.wait, &mut progress).await?;
+            command.begin(&request, &lock)?;
+            // Under the same nonce it is the same request, and the version with the higher maximum fee is sent.
+            return self.outbox().await?.keep(request);
         }
     }
 
-    /// What a command with `--nonce` goes on with. That is `last`, which it made from this wallet, unless it is `withdraw all`.
+    /// The request that the command is unfinished with, unless another command has since shown the owner how it ended.
+    ///
+    /// Nothing tells another try from a second payment like the first, so it fails where the owner may mean either.
+    async fn unfinished_run(
+        &self,
+        order: &Order,
+        records: &Records,
+        command: &Command<'_>,
+    ) -> anyhow::Result<Option<Request>> {
+        let has_succeeded = command.was_left_waiting()?;
+        let Some(request) = command.unfinished()? else { return Ok(None) };
+        let id = request.id();
+        if order.options.nonce.is_some() || !self.outbox().await?.was_closed(id, &self.at_start) {
+            return Ok(Some(request));
+        }
+        let is_saved = matches!(self.fates(records, &[&request]).await?[..], [Fate::Known(_)]);
+        if is_saved && !has_succeeded && self.twin_of(&request).await?.is_none() {
+            let problem =
+                format!("the last run of this command did not finish, but its request {id} is saved");
+            let advice = format!(
+                "No new one was made. See `larkspur wallet status {id}`. To make a second payment like it, give a --reference, or add `--nonce {}`.",
+                records.account.next_nonce
+            );
+            return Err(advise(problem, advice).into());
+        }
+        command.finish(id).map(|()| None)
+    }
+
+    /// The request that another run of this command has made under the nonce of `request`, with another amount or price.
+    async fn in_place_of(&self, order: &Order, request: &Request) -> anyhow::Result<Option<Request>> {
+        let terms = terms_of(&order.action, request.account, order.is_all);
+        let Some(nonce) = request.nonce().filter(|_| terms != request.action.terms(request.account)) else {
+            return Ok(None);
+        };
+        let found = self.newest_like(request.account, terms, nonce).await?;
+        match found.filter(|it| it.nonce() == Some(nonce) && it.id() != request.id()) {
+            Some(it) if !order.is_all || self.was_for_all(&it).await? => Ok(Some(it)),
+            _ => Ok(None),
+        }
+    }
+
+    /// What a command with `--nonce` goes on with. That is `last`, which it made from this wallet, unless its amount or price varies.
     ///
     /// Signing `all` anew would give another request if the balance has changed, or by chance the very one that named its amount.
     async fn under_nonce(
@@ -85,15 +137,16 @@ impl Wallet {
         nonce: u64,
         last: Option<Request>,
     ) -> anyhow::Result<Option<Request>> {
-        let Some(terms) = order.action.terms_of_any_amount(account).filter(|_| order.is_all) else {
+        let terms = terms_of(&order.action, account, order.is_all);
+        if !order.is_all && order.action.is_payment() {
             return Ok(last);
-        };
+        }
         let Some(found) =
             self.newest_like(account, terms, nonce).await?.filter(|it| it.nonce() == Some(nonce))
         else {
             return Ok(last);
         };
-        if self.was_for_all(&found).await? {
+        if !order.is_all || self.was_for_all(&found).await? {
             return Ok(Some(found));
         }
         if last.is_some() {
@@ -109,25 +162,31 @@ impl Wallet {
     async fn open_run(
         &self,
         order: &Order,
-        account: Key,
+        records: &Records,
         last: Option<Request>,
     ) -> anyhow::Result<Option<Request>> {
-        let outbox = self.outbox().await?;
-        let known = match order.action.terms_of_any_amount(account).filter(|_| order.is_all) {
-            Some(terms) => {
-                self.rule_out_all_from_elsewhere(account, terms, last.as_ref()).await?;
-                None
-            }
-            None => self.newest_like(account, order.action.terms(account), u64::MAX).await?,
+        let (outbox, account) = (self.outbox().await?, records.account.key);
+        let terms = terms_of(&order.action, account, order.is_all);
+        let known = if order.is_all {
+            self.rule_out_all_from_elsewhere(account, terms, last.as_ref()).await?;
+            None
+        } else {
+            self.newest_like(account, terms, u64::MAX).await?
         };
         let newest = last.into_iter().chain(known).max_by_key(Request::nonce);
         let Some(earlier) = newest.filter(|it| !outbox.was_closed(it.id(), &self.at_start)) else {
             return Ok(None);
         };
+        // `withdraw all` has got here only if the owner was shown whatever took the place of its request.
+        if order.is_all && self.in_place_of(order, &earlier).await?.is_some() {
+            return Ok(None);
+        }
 
         let id = earlier.id();
-        let status = self.node.requests(vec![id]).await?.pop().flatten();
-        let is_stuck = status.is_none_or(|it| it.waiting.is_some());
+        let is_stuck = match &self.fates(records, &[&earlier]).await?[..] {
+            [Fate::Known(status)] => status.waiting.is_some(),
+            _ => true,
+        };
         let offers_more = |kept: Request| order.has_max_fee && order.action.max_fee() > kept.action.max_fee();
         if is_stuck || outbox.is_closed(id)? || outbox.find(id)?.is_some_and(offers_more) {
             return Ok(Some(earlier));
@@ -159,18 +218,6 @@ impl Wallet {
             last_nonce = nonce.checked_sub(1);
         }
         Ok(())
-    }
-
-    /// The account's newest request with these [terms](chain::Action::terms), up to a nonce.
-    async fn newest_like(
-        &self,
-        account: Key,
-        terms: RequestId,
-        last_nonce: u64,
-    ) -> anyhow::Result<Option<Request>> {
-        let query =
-            RequestQuery { like: Some(terms), last_nonce: Some(last_nonce), ..RequestQuery::default() };
-        self.signed_at_node(account, &query).await
     }
 }
 

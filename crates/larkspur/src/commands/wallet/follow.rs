@@ -6,11 +6,11 @@ use api::{ClientError, ErrorCode, RequestQuery, RequestStatus, State, WaitingCau
 use chain::{Action, Reference, Request, SAVED_DEPTH};
 use primitives::{Bech32Key, Key, RequestId};
 
+use super::Wallet;
+use super::fate::{Use, death_of, taken_by};
 use super::names::Name;
 use super::progress::Progress;
-use super::references::{Use, taken_by};
 use super::spend::Payee;
-use super::{Wallet, with_retries};
 use crate::amount::Amount;
 use crate::output::{advise, explain, roughly};
 
@@ -19,13 +19,27 @@ const POLL: Duration = Duration::from_millis(200);
 const OFFERS: usize = 3;
 
 impl Wallet {
+    /// `wallet status`.
+    pub(super) async fn report_name(&self, name: Name, wait: bool) -> anyhow::Result<()> {
+        let outcome = self.report(name, None, wait).await.map(drop);
+        match name {
+            Name::Id(id)
+                if outcome.is_err()
+                    && let Some(kept) = self.kept(id).await? =>
+            {
+                self.with_twin(outcome, &kept).await
+            }
+            _ => outcome,
+        }
+    }
+
     pub(super) async fn report_reference(&self, reference: &Reference, wait: bool) -> anyhow::Result<()> {
-        self.report(Name::Id(self.id_of(reference).await?), None, wait).await.map(drop)
+        self.report_name(Name::Id(self.id_of(reference).await?), wait).await
     }
 
     pub(super) async fn id_of(&self, reference: &Reference) -> anyhow::Result<RequestId> {
-        Ok(match self.use_of(&self.own_account().await?, reference, None).await? {
-            Use::Made(it) if it.action == Action::Cancel => return Err(taken_by(&it).into()),
+        Ok(match self.use_of(&self.records().await?, reference, None).await? {
+            Use::Made(it) | Use::Open(it) if it.action == Action::Cancel => return Err(taken_by(&it).into()),
             Use::Made(it) | Use::Open(it) => it.id(),
             Use::Cancelled(error) => return Err(error.into()),
             Use::Unused => {
@@ -43,7 +57,7 @@ impl Wallet {
         wait: bool,
     ) -> anyhow::Result<RequestStatus> {
         let account = self.account()?;
-        let look = async |name| own_if_numbered(self.look(name, signed).await?, name, account);
+        let look = async |name| self.look(name, signed).await;
         let status = if wait { follow(name, look).await? } else { look(name).await? };
         let own = match (signed, account) {
             (None, Some(account)) if status.withdrawal.is_none() => {
@@ -73,7 +87,10 @@ impl Wallet {
             rows.push(("follow it", format!("larkspur wallet status {} --wait", status.id)));
         }
         self.output.show(&status, &rows)?;
-        if status.is_saved() && self.watched.is_none() {
+        if status.is_saved()
+            && let Some(account) = account
+            && self.has_key_of(account)?
+        {
             // If this fails, the worst that follows is that a second payment like it is refused.
             _ = self.outbox().await?.close(status.id);
         }
@@ -86,48 +103,27 @@ impl Wallet {
             Name::Seq(seq) => self.node.withdrawal(seq).await,
         };
         // A node that holds an older version with a lower maximum fee takes ours only once ours can be recorded.
-        if let Some(status) = find().await?.filter(|status| status.waiting.is_none() || signed.is_none()) {
-            return Ok(status);
+        let found = find().await?;
+        let is_absent = found.is_none();
+        if let Some(status) = found.filter(|status| status.waiting.is_none() || signed.is_none()) {
+            return own_if_numbered(status, name, self.account()?);
         }
-        // The chain never saw a cancelled request, but the wallet knows its nonce or its reference.
+        // The chain never saw a dead request, but the wallet knows its nonce or its reference.
         if let Name::Id(id) = name
-            && let Some(kept) = self.outbox().await?.find(id)?
-            && self.node.request(kept.cancellation_id()).await?.is_some_and(|it| it.is_saved())
+            && is_absent
+            && let Some(kept) = self.kept(id).await?
+            && let Some(death) = death_of(&kept, &self.fate(&kept).await?)
         {
-            return Err(kept
-                .nonce()
-                .map_or_else(api::Error::reference_cancelled, |_| api::Error::cancelled())
-                .into());
+            return Err(death.into());
         }
         // A rival can displace it between the two calls. The node then says so when it is offered the request again.
         for _ in 0..OFFERS {
-            self.node.submit(signed.ok_or_else(unknown)?).await?;
+            self.offer(signed.ok_or_else(unknown)?).await?;
             if let Some(status) = find().await? {
                 return Ok(status);
             }
         }
         Err(unknown().into())
-    }
-
-    /// Money is lost if the wallet signs again what a node has made up, so it must carry the account's signature for this network.
-    pub(super) async fn signed_at_node(
-        &self,
-        account: Key,
-        query: &RequestQuery,
-    ) -> anyhow::Result<Option<Request>> {
-        let find = async || self.node.signed_request(account, query).await;
-        let Some(request) = with_retries(find).await? else { return Ok(None) };
-        let is_genuine = request.account == account
-            && query.id.is_none_or(|id| id == request.id())
-            && query.reference.as_ref().is_none_or(|it| *it == request.reference)
-            && query.like.is_none_or(|terms| request.terms().contains(&terms))
-            && query.last_nonce.is_none_or(|last| request.nonce() <= Some(last))
-            && request.clone().check(self.outbox().await?.network).is_ok();
-        if !is_genuine {
-            let problem = "the node answered with a request that you did not sign, or did not ask for";
-            return Err(advise(problem, "Do not use this node. Name another with --node.").into());
-        }
-        Ok(Some(request))
     }
 }
 

@@ -1,12 +1,13 @@
 //! What a command asks for, and how that becomes a signed request.
 
-use api::{Account, QuoteQuery};
+use api::QuoteQuery;
 use bitcoin::Script;
 use chain::{Action, Once, Reference, Request};
 use primitives::Sats;
 
+use super::fate::{Fate, Records};
 use super::spend::Consent;
-use super::{Wallet, names};
+use super::{Wallet, names, with_retries};
 use crate::output::advise;
 
 #[derive(clap::Args)]
@@ -41,50 +42,69 @@ impl Order {
         Self { action, is_all: false, has_max_fee: false, options }
     }
 
-    pub(super) fn is_payment(&self) -> bool {
-        matches!(self.action, Action::Withdraw { .. } | Action::Transfer { .. })
-    }
-
-    /// What this run asks for if it repeats `earlier`. The amount of `withdraw all` stays, although the balance may have changed.
+    /// What this run asks for if it repeats `earlier`. The amount of `withdraw all` stays, although the balance may have changed,
+    /// and so does the price of a watch, which its own purchase may have raised.
     pub(super) fn repeating(&self, earlier: &Request) -> Action {
         let mut action = self.action.clone();
-        if let Action::Withdraw { amount, max_fee, .. } = &mut action {
-            *max_fee = earlier.action.max_fee().unwrap_or_default().max(*max_fee);
-            if self.is_all {
-                *amount = earlier.action.amount();
+        match (&mut action, &earlier.action) {
+            (Action::Withdraw { amount, max_fee, .. }, earlier) => {
+                *max_fee = earlier.max_fee().unwrap_or_default().max(*max_fee);
+                if self.is_all {
+                    *amount = earlier.amount();
+                }
             }
+            (Action::Watch { fee, .. }, Action::Watch { fee: paid, .. }) => *fee = *paid,
+            _ => {}
         }
         action
+    }
+
+    /// Whether `earlier` is a watch that no block has recorded, and that offers less than the present price, which never falls.
+    fn outbids(&self, earlier: &Request, records: &Records) -> bool {
+        matches!((&self.action, &earlier.action), (Action::Watch { fee, .. }, Action::Watch { fee: offered, .. }) if fee > offered)
+            && earlier.nonce() >= Some(records.account.latest.nonce)
     }
 }
 
 impl Wallet {
     /// Approves and signs `order`: as a repeat of `earlier` if there is one, and otherwise as a new request under `fresh`.
+    /// It fails if that would take the place of another request.
     pub(super) async fn sign_order(
         &self,
         order: &Order,
-        account: &Account,
+        records: &Records,
         earlier: Option<&Request>,
         fresh: Once,
     ) -> anyhow::Result<Request> {
-        let (once, action) = match (earlier, &order.action) {
-            (Some(earlier), _) => (self.renewed(earlier).await?, order.repeating(earlier)),
-            (None, Action::Withdraw { script, max_fee, .. }) if order.is_all => {
-                (fresh, self.split_balance(account, order.has_max_fee.then_some(*max_fee), script).await?)
-            }
-            (None, action) => (fresh, action.clone()),
+        let Some(earlier) = earlier else { return self.sign_new(order, records, fresh).await };
+        let action =
+            if order.outbids(earlier, records) { order.action.clone() } else { order.repeating(earlier) };
+        self.rule_out_displacing(records, earlier).await?;
+        self.approve(&action, None, order.options.consent).await?;
+        self.sign(self.renewed(earlier).await?, action, earlier.reference.clone(), order.is_all).await
+    }
+
+    async fn sign_new(&self, order: &Order, records: &Records, once: Once) -> anyhow::Result<Request> {
+        let reference = order.options.reference.clone().unwrap_or_default();
+        let is_this = |other: &Reference, nonce: Option<u64>| {
+            !reference.is_empty() && *other == reference || nonce.map(Once::Nonce) == Some(once)
         };
-        let funds = match order.options.nonce {
-            _ if earlier.is_some() => None,
-            None => Some(account.available),
-            // Under a nonce that the owner has named, another machine may have made the very same request, or one that this replaces.
-            Some(nonce) => {
-                let same = self.node.requests(vec![action.id(account.key, nonce)]).await?.pop().flatten();
-                same.is_none().then_some(account.latest.balance)
+        let funds = self.funds(records, is_this).await?;
+        let action = match &order.action {
+            Action::Withdraw { script, max_fee, .. } if order.is_all => {
+                self.split_balance(records, funds, order.has_max_fee.then_some(*max_fee), script).await?
             }
+            action => action.clone(),
         };
-        self.approve(&action, funds, order.options.consent).await?;
-        self.sign(once, action, order.options.reference.clone().unwrap_or_default(), order.is_all).await
+        let request = self.sign(once, action, reference, order.is_all).await?;
+        // Under a nonce that the owner has named, another machine may have made the very same request.
+        let is_made = order.options.nonce.is_some()
+            && matches!(self.fates(records, &[&request]).await?[..], [Fate::Known(_)]);
+        if !is_made {
+            self.rule_out_rivals(records, &request).await?;
+        }
+        self.approve(&request.action, (!is_made).then_some(funds), order.options.consent).await?;
+        Ok(request)
     }
 
     pub(super) async fn sign(
@@ -109,12 +129,13 @@ impl Wallet {
     /// Divides the whole balance into an amount and a maximum fee.
     async fn split_balance(
         &self,
-        account: &Account,
+        Records { account, .. }: &Records,
+        funds: Sats,
         chosen: Option<Sats>,
         script: &Script,
     ) -> anyhow::Result<Action> {
         let balance = account.latest.balance;
-        if account.next_nonce > account.latest.nonce || account.available < balance {
+        if account.next_nonce > account.latest.nonce || funds < balance {
             let problem = "an earlier request is not recorded yet, so the balance is about to change";
             return Err(advise(problem, "Wait for that request, or cancel it.").into());
         }
@@ -125,8 +146,8 @@ impl Wallet {
         if balance == Sats::ZERO {
             return Err(too_little().into());
         }
-        let quote =
-            self.node.quote(&QuoteQuery { amount: balance, address: api::address_of(script) }).await?;
+        let query = QuoteQuery { amount: balance, address: api::address_of(script) };
+        let quote = with_retries(async || self.node.quote(&query).await).await?;
         let max_fee = chosen.unwrap_or(quote.fee);
         let amount = balance.checked_sub(max_fee).filter(|amount| *amount >= quote.minimum);
         Ok(Action::Withdraw { script: script.into(), amount: amount.ok_or_else(too_little)?, max_fee })

@@ -156,7 +156,7 @@ impl Wallet {
             return Err(advise(problem, "Nothing was sent.").into());
         }
         let mut payments = Vec::from_iter(requests.into_iter().map(Payment::of));
-        self.survey(&self.own_account().await?, &mut payments).await?;
+        self.survey(&self.records().await?, &mut payments).await?;
         self.deliver_all(&mut payments, args.wait).await
     }
 

@@ -76,6 +76,8 @@ impl Wallet {
         );
         for batch in unsent.chunks_mut(BATCH) {
             let requests = Vec::from_iter(batch.iter().filter_map(|it| it.signed.clone()));
+            self.keep_batch(&requests).await?;
+            let mut records = None;
             let outcomes = with_retries(async || self.node.submit_batch(&requests).await).await?;
             for (payment, outcome) in batch.iter_mut().zip(outcomes) {
                 let Outcome::Refused(refusal) = outcome else {
@@ -85,7 +87,11 @@ impl Wallet {
                 // The request that has won may be this very payment, which the owner must not take for one that was not made.
                 let id = payment.id;
                 if refusal.code == ErrorCode::ReferenceUsed || refusal.is_final {
-                    self.meet_rival(&self.own_account().await?, payment).await?;
+                    let records = match &mut records {
+                        Some(records) => records,
+                        unread => unread.insert(self.records().await?),
+                    };
+                    self.meet_rival(records, payment).await?;
                 }
                 if payment.id == id {
                     (payment.refusal, payment.status) = (Some(refusal), None);

@@ -3,7 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use api::{Account, MAX_PAGE};
+use api::MAX_PAGE;
 use chain::{Action, Reference};
 use primitives::Sats;
 
@@ -12,8 +12,8 @@ use super::problems::Problems;
 use super::report::tally;
 use super::sheet::Row;
 use crate::amount::Amount;
+use crate::commands::wallet::fate::{Records, Use, asks_for, taken_by};
 use crate::commands::wallet::progress::Progress;
-use crate::commands::wallet::references::{Use, asks_for, taken_by};
 use crate::commands::wallet::spend::{Consent, Payee, Spend, check_funds, pays_the_vault};
 use crate::commands::wallet::{Wallet, with_retries};
 
@@ -34,40 +34,45 @@ impl Wallet {
     /// Finds which rows are paid already, prices the rest, and shows the owner the totals.
     pub(super) async fn plan(&self, rows: Vec<Row>, fees: Fees) -> anyhow::Result<Vec<Payment>> {
         // The balance is read first, or the requests of a second run at the same time would count twice against it.
-        let account = self.own_account().await?;
-        let mut payments = Vec::from_iter(rows.into_iter().map(|row| Payment::new(account.key, row)));
-        self.survey(&account, &mut payments).await?;
-        self.rule_out_lost_zeros(&account, &payments).await?;
+        let records = self.records().await?;
+        let mut payments = Vec::from_iter(rows.into_iter().map(|row| Payment::new(records.account.key, row)));
+        self.survey(&records, &mut payments).await?;
+        self.rule_out_lost_zeros(&records, &payments).await?;
         self.rule_out_vaults(&payments).await?;
         let (fee, max_fee) = self.price_all(&mut payments, fees).await?;
 
         let new = Vec::from_iter(payments.iter().filter(|it| it.needs_funds()));
         let amount = new.iter().map(|it| it.action.amount()).fold(Sats::ZERO, Sats::saturating_add);
-        check_funds(amount.saturating_add(fee), account.available)?;
+        let own = BTreeSet::from_iter(payments.iter().map(|it| it.reference.key(records.account.key)));
+        let funds = self.funds(&records, |it, _| own.contains(&it.key(records.account.key))).await?;
+        if !new.is_empty() {
+            check_funds(amount.saturating_add(fee), funds)?;
+        }
         eprintln!("the list   {}", tally(&payments));
         eprintln!("to pay     {}, by {} of them", Amount(amount), new.len());
         eprintln!("fees       {} now, and at most {}", Amount(fee), Amount(max_fee));
-        eprintln!("available  {}", Amount(account.available));
+        eprintln!("available  {}", Amount(funds));
         Ok(payments)
     }
 
     /// Learns where each payment stands. It fails if a reference names some other payment.
-    pub(super) async fn survey(&self, account: &Account, payments: &mut [Payment]) -> anyhow::Result<()> {
-        let (outbox, count) = (self.outbox().await?, payments.len());
+    pub(super) async fn survey(&self, records: &Records, payments: &mut [Payment]) -> anyhow::Result<()> {
+        let count = payments.len();
         let (mut problems, mut progress) = (Problems::default(), Progress::new());
         for (index, batch) in payments.chunks_mut(MAX_PAGE).enumerate() {
             progress.live(format!("checked {} of {count} payments", index * MAX_PAGE));
             let references = Vec::from_iter(batch.iter().map(|it| it.reference.clone()));
-            let used =
-                with_retries(async || self.node.used_references(account.key, references.clone()).await)
-                    .await?;
+            let used = with_retries(async || {
+                self.node.used_references(records.account.key, references.clone()).await
+            })
+            .await?;
             let made =
                 batch.iter_mut().zip(&used).filter_map(|(payment, &is_used)| is_used.then_some(payment));
             self.look_up(made.collect()).await?;
             for (payment, is_used) in batch.iter_mut().zip(used).filter(|(it, _)| it.status.is_none()) {
                 if !problems.are_enough()
-                    && (is_used || outbox.numbered_with(account.key, &payment.reference)?.is_some())
-                    && let Some(conflict) = self.meet_rival(account, payment).await?
+                    && (is_used || self.has_signed_another(records, &payment.reference, payment.id).await?)
+                    && let Some(conflict) = self.meet_rival(records, payment).await?
                 {
                     problems.add(payment.line, conflict.message);
                 }
@@ -80,21 +85,24 @@ impl Wallet {
     /// cancellation. If it is neither, the result says so.
     pub(super) async fn meet_rival(
         &self,
-        account: &Account,
+        records: &Records,
         payment: &mut Payment,
     ) -> anyhow::Result<Option<api::Error>> {
         if payment.action == Action::Cancel {
             return Ok(None);
         }
-        match self.use_of(account, &payment.reference, None).await? {
+        match self.use_of(records, &payment.reference, None).await? {
+            Use::Open(same) if same.id() == payment.id => {}
             Use::Made(same) | Use::Open(same) if asks_for(&same, &payment.action) => {
                 (payment.id, payment.signed, payment.refusal) = (same.id(), Some(same), None);
                 self.look_up(vec![payment]).await?;
             }
-            Use::Made(other) if other.action == Action::Cancel => payment.refusal = Some(taken_by(&other)),
-            Use::Made(other) => return Ok(Some(taken_by(&other))),
+            Use::Made(other) | Use::Open(other) if other.action == Action::Cancel => {
+                payment.refusal = Some(taken_by(&other))
+            }
+            Use::Made(other) | Use::Open(other) => return Ok(Some(taken_by(&other))),
             Use::Cancelled(error) => payment.refusal = Some(error),
-            Use::Unused | Use::Open(_) => {}
+            Use::Unused => {}
         }
         Ok(None)
     }
@@ -113,7 +121,7 @@ impl Wallet {
 
     /// A spreadsheet saves `007` as `7`, which the chain would pay again. It does so to a whole column, so one call's worth of rows
     /// that are spread over the list is enough to show it.
-    async fn rule_out_lost_zeros(&self, account: &Account, payments: &[Payment]) -> anyhow::Result<()> {
+    async fn rule_out_lost_zeros(&self, records: &Records, payments: &[Payment]) -> anyhow::Result<()> {
         let is_new = |it: &&Payment| it.is_open() && it.status.is_none();
         let numbers = Vec::from_iter(
             payments.iter().filter(is_new).filter(|it| paddings(&it.reference).next().is_some()),
@@ -124,12 +132,13 @@ impl Wallet {
         let twins = Vec::from_iter(sample.flat_map(|it| paddings(&it.reference).map(move |twin| (it, twin))));
         let references = Vec::from_iter(twins.iter().map(|(_, twin)| twin.clone()));
         let used =
-            with_retries(async || self.node.used_references(account.key, references.clone()).await).await?;
+            with_retries(async || self.node.used_references(records.account.key, references.clone()).await)
+                .await?;
         let mut problems = Problems::default();
         for ((Payment { line, reference, action, .. }, twin), is_used) in twins.into_iter().zip(used) {
             if is_used
                 && !problems.are_enough()
-                && let Use::Made(made) | Use::Open(made) = self.use_of(account, &twin, None).await?
+                && let Use::Made(made) | Use::Open(made) = self.use_of(records, &twin, None).await?
                 && asks_for(&made, action)
             {
                 let why = "a spreadsheet drops leading zeros unless the column is text";

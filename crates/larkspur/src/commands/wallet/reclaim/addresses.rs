@@ -32,8 +32,14 @@ pub(super) struct Addresses {
 }
 
 impl Addresses {
+    /// Whether one command can look for them all.
+    pub(super) fn has_room_for(series: &BTreeSet<Series>) -> bool {
+        count(&merged(series.clone())) <= MAX_ADDRESSES
+    }
+
     pub(super) fn derive(account: Key, series: BTreeSet<Series>) -> Result<Self, api::Error> {
-        let count: u64 = series.iter().map(|it| it.customers.map_or(1, Span::count)).sum();
+        let series = merged(series);
+        let count = count(&series);
         if count > MAX_ADDRESSES {
             let problem =
                 format!("that makes {count} addresses, and one command looks for at most {MAX_ADDRESSES}");
@@ -42,7 +48,7 @@ impl Addresses {
                 "Search a few signer sets at a time with --epochs, or fewer --customers.",
             ));
         }
-        let (series, mut index) = (Vec::from_iter(series), Vec::with_capacity(count as usize));
+        let mut index = Vec::with_capacity(count as usize);
         for (place, it) in (0..).zip(&series) {
             let numbers = it.customers.map_or(0..=0, Span::numbers).into_par_iter();
             index.par_extend(
@@ -61,6 +67,26 @@ impl Addresses {
             alike.map(|&(_, place, number)| self.series[place as usize].address(self.account, number));
         alike.find(|it| it.script_pubkey() == script)
     }
+}
+
+/// The same addresses, with none in two series.
+fn merged(series: BTreeSet<Series>) -> Vec<Series> {
+    let mut merged: Vec<Series> = Vec::new();
+    for it in series {
+        if let Some(Series { set, max_fee, customers: Some(last) }) = merged.last_mut()
+            && (*set, *max_fee) == (it.set, it.max_fee)
+            && let Some(next) = it.customers.filter(|next| next.first <= last.last)
+        {
+            last.last = last.last.max(next.last);
+        } else {
+            merged.push(it);
+        }
+    }
+    merged
+}
+
+fn count(series: &[Series]) -> u64 {
+    series.iter().map(|it| it.customers.map_or(1, Span::count)).sum()
 }
 
 fn end_of(script: &Script) -> [u8; 8] {

@@ -14,6 +14,7 @@ use super::addresses::{Addresses, Series};
 use super::vaults::Vaults;
 use crate::commands::wallet::address_book::{AddressBook, Entry};
 use crate::commands::wallet::deposit::usual_limit;
+use crate::commands::wallet::pages::Pages;
 use crate::commands::wallet::progress::Progress;
 use crate::commands::wallet::span::Span;
 use crate::commands::wallet::{RETRY_AFTER, Wallet, with_retries};
@@ -29,6 +30,8 @@ pub(super) struct Leads {
     pub(super) epochs: Option<Span>,
     /// The customers that the owner has named.
     pub(super) customers: Option<Span>,
+    /// Whether the search leaves out the other customers that the wallet has noted, because they are too many.
+    pub(super) skips_noted: bool,
     pub(super) vaults: Vaults,
     /// The payments that the node knows.
     pub(super) known: Vec<Deposit>,
@@ -63,10 +66,12 @@ impl Wallet {
     fn noted_leads(&self, account: Key, args: &Search) -> anyhow::Result<Leads> {
         let noted = AddressBook::new(&self.key_file).read()?;
         ensure!(!noted.is_empty(), "this wallet has noted no deposit address, so it needs a node");
+        let (series, skips_noted) = searched(std::iter::empty(), &noted, args);
         Ok(Leads {
-            addresses: Addresses::derive(account, searched(std::iter::empty(), &noted, args))?,
+            addresses: Addresses::derive(account, series)?,
             epochs: None,
             customers: args.customers,
+            skips_noted,
             vaults: Vaults::new(noted.iter().filter_map(Entry::vault)),
             known: Vec::new(),
             is_current: false,
@@ -112,7 +117,7 @@ impl Wallet {
             noted.retain(|it| it.vault().is_some_and(|vault| sets.iter().any(|set| set.script == vault)));
         }
         let sets = derive(&genesis, &sets)?;
-        let mut series = searched(sets.values().copied(), &noted, args);
+        let (mut series, skips_noted) = searched(sets.values().copied(), &noted, args);
         series.extend(known.iter().filter_map(|it| {
             Some(Series {
                 set: *sets.get(&it.epoch?)?,
@@ -124,6 +129,7 @@ impl Wallet {
             addresses: Addresses::derive(account, series)?,
             epochs: args.epochs,
             customers: args.customers,
+            skips_noted,
             vaults,
             known,
             is_current: !is_behind,
@@ -133,13 +139,12 @@ impl Wallet {
         })
     }
 
-    /// Each page is tried again by itself, because a node's rate limit may never let them all through at once.
     async fn all_deposits(&self, account: Key) -> anyhow::Result<Vec<Deposit>> {
-        let (mut deposits, mut next) = (Vec::new(), Some(PageQuery { from: None, limit: Some(MAX_PAGE) }));
-        while let Some(query) = next {
-            let page = with_retries(async || self.node.deposits_page(account, query).await).await?;
-            deposits.extend(page.items);
-            next = page.next.map(PageQuery::starting_at);
+        let (mut deposits, mut pages) = (Vec::new(), Pages::new());
+        let read =
+            async |from| self.node.deposits_page(account, PageQuery { from, limit: Some(MAX_PAGE) }).await;
+        while let Some(page) = pages.next(&read).await? {
+            deposits.extend(page);
         }
         Ok(deposits)
     }
@@ -162,17 +167,23 @@ fn derive(genesis: &Genesis, sets: &[Committee]) -> anyhow::Result<BTreeMap<Epoc
     sets.par_iter().map(derive).collect()
 }
 
-/// The `noted` addresses, and those that a scan tries at their sets and at `sets`.
+/// The `noted` addresses, and those that a scan tries at their sets and at `sets`. If those are too many and the owner
+/// has named some customers, it leaves out the other noted ones, and says so.
 fn searched(
     sets: impl Iterator<Item = DepositAddresses>,
     noted: &[Entry],
     args: &Search,
-) -> BTreeSet<Series> {
-    let as_noted = |it: &Entry| {
-        let instead = args.customers.filter(|_| it.customers.is_some_and(|noted| noted.last != OWN_NUMBER));
-        Some(Series { set: it.addresses()?, max_fee: it.max_fee, customers: instead.or(it.customers) })
-    };
-    let mut series = BTreeSet::from_iter(noted.iter().filter_map(as_noted));
+) -> (BTreeSet<Series>, bool) {
+    let (mut series, mut others) = (BTreeSet::new(), Vec::new());
+    for (entry, set) in noted.iter().filter_map(|it| Some((it, it.addresses()?))) {
+        let as_noted = Series { set, max_fee: entry.max_fee, customers: entry.customers };
+        if args.customers.is_some() && entry.customers.is_some_and(|noted| noted.last != OWN_NUMBER) {
+            series.insert(Series { customers: args.customers, ..as_noted });
+            others.push(as_noted);
+        } else {
+            series.insert(as_noted);
+        }
+    }
     let chosen = args.max_fee.map(|it| it.0);
     for set in sets.chain(noted.iter().filter_map(Entry::addresses)) {
         for max_fee in api::usual_fee_limits().chain(chosen) {
@@ -187,5 +198,6 @@ fn searched(
         let limits = [CUSTOMER_FEE_LIMIT].into_iter().chain(chosen).chain(rounded);
         series.extend(limits.map(|max_fee| Series { set, max_fee, customers: args.customers }));
     }
-    series
+    let all = BTreeSet::from_iter(series.iter().copied().chain(others));
+    if Addresses::has_room_for(&all) { (all, false) } else { (series, true) }
 }

@@ -47,7 +47,7 @@ pub(super) struct Search {
     /// is up to date, since nothing else shows whether your Basalt server lags.
     #[arg(long, value_name = "HEIGHT", requires = "scan")]
     through: Option<u32>,
-    /// Look for the addresses of these customers, such as 1-5000. The default is those that this wallet has shown.
+    /// Look for the addresses of these customers, such as 1-5000, besides those that this wallet has shown.
     #[arg(long, value_name = "FIRST-LAST", requires = "scan")]
     customers: Option<Span>,
     /// Look only at the signer sets of these epochs, such as 30-45.

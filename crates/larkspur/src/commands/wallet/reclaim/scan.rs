@@ -34,6 +34,7 @@ pub(super) struct Scan {
     /// The signer sets to which its owner has confined it.
     epochs: Option<Span>,
     customers: Option<Span>,
+    skips_noted: bool,
     /// Why it may have missed a payment that it was asked to find, and what to do.
     pub(super) blind_spot: Option<(&'static str, &'static str)>,
 }
@@ -70,6 +71,10 @@ impl Scan {
         };
         let is_partial = from > leads.first_block;
         let blind_spot = missing_sets(leads, is_partial).or(missing_blocks(leads, through, present));
+        let blind_spot = blind_spot.or(leads.skips_noted.then_some((
+            "this wallet has noted more addresses than one scan can look for, so it left out those beyond --customers",
+            "Scan for the other customers too, or for fewer --epochs at a time.",
+        )));
         Ok(Self {
             payments,
             heights: Heights { from, through },
@@ -77,6 +82,7 @@ impl Scan {
             is_of_noted: leads.status.is_none(),
             epochs: leads.epochs,
             customers: leads.customers,
+            skips_noted: leads.skips_noted,
             blind_spot,
         })
     }
@@ -92,9 +98,10 @@ impl Scan {
             ""
         };
         let epochs = self.epochs.map(|it| format!(", only for epochs {it}")).unwrap_or_default();
+        let noted = if self.skips_noted { "" } else { ", and those that this wallet has shown" };
         let customers = self.customers.map_or(
             "Without --customers, it finds only those customers' addresses that this wallet has shown".into(),
-            |it| format!("It looked for the customers {it}"),
+            |it| format!("It looked for the customers {it}{noted}"),
         );
         format!(
             "The scan read Basalt's blocks {} to {}{addresses}{epochs}{rest}. {customers}",

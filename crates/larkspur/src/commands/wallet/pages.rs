@@ -1,0 +1,49 @@
+//! The one loop that reads a node's lists.
+
+use std::collections::BTreeSet;
+
+use api::{ClientError, Page};
+
+use super::with_retries;
+use crate::output::advise;
+
+/// A place in a list.
+pub(super) struct Pages {
+    from: Option<u64>,
+    followed: BTreeSet<u64>,
+    has_ended: bool,
+}
+
+impl Pages {
+    pub(super) fn new() -> Self {
+        Self::starting_at(None)
+    }
+
+    pub(super) fn starting_at(from: Option<u64>) -> Self {
+        Self { from, followed: BTreeSet::from_iter(from), has_ended: false }
+    }
+
+    /// The next page's items, or `None` after the last. It fails if the list comes back to an earlier page.
+    ///
+    /// Each page is tried again by itself, because a node's rate limit may never let them all through at once.
+    pub(super) async fn next<T>(
+        &mut self,
+        read: impl AsyncFn(Option<u64>) -> Result<Page<T>, ClientError>,
+    ) -> Result<Option<Vec<T>>, ClientError> {
+        if self.has_ended {
+            return Ok(None);
+        }
+        let Page { items, next } = with_retries(async || read(self.from).await).await?;
+        if next.is_some_and(|it| !self.followed.insert(it)) {
+            return Err(repeated().into());
+        }
+        (self.has_ended, self.from) = (next.is_none(), next);
+        Ok(Some(items))
+    }
+}
+
+/// The error for a list whose cursor does not advance.
+pub(super) fn repeated() -> api::Error {
+    let advice = "A cache in front of it may be at fault. Name another node with --node.";
+    advise("the node gives the same page of a list again and again", advice)
+}

@@ -1,0 +1,257 @@
+//! Someone whose node forgets a request or never gets it, and who then makes, repeats or cancels another.
+
+use api::{ErrorCode, SyncState};
+use chain::Action;
+use primitives::Sats;
+use serde_json::Value;
+
+use crate::http::{answer, recipient};
+use crate::network::{NODES, Network, RECIPIENT, until};
+use crate::proxy::{self, Loss};
+use crate::reruns::{MINERS, id_of, restore_elsewhere, use_nonce, withdrawals_made};
+
+const HELD: [&str; 2] = ["--max-fee", "1sat"];
+const ELSEWHERE: [&str; 2] = ["--key", "restored.key"];
+
+async fn wallet(network: &Network, words: &[&[&str]]) -> Result<Value, api::Error> {
+    network.run(&[&["wallet"], &words.concat()[..]].concat()).await
+}
+
+async fn withdraw(network: &Network, amount: &str, how: &[&[&str]]) -> Result<Value, api::Error> {
+    wallet(network, &[&["withdraw", amount, RECIPIENT], &how.concat()]).await
+}
+
+/// Every node forgets the requests that wait.
+pub(crate) async fn restart_all(network: &mut Network) {
+    NODES.into_iter().for_each(|node| network.kill(node));
+    NODES.into_iter().for_each(|node| network.start(node));
+    network.until("device-1", "it is ready", |status| status.sync_state == SyncState::Ready).await;
+}
+
+/// Runs a command whose request never reaches the node. Returns the id that its error names.
+async fn lose(network: &Network, command: &[&str]) -> String {
+    let loss = |path: &str| if path == "/v1/requests" { Loss::Call } else { Loss::Nothing };
+    let lossy = proxy::start_lossy(network.operator_url("device-1"), loss, |_, _, _| ()).await;
+    until("it signs", async || {
+        let (_, said) =
+            network.output(network.command(&[&["wallet", "--node", &lossy], command].concat())).await;
+        Some(said.split_once("wallet cancel ")?.1[..64].to_owned())
+    })
+    .await
+}
+
+#[track_caller]
+fn assert_names(outcome: Result<Value, api::Error>, id: &str) -> api::Error {
+    let refusal = outcome.expect_err("the command succeeded");
+    assert!(refusal.message.contains(id), "{refusal:?}");
+    refusal
+}
+
+#[tokio::test]
+async fn a_request_that_every_node_has_forgotten_keeps_its_nonce() {
+    let mut network = Network::running().await;
+    let held = withdraw(&network, "1btc", &[&HELD]).await.unwrap();
+    restart_all(&mut network).await;
+
+    for how in [&[][..], &["--wait"], &["--nonce", "0"], &["--nonce", "0", "--reference", "rent"]] {
+        assert_names(withdraw(&network, "2btc", &[how]).await, id_of(&held));
+    }
+    assert_names(wallet(&network, &[&["watch", "1-5"]]).await, id_of(&held));
+
+    assert_eq!(withdraw(&network, "1btc", &[&["--wait"]]).await.unwrap()["id"], held["id"]);
+    withdraw(&network, "2btc", &[&["--wait"]]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_request_that_every_node_has_forgotten_keeps_its_reference_also_if_it_is_a_row_of_a_list() {
+    let mut network = Network::running().await;
+    let list = |reference, amount| format!("reference,address,amount\n{reference},{RECIPIENT},{amount}\n");
+    let held = withdraw(&network, "1btc", &[&HELD, &["--reference", "single"]]).await.unwrap();
+    network.write("list.csv", &list("row", "1btc"));
+    wallet(&network, &[&["pay", "list.csv", "--yes"], &HELD]).await.unwrap();
+    let row = wallet(&network, &[&["status", "--reference", "row"]]).await.unwrap();
+    restart_all(&mut network).await;
+
+    for (reference, first) in [("single", &held), ("row", &row)] {
+        assert_names(withdraw(&network, "2btc", &[&["--reference", reference]]).await, id_of(first));
+        network.write("other.csv", &list(reference, "2btc"));
+        assert_names(wallet(&network, &[&["pay", "other.csv", "--yes"]]).await, id_of(first));
+        let again = withdraw(&network, "1btc", &[&["--reference", reference, "--wait"]]).await;
+        assert_eq!(again.unwrap()["id"], first["id"]);
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_is_held_up_or_forgotten_keeps_its_money() {
+    let mut network = Network::running().await;
+    restore_elsewhere(&network).await;
+    withdraw(&network, "6btc", &[&HELD, &["--reference", "first"]]).await.unwrap();
+    network.write("list.csv", &format!("reference,address,amount\nsecond,{RECIPIENT},5btc\n"));
+    let assert_all_are_refused = async |network: &Network, key: &[&str]| {
+        for command in [
+            &["pay", "list.csv", "--yes"][..],
+            &["withdraw", "5btc", RECIPIENT],
+            &["withdraw", "5btc", RECIPIENT, "--nonce", "0"],
+            &["withdraw", "5btc", RECIPIENT, "--reference", "second"],
+        ] {
+            let refusal = wallet(network, &[command, key]).await.expect_err("it spent that money");
+            assert_eq!(refusal.code, ErrorCode::InsufficientBalance, "{refusal:?}");
+        }
+        let refusal = withdraw(network, "all", &[key]).await.expect_err("it spent that money");
+        assert!(refusal.message.contains("not recorded yet"), "{refusal:?}");
+    };
+
+    assert_all_are_refused(&network, &ELSEWHERE).await;
+    restart_all(&mut network).await;
+    assert_all_are_refused(&network, &[]).await;
+
+    wallet(&network, &[&["cancel", "--reference", "first", "--wait"]]).await.unwrap();
+    wallet(&network, &[&["pay", "list.csv", "--yes"]]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_cancellation_that_every_node_has_forgotten_still_stops_its_request() {
+    let mut network = Network::running().await;
+    let named = ["--reference", "rent"];
+    let held =
+        [withdraw(&network, "1btc", &[&HELD]).await, withdraw(&network, "2btc", &[&HELD, &named]).await];
+    MINERS.into_iter().for_each(|miner| network.kill(miner));
+    for request in held {
+        wallet(&network, &[&["cancel", id_of(&request.unwrap())]]).await.unwrap();
+    }
+    NODES[..4].iter().for_each(|device| network.kill(device));
+    NODES.into_iter().for_each(|node| network.start(node));
+
+    assert!(withdraw(&network, "1btc", &[&["--wait"]]).await.unwrap_err().cancelled);
+    withdraw(&network, "2btc", &[&named]).await.expect_err("it undid the cancellation");
+    assert_eq!(withdrawals_made(&network).await, 0);
+}
+
+#[tokio::test]
+async fn a_request_that_never_arrived_is_neither_cancelled_nor_sent_at_the_cost_of_another_machines() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    for reference in [&[][..], &["--reference", "rent"]] {
+        let lost = lose(&network, &[&["withdraw", "1btc", RECIPIENT], reference].concat()).await;
+        let other = withdraw(&network, "2btc", &[&HELD, reference, &ELSEWHERE]).await.unwrap();
+
+        assert_names(withdraw(&network, "1btc", &[reference]).await, id_of(&other));
+        for command in ["resend", "reprice", "cancel"] {
+            assert_names(wallet(&network, &[&[command, &lost]]).await, id_of(&other));
+        }
+
+        wallet(&network, &[&["reprice", id_of(&other), "--wait"], &ELSEWHERE]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn cancelling_a_reference_spares_another_payment_that_has_taken_its_nonce() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    lose(&network, &["withdraw", "1btc", RECIPIENT, "--reference", "rent", "--nonce", "0"]).await;
+    let other = withdraw(&network, "2btc", &[&HELD, &ELSEWHERE]).await.unwrap();
+
+    wallet(&network, &[&["cancel", "--reference", "rent", "--wait"]]).await.unwrap();
+
+    wallet(&network, &[&["reprice", id_of(&other), "--wait"], &ELSEWHERE]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_reference_that_was_cancelled_by_its_requests_id_is_paid_on_no_machine() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let rent = ["--reference", "rent"];
+    let held = withdraw(&network, "1btc", &[&HELD, &rent, &["--nonce", "0"]]).await.unwrap();
+
+    wallet(&network, &[&["cancel", id_of(&held), "--wait"]]).await.unwrap();
+
+    for how in [&ELSEWHERE[..], &["--nonce", "1"]] {
+        assert!(withdraw(&network, "1btc", &[&rent, how]).await.expect_err("it was paid").cancelled);
+    }
+    withdraw(&network, "2btc", &[&["--wait"]]).await.unwrap();
+}
+
+#[tokio::test]
+async fn withdrawing_all_shows_what_another_machine_made_of_it_under_the_same_nonce() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let all = ["withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--nonce", "0"];
+    lose(&network, &all).await;
+    wallet(&network, &[&["deposit", "--faucet", "1btc"]]).await.unwrap();
+    let made = wallet(&network, &[&all, &["--wait"], &ELSEWHERE]).await.unwrap();
+
+    assert_eq!(wallet(&network, &[&all]).await.unwrap()["id"], made["id"]);
+}
+
+#[tokio::test]
+async fn a_payment_whose_nonce_went_to_another_is_not_called_unmade_if_another_machine_has_made_it() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT]).await;
+    use_nonce(&network, 0, Action::Withdraw { script: recipient(), amount: Sats(9_000), max_fee: Sats::MAX })
+        .await;
+    let made = withdraw(&network, "1btc", &[&["--wait"], &ELSEWHERE]).await.unwrap();
+
+    for command in ["status", "resend", "reprice", "cancel"] {
+        assert_names(wallet(&network, &[&[command, &lost]]).await, id_of(&made));
+    }
+    for _ in 0..2 {
+        assert!(!assert_names(withdraw(&network, "1btc", &[]).await, id_of(&made)).is_final);
+    }
+}
+
+#[tokio::test]
+async fn a_second_payment_is_made_once_the_first_which_was_held_up_has_been_shown_as_saved() {
+    let network = Network::running().await;
+    let first = withdraw(&network, "1btc", &[&HELD]).await.unwrap();
+    use_nonce(
+        &network,
+        0,
+        Action::Withdraw { script: recipient(), amount: Sats(100_000_000), max_fee: Sats::MAX },
+    )
+    .await;
+    let account = primitives::Bech32Key(network.key("wallet")).to_string();
+    wallet(&network, &[&["status", id_of(&first), "--account", &account]]).await.unwrap();
+
+    assert_ne!(withdraw(&network, "1btc", &[]).await.unwrap()["id"], first["id"]);
+}
+
+#[tokio::test]
+async fn a_run_that_may_be_a_retry_or_a_second_payment_fails_and_names_the_first() {
+    let network = Network::running().await;
+    let first = lose(&network, &["withdraw", "1btc", RECIPIENT]).await;
+    wallet(&network, &[&["resend", &first, "--wait"]]).await.unwrap();
+
+    for _ in 0..2 {
+        let refusal = assert_names(withdraw(&network, "1btc", &[]).await, &first);
+        assert!(refusal.what_to_do.contains("--nonce 1"), "{refusal:?}");
+    }
+
+    withdraw(&network, "1btc", &[&["--nonce", "1", "--wait"]]).await.unwrap();
+    withdraw(&network, "1btc", &[&["--wait"]]).await.unwrap();
+    assert_eq!(withdrawals_made(&network).await, 3);
+}
+
+/// The proxy stands for the rise in price that a large purchase causes.
+#[tokio::test]
+async fn a_watch_that_is_run_again_at_a_higher_price_is_bought_once_on_any_machine() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let raise = |path: &str, _, answer: &mut Value| {
+        if path.contains("watch-price") {
+            answer["fee"] = (answer["fee"].as_u64().unwrap() + 1).into();
+        }
+    };
+    let dearer = proxy::start(network.operator_url("device-1"), raise).await;
+    let (node, key) = (network.client("device-1"), network.key("wallet"));
+    let watch = ["watch", "1-50", "--epoch", "7"];
+    let first = lose(&network, &watch).await;
+    let file = std::fs::read_dir(network.path("wallet.key.outbox")).unwrap().map(|it| it.unwrap().path());
+    let signed =
+        file.filter_map(|it| serde_json::from_slice(&std::fs::read(it).unwrap()).ok()).next().unwrap();
+    answer(async || node.submit(&signed).await).await.unwrap();
+    until("it is recorded", async || node.account(key).await.ok().filter(|it| it.latest.nonce == 1)).await;
+
+    assert_eq!(wallet(&network, &[&watch, &["--wait", "--node", &dearer]]).await.unwrap()["id"], first);
+    assert_names(wallet(&network, &[&watch, &["--node", &dearer], &ELSEWHERE]).await, &first);
+}
