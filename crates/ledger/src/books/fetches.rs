@@ -1,11 +1,11 @@
-//! How the books tell a *fetch* from any other payout. A fetch is what a vault that is short signs, to fund the sweep of a top-up.
+//! How the books tell a *fetch* from any other payout. A fetch funds the sweep of a top-up at that top-up's expense.
 //!
-//! The books must count fetches, but cannot see that a vault was short, since Basalt does not show a loss. So signers mark the fee
+//! The books must count fetches, but cannot see how much of a reserve there was, since Basalt does not show a loss. So signers mark the fee
 //! outputs of a fetch, and no others, by the last three digits of their amounts. The mark is signed, so it holds whenever the payout is mined.
 
 use primitives::Sats;
 
-/// How often a vault that is short may pay for the sweep of one address: once for a top-up, and three times more if the price rises.
+/// How often top-ups may pay for the sweep of one address: once for a top-up, and three times more if the price rises.
 pub(super) const MAX_FETCHES: usize = 4;
 
 const MODULUS: u64 = 1_000;
@@ -19,6 +19,11 @@ pub(crate) fn is_marked(amount: Sats) -> bool {
 /// The smallest marked amount that is at least `least`.
 pub(crate) fn marked(least: Sats) -> Sats {
     least + Sats((MODULUS + MARK - least.0 % MODULUS) % MODULUS)
+}
+
+/// The largest marked amount that is at most `most`, or else nothing.
+pub(crate) fn marked_at_most(most: Sats) -> Sats {
+    marked(most + Sats(1)).saturating_sub(Sats(MODULUS))
 }
 
 /// `least`, or one satoshi more if that is marked.

@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 
 use bitcoin::TxOut;
 use chain::Genesis;
+use itertools::Itertools;
 use primitives::{FeeRate, Sats, VBytes};
 
 use super::funding::Need;
@@ -58,10 +59,6 @@ pub struct Planned {
     pub address: Address,
     /// How many coins of the address are larger than those of its batch.
     pub(crate) coins_before: usize,
-    /// Whether larger coins of the address are on their way already.
-    pub(crate) is_behind_others: bool,
-    /// What its batch is worth.
-    pub(crate) moves: Sats,
     pub amount: Sats,
 }
 
@@ -71,13 +68,41 @@ impl Planned {
     }
 }
 
+pub(crate) fn total(outputs: &[Planned]) -> Sats {
+    outputs.iter().map(|it| it.amount).sum()
+}
+
+/// What one payout has for fee outputs. Whatever it spends comes out of both budgets.
+#[derive(Clone, Copy)]
+pub(crate) struct Means {
+    /// How much the next withdrawal waits for.
+    pub(crate) awaited: Sats,
+    /// The budget for moving that.
+    pub(crate) urgent: Sats,
+    /// The budget for the other coins.
+    pub(crate) ordinary: Sats,
+}
+
+impl Means {
+    pub(crate) fn less(self, spent: Sats) -> Self {
+        Self {
+            urgent: self.urgent.saturating_sub(spent),
+            ordinary: self.ordinary.saturating_sub(spent),
+            ..self
+        }
+    }
+}
+
 /// Works out the fee outputs of one payout.
+#[derive(Clone, Copy)]
 pub struct Planner<'a> {
     pub genesis: &'a Genesis,
     pub books: &'a Books,
     /// Where the payout sends the baton.
     pub to: Address,
     pub(crate) posted: FeeRate,
+    /// How many of the largest coins beside the baton the payout spends itself.
+    pub(crate) taken: usize,
 }
 
 struct Batch {
@@ -88,6 +113,7 @@ struct Batch {
     dust: usize,
     /// The value of those of its coins that are not dust.
     value: Sats,
+    largest_coin: Sats,
     round: Round,
 }
 
@@ -111,7 +137,7 @@ impl Round {
 impl<'a> Planner<'a> {
     /// For a payout that leaves the baton where it is, and the price as it is.
     pub fn as_posted(genesis: &'a Genesis, books: &'a Books) -> Self {
-        Self { genesis, books, to: books.baton().address, posted: books.baton().prices.rate }
+        Self { genesis, books, to: books.baton().address, posted: books.baton().prices.rate, taken: 0 }
     }
 
     /// A coin of up to this much at `address` is dust: it is worth no more than its input.
@@ -128,40 +154,56 @@ impl<'a> Planner<'a> {
         planned_rate(self.posted).fee_for(SMALLEST_INPUT)
     }
 
-    /// One output for each batch, the most valuable first, until `budget` is used up.
-    ///
-    /// Each is enough for the key path, and for the script if the budget allows. None is larger than its batch, so a stranger who pays
-    /// an address whose signers are gone loses about as much as the reserve does. Only the dust budget makes up the difference.
-    pub fn plan(&self, mut budget: Sats) -> Vec<Planned> {
-        let params = &self.genesis.params;
-        let mut for_dust = if self.pays_for_dust() { params.dust_budget } else { Sats::ZERO };
-        let mut batches =
-            Vec::from_iter(self.books.holdings_before(self.to).flat_map(|it| self.batches(it, budget)));
-        batches.sort_by_key(|batch| Reverse(batch.value));
-        let sharing = batches.partition_point(|batch| batch.value > Sats::ZERO);
-        let share = Sats(budget.0 / sharing.max(1) as u64);
+    /// The fee outputs that `budget` buys while no withdrawal waits.
+    pub fn plan(&self, budget: Sats) -> Vec<Planned> {
+        self.plan_within(Means { awaited: Sats::ZERO, urgent: Sats::ZERO, ordinary: budget })
+    }
 
-        let fund = |batch: Batch| {
-            let amount = self.wanted(&batch, share).min(self.most(&batch, for_dust)).min(budget);
-            let amount = unmarked_at_most(amount);
-            let is_enough = amount >= self.cost(SMALLEST_INPUT, 1).max(batch.round.doubled);
-            (is_enough && budget >= batch.round.proven).then(|| {
-                budget = budget.saturating_sub(amount);
-                for_dust = for_dust.saturating_sub(self.on_dust(&batch, amount));
-                Planned {
-                    address: batch.address,
-                    coins_before: batch.coins_before,
-                    is_behind_others: batch.round.funded > 0,
-                    moves: batch.value,
-                    amount,
-                }
-            })
+    /// One output for each batch until the budgets are used up. What is awaited is brought by the batches with the largest coins, which
+    /// is the cheapest way. The others follow, the most valuable first.
+    pub(crate) fn plan_within(&self, mut means: Means) -> Vec<Planned> {
+        let mut for_dust = if self.pays_for_dust() { self.genesis.params.dust_budget } else { Sats::ZERO };
+        let holdings = self.books.holdings_before(self.to);
+        let mut batches = Vec::from_iter(holdings.flat_map(|it| self.batches(it, means.ordinary)));
+        let sharing = batches.iter().filter(|batch| batch.value > Sats::ZERO).count().max(1) as u64;
+        let (urgent_share, share) = (Sats(means.urgent.0 / sharing), Sats(means.ordinary.0 / sharing));
+        batches.sort_by_key(|batch| Reverse(batch.value));
+
+        let mut amounts = vec![None; batches.len()];
+        let mut room = self.most_outputs();
+        // The coins of a batch that follows others may not be needed once those have come.
+        let may_be_awaited = |&(_, it): &(usize, &Batch)| it.value > Sats::ZERO && it.round.funded == 0;
+        let awaited = batches.iter().enumerate().filter(may_be_awaited);
+        let awaited = awaited.sorted_by_key(|(_, it)| Reverse(it.largest_coin)).map(|it| (it, true));
+        for ((place, batch), is_awaited) in awaited.chain(batches.iter().enumerate().map(|it| (it, false))) {
+            if room == 0 || amounts[place].is_some() || (is_awaited && means.awaited == Sats::ZERO) {
+                continue;
+            }
+            let (budget, share) =
+                if is_awaited { (means.urgent, urgent_share) } else { (means.ordinary, share) };
+            amounts[place] = self.amount_for(batch, share, budget, for_dust);
+            if let Some(amount) = amounts[place] {
+                means = Means { awaited: means.awaited.saturating_sub(batch.value), ..means.less(amount) };
+                for_dust = for_dust.saturating_sub(self.on_dust(batch, amount));
+                room -= 1;
+            }
+        }
+        let planned = |(Batch { address, coins_before, .. }, amount): (_, Option<_>)| {
+            Some(Planned { address, coins_before, amount: amount? })
         };
-        batches.into_iter().filter_map(fund).take(self.most_outputs()).collect()
+        batches.into_iter().zip(amounts).filter_map(planned).collect()
+    }
+
+    /// It is enough for the key path, and for the script if the budget allows. It is no larger than its batch, so a stranger who pays
+    /// an address whose signers are gone loses about as much as the reserve does. Only the dust budget makes up the difference.
+    fn amount_for(&self, batch: &Batch, share: Sats, budget: Sats, for_dust: Sats) -> Option<Sats> {
+        let amount = unmarked_at_most(self.wanted(batch, share).min(self.most(batch, for_dust)).min(budget));
+        let is_enough = amount >= self.by_key_path(1).max(batch.round.doubled);
+        (is_enough && budget >= batch.round.proven).then_some(amount)
     }
 
     /// They leave most of the payout to payments.
-    fn most_outputs(&self) -> usize {
+    pub(crate) fn most_outputs(&self) -> usize {
         (self.genesis.params.max_tx_size.0 / 4 / VAULT_OUTPUT_BYTES).clamp(1, MAX_FEE_OUTPUTS) as usize
     }
 
@@ -172,19 +214,19 @@ impl<'a> Planner<'a> {
         let offer = share.min(value.max(self.by_script(1)));
         let enough =
             self.by_script((coins - dust).max(1)) + self.smallest_input_fee().saturating_mul(dust as u64);
-        offer.min(enough).clamp(self.cost(SMALLEST_INPUT, coins), self.by_script(coins)).max(round.doubled)
+        offer.min(enough).clamp(self.by_key_path(coins), self.by_script(coins)).max(round.doubled)
     }
 
     /// How much of a fee output of `amount` comes out of the dust budget: what it has beyond its batch's value, or else what a sweep
     /// could burn on the dust in that batch.
     fn on_dust(&self, batch: &Batch, amount: Sats) -> Sats {
-        let spare = amount.saturating_sub(self.cost(SMALLEST_INPUT, batch.coins - batch.dust));
+        let spare = amount.saturating_sub(self.by_key_path(batch.coins - batch.dust));
         amount.saturating_sub(batch.value).max(spare.min(self.most_on_dust(batch)))
     }
 
     /// The largest amount for which [that](Self::on_dust) is within `for_dust`.
     fn most(&self, batch: &Batch, for_dust: Sats) -> Sats {
-        let for_others = self.cost(SMALLEST_INPUT, batch.coins - batch.dust);
+        let for_others = self.by_key_path(batch.coins - batch.dust);
         for_dust + if self.most_on_dust(batch) > for_dust { batch.value.min(for_others) } else { batch.value }
     }
 
@@ -195,6 +237,11 @@ impl<'a> Planner<'a> {
     /// What it takes to sweep `coins` whichever signers are left.
     pub fn by_script(&self, coins: usize) -> Sats {
         self.cost(largest_input(self.genesis), coins)
+    }
+
+    /// The least that sweeps them.
+    pub(crate) fn by_key_path(&self, coins: usize) -> Sats {
+        self.cost(SMALLEST_INPUT, coins)
     }
 
     fn batches(&self, (address, holding): (Address, &Holding), budget: Sats) -> Vec<Batch> {
@@ -224,7 +271,8 @@ impl<'a> Planner<'a> {
         if held.saturating_mul(5) >= by_script.saturating_mul(4) && held >= self.by_script(1) {
             return Vec::new();
         }
-        let amounts = holding.amounts_up_to(Sats::MAX).take(BATCHES_IN_SIGHT * len);
+        let taken = if address == self.books.baton().address { self.taken } else { 0 };
+        let amounts = holding.amounts_up_to(Sats::MAX).skip(taken).take(BATCHES_IN_SIGHT * len);
         let amounts = amounts.chain(std::iter::repeat_n(Sats::ZERO, left_over));
         self.divide(address, amounts, Round { doubled: held.saturating_mul(2), ..Round::FIRST })
     }
@@ -250,6 +298,7 @@ impl<'a> Planner<'a> {
             coins: coins.len() * len / known,
             dust: coins.iter().filter(|&&amount| amount <= dust).count() * len / known,
             value: coins.iter().filter(|&&amount| amount > dust).sum(),
+            largest_coin: coins.first().copied().unwrap_or_default(),
             round,
         };
         amounts.chunks(known).enumerate().map(batch).collect()

@@ -4,20 +4,22 @@
 //! two chains, so every honest node builds the same bytes and a coordinator has no way to say "pay someone else", "skip this one"
 //! or "add that input". A payout always spends the mined baton, so nothing here reads the mempool.
 
+mod choice;
+mod waiting;
+
 use bitcoin::{OutPoint, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Params, Withdrawal};
-use itertools::Itertools;
 use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Sats, Seq, VBytes};
-use vault::{SignerSet, SpendPath, Tier, Vault};
+use vault::{SignerSet, SpendPath, Vault};
 
+use self::choice::Choice;
 use super::budget::{self, FeeBudget, half};
 use super::delay::Delay;
-use super::fee_outputs::{Planned, Planner};
+use super::fee_outputs::{Planned, Planner, total};
+use super::prices;
 use super::refusal::{Refusal, require};
-use super::sizes::batch_len;
 use super::spend::{Spend, VAULT_OUTPUT_BYTES, input_size, spend_size};
-use super::{prices, top_ups};
 use crate::books::baton::{FIRST_PAYMENT, SMALLEST_COIN};
 use crate::books::coins::CONNECTOR;
 use crate::books::commitment::{Commitment, Handover, Skipped};
@@ -31,8 +33,6 @@ const SMALLEST_PAYMENT_BYTES: u64 = 31;
 const FLOAT_DIVISOR: u64 = 10;
 /// A payout takes at most this many coins that no payment needs, since each is signed again whenever it is replaced.
 const SPARE_COINS: usize = 48;
-/// Work for one withdrawal begins only if it will leave this fraction of the reserve when the withdrawal has been paid.
-const KEPT_DIVISOR: u64 = 4;
 
 /// What a coordinator chooses about a payout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -97,17 +97,15 @@ impl<'a> Payout<'a> {
             handover: handover(view, from, to, terms.relies_on)?,
         };
 
-        let mut builder = Builder::new(view, params, terms, from, to, &commitment);
+        let builder = Builder::new(view, params, terms, from, to, &commitment);
         let planner = Planner {
             genesis: view.genesis,
             books: view.books,
             to: to.into(),
             posted: commitment.prices.rate,
+            taken: 0,
         };
-        let (draft, fee_outputs, delay) = match view.is_short() {
-            true => builder.fetch_top_ups(&planner)?,
-            false => builder.select(&planner, &queue)?,
-        };
+        let Choice { draft, fee_outputs, delay, fee_budget } = builder.choose(planner, &queue)?;
         let does_something = draft.payments > 0
             || !fee_outputs.is_empty()
             || (delay == Some(Delay::Gathering) && draft.inputs > 1)
@@ -136,7 +134,7 @@ impl<'a> Payout<'a> {
             remainder: least_fee + change,
             size: builder.size(draft),
             least_fee,
-            most_fee: (least_fee + from_baton).min(builder.budget.fee + draft.user_fees),
+            most_fee: (least_fee + from_baton).min(fee_budget + draft.user_fees),
             paid,
             fee_outputs: fee_outputs.len(),
             only_settles: !does_something,
@@ -208,11 +206,12 @@ impl Draft {
     }
 
     fn with_fee_outputs(self, outputs: &[Planned]) -> Self {
-        Self { fee_outputs: outputs.len(), in_fee_outputs: outputs.iter().map(|it| it.amount).sum(), ..self }
+        Self { fee_outputs: outputs.len(), in_fee_outputs: total(outputs), ..self }
     }
 }
 
 /// Chooses a payout's payments and inputs.
+#[derive(Clone)]
 struct Builder<'a> {
     view: &'a View<'a>,
     terms: &'a PayoutTerms,
@@ -256,160 +255,10 @@ impl<'a> Builder<'a> {
         Self { view, terms, from, budget, limit, inputs, input_fee, commitment_bytes, connectors }
     }
 
-    /// The draft, its fee outputs, and why it pays no more of `queue`.
-    fn select(
-        &self,
-        planner: &Planner,
-        queue: &[Withdrawal],
-    ) -> Result<(Draft, Vec<Planned>, Option<Delay>), Refusal> {
-        let cash = self.cash_for_fee_outputs();
-        let mut fee_outputs = planner.plan(self.budget.sweeps.min(cash));
-        if fee_outputs.is_empty() {
-            fee_outputs = top_ups::plan(planner, self.budget.urgent_sweeps.min(cash), false);
-        }
-        let (mut draft, mut delay) = self.pay_beside_float(self.bare().with_fee_outputs(&fee_outputs), queue);
-        let mut cannot_sweep = false;
-        if let (0, Some(Delay::AwaitingSweeps), Some(next)) = (draft.payments, delay, queue.first())
-            && fee_outputs.is_empty()
-        {
-            // Small coins at home count in full here, so there is always at least one batch.
-            let mut missing = (next.amount + self.budget.cushion).saturating_sub(self.at_home()).max(Sats(1));
-            let can_finish = self.can_sweep(missing);
-            let is_needed = |it: &Planned| {
-                let still_missing = missing.saturating_sub(it.moves);
-                std::mem::replace(&mut missing, still_missing) > Sats::ZERO
-            };
-            let urgent = planner.plan(self.budget.urgent_sweeps.min(cash));
-            fee_outputs =
-                urgent.into_iter().filter(|it| !it.is_behind_others).take_while(is_needed).collect();
-            if !can_finish && !fee_outputs.is_empty() {
-                (fee_outputs, cannot_sweep) = (Vec::new(), true);
-            }
-        }
-        if draft.payments == 0 {
-            let empty = self.fund(self.bare().with_fee_outputs(&fee_outputs), SMALLEST_COIN);
-            let affordable = empty.and_then(|it| self.afford(it));
-            draft = affordable.map_err(Refusal::Delayed)?;
-        }
-        if cannot_sweep {
-            delay = Some(Delay::ReserveEmpty);
-        } else if let Some(next) = queue.get(draft.payments) {
-            delay = delay.map(|delay| self.why_it_waits(draft, next, delay));
-        }
-        let must_wait = self.terms.to == self.from.epoch() && !self.has_turn_to_gather();
-        draft = match (delay, queue.get(draft.payments)) {
-            (Some(Delay::Gathering), Some(next)) if !must_wait => {
-                self.add_coins_while(draft, |it| self.missing(it, next) > Sats::ZERO)
-            }
-            // Any other payout would start the wait again, so a stranger who caused one in each block could prolong it for ever. That
-            // goes for a spend path that cannot afford to gather too, since a cheaper one may be waiting for its turn.
-            (Some(delay), Some(next)) if draft.payments == 0 && must_wait && self.at_home() > next.amount => {
-                return Err(Refusal::Delayed(delay));
-            }
-            _ => self.add_spare_coins(draft),
-        };
-        // The coins that a handover takes along need no sweep.
-        let left =
-            (self.view.books.at(self.from.into()).largest_first().len() + 1).saturating_sub(draft.inputs);
-        fee_outputs.retain(|it| it.address != self.from.into() || it.coins_before < left);
-        Ok((draft.with_fee_outputs(&fee_outputs), fee_outputs, delay))
-    }
-
-    /// Decides whether coins are gathered for `next`, which `draft` leaves unpaid because of `delay`.
-    ///
-    /// They are if its inputs are too many for one payout, by size or by cost, and the reserve can pay for every step. Otherwise the
-    /// reserve would be gone, at a fee rate that may not last, and the withdrawal still unpaid.
-    fn why_it_waits(&self, draft: Draft, next: &Withdrawal, delay: Delay) -> Delay {
-        let is_too_costly = matches!(delay, Delay::ReserveEmpty | Delay::FeeLimit) && draft.payments == 0;
-        if delay != Delay::Gathering && !is_too_costly {
-            return delay;
-        }
-        let coins = self.view.books.at(self.from.into()).largest_first().skip(draft.inputs - 1);
-        match coins_for(self.missing(draft, next), coins.map(|(_, amount)| amount), self.input_fee) {
-            0 => delay,
-            coins if self.can_gather(coins, next, self.budget.fee) => Delay::Gathering,
-            coins if self.can_gather(coins, next, Sats::MAX) => Delay::FeeLimit,
-            _ => Delay::ReserveEmpty,
-        }
-    }
-
-    /// Plays through the payouts that would take `coins` more inputs and pay `next`, if none may spend more than `most`.
-    fn can_gather(&self, mut coins: u64, next: &Withdrawal, most: Sats) -> bool {
-        let bare = self.bare().with_payment(next);
-        let room = self.view.genesis.params.max_tx_size.saturating_sub(self.size(bare));
-        let fit = (room.0 / input_size(self.from, self.terms.spend_path).0.max(1)).max(1);
-        let mut reserve = self.reserve();
-        while coins > 0 {
-            let for_inputs = at_first(half(reserve).min(most)).saturating_sub(self.fee(bare));
-            let taken = (for_inputs.0 / self.input_fee.0.max(1)).min(fit).min(coins);
-            if taken == 0 {
-                return false;
-            }
-            reserve = reserve.saturating_sub(self.fee(bare) + self.input_fee.saturating_mul(taken));
-            coins -= taken;
-        }
-        self.is_enough_left(reserve)
-    }
-
-    /// Whether the reserve can pay for sweeping `missing` from the old addresses and for the inputs at home, by this payout's spend path.
-    fn can_sweep(&self, missing: Sats) -> bool {
-        let amounts = || {
-            let old = self.view.books.holdings().filter(|&(address, _)| address != self.from.into());
-            old.map(|(_, it)| it.amounts_up_to(Sats::MAX)).kmerge_by(|a, b| a > b)
-        };
-        // A coin gets a fee output if it pays for its input by the key path, whichever path then sweeps it.
-        let least_fee = self.terms.rate.fee_for(input_size(self.from, SpendPath::KeyPath));
-        let swept = coins_for(missing, amounts(), least_fee);
-        // Sweeps move whole batches, and what they bring beyond `missing` takes the place of the smallest coins at home.
-        let in_batches = amounts().take((swept as usize).next_multiple_of(batch_len(self.view.genesis)));
-        let home = self.view.books.at(self.from.into());
-        let from_home = (missing + home.value).saturating_sub(in_batches.sum());
-        let gathered = coins_for(from_home, home.largest_first().map(|(_, amount)| amount), self.input_fee);
-        self.is_enough_left(self.reserve().saturating_sub(self.input_fee.saturating_mul(swept + gathered)))
-    }
-
     /// What the inputs of `draft` lack for paying `next` as well.
     fn missing(&self, draft: Draft, next: &Withdrawal) -> Sats {
         let with_next = draft.with_payment(next);
         (self.outlay(with_next) + self.budget.cushion.max(SMALLEST_COIN)).saturating_sub(draft.funds)
-    }
-
-    fn at_home(&self) -> Sats {
-        self.view.books.baton().amount + self.view.books.at(self.from.into()).value
-    }
-
-    fn reserve(&self) -> Sats {
-        self.view.books.spendable_reserve(self.view.loss)
-    }
-
-    fn is_enough_left(&self, left: Sats) -> bool {
-        left.saturating_mul(KEPT_DIVISOR) >= self.reserve()
-    }
-
-    /// Each kind of spend path leaves the cheaper ones a block to gather in. One hostile device could otherwise win every payout, and
-    /// take a hundred coins at a time by the script.
-    ///
-    /// The emergency leaf leaves them none. Devices that have stopped sealing could start its wait again for ever, with payouts that
-    /// rely on the last seal and know nothing of the withdrawal.
-    fn has_turn_to_gather(&self) -> bool {
-        let wait = match self.terms.spend_path {
-            SpendPath::KeyPath | SpendPath::Script { tier: Tier::Emergency, .. } => 0,
-            SpendPath::OneKey(_) => 1,
-            SpendPath::TwoKeys { .. } => 2,
-            SpendPath::Script { .. } => 3,
-        };
-        self.view.books.blocks_since_payout() >= wait
-    }
-
-    /// The only payout of a vault that is short. It pays nobody, and funds the sweep of the [top-ups](top_ups) that make the vault whole.
-    fn fetch_top_ups(&mut self, planner: &Planner) -> Result<(Draft, Vec<Planned>, Option<Delay>), Refusal> {
-        self.budget = top_ups::budget_within(self.view, self.limit).ok_or(Refusal::BooksDoNotBalance)?;
-        let fee_outputs =
-            top_ups::plan(planner, self.budget.urgent_sweeps.min(self.cash_for_fee_outputs()), true);
-        require(!fee_outputs.is_empty(), Refusal::Delayed(Delay::AwaitingSweeps))?;
-        let funded = self.fund(self.bare().with_fee_outputs(&fee_outputs), SMALLEST_COIN);
-        let draft = funded.and_then(|it| self.afford(it)).map_err(Refusal::Delayed)?;
-        Ok((draft, fee_outputs, Some(Delay::AwaitingSweeps)))
     }
 
     /// Half of what a few inputs bring, so that the fee outputs can always be funded and leave room for payments.
@@ -453,13 +302,18 @@ impl<'a> Builder<'a> {
         while self.change(draft) < change {
             draft = self.with_next_coin(draft).ok_or(Delay::AwaitingSweeps)?;
             if !self.fits(draft) {
-                let rest = self.view.books.at(self.from.into()).largest_first().skip(draft.inputs - 1);
-                let funds = draft.funds + rest.map(|(_, amount)| amount.saturating_sub(self.input_fee)).sum();
+                let funds = draft.funds + self.left_at_home(draft);
                 let is_at_hand = self.change(Draft { funds, ..draft }) >= change;
                 return Err(if is_at_hand { Delay::Gathering } else { Delay::AwaitingSweeps });
             }
         }
         Ok(draft)
+    }
+
+    /// What the coins beside the baton that `draft` does not spend would bring in.
+    fn left_at_home(&self, draft: Draft) -> Sats {
+        let rest = self.view.books.at(self.from.into()).largest_first().skip(draft.inputs - 1);
+        rest.map(|(_, amount)| amount.saturating_sub(self.input_fee)).sum()
     }
 
     fn afford(&self, draft: Draft) -> Result<Draft, Delay> {
@@ -537,13 +391,4 @@ impl<'a> Builder<'a> {
 /// What a payout may plan to spend of `budget`. A quarter is held back, because a replacement must pay more than what it replaces.
 fn at_first(budget: Sats) -> Sats {
     Sats(budget.0.saturating_mul(3) / 4)
-}
-
-/// How many of `amounts` it takes to bring in `missing`, or else how many of them pay for their inputs.
-fn coins_for(mut missing: Sats, amounts: impl Iterator<Item = Sats>, input_fee: Sats) -> u64 {
-    let is_needed = |&amount: &Sats| {
-        let still_missing = (missing + input_fee).saturating_sub(amount);
-        amount > input_fee && std::mem::replace(&mut missing, still_missing) > Sats::ZERO
-    };
-    amounts.take_while(is_needed).count() as u64
 }

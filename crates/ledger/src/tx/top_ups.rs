@@ -2,7 +2,7 @@
 //!
 //! Operators pay the baton's address, and a handover can be mined first. Their payment joins the reserve only once it is swept, and
 //! the reserve may be unable to pay for that. So a top-up goes first in its address's sweeps, and gets a fee output even below the floor.
-//! A vault that is short without it may spend a little of it on that, and on nothing else.
+//! A vault that is short without it, or whose reserve is spent, may spend a little of it on that, and on nothing else.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ use super::fee_outputs::{Planned, Planner};
 use super::funding::{Held, is_unfunded, sort_out};
 use super::sizes::batch_len;
 use crate::books::coins::{Address, Holding};
-use crate::books::fetches::marked;
+use crate::books::fetches::{marked, marked_at_most, unmarked_at_most};
 use crate::books::ledger::{Books, SweptGifts};
 use crate::books::limit::Limit;
 use crate::view::chains::View;
@@ -68,7 +68,7 @@ pub fn first(genesis: &Genesis, books: &Books, address: Address) -> impl Iterato
     top_ups.into_iter().map(|coin| (coin.outpoint, coin.amount)).chain(others)
 }
 
-/// What a vault that is short may spend on fetching them. There is nothing unless they make it whole.
+/// What a payout may spend on fetching them. There is nothing unless the vault is whole with them.
 pub fn budget(view: &View) -> Option<FeeBudget> {
     budget_within(view, view.limit())
 }
@@ -87,27 +87,32 @@ pub(crate) fn budget_within(view: &View, limit: Limit) -> Option<FeeBudget> {
 
 /// One fee output for each address that has a top-up and lacks the means to sweep it by the script, until `budget` is used up.
 ///
-/// A vault that `is_short` gives up on an address after a few, so each of its fee outputs is for as many top-ups as the budget allows.
-pub fn plan(planner: &Planner, mut budget: Sats, is_short: bool) -> Vec<Planned> {
+/// A budget that is too small for the script goes to a cheaper spend path. A vault gives up on an address after a few fetches, so a fee
+/// output that `is_fetch` is for as many top-ups as the budget allows.
+pub fn plan(planner: &Planner, mut budget: Sats, is_fetch: bool) -> Vec<Planned> {
     let mut planned = Vec::new();
-    let most = if is_short { batch_len(planner.genesis) } else { 1 };
+    let most = if is_fetch { batch_len(planner.genesis) } else { 1 };
     for (address, holding) in
         planner.books.holdings_before(planner.to).filter(|it| is_unfunded(planner.books, it.1))
     {
         let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
-        let top_ups = at(planner.genesis, planner.books, address);
-        let amount_for = |count| {
-            let least = planner.by_script(count).max(held.saturating_mul(2));
-            // Users' money is lost if a fetch lacks its mark, since the books would not count it.
-            if is_short { marked(least) } else { least }
-        };
-        if held < planner.by_script(1)
-            && (!is_short || planner.books.may_fetch_from(address))
-            && let Some(count) = (1..=top_ups.len().min(most)).rfind(|&count| amount_for(count) <= budget)
+        let top_ups = at(planner.genesis, planner.books, address).len().min(most);
+        if top_ups == 0
+            || held >= planner.by_script(1)
+            || (is_fetch && !planner.books.may_fetch_from(address))
         {
-            let (moves, amount) = (total(top_ups.iter().take(count)), amount_for(count));
+            continue;
+        }
+        let doubled = held.saturating_mul(2);
+        let by_script = (1..=top_ups).map(|count| planner.by_script(count).max(doubled));
+        // Users' money is lost if a fetch lacks its mark, since the books would not count it.
+        let amount = match is_fetch {
+            true => by_script.map(marked).rfind(|&it| it <= budget).unwrap_or(marked_at_most(budget)),
+            false => by_script.fold(unmarked_at_most(budget), Sats::min),
+        };
+        if amount >= planner.by_key_path(1).max(doubled) {
             budget = budget.saturating_sub(amount);
-            planned.push(Planned { address, coins_before: 0, is_behind_others: false, moves, amount });
+            planned.push(Planned { address, coins_before: 0, amount });
         }
     }
     planned
