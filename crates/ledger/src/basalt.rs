@@ -56,8 +56,13 @@ pub enum Reply {
     Block(Fetched),
     /// `None` if Basalt could not be reached, or its mempool changed in the middle of the query.
     Mempool(Option<MempoolSnapshot>),
-    /// Those that are. It is empty if Basalt could not be reached.
-    Outputs(Vec<Utxo>),
+    /// What is in neither list is spent, or not mined.
+    Outputs {
+        /// Those that are.
+        unspent: Vec<Utxo>,
+        /// Those for which Basalt gave no answer.
+        failed: Vec<OutPoint>,
+    },
     /// `None` if Basalt could not be reached, or has no such block.
     OldBlock(Option<Arc<BasaltBlock>>),
     /// The same.

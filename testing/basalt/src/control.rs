@@ -27,7 +27,7 @@ pub(crate) enum Command {
 }
 
 /// A state of Bitcoin Core that the server imitates. It changes the answers alone, and ends with a restart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Condition {
     /// It answers as Core 31 does when all is well.
@@ -45,13 +45,26 @@ pub enum Condition {
     WrongPassword,
     /// It has deleted the blocks below this height.
     PrunedBelow(u32),
+    /// It was built from a UTXO snapshot, and has yet to download the blocks below this height.
+    MissingBelow(u32),
+    /// It has `-txospenderindex`.
+    SpenderIndex,
+    /// `prioritisetransaction` has taken a bitcoin from this transaction's fee.
+    HeldBack(Txid),
+    /// Its `-rpcwhitelist` has only these methods.
+    Whitelist(Vec<String>),
     /// It answers as this major version does.
     Version(u32),
 }
 
 impl Condition {
-    pub(crate) fn is_older_than(self, major: u32) -> bool {
-        matches!(self, Self::Version(version) if version < major)
+    pub(crate) fn is_older_than(&self, major: u32) -> bool {
+        matches!(self, Self::Version(version) if *version < major)
+    }
+
+    /// Whether the whitelist lacks `method`.
+    pub(crate) fn forbids(&self, method: &str) -> bool {
+        matches!(self, Self::Whitelist(methods) if methods.iter().all(|it| it != method))
     }
 }
 

@@ -101,7 +101,7 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
     let taken = match (&request, &reply) {
         (Request::Block { .. }, Reply::Block(fetched)) => !matches!(fetched, Fetched::Unreachable),
         (Request::Mempool { .. }, Reply::Mempool(snapshot)) => snapshot.is_some(),
-        (Request::Outputs(asked), Reply::Outputs(unspent)) => {
+        (Request::Outputs(asked), Reply::Outputs { unspent, .. }) => {
             assert!(unspent.iter().all(|utxo| asked.contains(&utxo.outpoint)));
             !unspent.is_empty()
         }

@@ -9,13 +9,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::OutPoint;
 use ledger::basalt::{Request, Utxo};
 use ledger::sender::Sender;
+use ledger::timer::Timer;
 use ledger::tx::deposit::Deposit;
 use ledger::view::chains::View;
-use primitives::Epoch;
+use primitives::{Epoch, Millis};
 use vault::{RECLAIM_AFTER_BLOCKS, Vault};
 
 use super::announcement::{Announcement, MAX_POOLED, by_priority};
 use super::unchecked::Unchecked;
+use crate::timeouts;
 
 /// A deposit with more confirmations is not forwarded, because its owner could soon reclaim it and so spoil everyone's forward.
 pub const FORWARD_UNTIL_BLOCKS: u32 = RECLAIM_AFTER_BLOCKS as u32 - 144;
@@ -30,6 +32,9 @@ pub(crate) struct Pool {
     from_peers: Unchecked,
     /// What Basalt has been asked about. It is emptied if the answer would be out of date.
     asked: Option<BTreeSet<Announcement>>,
+    /// What Basalt gave no answer for. It is asked again once `retry` has ended, and holds up nothing meanwhile.
+    failed: BTreeSet<Announcement>,
+    retry: Timer,
     /// What is unspent as of the newest block, with its confirmations.
     checked: BTreeMap<OutPoint, (Announcement, u32)>,
 }
@@ -56,9 +61,13 @@ impl Pool {
     }
 
     /// The next request, unless one is outstanding.
-    pub(crate) fn ask(&mut self) -> Option<Request> {
+    pub(crate) fn ask(&mut self, now: Millis) -> Option<Request> {
         if self.asked.is_some() {
             return None;
+        }
+        if !self.failed.is_empty() && !self.retry.is_running(now) {
+            let failed = std::mem::take(&mut self.failed);
+            self.add_own(failed);
         }
         // Several peers announce the same deposit, and the first of them may have been answered by now.
         let news = std::iter::from_fn(|| self.from_peers.pop());
@@ -67,6 +76,22 @@ impl Pool {
             BTreeSet::from_iter(std::iter::from_fn(|| self.own.pop_first()).chain(news).take(MAX_ASKED));
         self.asked = Some(next).filter(|next| !next.is_empty());
         Some(Request::Outputs(self.asked.as_ref()?.iter().map(|it| it.deposit.outpoint).collect()))
+    }
+
+    /// What [`ask`](Self::ask) waits for.
+    pub(crate) fn timer(&self) -> Timer {
+        self.retry
+    }
+
+    /// Takes the outputs that Basalt could not look up, ahead of its answer for the others.
+    pub(crate) fn handle_failures(&mut self, outpoints: &[OutPoint], now: Millis) {
+        if self.failed.is_empty() && !outpoints.is_empty() {
+            self.retry.start(now, timeouts::LOOKUP_RETRY_AFTER);
+        }
+        let (outpoints, room) =
+            (BTreeSet::from_iter(outpoints), MAX_POOLED.saturating_sub(self.failed.len()));
+        let failed = self.asked.iter().flatten().filter(|it| outpoints.contains(&it.deposit.outpoint));
+        self.failed.extend(failed.take(room));
     }
 
     /// Takes Basalt's answer, and returns the announcements to pass on.

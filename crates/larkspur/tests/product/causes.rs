@@ -56,7 +56,7 @@ async fn the_node_the_wallet_and_the_audit_name_each_state_of_bitcoin_core_and_n
     ] {
         network.basalt().play(Condition::Healthy).await.unwrap();
         until_it_has(&network, "device-1", "/readyz", &["ready\n"]).await;
-        network.basalt().play(condition).await.unwrap();
+        network.basalt().play(condition.clone()).await.unwrap();
 
         network.until("device-1", node, |it| it.basalt_problem.iter().any(|it| it.contains(node))).await;
         until_it_has(&network, "device-1", "/readyz", &["not_ready", node]).await;

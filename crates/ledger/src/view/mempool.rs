@@ -9,7 +9,7 @@ use crate::basalt::{Estimate, MempoolSnapshot, PendingPayout};
 use crate::books::baton::Baton;
 use crate::books::ledger::Books;
 
-/// An estimate that no poll has renewed expires after this many Basalt blocks. Each block makes a node poll, so only failures get there.
+/// An estimate expires once a poll has failed this many Basalt blocks after it, or none has come by the next. Each block makes a node poll.
 const ESTIMATE_LASTS_BLOCKS: u32 = 2;
 
 /// The pending payout was replaced by a more expensive one, so that it need not wait.
@@ -39,6 +39,8 @@ pub struct Mempool {
     snapshot: Option<MempoolSnapshot>,
     /// Basalt's height when it came.
     taken_at: BasaltHeight,
+    /// Its height at the last poll that has failed since.
+    failed_at: Option<BasaltHeight>,
     /// The snapshot that is under way may have missed a payout of our own that we already know of.
     overtaken: bool,
     /// Counts changes, so that work which depends on the snapshot is not repeated.
@@ -96,8 +98,8 @@ impl Mempool {
     /// `None` until the mempool has been polled.
     pub fn view(&self, books: &Books) -> Option<MempoolView<'_>> {
         let (snapshot, baton) = (self.snapshot.as_ref()?, *books.baton());
-        let estimate =
-            snapshot.estimate.filter(|_| books.height() <= self.taken_at.plus(ESTIMATE_LASTS_BLOCKS));
+        let last = self.taken_at.plus(ESTIMATE_LASTS_BLOCKS);
+        let estimate = snapshot.estimate.filter(|_| books.height() <= last && self.failed_at < Some(last));
         let market = estimate.unwrap_or(baton.prices.rate.into());
         let empty = MempoolView {
             snapshot,
@@ -132,8 +134,12 @@ impl Mempool {
         self.overtaken = false;
     }
 
+    pub fn poll_failed(&mut self, height: BasaltHeight) {
+        self.failed_at = Some(height);
+    }
+
     pub fn update(&mut self, mut snapshot: MempoolSnapshot, lists_sweeps: bool, height: BasaltHeight) {
-        self.taken_at = height;
+        (self.taken_at, self.failed_at) = (height, None);
         if let Some(known) = &self.snapshot {
             if self.overtaken {
                 snapshot.payout.clone_from(&known.payout);

@@ -1,19 +1,22 @@
 //! Following Basalt's chain: one round trip to learn of a block, and one to fetch it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use bitcoin::BlockHash;
+use bitcoin::consensus::deserialize;
+use bitcoin::{Block, BlockHash};
 use cosign::basalt::{BasaltBlock, BasaltTx, Fetched};
 use primitives::BasaltHeight;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::json;
 use tracing::debug;
 
 use super::decoder::Decoder;
 use super::error::{Error, OUT_OF_RANGE};
 use super::peer::Peer;
-use super::rpc::Rpc;
+use super::rpc::{Answer, Call, Rpc};
 use crate::timeouts;
 
 /// The tip, as `waitfornewblock` or `getblockchaininfo` returns it.
@@ -49,14 +52,14 @@ pub(super) async fn fetch(
     height: BasaltHeight,
     parent: Option<BlockHash>,
 ) -> Result<(Fetched, Tip), Error> {
-    let tip = match parent {
-        Some(parent) => ("waitfornewblock", json!([timeouts::BASALT_LONG_POLL.as_millis(), parent])),
-        None => ("getblockchaininfo", json!([])),
+    let (tip, hash) = match parent {
+        Some(parent) if rpc.forbids_waiting.load(Ordering::Relaxed) => poll(rpc, height, parent).await?,
+        Some(parent) => {
+            look(rpc, ("waitfornewblock", json!([timeouts::BASALT_LONG_POLL.as_millis(), parent])), height)
+                .await?
+        }
+        None => look(rpc, ("getblockchaininfo", json!([])), height).await?,
     };
-    // The tip is read first. The other way round, a block that came in between would look like a reorg.
-    let [tip, hash] = rpc.calls([tip, ("getblockhash", json!([height]))]).await?;
-    let tip: Tip = tip.parse()?;
-    tip.check_synced()?;
     let hash = match hash.parse() {
         Err(Error::Refused { code: OUT_OF_RANGE, .. }) => {
             return Ok((Fetched::NoneYet { tip: tip.hash }, tip));
@@ -70,6 +73,26 @@ pub(super) async fn fetch(
     Ok((Fetched::Block { block, tip: tip.height, tip_hash: tip.hash }, tip))
 }
 
+/// The tip, as that call gives it, and the hash of the block at `height`.
+async fn look(rpc: &Rpc, tip: Call, height: BasaltHeight) -> Result<(Tip, Answer), Error> {
+    // The tip is read first. The other way round, a block that came in between would look like a reorg.
+    let [tip, hash] = rpc.calls([tip, ("getblockhash", json!([height]))]).await?;
+    let tip: Tip = tip.parse()?;
+    tip.check_synced().map(|()| (tip, hash))
+}
+
+/// The same in place of `waitfornewblock`.
+async fn poll(rpc: &Rpc, height: BasaltHeight, parent: BlockHash) -> Result<(Tip, Answer), Error> {
+    let began = Instant::now();
+    loop {
+        let (tip, hash) = look(rpc, ("getblockchaininfo", json!([])), height).await?;
+        if tip.hash != parent || began.elapsed() >= timeouts::BASALT_LONG_POLL {
+            return Ok((tip, hash));
+        }
+        tokio::time::sleep(timeouts::BASALT_TIP_POLL).await;
+    }
+}
+
 /// Downloads a block from the peer-to-peer port, or else over REST, or else over the RPC.
 ///
 /// The port gives no witnesses, so a block that may hold an emergency payout is downloaded again. It is then taken as it comes, since a
@@ -81,15 +104,48 @@ pub(super) async fn download(rpc: &Rpc, peer: Option<&Peer>, hash: BlockHash) ->
     {
         return Ok(block);
     }
-    let mut decoder = Decoder::default();
-    let mut feed = |bytes: &[u8]| decoder.feed(bytes).map_err(Error::unexpected);
-    match rpc.block(hash, &mut feed).await {
-        // Core's REST is off unless its operator has turned it on.
-        Err(error) if error.is_status() => {
-            let [block] = rpc.calls([("getblock", json!([hash, 0]))]).await?;
-            feed(&hex::decode(block.parse::<String>()?).map_err(Error::unexpected)?)?;
-        }
-        outcome => outcome?,
+    // Core's REST is off unless its operator has turned it on, and a proxy may answer a GET with anything.
+    match over_rest(rpc, hash).await {
+        Ok(block) => Ok(block),
+        Err(_) => over_rpc(rpc, hash).await,
     }
+}
+
+async fn over_rest(rpc: &Rpc, hash: BlockHash) -> Result<BasaltBlock, Error> {
+    let mut decoder = Decoder::default();
+    rpc.block(hash, |bytes| decoder.feed(bytes).map_err(Error::unexpected)).await?;
     decoder.finish(hash).map_err(Error::unexpected)
+}
+
+async fn over_rpc(rpc: &Rpc, hash: BlockHash) -> Result<BasaltBlock, Error> {
+    let mut decoder = Decoder::default();
+    decoder.feed(&bytes(rpc, hash).await?).map_err(Error::unexpected)?;
+    decoder.finish(hash).map_err(Error::unexpected)
+}
+
+/// A block with all its witnesses. Core hides old stale blocks from its peers, but not from this call.
+pub(super) async fn whole(rpc: &Rpc, hash: BlockHash) -> Result<Block, Error> {
+    let block: Block = deserialize(&bytes(rpc, hash).await?).map_err(Error::unexpected)?;
+    if block.block_hash() == hash { Ok(block) } else { Err(Error::unexpected("it is another block")) }
+}
+
+/// The same, if the server has validated it.
+///
+/// Core also serves the blocks of a side chain that it never validated. It has statistics only for those that it once connected,
+/// because they come from a block's undo data.
+pub(super) async fn connected(rpc: &Rpc, hash: BlockHash) -> Result<Block, Error> {
+    let [stats] = rpc.calls([("getblockstats", json!([hash, ["height"]]))]).await?;
+    stats.parse::<IgnoredAny>()?;
+    whole(rpc, hash).await
+}
+
+/// The hash of the best chain's block at `height`.
+pub(super) async fn hash_at(rpc: &Rpc, height: BasaltHeight) -> Result<BlockHash, Error> {
+    let [hash] = rpc.calls([("getblockhash", json!([height]))]).await?;
+    hash.parse()
+}
+
+async fn bytes(rpc: &Rpc, hash: BlockHash) -> Result<Vec<u8>, Error> {
+    let [block] = rpc.calls([("getblock", json!([hash, 0]))]).await?;
+    hex::decode(block.parse::<String>()?).map_err(Error::unexpected)
 }

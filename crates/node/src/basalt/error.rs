@@ -13,6 +13,8 @@ pub(super) const MISCELLANEOUS: i64 = -1;
 pub(super) const NOT_FOUND: i64 = -5;
 /// A parameter is out of range, such as a height above the tip.
 pub(super) const OUT_OF_RANGE: i64 = -8;
+/// A transaction cannot be decoded, lacks its inputs, or breaks a rule of the chain or of the mempool.
+const REJECTED: [i64; 3] = [-22, -25, -26];
 /// The transaction is already mined.
 pub(super) const ALREADY_MINED: i64 = -27;
 const WARMING_UP: i64 = -28;
@@ -130,9 +132,14 @@ impl Error {
         Self::Unexpected(quoted(&what.to_string()))
     }
 
-    /// Whether the server answered with nothing but an HTTP status.
-    pub(super) fn is_status(&self) -> bool {
-        matches!(self, Self::WrongPassword | Self::Forbidden | Self::Busy | Self::Status(_))
+    /// Whether the server has judged a transaction, and will not take it.
+    pub(super) fn is_rejection(&self) -> bool {
+        matches!(self, Self::Refused { code, .. } if REJECTED.contains(code))
+    }
+
+    /// Whether the server works, and does not have the block that it was asked for.
+    pub(super) fn lacks_block(&self) -> bool {
+        matches!(self, Self::Pruned | Self::Refused { code: NOT_FOUND | MISCELLANEOUS, .. })
     }
 }
 

@@ -16,8 +16,60 @@ pub enum Need {
     Estimate,
     /// Settings that suit the vault.
     Settings,
+    /// The sweeps and forwards in its mempool.
+    Sweeps,
+    /// Mempool entries that can be read.
+    Entries,
+    /// Which deposits are unspent.
+    Lookups,
+    /// What a client's question needs.
+    Questions,
+    /// A block of its best chain that was read before.
+    OldBlocks,
+    /// The witnesses of such a block, and what they spend.
+    Witnesses,
+    /// A block that a reorg has undone.
+    StaleBlocks,
+    /// The blocks in which a peer says that a payout was buried.
+    Burials,
+    /// A verdict on a signed transaction.
+    Broadcasts,
     /// Being fit to be chosen, if it is one of several.
     Standby,
+}
+
+impl Need {
+    /// What to say when it goes unmet, and when it is met again.
+    pub(super) fn words(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Blocks => ("lost sight of Basalt; will keep trying", "Basalt answers again"),
+            Self::Mempool => ("cannot read Basalt's mempool", "Basalt's mempool can be read again"),
+            Self::Estimate => {
+                ("no payout is signed here without a fee estimate", "Basalt has a fee estimate again")
+            }
+            Self::Settings => {
+                ("the Basalt server's settings must be changed", "the Basalt server's settings are right now")
+            }
+            Self::Sweeps => ("cannot find the sweeps in Basalt's mempool", "sweeps can be found again"),
+            Self::Entries => {
+                ("cannot read the fee of a sweep in Basalt's mempool", "the sweeps' fees can be read again")
+            }
+            Self::Lookups => ("cannot look up deposits", "deposits can be looked up again"),
+            Self::Questions => {
+                ("cannot look up what clients ask for", "what clients ask for can be looked up again")
+            }
+            Self::OldBlocks => ("cannot read an old Basalt block", "old Basalt blocks can be read again"),
+            Self::Witnesses => ("cannot read a Basalt block's witnesses", "witnesses can be read again"),
+            Self::StaleBlocks => {
+                ("cannot read a stale Basalt block", "stale Basalt blocks can be read again")
+            }
+            Self::Burials => ("cannot check that a payout was buried", "burials can be checked again"),
+            Self::Broadcasts => ("cannot broadcast transactions", "transactions can be broadcast again"),
+            Self::Standby => {
+                ("one of the Basalt servers cannot be used", "that Basalt server can be used again")
+            }
+        }
+    }
 }
 
 pub(super) struct Health {
@@ -35,19 +87,7 @@ impl Health {
     }
 
     pub(super) fn note(&self, need: Need, trouble: Option<impl ToString>) {
-        let (begins, ends) = match need {
-            Need::Blocks => ("lost sight of Basalt; will keep trying", "Basalt answers again"),
-            Need::Mempool => ("cannot read Basalt's mempool", "Basalt's mempool can be read again"),
-            Need::Estimate => {
-                ("no payout is signed here without a fee estimate", "Basalt has a fee estimate again")
-            }
-            Need::Standby => {
-                ("one of the Basalt servers cannot be used", "that Basalt server can be used again")
-            }
-            Need::Settings => {
-                ("the Basalt server's settings must be changed", "the Basalt server's settings are right now")
-            }
-        };
+        let (begins, ends) = need.words();
         let Some(error) = trouble.map(|it| it.to_string()) else {
             self.troubles().remove(&need).inspect(|_| info!(server = self.server, "{ends}"));
             return;

@@ -7,18 +7,17 @@ use bitcoin::{BlockHash, Transaction, Txid, block};
 use primitives::BasaltHeight;
 use serde_json::json;
 
-use super::Client;
 use super::error::Error;
 use super::outputs::transaction;
 use super::rpc::Answer;
+use super::{Client, blocks};
 
 const HEADERS_AT_ONCE: usize = 5_000;
 
 impl Client {
     /// The hash of the best chain's block at `height`.
     pub async fn block_hash(&self, height: BasaltHeight) -> Result<BlockHash, Error> {
-        let [hash] = self.rpc().calls([("getblockhash", json!([height]))]).await?;
-        hash.parse()
+        blocks::hash_at(self.rpc(), height).await
     }
 
     /// The headers at these heights. They are not one chain if Basalt reorganizes meanwhile.

@@ -6,18 +6,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::consensus::encode::deserialize_hex;
-use bitcoin::{Amount, OutPoint, Transaction, Txid};
+use bitcoin::{Amount, OutPoint, SignedAmount, Transaction, Txid};
 use cosign::basalt::{
     BasaltTx, Estimate, MempoolSnapshot, PATIENT_TARGET, PackageStats, PendingPayout, PendingSweep,
     URGENT_TARGET,
 };
 use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::error::Error;
+use super::error::{Error, NOT_FOUND};
 use super::health::{Health, Need};
 use super::rpc::{Answer, Call, Rpc};
+use super::servers::Server;
+
+/// It is no fault of the server's if the payout leaves its mempool between two calls, unless that happens every time.
+const RETRIES_AFTER_A_REPLACEMENT: u32 = 2;
 
 /// The one parameter of a call. As JSON values, the coins of a recycle would take megabytes.
 #[derive(Serialize)]
@@ -49,6 +54,8 @@ struct Spend {
     txid: Txid,
     vout: u32,
     spendingtxid: Option<Txid>,
+    /// With `-txospenderindex`, Core also names a spender that is mined, and then its block.
+    blockhash: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -63,22 +70,43 @@ struct Entry {
     fees: Fees,
 }
 
+/// All but the first count what `prioritisetransaction` has added or taken away.
 #[derive(Deserialize)]
 struct Fees {
-    #[serde(with = "bitcoin::amount::serde::as_btc")]
-    base: Amount,
-    #[serde(with = "bitcoin::amount::serde::as_btc")]
-    descendant: Amount,
-    #[serde(with = "bitcoin::amount::serde::as_btc")]
-    ancestor: Amount,
-    #[serde(default, with = "bitcoin::amount::serde::as_btc::opt")]
-    chunk: Option<Amount>,
+    base: Fee,
+    descendant: Fee,
+    ancestor: Fee,
+    chunk: Option<Fee>,
+}
+
+/// A fee that may be negative. Such a transaction is as easy to replace, and as unlikely to be mined, as one that pays nothing.
+#[derive(Clone, Copy, Deserialize)]
+struct Fee(#[serde(with = "bitcoin::amount::serde::as_btc")] SignedAmount);
+
+impl From<Fee> for Sats {
+    fn from(Fee(fee): Fee) -> Self {
+        fee.to_unsigned().unwrap_or(Amount::ZERO).into()
+    }
 }
 
 /// The payout is not fetched again if it is `known`.
 pub(super) async fn snapshot(
-    rpc: &Rpc,
-    health: &Health,
+    server: &Server,
+    baton: OutPoint,
+    coins: &[OutPoint],
+    known: Option<&Arc<BasaltTx>>,
+) -> Result<MempoolSnapshot, Error> {
+    let mut retries = 0..RETRIES_AFTER_A_REPLACEMENT;
+    loop {
+        match try_snapshot(server, baton, coins, known).await {
+            Err(Error::Refused { code: NOT_FOUND, .. }) if retries.next().is_some() => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn try_snapshot(
+    Server { rpc, health, .. }: &Server,
     baton: OutPoint,
     coins: &[OutPoint],
     known: Option<&Arc<BasaltTx>>,
@@ -89,14 +117,13 @@ pub(super) async fn snapshot(
         rpc.calls([estimate(URGENT_TARGET), estimate(PATIENT_TARGET), asked]).await?;
 
     let (mut pending, mut swept) = (None, BTreeMap::<_, Vec<_>>::new());
-    for Spend { txid, vout, spendingtxid } in spends.parse::<Vec<Spend>>()? {
-        match (OutPoint { txid, vout }, spendingtxid) {
-            (coin, spender) if coin == baton => pending = spender,
-            (coin, Some(spender)) => swept.entry(spender).or_default().push(coin),
-            (_, None) => {}
+    for (coin, spender) in unmined(&spends)? {
+        match coin == baton {
+            true => pending = Some(spender),
+            false => swept.entry(spender).or_default().push(coin),
         }
     }
-    let (payout, sweeps) = tokio::try_join!(payout(rpc, pending, known), sweeps(rpc, swept))?;
+    let (payout, sweeps) = tokio::try_join!(payout(rpc, pending, known), sweeps(rpc, health, swept))?;
     // Core needs a longer history for a far target than for a near one.
     let estimate = rate(&urgent).map(|urgent| Estimate { urgent, patient: rate(&patient).unwrap_or(urgent) });
     health.note(Need::Estimate, estimate.as_ref().err());
@@ -111,7 +138,15 @@ pub(super) async fn urgent_rate(rpc: &Rpc) -> Result<FeeRate, Error> {
 /// For each of `coins`, the transaction in the mempool that spends it.
 pub(super) async fn spenders(rpc: &Rpc, coins: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
     let [spends] = rpc.calls([spenders_of(coins)]).await?;
-    Ok(spends.parse::<Vec<Spend>>()?.into_iter().map(|it| it.spendingtxid).collect())
+    // With its index, Core does not answer in the order of the question.
+    let spenders = BTreeMap::from_iter(unmined(&spends)?);
+    Ok(coins.iter().map(|coin| spenders.get(coin).copied()).collect())
+}
+
+/// The coins that the mempool spends, each with its spender.
+fn unmined(spends: &Answer) -> Result<impl Iterator<Item = (OutPoint, Txid)>, Error> {
+    let spends = spends.parse::<Vec<Spend>>()?.into_iter().filter(|it| it.blockhash.is_none());
+    Ok(spends.filter_map(|it| Some((OutPoint::new(it.txid, it.vout), it.spendingtxid?))))
 }
 
 async fn payout(
@@ -140,21 +175,31 @@ async fn payout(
     }))
 }
 
-async fn sweeps(rpc: &Rpc, swept: BTreeMap<Txid, Vec<OutPoint>>) -> Result<Vec<PendingSweep>, Error> {
+async fn sweeps(
+    rpc: &Rpc,
+    health: &Health,
+    swept: BTreeMap<Txid, Vec<OutPoint>>,
+) -> Result<Vec<PendingSweep>, Error> {
     if swept.is_empty() {
         return Ok(Vec::new());
     }
     let entries = rpc.batch(swept.keys().map(|txid| ("getmempoolentry", json!([txid]))).collect()).await?;
-    let sweep = |((txid, coins), entry): (_, Answer)| {
-        let entry: Entry = entry.parse()?;
-        Ok(PendingSweep {
-            txid,
-            coins,
-            with_descendants: entry.with_descendants(),
-            chunk_rate: entry.chunk_rate(),
-        })
-    };
-    swept.into_iter().zip(entries).map(sweep).collect()
+    let (mut sweeps, mut trouble) = (Vec::new(), None);
+    for ((txid, coins), entry) in swept.into_iter().zip(entries) {
+        let (with_descendants, chunk_rate) = match entry.parse::<Entry>() {
+            Ok(entry) => (entry.with_descendants(), entry.chunk_rate()),
+            // It has left the mempool since the first call.
+            Err(Error::Refused { code: NOT_FOUND, .. }) => continue,
+            // It is there, and nothing shows that it will be mined.
+            Err(error) => {
+                trouble = Some(error);
+                (PackageStats { count: 1, ..PackageStats::default() }, FeeRate::ZERO)
+            }
+        };
+        sweeps.push(PendingSweep { txid, coins, with_descendants, chunk_rate });
+    }
+    health.note(Need::Entries, trouble);
+    Ok(sweeps)
 }
 
 fn spenders_of<'a>(coins: impl IntoIterator<Item = &'a OutPoint>) -> Call<[Param; 1]> {

@@ -20,16 +20,16 @@ mod witnesses;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use bitcoin::consensus::encode::{deserialize_hex, serialize};
-use bitcoin::{Block, BlockHash, OutPoint, Transaction};
+use bitcoin::consensus::encode::serialize;
+use bitcoin::{Block, OutPoint, Transaction};
 use chain::Genesis;
 use cosign::basalt::{BasaltBlock, BasaltTx, Fetched, MempoolSnapshot, Reply, Request};
 use serde_json::json;
-use tracing::debug;
 
+use error::ALREADY_MINED;
 pub use error::Error;
-use error::{ALREADY_MINED, NOT_FOUND};
 pub use health::Need;
+use outputs::Lookup;
 pub use peer_connection::PeerConnection;
 use primitives::BasaltHeight;
 use rpc::Rpc;
@@ -39,7 +39,7 @@ pub use settings::{PerServer, Settings};
 /// A command has no loop of its own that would try again, so it waits a few seconds for a busy server.
 const RETRIES_OF_A_COMMAND: u32 = 12;
 
-/// A lookup of deposits that fails is not made again before the next block, so a queue that is full for a moment must not fail it.
+/// A queue that is full for a moment is no reason to fail a client's question, or to leave the server.
 const RETRIES_OF_A_NODE: u32 = 2;
 
 /// Answers custody's requests, any number at once.
@@ -89,38 +89,40 @@ impl Client {
         self.servers.in_use().health.trouble(need)
     }
 
+    /// What the node has kept asking for, and got from no server.
+    pub fn lasting_failure(&self) -> Option<String> {
+        self.servers.lasting_failure()
+    }
+
     /// Serves one request. It always returns a reply, within a bounded time.
+    ///
+    /// The servers have [noted](Servers::ask) the cause of each failure, so a reply only says that there was one.
     pub async fn serve(&self, request: Request) -> Reply {
+        let servers = &self.servers;
         match request {
-            Request::Block { height, parent } => Reply::Block(self.servers.follow(height, parent).await),
+            Request::Block { height, parent } => Reply::Block(servers.follow(height, parent).await),
             Request::Mempool { baton, coins } => Reply::Mempool(self.snapshot(baton, &coins).await.ok()),
             Request::Outputs(outpoints) => {
-                let unspent = self.unspent(&outpoints).await;
-                let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up deposits"));
-                Reply::Outputs(unspent.into_iter().flatten().map(|(utxo, _)| utxo).collect())
+                let lookup = tokio::sync::Mutex::new(Lookup::of(&outpoints));
+                _ = servers.ask(Need::Lookups, |it| async { lookup.lock().await.ask(&it.rpc).await }).await;
+                let Lookup { unspent, open } = lookup.into_inner();
+                Reply::Outputs { unspent: unspent.into_iter().map(|(utxo, _)| utxo).collect(), failed: open }
             }
             Request::OldBlock(hash) => {
-                let server = self.servers.in_use();
-                let block = blocks::download(&server.rpc, server.peer.as_ref(), hash).await;
-                let block = block.inspect_err(|error| debug!(%error, "could not read a block again"));
-                Reply::OldBlock(block.ok().map(Arc::new))
+                let block =
+                    servers.ask(Need::OldBlocks, |it| blocks::download(&it.rpc, it.peer.as_ref(), hash));
+                Reply::OldBlock(block.await.ok().map(Arc::new))
             }
-            Request::Witnesses(height) => {
-                let witnesses = self.witnesses(height).await;
-                let witnesses =
-                    witnesses.inspect_err(|error| debug!(%error, "could not read a block's witnesses"));
-                Reply::Witnesses(witnesses.ok())
-            }
+            Request::Witnesses(height) => Reply::Witnesses(
+                servers.ask(Need::Witnesses, |it| self.witnesses(&it.rpc, height)).await.ok(),
+            ),
             Request::StaleBlock(hash) => {
-                // Core hides old stale blocks from its peers, but not from its clients.
-                let block = self.block_by_hash(hash).await;
-                let block = block.inspect_err(|error| debug!(%error, "could not read a stale block"));
-                Reply::StaleBlock(block.ok().map(Arc::new))
+                let block = servers.ask(Need::StaleBlocks, |it| blocks::whole(&it.rpc, hash));
+                Reply::StaleBlock(block.await.ok().map(Arc::new))
             }
             Request::ConnectedBlock(hash) => {
-                let block = self.connected_block(hash).await;
-                let block = block.inspect_err(|error| debug!(%error, "could not check a burial"));
-                Reply::ConnectedBlock(block.ok().map(Arc::new))
+                let block = servers.ask(Need::Burials, |it| blocks::connected(&it.rpc, hash));
+                Reply::ConnectedBlock(block.await.ok().map(Arc::new))
             }
             Request::Broadcast(tx) => {
                 let outcome = self.broadcast(&tx).await.map_err(|error| error.to_string());
@@ -141,20 +143,7 @@ impl Client {
 
     /// A block with all its witnesses, which a node needs only to tell a reclaim from a theft.
     pub async fn whole_block(&self, height: BasaltHeight) -> Result<Block, Error> {
-        self.block_by_hash(self.block_hash(height).await?).await
-    }
-
-    /// Core also serves the blocks of a side chain that it never validated. It has statistics only for those that it once connected,
-    /// because they come from a block's undo data.
-    async fn connected_block(&self, hash: BlockHash) -> Result<Block, Error> {
-        let [stats] = self.rpc().calls([("getblockstats", json!([hash, ["height"]]))]).await?;
-        stats.parse::<serde_json::Value>()?;
-        self.block_by_hash(hash).await
-    }
-
-    async fn block_by_hash(&self, hash: BlockHash) -> Result<Block, Error> {
-        let [block] = self.rpc().calls([("getblock", json!([hash, 0]))]).await?;
-        deserialize_hex(&block.parse::<String>()?).map_err(Error::unexpected)
+        blocks::whole(self.rpc(), self.block_hash(height).await?).await
     }
 
     /// The server's estimate of the fee rate that gets a transaction mined soon.
@@ -171,26 +160,27 @@ impl Client {
     async fn snapshot(&self, baton: OutPoint, coins: &[OutPoint]) -> Result<MempoolSnapshot, Error> {
         let pending = || self.pending.lock().unwrap_or_else(PoisonError::into_inner);
         let known = pending().clone();
-        let server = self.servers.in_use();
-        let snapshot = mempool::snapshot(&server.rpc, &server.health, baton, coins, known.as_ref()).await;
-        // It is no fault of the server's if a transaction has left the mempool between two calls.
-        if !matches!(snapshot, Err(Error::Refused { code: NOT_FOUND, .. })) {
-            server.note(Need::Mempool, snapshot.as_ref().err());
-        }
-        let snapshot = snapshot?;
+        let need = if coins.is_empty() { Need::Mempool } else { Need::Sweeps };
+        let snapshot =
+            self.servers.ask(need, |it| mempool::snapshot(it, baton, coins, known.as_ref())).await?;
         *pending() = snapshot.payout.as_ref().map(|payout| payout.tx.clone());
         Ok(snapshot)
     }
 
     /// Sends a transaction, and succeeds if it is in the mempool or mined.
     pub async fn broadcast(&self, tx: &Transaction) -> Result<(), Error> {
-        // The zero lifts Core's own cap on the fee rate. The signers have already applied the network's.
-        let [answer] =
-            self.rpc().calls([("sendrawtransaction", json!([hex::encode(serialize(tx)), 0]))]).await?;
-        match answer.parse::<serde::de::IgnoredAny>() {
-            Ok(_) | Err(Error::Refused { code: ALREADY_MINED, .. }) => Ok(()),
-            Err(error) => Err(error),
-        }
+        self.servers.ask(Need::Broadcasts, |it| verdict(&it.rpc, tx)).await?
+    }
+}
+
+/// Whether the server takes `tx`. A rejection is an answer, and no failure of the server's.
+async fn verdict(rpc: &Rpc, tx: &Transaction) -> Result<Result<(), Error>, Error> {
+    // The zero lifts Core's own cap on the fee rate. The signers have already applied the network's.
+    let [answer] = rpc.calls([("sendrawtransaction", json!([hex::encode(serialize(tx)), 0]))]).await?;
+    match answer.parse::<serde::de::IgnoredAny>() {
+        Ok(_) | Err(Error::Refused { code: ALREADY_MINED, .. }) => Ok(Ok(())),
+        Err(error) if error.is_rejection() => Ok(Err(error)),
+        Err(error) => Err(error),
     }
 }
 

@@ -9,9 +9,10 @@ use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::json;
 
-use super::Client;
 use super::error::{Error, NOT_FOUND};
-use super::rpc::Answer;
+use super::health::Need;
+use super::rpc::{Answer, Rpc};
+use super::{Client, mempool};
 
 /// Without an index, only an unspent output leads to a transaction's block. These are asked for, one round trip for each range.
 /// A standard transaction has room for 3,225 payments, so an announcement must name any output beyond them.
@@ -37,28 +38,54 @@ pub(super) struct Script {
     pub(super) hex: ScriptBuf,
 }
 
+/// What is known so far of some outputs.
+pub(super) struct Lookup {
+    /// Those that are mined and unspent, each with Basalt's tip at that moment.
+    pub(super) unspent: Vec<(Utxo, BlockHash)>,
+    /// Those for which no server has answered.
+    pub(super) open: Vec<OutPoint>,
+}
+
+impl Lookup {
+    pub(super) fn of(outpoints: &[OutPoint]) -> Self {
+        // No transaction has that many outputs. Core may refuse the number, and a peer could then make every try fail.
+        let open = outpoints.iter().copied().filter(|it| i32::try_from(it.vout).is_ok()).collect();
+        Self { unspent: Vec::new(), open }
+    }
+
+    /// Asks about the open ones in one round trip. If the server fails for some, the answers for the others are kept.
+    pub(super) async fn ask(&mut self, rpc: &Rpc) -> Result<(), Error> {
+        if self.open.is_empty() {
+            return Ok(());
+        }
+        let calls = self.open.iter().map(|it| ("gettxout", json!([it.txid, it.vout, false]))).collect();
+        let (answers, mut outcome) = (rpc.batch(calls).await?, Ok(()));
+        for (outpoint, answer) in std::mem::take(&mut self.open).into_iter().zip(answers) {
+            match answer.parse() {
+                Ok(Some(Output { bestblock, confirmations, value, script })) => {
+                    let output = TxOut { value, script_pubkey: script.hex };
+                    self.unspent.push((Utxo { outpoint, output, confirmations }, bestblock));
+                }
+                Ok(None) => {}
+                Err(error) => {
+                    self.open.push(outpoint);
+                    outcome = Err(error);
+                }
+            }
+        }
+        outcome
+    }
+}
+
 impl Client {
     /// Those of `outpoints` that are mined and unspent, each with Basalt's tip at that moment. It takes one round trip.
     pub async fn unspent(&self, outpoints: &[OutPoint]) -> Result<Vec<(Utxo, BlockHash)>, Error> {
-        // No transaction has that many outputs. Core may refuse the number, and a peer could then make every try fail.
-        let outpoints = Vec::from_iter(outpoints.iter().copied().filter(|it| i32::try_from(it.vout).is_ok()));
-        if outpoints.is_empty() {
-            return Ok(Vec::new());
-        }
-        let calls = outpoints.iter().map(|it| ("gettxout", json!([it.txid, it.vout, false]))).collect();
-        let mut unspent = Vec::new();
-        for (&outpoint, answer) in outpoints.iter().zip(self.rpc().batch(calls).await?) {
-            if let Some(Output { bestblock, confirmations, value, script }) = answer.parse()? {
-                let output = TxOut { value, script_pubkey: script.hex };
-                unspent.push((Utxo { outpoint, output, confirmations }, bestblock));
-            }
-        }
-        Ok(unspent)
+        self.servers.ask(Need::Questions, |server| unspent(&server.rpc, outpoints)).await
     }
 
     /// For each of `outpoints`, the transaction in the mempool that spends it.
     pub async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
-        super::mempool::spenders(self.rpc(), outpoints).await
+        self.servers.ask(Need::Questions, |server| mempool::spenders(&server.rpc, outpoints)).await
     }
 
     /// The outputs of a transaction, or only number `vout`. Some may be spent.
@@ -67,57 +94,70 @@ impl Client {
         txid: Txid,
         vout: Option<u32>,
     ) -> Result<Vec<(OutPoint, TxOut)>, Error> {
-        let [raw] = self.rpc().calls([("getrawtransaction", json!([txid]))]).await?;
-        let tx = match transaction(&raw)? {
-            Some(tx) => tx,
-            None => {
-                let guesses = vout.map_or(OUTPUTS_GUESSED.to_vec(), |vout| vec![vout..=vout]);
-                match self.any_unspent(txid, guesses).await? {
-                    None => return Ok(Vec::new()),
-                    Some((utxo, _)) if vout.is_some() => return Ok(vec![(utxo.outpoint, utxo.output)]),
-                    Some((utxo, tip)) => self.transaction_of(&utxo, tip).await?,
-                }
-            }
-        };
-        let outputs = (0..).map(|vout| OutPoint::new(txid, vout)).zip(tx.output);
-        Ok(outputs.filter(|(it, _)| vout.is_none_or(|vout| vout == it.vout)).collect())
-    }
-
-    async fn any_unspent(
-        &self,
-        txid: Txid,
-        guesses: Vec<RangeInclusive<u32>>,
-    ) -> Result<Option<(Utxo, BlockHash)>, Error> {
-        for outputs in guesses {
-            let outpoints = Vec::from_iter(outputs.map(|vout| OutPoint::new(txid, vout)));
-            if let Some(found) = self.unspent(&outpoints).await?.pop() {
-                return Ok(Some(found));
-            }
-        }
-        Ok(None)
-    }
-
-    /// The transaction that made `utxo`, from the block that its confirmations at `tip` point to.
-    async fn transaction_of(&self, utxo: &Utxo, tip: BlockHash) -> Result<Transaction, Error> {
-        let [header] = self.rpc().calls([("getblockheader", json!([tip]))]).await?;
-        let height = header.parse::<Header>()?.height.saturating_sub(utxo.confirmations.saturating_sub(1));
-        let [block] = self.rpc().calls([("getblockhash", json!([height]))]).await?;
-        let call = ("getrawtransaction", json!([utxo.outpoint.txid, 0, block.parse::<BlockHash>()?]));
-        let [raw] = self.rpc().calls([call]).await?;
-        transaction(&raw)?.ok_or_else(|| Error::unexpected("a reorg has moved the transaction"))
+        self.servers.ask(Need::Questions, |server| outputs(&server.rpc, txid, vout)).await
     }
 
     /// The transaction if it is in the mempool, and Basalt's tip just afterwards.
     pub(crate) async fn in_mempool(&self, txid: Txid) -> Result<(Option<BasaltTx>, BlockHash), Error> {
-        let calls = [
-            ("getrawtransaction", json!([txid])),
-            ("getmempoolentry", json!([txid])),
-            ("getbestblockhash", json!([])),
-        ];
-        let [raw, entry, tip] = self.rpc().calls(calls).await?;
-        let is_pending = found::<IgnoredAny>(&entry)?.is_some();
-        Ok((transaction(&raw)?.filter(|_| is_pending).as_ref().map(BasaltTx::from), tip.parse()?))
+        self.servers.ask(Need::Questions, |server| in_mempool(&server.rpc, txid)).await
     }
+}
+
+async fn unspent(rpc: &Rpc, outpoints: &[OutPoint]) -> Result<Vec<(Utxo, BlockHash)>, Error> {
+    let mut lookup = Lookup::of(outpoints);
+    lookup.ask(rpc).await.map(|()| lookup.unspent)
+}
+
+async fn outputs(rpc: &Rpc, txid: Txid, vout: Option<u32>) -> Result<Vec<(OutPoint, TxOut)>, Error> {
+    let [raw] = rpc.calls([("getrawtransaction", json!([txid]))]).await?;
+    let tx = match transaction(&raw)? {
+        Some(tx) => tx,
+        None => {
+            let guesses = vout.map_or(OUTPUTS_GUESSED.to_vec(), |vout| vec![vout..=vout]);
+            match any_unspent(rpc, txid, guesses).await? {
+                None => return Ok(Vec::new()),
+                Some((utxo, _)) if vout.is_some() => return Ok(vec![(utxo.outpoint, utxo.output)]),
+                Some((utxo, tip)) => transaction_of(rpc, &utxo, tip).await?,
+            }
+        }
+    };
+    let outputs = (0..).map(|vout| OutPoint::new(txid, vout)).zip(tx.output);
+    Ok(outputs.filter(|(it, _)| vout.is_none_or(|vout| vout == it.vout)).collect())
+}
+
+async fn any_unspent(
+    rpc: &Rpc,
+    txid: Txid,
+    guesses: Vec<RangeInclusive<u32>>,
+) -> Result<Option<(Utxo, BlockHash)>, Error> {
+    for outputs in guesses {
+        let outpoints = Vec::from_iter(outputs.map(|vout| OutPoint::new(txid, vout)));
+        if let Some(found) = unspent(rpc, &outpoints).await?.pop() {
+            return Ok(Some(found));
+        }
+    }
+    Ok(None)
+}
+
+/// The transaction that made `utxo`, from the block that its confirmations at `tip` point to.
+async fn transaction_of(rpc: &Rpc, utxo: &Utxo, tip: BlockHash) -> Result<Transaction, Error> {
+    let [header] = rpc.calls([("getblockheader", json!([tip]))]).await?;
+    let height = header.parse::<Header>()?.height.saturating_sub(utxo.confirmations.saturating_sub(1));
+    let [block] = rpc.calls([("getblockhash", json!([height]))]).await?;
+    let call = ("getrawtransaction", json!([utxo.outpoint.txid, 0, block.parse::<BlockHash>()?]));
+    let [raw] = rpc.calls([call]).await?;
+    transaction(&raw)?.ok_or_else(|| Error::unexpected("a reorg has moved the transaction"))
+}
+
+async fn in_mempool(rpc: &Rpc, txid: Txid) -> Result<(Option<BasaltTx>, BlockHash), Error> {
+    let calls = [
+        ("getrawtransaction", json!([txid])),
+        ("getmempoolentry", json!([txid])),
+        ("getbestblockhash", json!([])),
+    ];
+    let [raw, entry, tip] = rpc.calls(calls).await?;
+    let is_pending = found::<IgnoredAny>(&entry)?.is_some();
+    Ok((transaction(&raw)?.filter(|_| is_pending).as_ref().map(BasaltTx::from), tip.parse()?))
 }
 
 pub(super) fn transaction(raw: &Answer) -> Result<Option<Transaction>, Error> {

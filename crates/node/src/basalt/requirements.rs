@@ -6,12 +6,15 @@
 //! | What | Since | Without it |
 //! |---|---|---|
 //! | `waitfornewblock` takes the tip that the caller knows | 30 | The node does not follow the server. |
+//! | The login may call `waitfornewblock` | | The node polls. |
 //! | `gettxspendingprevout`, and `getrawtransaction` at verbosity 2 | 25 | Any server that has the first has these. |
 //! | It has synced, and loaded its mempool | | The node waits. |
 //! | It keeps all blocks, and has Core's default relay policy | | The node follows it, and reports a [`Flaw`]. |
 //! | It has a fee estimate | | The node signs no payout, and says why. |
 //! | Mempool entries name their chunks | 31 | The node works the rate out from ancestors and descendants. |
 //! | REST, the port for peers and `-txindex` | | The node makes slower calls. |
+
+use std::sync::atomic::Ordering;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, BlockHash};
@@ -63,14 +66,12 @@ struct MempoolInfo {
 
 /// Fails if a node must not follow this server, at least for now.
 pub(super) async fn check(rpc: &Rpc, params: &Params) -> Result<Option<Flaw>, Error> {
-    // That is nobody's tip, so the answer comes at once.
-    let wait = ("waitfornewblock", json!([1, BlockHash::all_zeros()]));
-    let [chain, wait, mempool] =
-        rpc.calls([("getblockchaininfo", json!([])), wait, ("getmempoolinfo", json!([]))]).await?;
-    wait.parse::<IgnoredAny>().map_err(|error| match error {
-        Error::Refused { code: MISCELLANEOUS, .. } => Error::TooOld,
-        error => error,
-    })?;
+    let (answers, can_wait) = tokio::join!(
+        rpc.calls([("getblockchaininfo", json!([])), ("getmempoolinfo", json!([]))]),
+        can_wait(rpc)
+    );
+    let [chain, mempool] = answers?;
+    rpc.forbids_waiting.store(!can_wait?, Ordering::Relaxed);
     chain.parse::<Tip>()?.check_synced()?;
     let (chain, mempool): (ChainInfo, MempoolInfo) = (chain.parse()?, mempool.parse()?);
     // Until then a pending payout would look absent.
@@ -78,6 +79,18 @@ pub(super) async fn check(rpc: &Rpc, params: &Params) -> Result<Option<Flaw>, Er
         return Err(Error::WarmingUp("it is loading its mempool".into()));
     }
     Ok(flaw(&chain, &mempool, params))
+}
+
+/// Core refuses a whole batch if its whitelist lacks one call, so this one goes alone.
+async fn can_wait(rpc: &Rpc) -> Result<bool, Error> {
+    // That is nobody's tip, so the answer comes at once.
+    let answer = rpc.calls([("waitfornewblock", json!([1, BlockHash::all_zeros()]))]).await;
+    match answer.and_then(|[it]| it.parse::<IgnoredAny>()) {
+        Ok(_) => Ok(true),
+        Err(Error::Forbidden) => Ok(false),
+        Err(Error::Refused { code: MISCELLANEOUS, .. }) => Err(Error::TooOld),
+        Err(error) => Err(error),
+    }
 }
 
 fn flaw(chain: &ChainInfo, mempool: &MempoolInfo, expected: &Params) -> Option<Flaw> {

@@ -1,6 +1,7 @@
 //! Bitcoin Core's JSON-RPC and REST, with a bound on every answer's size and time.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 
 use bitcoin::BlockHash;
 use reqwest::redirect::Policy;
@@ -18,6 +19,25 @@ use crate::timeouts;
 
 /// The limit on what is kept of a response, which is far above the 4 MB of a full block.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// Every method that a node or a command calls. `docs/basalt.md` has the same list for `-rpcwhitelist`.
+pub(super) const METHODS: [&str; 15] = [
+    "estimatesmartfee",
+    "getbestblockhash",
+    "getblock",
+    "getblockchaininfo",
+    "getblockcount",
+    "getblockhash",
+    "getblockheader",
+    "getblockstats",
+    "getmempoolentry",
+    "getmempoolinfo",
+    "getrawtransaction",
+    "gettxout",
+    "gettxspendingprevout",
+    "sendrawtransaction",
+    "waitfornewblock",
+];
 
 /// A method and its positional parameters.
 pub(super) type Call<P = Value> = (&'static str, P);
@@ -49,6 +69,8 @@ pub(super) struct Rpc {
     cookie: Option<PathBuf>,
     /// How often a call is made again when the server's queue is full.
     retries: u32,
+    /// Whether the server forbade `waitfornewblock` when it was last checked.
+    pub(super) forbids_waiting: AtomicBool,
 }
 
 impl Rpc {
@@ -80,6 +102,7 @@ impl Rpc {
             .connect_timeout(timeouts::BASALT_RPC_CONNECT)
             .read_timeout(timeouts::BASALT_RPC_READ)
             .timeout(timeouts::BASALT_RPC_TOTAL)
+            .pool_idle_timeout(timeouts::BASALT_RPC_IDLE)
             .pool_max_idle_per_host(4);
         // Over HTTPS, the certificate says who answers.
         let http = match owners.filter(|_| url.scheme() == "http") {
@@ -88,7 +111,7 @@ impl Rpc {
             }
             None => http,
         };
-        Ok(Self { http: http.build()?, url, cookie, retries })
+        Ok(Self { http: http.build()?, url, cookie, retries, forbids_waiting: AtomicBool::default() })
     }
 
     /// The server's URL without its credentials, path or query, any of which may be a secret.
@@ -124,6 +147,7 @@ impl Rpc {
         calls: Vec<Call<impl Serialize>>,
         mut keep: impl FnMut(&mut Vec<u8>, &[u8]),
     ) -> Result<Vec<Answer>, Error> {
+        debug_assert!(calls.iter().all(|(method, _)| METHODS.contains(method)));
         let framed = |(id, (method, params))| RpcRequest { id, method, params };
         let calls: Vec<_> = calls.into_iter().enumerate().map(framed).collect();
         let mut body = Vec::new();
@@ -176,7 +200,13 @@ async fn fetch(
     request: RequestBuilder,
     mut take: impl FnMut(&[u8]) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let mut response = request.send().await?;
+    // The server may close a connection just as it is used again. No call does any harm by being made twice.
+    let was_closed =
+        |error: &reqwest::Error| error.is_request() && !error.is_connect() && !error.is_timeout();
+    let mut response = match (request.try_clone(), request.send().await) {
+        (Some(again), Err(error)) if was_closed(&error) => again.send().await?,
+        (_, response) => response?,
+    };
     if !response.status().is_success() {
         return Err(Error::of_status(response.status()));
     }

@@ -1,10 +1,13 @@
 //! Which of the operator's servers the node uses.
 //!
-//! All calls go to one server. With more than one, the node surveys them all each second, and moves to the first of the best. It never
+//! All calls go to one server, and to [the others](asking) only if it fails them. With more than one, the node surveys them all each second, and moves to the first of the best. It never
 //! moves to a server of another network, or to one that lacks the newest tip which it has been shown and has no longer chain either.
 
+mod asking;
 mod read_ahead;
 
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Instant;
 
@@ -18,6 +21,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
+use self::asking::Unmet;
 use self::read_ahead::ReadAhead;
 use super::blocks::{self, Tip};
 use super::error::Error;
@@ -38,6 +42,10 @@ pub(super) struct Servers {
     /// The greatest height at the last regular survey. A server that is still below it has stalled.
     expected: Mutex<BasaltHeight>,
     surveys: OnceCell<()>,
+    /// The needs that no server met when they were last asked.
+    unmet: Mutex<BTreeMap<Need, Unmet>>,
+    /// Whether no server gave the last block that was asked for.
+    is_out: AtomicBool,
     network: Network,
 }
 
@@ -62,8 +70,22 @@ pub(super) struct Server {
     pub(super) health: Health,
     /// When it last met the [requirements], unless a fetch has failed since.
     checked_at: Mutex<Option<Instant>>,
-    failed_at: Mutex<Option<Instant>>,
+    /// When it last had each kind of fault.
+    faults: Mutex<BTreeMap<Fault, Instant>>,
+    /// Whether it was on this network's chain when it last said. Only one of several is asked.
+    is_ours: Mutex<Option<bool>>,
     read_ahead: Mutex<Option<ReadAhead>>,
+}
+
+/// A reason to prefer other servers for a while.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fault {
+    /// It failed a call without which no payout is made.
+    Grave,
+    /// It failed another call.
+    Lesser,
+    /// A survey found it stalled, without an estimate or with a flaw.
+    Unwell,
 }
 
 /// What a survey has found at a server that can be followed.
@@ -89,12 +111,12 @@ impl Servers {
             let (cookie, authority) = (settings.cookie_file.of(place), settings.ca_cert.as_deref());
             let rpc = Rpc::new(url, cookie, authority, owners.transpose()?, retries)?;
             let (peer, health) = (settings.p2p.of(place).map(Peer::new).transpose()?, Health::of(rpc.name()));
-            let (checked_at, failed_at, read_ahead) = Default::default();
-            Ok(Server { rpc, peer, health, checked_at, failed_at, read_ahead })
+            let (checked_at, faults, is_ours, read_ahead) = Default::default();
+            Ok(Server { rpc, peer, health, checked_at, faults, is_ours, read_ahead })
         };
         let all = urls.iter().enumerate().map(server).collect::<Result<_, Error>>()?;
-        let (chosen, newest, expected, surveys) = Default::default();
-        Ok(Arc::new(Self { all, chosen, newest, expected, surveys, network }))
+        let (chosen, newest, expected, surveys, unmet, is_out) = Default::default();
+        Ok(Arc::new(Self { all, chosen, newest, expected, surveys, unmet, is_out, network }))
     }
 
     pub(super) fn in_use(&self) -> &Server {
@@ -111,7 +133,7 @@ impl Servers {
             let fetched = tokio::select! {
                 biased;
                 _ = chosen.changed() => continue,
-                fetched = server.fetch(&self.network.params, height, parent) => fetched,
+                fetched = server.fetch(self, height, parent) => fetched,
             };
             server.note(Need::Blocks, fetched.as_ref().err());
             if let Ok((fetched, tip)) = fetched {
@@ -119,6 +141,7 @@ impl Servers {
                 *run = run.take().or_else(|| ReadAhead::start(self, place, height.plus(1), tip));
                 let mut newest = lock(&self.newest);
                 *newest = newest.filter(|it| it.height >= tip.height).or(Some(tip));
+                self.note_outage(false);
                 return fetched;
             }
             self.survey().await;
@@ -126,6 +149,7 @@ impl Servers {
                 break;
             }
         }
+        self.note_outage(true);
         Fetched::Unreachable
     }
 
@@ -159,8 +183,22 @@ impl Servers {
         let has_kept_up = |&(place, it): &(usize, &Standing)| {
             (if place == in_use { before } else { newest }).is_none_or(|tip| it.tip.has_reached(tip))
         };
+        for (place, it) in usable.clone() {
+            if it.tip.height < expected || it.lacks_estimate || it.has_flaw {
+                self.all[place].note_fault(Fault::Unwell);
+            }
+        }
         let faults = |&(place, it): &(usize, &Standing)| {
-            (it.tip.height < expected, self.all[place].has_failed_lately(), it.lacks_estimate, it.has_flaw)
+            let had = |fault| self.all[place].has_lately_had(fault);
+            let has_stalled = it.tip.height < expected;
+            (
+                has_stalled,
+                had(Fault::Grave),
+                it.lacks_estimate,
+                had(Fault::Lesser),
+                it.has_flaw,
+                had(Fault::Unwell),
+            )
         };
         if let Some((best, _)) = usable.clone().filter(has_kept_up).min_by_key(faults)
             && self.chosen.send_if_modified(|chosen| std::mem::replace(chosen, best) != best)
@@ -180,25 +218,35 @@ impl Server {
     pub(super) fn note(&self, need: Need, error: Option<&Error>) {
         self.health.note(need, error);
         if error.is_some() {
-            *lock(&self.failed_at) = Some(Instant::now());
+            let is_grave = matches!(need, Need::Blocks | Need::Mempool | Need::Standby);
+            self.note_fault(if is_grave { Fault::Grave } else { Fault::Lesser });
         }
     }
 
-    fn has_failed_lately(&self) -> bool {
-        lock(&self.failed_at).is_some_and(|at| at.elapsed() < timeouts::BASALT_RETURN_AFTER)
+    fn note_fault(&self, fault: Fault) {
+        lock(&self.faults).insert(fault, Instant::now());
+    }
+
+    fn has_lately_had(&self, fault: Fault) -> bool {
+        lock(&self.faults).get(&fault).is_some_and(|at| at.elapsed() < timeouts::BASALT_RETURN_AFTER)
     }
 
     /// Fetches a block, if the server meets the [requirements].
+    ///
+    /// One of several must also be on this network's chain. If the only one is not, the books raise an alarm.
     async fn fetch(
         &self,
-        params: &Params,
+        Servers { all, network, .. }: &Servers,
         height: BasaltHeight,
         parent: Option<BlockHash>,
     ) -> Result<(Fetched, Tip), Error> {
         let recent =
             lock(&self.checked_at).take().filter(|at| at.elapsed() < timeouts::BASALT_CHECK_INTERVAL);
-        if recent.is_none() {
-            self.health.note(Need::Settings, requirements::check(&self.rpc, params).await?);
+        if recent.is_none() || self.is_foreign() {
+            self.health.note(Need::Settings, requirements::check(&self.rpc, &network.params).await?);
+            if all.len() > 1 {
+                self.check_chain(network).await?;
+            }
         }
         let run = lock(&self.read_ahead).take();
         let fetched = if let Some(run) = run
@@ -221,20 +269,33 @@ impl Server {
     }
 
     async fn examine(&self, network: &Network) -> Result<Standing, Error> {
-        let start = network.start.as_ref();
-        let first = ("getblockhash", json!([start.map(|it| it.height).unwrap_or_default()]));
-        let (flaw, answers, estimate) = tokio::join!(
+        let (flaw, chain, tip, estimate) = tokio::join!(
             requirements::check(&self.rpc, &network.params),
-            self.rpc.calls([("getblockchaininfo", json!([])), first]),
+            self.check_chain(network),
+            self.tip(),
             mempool::urgent_rate(&self.rpc),
         );
-        let (flaw, [tip, first]) = (flaw?, answers?);
-        let first: BlockHash = first.parse()?;
-        if start.is_some_and(|it| it.block != first) {
-            return Err(Error::OtherChain);
-        }
+        let (flaw, (), tip) = (flaw?, chain?, tip?);
         self.health.note(Need::Settings, flaw.as_ref());
-        Ok(Standing { tip: tip.parse()?, lacks_estimate: estimate.is_err(), has_flaw: flaw.is_some() })
+        Ok(Standing { tip, lacks_estimate: estimate.is_err(), has_flaw: flaw.is_some() })
+    }
+
+    async fn check_chain(&self, network: &Network) -> Result<(), Error> {
+        let is_ours = match network.start {
+            Some(start) => blocks::hash_at(&self.rpc, start.height).await? == start.block,
+            None => true,
+        };
+        *lock(&self.is_ours) = Some(is_ours);
+        if is_ours { Ok(()) } else { Err(Error::OtherChain) }
+    }
+
+    fn is_foreign(&self) -> bool {
+        *lock(&self.is_ours) == Some(false)
+    }
+
+    async fn tip(&self) -> Result<Tip, Error> {
+        let [tip] = self.rpc.calls([("getblockchaininfo", json!([]))]).await?;
+        tip.parse()
     }
 }
 

@@ -134,17 +134,21 @@ impl Service {
     }
 
     pub(super) fn condition(&self) -> Condition {
-        **self.condition.load()
+        Condition::clone(&self.condition.load())
     }
 
     pub(super) fn play(&self, condition: Condition) {
         self.condition.store(Arc::new(condition));
     }
 
-    /// Whether it acts as if it had deleted this block.
-    pub(super) async fn has_pruned(&self, hash: BlockHash) -> bool {
-        let Condition::PrunedBelow(first) = self.condition() else { return false };
-        self.ledger().await.known_block(&hash).is_some_and(|block| block.height < first)
+    /// Why it acts as if it lacked this block, in Core's words.
+    pub(super) async fn why_unavailable(&self, hash: BlockHash) -> Option<&'static str> {
+        let (first, why) = match self.condition() {
+            Condition::PrunedBelow(first) => (first, "pruned data"),
+            Condition::MissingBelow(first) => (first, "not fully downloaded"),
+            _ => return None,
+        };
+        self.ledger().await.known_block(&hash).filter(|block| block.height < first).map(|_| why)
     }
 
     pub(super) fn tip(&self) -> Tip {

@@ -19,7 +19,7 @@ async fn a_server_that_cannot_be_followed_is_refused_with_the_cause_and_followed
         (Condition::WrongPassword, "password"),
         (Condition::PrunedBelow(2), "pruned"),
     ] {
-        controls.play(condition).await.unwrap();
+        controls.play(condition.clone()).await.unwrap();
         assert!(matches!(fetch(&client, 1, None).await, Fetched::Unreachable), "{condition:?}");
         let trouble = client.trouble(Need::Blocks).unwrap();
         assert!(trouble.contains(cause), "{trouble}");
@@ -53,7 +53,7 @@ async fn a_queue_that_is_full_for_a_moment_hides_no_deposit() {
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
 
     let reply = client.serve(Request::Outputs(vec![OutPoint { vout: 0, ..OutPoint::null() }])).await;
-    assert!(matches!(reply, Reply::Outputs(found) if found.len() == 1));
+    assert!(matches!(reply, Reply::Outputs { unspent, failed } if unspent.len() == 1 && failed.is_empty()));
 }
 
 #[tokio::test]

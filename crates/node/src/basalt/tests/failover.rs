@@ -9,17 +9,17 @@ use chain::BasaltStart;
 use super::*;
 
 /// Servers that share their first blocks, and a client of them all.
-struct Fleet {
-    controls: Vec<control::Client>,
-    client: Client,
+pub(super) struct Fleet {
+    pub(super) controls: Vec<control::Client>,
+    pub(super) client: Client,
     _directory: tempfile::TempDir,
 }
 
 impl Fleet {
     /// Servers with the same number are on the same network. The client's is number 1.
-    async fn of(networks: &[u64]) -> Self {
+    pub(super) async fn of(networks: &[u64]) -> Self {
         let (directory, mut controls) = (tempfile::tempdir().unwrap(), Vec::new());
-        let outputs = |network| [vec![output(network * COIN)], basalt::faucet::endowment()].concat();
+        let outputs = |network| [vec![output(network * COIN); 3], basalt::faucet::endowment()].concat();
         for (place, &network) in networks.iter().enumerate() {
             let config = Config {
                 data_dir: directory.path().join(place.to_string()),
@@ -44,7 +44,7 @@ impl Fleet {
         self.controls.iter().position(|it| name.ends_with(&it.address().to_string())).unwrap()
     }
 
-    async fn until_it_uses(&self, place: usize) {
+    pub(super) async fn until_it_uses(&self, place: usize) {
         let waiting = async {
             while self.in_use() != place {
                 tokio::time::sleep(Duration::from_millis(20)).await;
@@ -104,6 +104,33 @@ async fn a_server_that_answers_is_left_when_it_has_no_estimate_or_gets_no_blocks
     fleet.until_it_uses(1).await;
     fleet.controls[2].mine(1).await.unwrap();
     fleet.until_it_uses(2).await;
+}
+
+#[tokio::test]
+async fn a_server_of_another_network_is_not_used_while_the_right_one_has_yet_to_start() {
+    let fleet = Fleet::of(&[2, 1]).await;
+    fleet.controls[0].mine(5).await.unwrap();
+    fleet.controls[1].play(Condition::WarmingUp).await.unwrap();
+    assert!(matches!(fetch(&fleet.client, 0, None).await, Fetched::Unreachable));
+    assert!(fleet.client.snapshot(OutPoint::null(), &[]).await.is_err());
+
+    fleet.controls[1].play(Condition::Healthy).await.unwrap();
+    block(&fleet.client, 0, None).await;
+    assert_eq!(fleet.in_use(), 1);
+}
+
+/// The bound is a lower one, which a slow machine cannot break.
+#[tokio::test]
+async fn a_server_that_had_no_estimate_is_not_used_again_at_once() {
+    let fleet = Fleet::of(&[1, 1]).await;
+    block(&fleet.client, 0, None).await;
+    let before_its_fault = std::time::Instant::now();
+    fleet.controls[0].play(Condition::NoEstimate).await.unwrap();
+    fleet.until_it_uses(1).await;
+
+    fleet.controls[0].play(Condition::Healthy).await.unwrap();
+    fleet.until_it_uses(0).await;
+    assert!(before_its_fault.elapsed() >= crate::timeouts::BASALT_RETURN_AFTER);
 }
 
 #[tokio::test]

@@ -16,6 +16,7 @@ mod conditions;
 mod failover;
 #[cfg(target_os = "linux")]
 mod impostors;
+mod lesser_faults;
 mod no_index;
 mod peer_port;
 mod reclaims;
@@ -220,7 +221,7 @@ async fn an_announcement_of_an_output_number_that_core_refuses_does_not_hide_the
 
     let outpoints = Vec::from([u32::MAX, 0].map(|vout| OutPoint { vout, ..OutPoint::null() }));
     assert!(
-        matches!(client.serve(Request::Outputs(outpoints)).await, Reply::Outputs(found) if found.len() == 1)
+        matches!(client.serve(Request::Outputs(outpoints)).await, Reply::Outputs { unspent, failed } if unspent.len() == 1 && failed.is_empty())
     );
 }
 

@@ -27,7 +27,7 @@ impl View<'_> {
         self.replica.check_sync(Scope::Larkspur, self.now).is_ok()
     }
 
-    /// A call that failed counts only once the node lacks what it was for, or payments are late.
+    /// A call that failed counts only once the node lacks what it was for, payments are late, or it keeps failing at every server.
     fn basalt_problem(&self, basalt: &basalt::Client, is_late: bool) -> Option<String> {
         let lacks_estimate = self.custody.basalt().market_rate().is_none();
         let needs = [
@@ -36,7 +36,9 @@ impl View<'_> {
             (Need::Estimate, lacks_estimate),
             (Need::Settings, true),
         ];
-        needs.into_iter().filter(|&(_, counts)| counts).find_map(|(need, _)| basalt.trouble(need))
+        let trouble =
+            needs.into_iter().filter(|&(_, counts)| counts).find_map(|(need, _)| basalt.trouble(need));
+        trouble.or_else(|| basalt.lasting_failure())
     }
 
     /// A device is connected to the signers itself. If they fall below quorum in the middle of a seal, it cannot tell

@@ -102,7 +102,7 @@ impl Peer {
         for item in wanted {
             let message = match item {
                 Inventory::Block(hash) | Inventory::WitnessBlock(hash)
-                    if self.service.has_pruned(hash).await =>
+                    if self.service.why_unavailable(hash).await.is_some() =>
                 {
                     None
                 }

@@ -19,7 +19,7 @@ use crate::{KnownBlock, Ledger};
 /// Core's figure for regtest's target.
 const DIFFICULTY: f64 = 4.656542373906925e-10;
 
-pub(super) fn chain_info(ledger: &Ledger, condition: Condition) -> Value {
+pub(super) fn chain_info(ledger: &Ledger, condition: &Condition) -> Value {
     let tip = ledger.known_block(&ledger.tip());
     let mut info = json!({
         "chain": "regtest",
@@ -58,7 +58,7 @@ pub(super) async fn header(service: &Service, params: Params<'_>) -> Answer {
 
 pub(super) async fn block(service: &Arc<Service>, params: Params<'_>) -> Answer {
     let (hash, verbose) = (params.required(0)?, params.verbose(1, true)?);
-    check_not_pruned(service, hash).await?;
+    check_available(service, hash).await?;
     let bytes = service.block(hash).await?.ok_or_else(not_found)?;
     if !verbose {
         return Ok(service.blocking(move |_| Ok(Value::String(hex::encode(bytes)))).await?);
@@ -79,7 +79,7 @@ pub(super) async fn block(service: &Arc<Service>, params: Params<'_>) -> Answer 
 /// Only the height, and only by hash. Core refuses a block that it never connected, and Basalt knows of no such block.
 pub(super) async fn stats(service: &Service, params: Params<'_>) -> Answer {
     let hash = params.required(0)?;
-    check_not_pruned(service, hash).await?;
+    check_available(service, hash).await?;
     let ledger = service.ledger().await;
     Ok(json!({ "height": ledger.known_block(&hash).ok_or_else(not_found)?.height }))
 }
@@ -98,10 +98,10 @@ pub(in crate::server) async fn rest_block(
             let text = format!("Service temporarily unavailable: {WARMING_UP}");
             return Err((StatusCode::SERVICE_UNAVAILABLE, text));
         }
-        _ if service.has_pruned(hash).await => {
-            return Err((StatusCode::NOT_FOUND, format!("{hash} not available (pruned data)")));
-        }
         _ => {}
+    }
+    if let Some(why) = service.why_unavailable(hash).await {
+        return Err((StatusCode::NOT_FOUND, format!("{hash} not available ({why})")));
     }
     let block = service.block(hash).await.map_err(|e| (StatusCode::INTERNAL_SERVER_ERROR, e.to_string()))?;
     block.ok_or_else(|| (StatusCode::NOT_FOUND, format!("{hash} not found")))
@@ -161,10 +161,10 @@ fn chain_work(height: u32) -> String {
     format!("{:064x}", 2 * (u64::from(height) + 1))
 }
 
-async fn check_not_pruned(service: &Service, hash: BlockHash) -> Result<(), Failure> {
-    match service.has_pruned(hash).await {
-        true => Err(Code::Misc.saying("Block not available (pruned data)")),
-        false => Ok(()),
+async fn check_available(service: &Service, hash: BlockHash) -> Result<(), Failure> {
+    match service.why_unavailable(hash).await {
+        Some(why) => Err(Code::Misc.saying(format!("Block not available ({why})"))),
+        None => Ok(()),
     }
 }
 

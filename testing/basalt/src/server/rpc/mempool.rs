@@ -1,6 +1,8 @@
 //! The calls that read the mempool and the price of leaving it.
 
-use bitcoin::{Amount, OutPoint, Txid};
+use std::collections::BTreeMap;
+
+use bitcoin::{Amount, BlockHash, OutPoint, SignedAmount, Txid};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -27,18 +29,40 @@ pub(super) async fn spenders(service: &Service, client: Option<ClientId>, params
     let spender = |asked: &Asked| Some(mempool.spender(&OutPoint::new(asked.txid, asked.vout))?.txid);
     let spenders: Vec<Option<Txid>> = asked.iter().map(spender).collect();
     drop(mempool);
+    let has_index = service.condition() == Condition::SpenderIndex;
+    let mined = if has_index { mined_spends(&ledger) } else { BTreeMap::new() };
     drop(ledger);
-    let answers = asked.iter().zip(spenders).map(|(Asked { txid, vout }, spender)| match spender {
-        Some(spender) => json!({"txid": txid, "vout": vout, "spendingtxid": spender}),
-        None => json!({"txid": txid, "vout": vout}),
+    let mut spends = Vec::from_iter(asked.iter().zip(spenders));
+    // Core answers from its mempool first, and then from its index.
+    spends.sort_by_key(|(_, spender)| has_index && spender.is_none());
+    let answers = spends.into_iter().map(|(&Asked { txid, vout }, spender)| {
+        match (spender, mined.get(&OutPoint::new(txid, vout))) {
+            (Some(spender), _) => json!({"txid": txid, "vout": vout, "spendingtxid": spender}),
+            (None, Some((spender, block))) => {
+                json!({"txid": txid, "vout": vout, "spendingtxid": spender, "blockhash": block})
+            }
+            (None, None) => json!({"txid": txid, "vout": vout}),
+        }
     });
     Ok(answers.collect())
+}
+
+/// What the blocks that are still in memory spend, with each spender and its block.
+fn mined_spends(ledger: &Ledger) -> BTreeMap<OutPoint, (Txid, BlockHash)> {
+    let mut spends = BTreeMap::new();
+    for block in (0..=ledger.height()).rev().map_while(|height| ledger.block_at(height)) {
+        for tx in &block.txdata {
+            let spender = (tx.compute_txid(), block.block_hash());
+            spends.extend(tx.input.iter().map(|input| (input.previous_output, spender)));
+        }
+    }
+    spends
 }
 
 pub(super) async fn entry(service: &Service, client: Option<ClientId>, params: Params<'_>) -> Answer {
     let ledger = service.ledger().await;
     let mempool = service.mempool(&ledger, client);
-    Ok(describe(&mempool, find(&mempool, params)?, service.condition()))
+    Ok(describe(&mempool, find(&mempool, params)?, &service.condition()))
 }
 
 pub(super) async fn cluster(service: &Service, client: Option<ClientId>, params: Params<'_>) -> Answer {
@@ -63,14 +87,14 @@ pub(super) async fn list(service: &Service, client: Option<ClientId>, params: Pa
     Ok(if verbose {
         mempool
             .entries()
-            .map(|entry| (entry.txid.to_string(), describe(mempool, entry, service.condition())))
+            .map(|entry| (entry.txid.to_string(), describe(mempool, entry, &service.condition())))
             .collect()
     } else {
         mempool.entries().map(|entry| json!(entry.txid)).collect()
     })
 }
 
-pub(super) fn info(ledger: &Ledger, condition: Condition) -> Value {
+pub(super) fn info(ledger: &Ledger, condition: &Condition) -> Value {
     let (mempool, rules) = (ledger.mempool(), ledger.rules());
     let mut info = json!({
         "loaded": true,
@@ -114,10 +138,18 @@ fn find<'a>(mempool: &'a Mempool, params: Params<'_>) -> Result<&'a Entry, Failu
     mempool.get(&params.required(0)?).ok_or_else(|| Code::NotFound.saying("Transaction not in mempool"))
 }
 
-fn describe(mempool: &Mempool, entry: &Entry, condition: Condition) -> Value {
+fn describe(mempool: &Mempool, entry: &Entry, condition: &Condition) -> Value {
     let (ancestors, descendants) = (mempool.with_ancestors(entry.txid), mempool.with_descendants(entry.txid));
     let vbytes = |entries: &[&Entry]| entries.iter().map(|entry| entry.vbytes).sum::<u64>();
-    let fees = |entries: &[&Entry]| entries.iter().map(|entry| entry.fee).sum::<Amount>().to_btc();
+    let modified = |entry: &&Entry| {
+        let taken = if *condition == Condition::HeldBack(entry.txid) {
+            SignedAmount::ONE_BTC
+        } else {
+            SignedAmount::ZERO
+        };
+        entry.fee.to_signed().unwrap_or(SignedAmount::MAX) - taken
+    };
+    let fees = |entries: &[&Entry]| entries.iter().map(modified).sum::<SignedAmount>().to_btc();
     let chunk = mempool.chunk_of(entry.txid).map(|chunk| chunk.entries).unwrap_or_default();
     let mut answer = json!({
         "vsize": entry.vbytes,
@@ -130,7 +162,7 @@ fn describe(mempool: &Mempool, entry: &Entry, condition: Condition) -> Value {
         "wtxid": entry.wtxid,
         "fees": {
             "base": entry.fee.to_btc(),
-            "modified": entry.fee.to_btc(),
+            "modified": fees(&[entry]),
             "ancestor": fees(&ancestors),
             "descendant": fees(&descendants),
         },

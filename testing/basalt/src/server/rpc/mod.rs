@@ -35,12 +35,21 @@ pub(super) async fn serve(
     }
     let client = query.and_then(|query| query.strip_prefix("client=")?.parse().ok()).map(ClientId);
     let reply = match serde_json::from_slice(&body) {
+        // Core refuses a whole batch for one call.
+        Ok(body) if is_forbidden(&service.condition(), &body) => {
+            return StatusCode::FORBIDDEN.into_response();
+        }
         Ok(Value::Array(calls)) => return batch(&service, client, calls).await,
         Ok(call) => reply_to(&service, client, call).await,
         Err(_) => Some(legacy_reply(Value::Null, Err(Code::Parse.saying("Parse error")))),
     };
     reply
         .map_or(StatusCode::NO_CONTENT.into_response(), |(status, body)| (status, Json(body)).into_response())
+}
+
+fn is_forbidden(condition: &Condition, body: &Value) -> bool {
+    let calls = body.as_array().map_or(std::slice::from_ref(body), Vec::as_slice);
+    calls.iter().filter_map(|call| call["method"].as_str()).any(|method| condition.forbids(method))
 }
 
 async fn batch(service: &Arc<Service>, client: Option<ClientId>, calls: Vec<Value>) -> Response {
@@ -113,7 +122,7 @@ async fn dispatch(
     let condition = service.condition();
     match method {
         _ if condition == Condition::WarmingUp => Err(Code::InWarmup.saying(WARMING_UP)),
-        "getblockchaininfo" => Ok(blocks::chain_info(&*service.ledger().await, condition)),
+        "getblockchaininfo" => Ok(blocks::chain_info(&*service.ledger().await, &condition)),
         "getblockcount" => Ok(json!(service.tip().height)),
         "getbestblockhash" => Ok(json!(service.tip().hash)),
         "getblockhash" => blocks::hash_at(service, params).await,
@@ -135,7 +144,7 @@ async fn dispatch(
         "getmempoolentry" => mempool::entry(service, client, params).await,
         "getmempoolcluster" => mempool::cluster(service, client, params).await,
         "getrawmempool" => mempool::list(service, client, params).await,
-        "getmempoolinfo" => Ok(mempool::info(&*service.ledger().await, condition)),
+        "getmempoolinfo" => Ok(mempool::info(&*service.ledger().await, &condition)),
         "estimatesmartfee" => mempool::estimate(service, client, params).await,
         _ => Err(Code::MethodNotFound.saying("Method not found")),
     }

@@ -1,0 +1,96 @@
+//! The one way in which a node asks Basalt for anything but its next block, so that no failure goes unnoticed.
+//!
+//! A server's failure is logged, counts against it in the next survey, and sends the call on to the other servers. The status shows a
+//! need that none of them meets.
+
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use super::{Server, Servers, lock};
+use crate::basalt::error::Error;
+use crate::basalt::health::Need;
+use crate::timeouts;
+
+/// A run of calls for one need that have all failed.
+pub(super) struct Unmet {
+    first: Instant,
+    last: Instant,
+    error: String,
+}
+
+impl Unmet {
+    /// Another node may have done the work, and then no call comes that could succeed.
+    fn has_lapsed(&self) -> bool {
+        self.last.elapsed() >= timeouts::BASALT_FAILURE_LAPSES
+    }
+}
+
+impl Servers {
+    /// Makes `call` at the server in use, and then at each other that may answer it. It fails with the first one's error.
+    pub(in crate::basalt) async fn ask<'a, T, F: Future<Output = Result<T, Error>>>(
+        &'a self,
+        need: Need,
+        call: impl Fn(&'a Server) -> F,
+    ) -> Result<T, Error> {
+        let in_use = self.in_use();
+        let mut outcome = if in_use.is_foreign() { Err(Error::OtherChain) } else { call(in_use).await };
+        in_use.note_outcome(need, outcome.as_ref().err());
+        for other in self.all.iter().filter(|&it| !std::ptr::eq(it, in_use)) {
+            if outcome.is_err() && self.may_stand_in(other, need).await {
+                let answer = call(other).await;
+                other.note_outcome(need, answer.as_ref().err());
+                outcome = answer.or(outcome);
+            }
+        }
+        self.note_outcome(need, outcome.as_ref().err());
+        outcome
+    }
+
+    /// Any sound server of this network can take a transaction, or give a block by its hash. Other answers must not come from the past.
+    async fn may_stand_in(&self, server: &Server, need: Need) -> bool {
+        if *lock(&server.is_ours) != Some(true) || server.health.trouble(Need::Standby).is_some() {
+            return false;
+        }
+        let newest = *lock(&self.newest);
+        matches!(need, Need::OldBlocks | Need::StaleBlocks | Need::Burials | Need::Broadcasts)
+            || server.tip().await.is_ok_and(|tip| newest.is_none_or(|it| tip.has_reached(it)))
+    }
+
+    fn note_outcome(&self, need: Need, error: Option<&Error>) {
+        let (mut unmet, now) = (lock(&self.unmet), Instant::now());
+        let first = unmet.remove(&need).filter(|it| !it.has_lapsed()).map_or(now, |it| it.first);
+        if let Some(error) = error.filter(|error| is_fault(need, error)) {
+            unmet.insert(need, Unmet { first, last: now, error: error.to_string() });
+        }
+    }
+
+    /// An outage explains what has failed during it.
+    pub(super) fn note_outage(&self, is_out: bool) {
+        if self.is_out.swap(is_out, Ordering::Relaxed) && !is_out {
+            lock(&self.unmet).clear();
+        }
+    }
+
+    /// A need that no server has met for some time. One call that failed is nothing for an operator to mend.
+    pub(in crate::basalt) fn lasting_failure(&self) -> Option<String> {
+        let lasts = |it: &Unmet| it.last - it.first >= timeouts::BASALT_FAILURE_COUNTS && !it.has_lapsed();
+        let unmet = lock(&self.unmet);
+        let (need, Unmet { error, .. }) = unmet.iter().find(|(_, it)| lasts(it))?;
+        Some(format!("this node {}: {error}", need.words().0))
+    }
+}
+
+impl Server {
+    fn note_outcome(&self, need: Need, error: Option<&Error>) {
+        match error {
+            Some(error) if need == Need::Burials && !is_fault(need, error) => {}
+            Some(error) if !is_fault(need, error) => self.health.note(need, Some(error)),
+            _ => self.note(need, error),
+        }
+    }
+}
+
+/// A sound server may never have seen a stale block, and a peer can name any block in a burial.
+fn is_fault(need: Need, error: &Error) -> bool {
+    !(matches!(need, Need::StaleBlocks | Need::Burials) && error.lacks_block())
+}

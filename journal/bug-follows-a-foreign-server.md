@@ -1,0 +1,22 @@
+# Bug: a node followed a server that it knew to be another network's
+
+## How it showed
+
+An independent test of the Basalt client listed such a server first, and started the node five seconds before the right one. The node dropped its books, halted, and never moved.
+
+## Cause
+
+With no fit server, the node used the first. It then took that server's tip as its newest, which barred every shorter chain.
+
+## Fix
+
+A server that is one of several must show the block that genesis names before it gives a block, and gets no other call while it is known to be foreign. A node with one server still raises the alarm of its books.
+
+## Cost
+
+It is one more call every ten seconds.
+
+## Tests
+
+We saw `a_server_of_another_network_is_not_used_while_the_right_one_has_yet_to_start` fail without the fix.
+The tester's case now passes on real processes, as does its control.
