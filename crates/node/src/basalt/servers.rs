@@ -7,7 +7,7 @@ mod asking;
 mod read_ahead;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Instant;
 
@@ -72,8 +72,11 @@ pub(super) struct Server {
     checked_at: Mutex<Option<Instant>>,
     /// When it last had each kind of fault.
     faults: Mutex<BTreeMap<Fault, Instant>>,
-    /// Whether it was on this network's chain when it last said. Only one of several is asked.
-    is_ours: Mutex<Option<bool>>,
+    /// Whether it was on another network's chain when it last said. Only one of several is asked.
+    is_foreign: AtomicBool,
+    /// What its last examination found, if that succeeded. One is made at a time.
+    standing: Mutex<Option<Standing>>,
+    examining: Arc<tokio::sync::Mutex<()>>,
     read_ahead: Mutex<Option<ReadAhead>>,
 }
 
@@ -89,6 +92,7 @@ enum Fault {
 }
 
 /// What a survey has found at a server that can be followed.
+#[derive(Clone, Copy)]
 struct Standing {
     tip: Tip,
     lacks_estimate: bool,
@@ -111,8 +115,8 @@ impl Servers {
             let (cookie, authority) = (settings.cookie_file.of(place), settings.ca_cert.as_deref());
             let rpc = Rpc::new(url, cookie, authority, owners.transpose()?, retries)?;
             let (peer, health) = (settings.p2p.of(place).map(Peer::new).transpose()?, Health::of(rpc.name()));
-            let (checked_at, faults, is_ours, read_ahead) = Default::default();
-            Ok(Server { rpc, peer, health, checked_at, faults, is_ours, read_ahead })
+            let (checked_at, faults, is_foreign, standing, examining, read_ahead) = Default::default();
+            Ok(Server { rpc, peer, health, checked_at, faults, is_foreign, standing, examining, read_ahead })
         };
         let all = urls.iter().enumerate().map(server).collect::<Result<_, Error>>()?;
         let (chosen, newest, expected, surveys, unmet, is_out) = Default::default();
@@ -170,12 +174,12 @@ impl Servers {
     }
 
     /// Moves to the best server, if there is a choice. Returns the greatest height that it found.
-    async fn survey(&self) -> BasaltHeight {
+    async fn survey(self: &Arc<Self>) -> BasaltHeight {
         if self.all.len() == 1 {
             return BasaltHeight::ZERO;
         }
         let before = *lock(&self.newest);
-        let standings = join_all(self.all.iter().map(|server| server.standing(&self.network))).await;
+        let standings = join_all((0..self.all.len()).map(|place| self.standing(place))).await;
         let usable = standings.iter().enumerate().filter_map(|(place, it)| Some((place, it.as_ref()?)));
 
         let (newest, expected, in_use) = (*lock(&self.newest), *lock(&self.expected), *self.chosen.borrow());
@@ -210,6 +214,30 @@ impl Servers {
             );
         }
         usable.map(|(_, it)| it.tip.height).max().unwrap_or_default()
+    }
+
+    /// How the server in `place` stands. A slow one is judged by its last answer, and goes after all that are quick and keep up.
+    async fn standing(self: &Arc<Self>, place: usize) -> Option<Standing> {
+        let (server, began) = (&self.all[place], Instant::now());
+        let too_slow = || Error::Unreachable("it is too slow".into());
+        let examination = async {
+            let (turn, servers) = (server.examining.clone().lock_owned().await, self.clone());
+            // It outlasts the survey, or a slow server would never be found fit.
+            let task = tokio::spawn(async move {
+                let (server, _turn) = (&servers.all[place], turn);
+                let standing = server.examine(&servers.network).await;
+                let slow = (began.elapsed() >= timeouts::BASALT_SURVEY_REPLY).then(too_slow);
+                server.note(Need::Standby, standing.as_ref().err().or(slow.as_ref()));
+                *lock(&server.standing) = standing.ok();
+            });
+            task.await
+        };
+        let is_late = timeout(timeouts::BASALT_SURVEY_REPLY, examination).await.is_err();
+        let standing = *lock(&server.standing);
+        if is_late && standing.is_some() {
+            server.note(Need::Standby, Some(&too_slow()));
+        }
+        standing
     }
 }
 
@@ -261,13 +289,6 @@ impl Server {
         Ok(fetched)
     }
 
-    async fn standing(&self, network: &Network) -> Option<Standing> {
-        let standing = timeout(timeouts::BASALT_SURVEY_REPLY, self.examine(network)).await;
-        let standing = standing.unwrap_or_else(|_| Err(Error::Unreachable("it is too slow".into())));
-        self.note(Need::Standby, standing.as_ref().err());
-        standing.ok()
-    }
-
     async fn examine(&self, network: &Network) -> Result<Standing, Error> {
         let (flaw, chain, tip, estimate) = tokio::join!(
             requirements::check(&self.rpc, &network.params),
@@ -285,12 +306,12 @@ impl Server {
             Some(start) => blocks::hash_at(&self.rpc, start.height).await? == start.block,
             None => true,
         };
-        *lock(&self.is_ours) = Some(is_ours);
+        self.is_foreign.store(!is_ours, Ordering::Relaxed);
         if is_ours { Ok(()) } else { Err(Error::OtherChain) }
     }
 
     fn is_foreign(&self) -> bool {
-        *lock(&self.is_ours) == Some(false)
+        self.is_foreign.load(Ordering::Relaxed)
     }
 
     async fn tip(&self) -> Result<Tip, Error> {

@@ -48,7 +48,7 @@ impl Servers {
 
     /// Any sound server of this network can take a transaction, or give a block by its hash. Other answers must not come from the past.
     async fn may_stand_in(&self, server: &Server, need: Need) -> bool {
-        if *lock(&server.is_ours) != Some(true) || server.health.trouble(Need::Standby).is_some() {
+        if lock(&server.standing).is_none() {
             return false;
         }
         let newest = *lock(&self.newest);

@@ -119,6 +119,37 @@ async fn a_server_of_another_network_is_not_used_while_the_right_one_has_yet_to_
     assert_eq!(fleet.in_use(), 1);
 }
 
+#[tokio::test]
+async fn a_slow_server_is_used_if_the_quick_one_has_failed_or_stalled() {
+    for has_failed in [true, false] {
+        let fleet = Fleet::of(&[1, 1]).await;
+        let [quick, slow] = [0, 1].map(|place| format!("http://{}", fleet.controls[place].address()));
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let forward = async move |call: String| {
+            tokio::time::sleep(crate::timeouts::BASALT_SURVEY_REPLY).await;
+            http.post(slow).body(call).send().await.unwrap().text().await.unwrap()
+        };
+        let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = PerServer::Each(vec![quick, format!("http://{}", door.local_addr().unwrap())]);
+        tokio::spawn(
+            axum::serve(door, axum::Router::new().route("/", axum::routing::post(forward))).into_future(),
+        );
+        let client = Client::of(&Settings { url, ..Settings::one("", None) }, Network::default(), 0).unwrap();
+        block(&client, 0, None).await;
+
+        if has_failed {
+            fleet.controls[0].play(Condition::WarmingUp).await.unwrap();
+        }
+        fleet.controls[1].mine(1).await.unwrap();
+        let following = async {
+            while !matches!(fetch(&client, 1, None).await, Fetched::Block { .. }) {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), following).await.expect("it gets the new block");
+    }
+}
+
 /// The bound is a lower one, which a slow machine cannot break.
 #[tokio::test]
 async fn a_server_that_had_no_estimate_is_not_used_again_at_once() {
