@@ -35,6 +35,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [prices](prices.md): fees that follow the market, and what a reorg of a price does.
 - [request-fees](request-fees.md): what a request pays, floods that pay, and repricing.
 - [reserve-floor](reserve-floor.md): sharing the reserve between sweeps and payouts.
+- [planner-order](planner-order.md): what a payout does first, and signers that upgrade at different times.
 - [stuck](stuck.md): paying again for a transaction that will never be mined.
 - [pins](pins.md): mining by chunks, and an allowance that grows with the blocks missed.
 - [dust](dust.md): how the reserve pays for sweeping coins that are worth less than their inputs.
@@ -93,6 +94,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [operators](operators.md): a port for health checks, a node's role, names for the devices, and what following the runbook found.
 - [bitcoin-core](bitcoin-core.md): what a node assumes about its server, and how it checks that.
 - [basalt-failover](basalt-failover.md): several Basalt servers for one node.
+- [failed-calls](failed-calls.md): one place that notes every failed call to Basalt.
 - [genesis-units](genesis-units.md): refusing a genesis in the wrong units.
 - [naming-the-cause](naming-the-cause.md): saying why something waits.
 - [who-signs](who-signs.md): showing who signs, and how far a recycle is.
@@ -326,3 +328,17 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [restored-backup-ends-a-pause](bug-restored-backup-ends-a-pause.md): a restored backup, or a wrong clock, ended a pause.
 - [retraction-refused](bug-retraction-refused.md): a signer refused a retraction while its node was down.
 - [stale-anchor](bug-stale-anchor.md): an anchor that a device could not delete later made it warm.
+- [small-income-stops-urgent-sweeps](bug-small-income-stops-urgent-sweeps.md): ordinary deposits switched off the sweeps that a withdrawal waited for.
+- [top-up-at-a-low-reserve](bug-top-up-at-a-low-reserve.md): a top-up that a handover overtook was never swept while the reserve was low.
+- [handover-overspends-on-dust](bug-handover-overspends-on-dust.md): a handover that paid a large withdrawal overspent the dust budget.
+- [delay-names-no-sweep](bug-delay-names-no-sweep.md): a withdrawal was said to await sweeps in a vault with one address.
+- [failed-poll-repeats](bug-failed-poll-repeats.md): one failed poll of the mempool repeated for ever.
+- [failed-lookups-in-silence](bug-failed-lookups-in-silence.md): failed lookups stopped all forwards in silence.
+- [no-failover-for-lesser-calls](bug-no-failover-for-lesser-calls.md): a node did not use its second server when only old blocks, lookups or broadcasts failed.
+- [documented-whitelist](bug-documented-whitelist.md): the documented whitelist locked a node out.
+- [follows-a-foreign-server](bug-follows-a-foreign-server.md): a node followed a server that it knew to be another network's.
+- [broken-rest](bug-broken-rest.md): a broken REST never fell back on `getblock`.
+- [early-return-to-a-server](bug-early-return-to-a-server.md): a node returned to a stalled server after one second.
+- [estimate-outlasts-two-blocks](bug-estimate-outlasts-two-blocks.md): an estimate lasted three blocks without an answer.
+- [idle-connection](bug-idle-connection.md): a long reclaim failed on a connection that the server had closed.
+- [slow-second-server](bug-slow-second-server.md): a slow second server was never used.

@@ -28,9 +28,10 @@ These are in `crates/cosign/tests/custody/queue_first.rs`, and we saw each fail 
 
 - `if_half_of_the_reserve_can_pay_for_some_series_of_payouts_and_sweeps_the_withdrawal_is_paid`
 - `small_income_does_not_slow_the_sweeps_that_a_withdrawal_waits_for`
-- `small_income_does_not_keep_a_top_up_waiting_behind_another_address`
 - `one_large_coin_is_swept_if_the_many_small_ones_at_home_cost_too_much`
 - `fee_outputs_that_nobody_waits_for_do_not_take_the_next_withdrawals_coins`
 - `sweeps_that_nobody_waits_for_leave_what_gathering_will_cost`
+
+`small_income_does_not_keep_a_top_up_waiting_behind_another_address` passed before too, since the other address rested every second block.
 
 The tester's case now passes on real processes, with and without the deposits.

@@ -25,7 +25,7 @@ the one before, so a few satoshis over the floor switched off the later ones. Fo
 `if_half_of_the_reserve_can_pay_for_some_series_of_payouts_and_sweeps_the_withdrawal_is_paid` builds 24 vaults at their floors. It works out the cheapest series from Basalt's UTXOs alone, and requires payment within twelve blocks
 wherever that costs at most half of the reserve.
 
-Our first draft of these tests passed on the old code in six cases of eleven. The bench's default target left no floor, deposits' fees lifted the reserve over the floor, and the income came in too few blocks. We restaged them until they failed.
+Our first draft of these tests passed on the old code in six cases of eleven. The bench's default target left no floor, deposits' fees lifted the reserve over the floor, and the income came in too few blocks. We restaged them, and five now fail there.
 
 ## Signers that upgrade at different times
 
