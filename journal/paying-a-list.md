@@ -29,7 +29,7 @@ We expected the amounts to be the danger. The references were worse. They have n
 We saved three sample lists again in 164 ways. No amount was misread, but two references were: `1001` had become `1.001`, and another had become `NaN`. Both forms are now refused, like `1001.0` and `1.23457E+11`.
 A dropped leading zero leaves no trace in the file, and at first the guide only advised references that begin with a letter. But it leaves one on the chain. The wallet now asks whether a new numeric reference was used with another count of zeros, for the same payment.
 Asking for every row would take up to 20 times as long. A spreadsheet rewrites a whole column, so we ask for 50 rows that are spread over the list, in one call. A few repeated rows among thousands of new ones can still pass.
-Refusing `007` outright would have refused every list of padded invoice numbers.
+That sample has since [given way to a check of every row](finding-rewritten-references.md). Refusing `007` outright would have refused every list of padded invoice numbers.
 
 That run also showed that we refused `5E-05`, which spreadsheets and Python write unasked. We now accept an exponent where it cannot hide a rounding, and still refuse `1.25E+00`.
 

@@ -51,25 +51,63 @@ fn with_unit(text: &str) -> Result<Sats, String> {
     parts(text, None).and_then(|(number, unit)| value(number, unit))
 }
 
-/// The decimal mark, a dot or a comma, that a spreadsheet must be using for this cell to be an amount.
-pub(crate) fn decimal_mark(cell: &str, given: Option<Denomination>) -> Option<char> {
-    let (number, unit) = parts(cell, given).ok()?;
+/// Which of the dot and the comma marks decimals in a column of amounts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum DecimalMark {
+    Shown(char),
+    /// Nothing shows one. A dot in BTC is then read as on the command line.
+    Unknown,
+    /// There are signs of both.
+    Disputed,
+}
+
+impl DecimalMark {
+    /// Settles it for the cells of a column, each with the unit that its heading or its row gives. `usual` is the mark that the
+    /// file's delimiter suggests.
+    pub(crate) fn of<'a>(cells: impl Iterator<Item = (&'a str, Option<Denomination>)>, usual: char) -> Self {
+        let numbers = Vec::from_iter(cells.filter_map(|(cell, given)| parts(cell, given).ok()));
+        let shown = BTreeSet::from_iter(numbers.iter().filter_map(|(number, _)| mark_shown_by(number)));
+        // `12,500` sat is 12.5 sat only to a program that writes fractions of one. Its amounts would not all be under 1,000 sat,
+        // with three decimals and the mark that the delimiter speaks against.
+        let is_grouped = |&(number, unit): &(&str, _)| {
+            unit == Denomination::Satoshi && is_in_thousands(number.split(other_mark(usual)))
+        };
+        let grouped =
+            Vec::from_iter(numbers.iter().map(|it| it.0).filter(|it| it.contains(other_mark(usual))));
+        let are_thousands = numbers.iter().all(is_grouped)
+            && grouped.len() > 1
+            && grouped.iter().any(|it| !it.ends_with("000"));
+        match Vec::from_iter(shown)[..] {
+            [mark] => Self::Shown(mark),
+            [] if are_thousands => Self::Shown(usual),
+            [] if usual == '.' => Self::Unknown,
+            _ => Self::Disputed,
+        }
+    }
+}
+
+/// The decimal mark that a spreadsheet must be using for this to be a number.
+fn mark_shown_by(number: &str) -> Option<char> {
     let last = number.chars().rfind(|it| ".,".contains(*it))?;
     if number.contains(other_mark(last)) || !is_in_thousands(number.split(last)) {
         return Some(last);
     }
-    // No number has two decimal marks, and no satoshi has a fraction.
-    let is_grouped =
-        number.matches(last).count() > 1 || unit == Denomination::Satoshi && !number.ends_with("000");
-    is_grouped.then(|| other_mark(last))
+    // No number has two decimal marks.
+    (number.matches(last).count() > 1).then(|| other_mark(last))
 }
 
-/// Reads a spreadsheet's cell, whose column may have a unit. `marks` are the decimal marks that the column's cells show.
-pub(crate) fn in_cell(
-    cell: &str,
-    given: Option<Denomination>,
-    marks: &BTreeSet<char>,
-) -> Result<Sats, String> {
+/// Whether a cell holds nothing but digits, their marks, and perhaps a unit.
+pub(crate) fn is_number(cell: &str) -> bool {
+    let unit =
+        [Denomination::Bitcoin, Denomination::Satoshi].into_iter().find_map(|it| parts(cell, Some(it)).ok());
+    unit.is_some_and(|(number, _)| {
+        number.contains(|it: char| it.is_ascii_digit())
+            && number.chars().all(|it| it.is_ascii_digit() || it.is_whitespace() || ".,'’_".contains(it))
+    })
+}
+
+/// Reads a spreadsheet's cell, whose column may have a unit.
+pub(crate) fn in_cell(cell: &str, given: Option<Denomination>, mark: DecimalMark) -> Result<Sats, String> {
     if !cell.contains(|it: char| it.is_ascii_digit()) {
         return Err("that is not a number".into());
     }
@@ -79,11 +117,13 @@ pub(crate) fn in_cell(
             .ok_or("a spreadsheet may have rounded that; format the column to show every digit");
         return value(&exact?, unit);
     }
-    let of_column = marks.first().copied().filter(|_| marks.len() == 1);
-    // Other cells never make thousands of BTC of this one, since it may have been typed by hand.
-    let of_column = of_column.filter(|&mark| unit == Denomination::Satoshi || number.contains(mark));
-    let Some(mark) = decimal_mark(cell, given).or(of_column) else {
-        if number.contains('.') && marks.contains(&',') {
+    let of_column = match mark {
+        // Other cells never make thousands of BTC of this one, since it may have been typed by hand.
+        DecimalMark::Shown(mark) if unit == Denomination::Satoshi || number.contains(mark) => Some(mark),
+        _ => None,
+    };
+    let Some(mark) = mark_shown_by(number).or(of_column) else {
+        if number.contains('.') && [DecimalMark::Shown(','), DecimalMark::Disputed].contains(&mark) {
             return Err("that is ambiguous, since a dot may mark thousands in this file; write it without one, or with more decimals".into());
         }
         return value(number, unit);

@@ -38,7 +38,8 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
     let references = BTreeSet::from_iter(payments.iter().map(|(reference, _)| reference.to_string()));
     assert_eq!(references.len(), payments.len());
 
-    let plain = format!("reference,address,amount (sat)\n{}", String::from_iter(payments.iter().map(row)));
+    // A reference that begins a line could be taken for a comment.
+    let plain = format!("address,reference,amount (sat)\n{}", String::from_iter(payments.iter().map(row)));
     for again in [plain, text.replace("\r\n", "\n").replace(['\r', '\n'], "\r\n")] {
         assert_eq!(read_list(&again).map_err(|it| it.message).as_ref(), Ok(&payments), "{again}");
     }
@@ -52,5 +53,5 @@ fn row((reference, action): &(Reference, Action)) -> String {
         _ => unreachable!("a list holds only payments"),
     };
     let cell = format!("=\"{reference}\"").replace('"', "\"\"");
-    format!("\"{cell}\",{payee},{}\n", action.amount().0)
+    format!("{payee},\"{cell}\",{}\n", action.amount().0)
 }

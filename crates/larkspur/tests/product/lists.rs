@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::exchange::restart_with_index;
 use crate::http::answer;
-use crate::network::{NODES, Network, Process, RECIPIENT, until};
+use crate::network::{EMERGENCY_DELAY, NODES, Network, Pace, Process, RECIPIENT, repository, until};
 use crate::reruns::{MINERS, id_of, restore_elsewhere, withdrawals_made};
 
 /// Order N pays 10,000 + N sat.
@@ -20,7 +20,7 @@ fn write_list(network: &Network, orders: Range<u64>, more: &str) {
     network.write("list.csv", &format!("reference,address,amount (sat)\n{rows}{more}"));
 }
 
-async fn wallet(network: &Network, command: &str) -> Result<Value, api::Error> {
+pub(crate) async fn wallet(network: &Network, command: &str) -> Result<Value, api::Error> {
     let command = format!("wallet {}", command.replace('@', RECIPIENT));
     network.run(&Vec::from_iter(command.split(' '))).await
 }
@@ -170,6 +170,87 @@ async fn a_key_that_never_meets_a_node_pays_a_list_and_cancels_a_reference() {
     wallet(&network, "sign again.unsigned --yes --key cold.key --out again.signed").await.unwrap();
     assert_eq!(wallet(&network, "submit again.signed").await.unwrap(), json!([]));
     assert_eq!(withdrawals_made(&network).await, 2);
+}
+
+#[tokio::test]
+async fn preparing_a_list_names_its_cancelled_row_and_fails_but_writes_the_others() {
+    let network = Network::running().await;
+    wallet(&network, "cancel --reference order-1 --wait").await.unwrap();
+    write_list(&network, 0..3, "");
+
+    let refusal = wallet(&network, "prepare list.csv --out unsigned.json").await.unwrap_err();
+
+    assert!(refusal.message.starts_with("order-1 is cancelled"), "{refusal:?}");
+    let unsigned: Value = serde_json::from_str(&network.read("unsigned.json")).unwrap();
+    assert_eq!(column(&unsigned["payments"], "reference"), json!(["order-0", "order-2"]));
+}
+
+#[tokio::test]
+async fn a_second_run_offers_its_higher_fee_for_rows_that_are_not_held_yet() {
+    let mut network = Network::running().await;
+    MINERS.into_iter().for_each(|miner| network.kill(miner));
+    write_list(&network, 0..2, "");
+    let rows = wallet(&network, "pay list.csv --yes --max-fee 900sat").await.unwrap();
+    assert_eq!(column(&rows, "state"), json!(["submitted", "submitted"]));
+
+    wallet(&network, "pay list.csv --yes --max-fee 950sat").await.unwrap();
+
+    assert_eq!(column(&wallet(&network, "payments").await.unwrap(), "max_fee"), json!([950, 950]));
+}
+
+#[tokio::test]
+async fn a_list_reports_where_a_row_is_paid_after_a_reorg_that_came_while_it_waited() {
+    let pace = Pace { epoch_blocks: 5_000, emergency_delay: EMERGENCY_DELAY, basalt_block_ms: 3_600_000 };
+    let mut network = Network::founded_at(pace).await;
+    NODES.into_iter().for_each(|node| network.start(node));
+    let (node, basalt) = (network.client("device-1"), network.basalt());
+    let mine_payout = async |count| {
+        network.until("device-1", "the payout is sent", |it| it.withdrawals.accepted == count).await;
+        basalt.mine(1).await.unwrap();
+    };
+    wallet(&network, "withdraw 10000sat @ --reference order-0").await.unwrap();
+    mine_payout(1).await;
+    write_list(&network, 0..2, "");
+    let mut command =
+        network.command(&["wallet", "pay", "list.csv", "--yes", "--wait", "--max-fee", "1sat", "--json"]);
+    let mut paying = Process::start(&mut command, &network.path("pay.log"));
+    until("the first row is paid", async || network.read("pay.log").contains("1 paid").then_some(())).await;
+
+    basalt.reorg(1).await.unwrap();
+    network.until("device-1", "the payout is undone", |it| it.withdrawals.paid == 0).await;
+    wallet(&network, "withdraw 10001sat @ --reference order-1").await.unwrap();
+    mine_payout(2).await;
+
+    assert!(paying.succeeds().await, "{}", network.read("pay.log"));
+    let rows: Vec<Value> = serde_json::from_str(network.read("pay.log").lines().last().unwrap()).unwrap();
+    let said: api::RequestStatus = serde_json::from_value(rows[0]["request"].clone()).unwrap();
+    let now = answer(async || node.request(said.id).await).await.unwrap().unwrap();
+    assert_eq!(said.withdrawal.unwrap().payment, now.withdrawal.unwrap().payment);
+}
+
+#[tokio::test]
+async fn every_row_whose_reference_is_taken_is_named() {
+    let network = Network::running().await;
+    write_list(&network, 0..30, "");
+    wallet(&network, "pay list.csv --yes").await.unwrap();
+    network.write("list.csv", &network.read("list.csv").replace(",100", ",200"));
+
+    let refusal = wallet(&network, "pay list.csv --yes").await.unwrap_err().message;
+
+    let lines = Vec::from_iter(refusal.lines().filter_map(|it| it.split_once(':')).map(|it| it.0));
+    assert_eq!(lines, Vec::from_iter((2..32).map(|line| format!("line {line}"))));
+}
+
+#[tokio::test]
+async fn the_python_example_keeps_no_faulty_order_and_one_in_its_books_stops_no_other() {
+    let network = Network::running().await;
+    let mut python = network.program(repository(".venv/bin/python"));
+    python.arg("-B").arg(repository("crates/larkspur/tests/product/bad_orders.py"));
+
+    let (succeeded, printed) = network.output(python).await;
+
+    assert!(succeeded, "{printed}");
+    assert_eq!(withdrawals_made(&network).await, 1);
 }
 
 #[tokio::test]

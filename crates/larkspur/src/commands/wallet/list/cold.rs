@@ -96,7 +96,9 @@ impl Wallet {
             }
         };
         refuse_to_replace(&args.out)?;
-        let open = self.plan(rows, args.fees).await?.into_iter().filter(Payment::is_open);
+        let planned = self.plan(rows, args.fees).await?;
+        let (open, others): (Vec<_>, Vec<_>) = planned.into_iter().partition(Payment::is_open);
+        let open = open.into_iter();
         let unsigned = Unsigned {
             payments: open.map(|Payment { reference, action, .. }| Draft { reference, action }).collect(),
             genesis: self.outbox().await?.network,
@@ -104,7 +106,8 @@ impl Wallet {
             last_height: self.last_height().await?.plus((args.days - 1) * DEFAULT_LIFETIME_BLOCKS),
         };
         let next = "On the machine with the key, run `larkspur wallet sign` on that file.";
-        self.write(&args.out, &unsigned, unsigned.payments.len(), next)
+        self.write(&args.out, &unsigned, unsigned.payments.len(), next)?;
+        Ok(left_out(&others)?)
     }
 
     /// It calls no node.
@@ -156,7 +159,7 @@ impl Wallet {
             return Err(advise(problem, "Nothing was sent.").into());
         }
         let mut payments = Vec::from_iter(requests.into_iter().map(Payment::of));
-        self.survey(&self.records().await?, &mut payments).await?;
+        self.survey(&self.records().await?, &mut payments).await?.into_result()?;
         self.deliver_all(&mut payments, args.wait).await
     }
 
@@ -166,6 +169,19 @@ impl Wallet {
             [("wrote", file.display().to_string()), ("payments", count.to_string()), ("", next.into())];
         self.output.show(&json!({"file": file, "payments": count}), &rows)
     }
+}
+
+/// It fails if a payment that `prepare` has left out is not made either, since no later step will hear of it.
+fn left_out(payments: &[Payment]) -> Result<(), api::Error> {
+    let why = |it: &Payment| {
+        Some(format!("{} is {}: {}", it.reference, it.standing(), it.refusal.as_ref()?.message))
+    };
+    let lines = Vec::from_iter(payments.iter().filter_map(why));
+    if lines.is_empty() {
+        return Ok(());
+    }
+    let advice = "The file has the other payments, and can be signed. Give a payment a new reference only if it is cancelled.";
+    Err(advise(lines.join(".\n"), advice))
 }
 
 impl Draft {

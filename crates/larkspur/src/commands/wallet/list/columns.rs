@@ -2,19 +2,22 @@
 
 use bitcoin::Denomination;
 
+use super::records::Record;
 use crate::amount::unit_named;
 
 #[derive(PartialEq)]
 pub(super) struct Columns {
-    reference: usize,
-    address: usize,
-    amount: usize,
+    pub(super) reference: usize,
+    pub(super) address: usize,
+    pub(super) amount: usize,
     /// The unit that the amounts' heading names.
     unit: Option<Denomination>,
     /// A column that gives each row's unit. To ignore it would pay a row of another currency in BTC.
     currency: Option<usize>,
     /// Up to the last heading that is not empty.
-    width: usize,
+    pub(super) width: usize,
+    /// Whether the heading after the amount's is that of a number, such as `customer id`.
+    pub(super) has_number_after_amount: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -25,16 +28,39 @@ enum Heading {
     Currency,
 }
 
-/// What a heading stands for, and the words that follow `amount`.
-fn heading(cell: &str) -> Option<(Heading, String)> {
-    let cell = cell.to_lowercase();
+fn words(heading: &str) -> Vec<String> {
     let is_gap = |it: char| it.is_whitespace() || "_-()[]/:,.*#".contains(it);
-    let words = Vec::from_iter(cell.split(is_gap).filter(|it| !it.is_empty() && *it != "in")).concat();
+    heading.split(is_gap).filter(|it| !it.is_empty()).map(str::to_lowercase).collect()
+}
+
+/// What a heading stands for, and the words that go with `amount`.
+fn heading(cell: &str) -> Option<(Heading, String)> {
+    let words = words(cell).concat();
     match words.as_str() {
         "reference" | "ref" => Some((Heading::Reference, String::new())),
         "address" => Some((Heading::Address, String::new())),
         "unit" | "currency" | "asset" | "coin" => Some((Heading::Currency, String::new())),
-        _ => Some((Heading::Amount, words.strip_prefix("amount").or(words.strip_suffix("amount"))?.into())),
+        _ => {
+            let rest = words.strip_prefix("amount").or(words.strip_suffix("amount"))?;
+            let unit = words.strip_prefix("amountin").filter(|it| unit_named(it).is_some());
+            Some((Heading::Amount, unit.unwrap_or(rest).into()))
+        }
+    }
+}
+
+/// `amount in BTC` names a unit, but beside a column for what goes out it names what came in.
+fn check_direction(cells: &[String], amount: &str) -> Result<(), String> {
+    let is_outgoing = |cell: &&String| {
+        let words = words(cell);
+        words.iter().any(|it| ["out", "outgoing"].contains(&it.as_str()))
+            || words.concat().contains("amountout")
+            || words.concat().starts_with("payoutamount")
+    };
+    match cells.iter().find(is_outgoing).filter(|_| words(amount).concat().starts_with("amountin")) {
+        Some(other) => {
+            Err(format!("`{amount}` or `{other}` could be what to pay; name that column `amount`"))
+        }
+        None => Ok(()),
     }
 }
 
@@ -61,24 +87,20 @@ impl Columns {
             .ok_or_else(|| missing("`amount`, `amount (BTC)` or `amount (sat)`"))?;
         let currency = find(Heading::Currency, "unit")?.map(|(column, _)| column);
         let width = cells.iter().rposition(|it| !it.is_empty()).map_or(0, |last| last + 1);
-        Ok(Self { reference, address, amount, unit, currency, width })
+        check_direction(cells, &cells[amount])?;
+        let is_number =
+            |it: &String| ["id", "no", "nr", "number", "fee", "count", "year"].contains(&it.as_str());
+        let has_number_after_amount = cells.get(amount + 1).is_some_and(|it| words(it).iter().any(is_number));
+        Ok(Self { reference, address, amount, unit, currency, width, has_number_after_amount })
     }
 
-    pub(super) fn reference<'a>(&self, cells: &'a [String]) -> &'a str {
-        cell(cells, self.reference)
-    }
-
-    pub(super) fn address<'a>(&self, cells: &'a [String]) -> &'a str {
-        cell(cells, self.address)
-    }
-
-    pub(super) fn amount<'a>(&self, cells: &'a [String]) -> &'a str {
-        cell(cells, self.amount)
+    pub(super) fn is_read(&self, column: usize) -> bool {
+        [self.reference, self.address, self.amount].contains(&column) || self.currency == Some(column)
     }
 
     /// The row's unit, unless only its amount's own cell can say.
-    pub(super) fn unit(&self, cells: &[String]) -> Result<Option<Denomination>, String> {
-        let Some(name) = self.currency.map(|column| cell(cells, column)).filter(|it| !it.is_empty()) else {
+    pub(super) fn unit(&self, record: &Record) -> Result<Option<Denomination>, String> {
+        let Some(name) = self.currency.map(|column| record.cell(column)).filter(|it| !it.is_empty()) else {
             return Ok(self.unit);
         };
         match (unit_named(name), self.unit) {
@@ -90,21 +112,4 @@ impl Columns {
             (own, heading) => Ok(heading.or(own)),
         }
     }
-
-    /// An amount such as 1,500 that is not quoted falls into two cells, and its first part would pass for the whole.
-    pub(super) fn check_width(&self, cells: &[String]) -> Result<(), String> {
-        let is_split = cells.len() > self.width
-            && cell(cells, self.amount + 1).starts_with(|it: char| it.is_ascii_digit());
-        if is_split || cells.iter().skip(self.width).any(|it| !it.is_empty()) {
-            return Err(
-                "it has more cells than the header; put quotation marks around a cell that has a comma"
-                    .into(),
-            );
-        }
-        Ok(())
-    }
-}
-
-fn cell(cells: &[String], column: usize) -> &str {
-    cells.get(column).map_or("", String::as_str)
 }

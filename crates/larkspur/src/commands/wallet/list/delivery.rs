@@ -24,11 +24,17 @@ impl Wallet {
     pub(super) async fn deliver_all(&self, payments: &mut [Payment], wait: bool) -> anyhow::Result<()> {
         let (mut progress, mut last, mut idle) = (Progress::new(), None, 0);
         loop {
-            match self.advance(payments, &mut last).await {
+            let mut outcome = self.advance(payments, &mut last).await;
+            if outcome.is_ok() && wait && payments.iter().all(Payment::has_ended) {
+                // Basalt may have replaced a payout while other rows were waited for.
+                outcome = self.look_up(payments.iter_mut().filter(|it| it.is_barely_paid()).collect()).await;
+            }
+            match outcome {
                 Ok(()) => progress.show(Some(tenths(payments)), tally(payments)),
                 Err(error) if wait && error.downcast_ref().is_some_and(ClientError::is_transient) => {
                     progress.show(None, format!("still trying: {}", explain(&error).message));
                     tokio::time::sleep(Duration::from_secs(1)).await;
+                    continue;
                 }
                 Err(error) => {
                     let advice = "Some payments may have been made. Run the same command again, with any node; that pays none twice.";
@@ -37,11 +43,8 @@ impl Wallet {
             }
             let is_moving = payments.iter().any(|it| it.standing() == "submitted");
             idle = if is_moving { 0 } else { idle + 1 };
-            let has_ended = |it: &Payment| {
-                it.refusal.as_ref().is_some_and(|it| !it.retryable) || it.status.as_ref().is_some_and(is_done)
-            };
             let is_over = match wait {
-                true => payments.iter().all(has_ended),
+                true => payments.iter().all(Payment::has_ended),
                 false => idle >= IDLE_LOOKS || payments.iter().all(|it| it.standing() != "unsent"),
             };
             if is_over {
@@ -64,7 +67,7 @@ impl Wallet {
             Some(status) if status.is_saved() => {
                 !is_done(status) && status.withdrawal.as_ref().is_some_and(|it| it.seq.0 < paid)
             }
-            _ => it.is_sent,
+            status => it.is_sent || status.is_some(),
         };
         self.look_up(payments.iter_mut().filter(may_have_changed).collect()).await
     }
@@ -84,6 +87,13 @@ impl Wallet {
                     (payment.is_sent, payment.refusal) = (true, None);
                     continue;
                 };
+                // The node has a better signature for it.
+                if [ErrorCode::Expired, ErrorCode::Expiring].contains(&refusal.code)
+                    && payment.status.is_some()
+                {
+                    payment.is_sent = true;
+                    continue;
+                }
                 // The request that has won may be this very payment, which the owner must not take for one that was not made.
                 let id = payment.id;
                 if refusal.code == ErrorCode::ReferenceUsed || refusal.is_final {

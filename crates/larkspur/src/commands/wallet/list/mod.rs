@@ -3,16 +3,24 @@
 mod assent;
 mod cold;
 mod columns;
+#[cfg(test)]
+mod damage_tests;
 mod delivery;
 #[cfg(feature = "lab")]
 pub(super) mod fuzzing;
+mod history;
 mod payment;
 mod plan;
 mod problems;
+mod records;
 mod report;
 mod sheet;
 #[cfg(test)]
 mod sheet_tests;
+mod shifts;
+mod spelling;
+mod totals;
+mod twins;
 
 use std::path::PathBuf;
 
@@ -23,6 +31,7 @@ pub(super) use self::cold::{PrepareArgs, SignArgs, SubmitArgs};
 use self::payment::Payment;
 pub(super) use self::payment::standing;
 use self::plan::Fees;
+pub(super) use self::spelling::could_rewrite;
 use super::Wallet;
 use super::files::text_of;
 

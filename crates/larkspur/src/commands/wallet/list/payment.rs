@@ -1,10 +1,11 @@
 //! One payment of a list, and where it stands.
 
 use api::{RequestStatus, State};
-use chain::{Action, Reference, Request};
+use chain::{Action, BURIED_DEPTH, Reference, Request};
 use primitives::{Key, RequestId};
 
 use super::sheet::Row;
+use crate::commands::wallet::follow::is_done;
 
 pub(super) struct Payment {
     /// Its line in the list, or 0.
@@ -32,10 +33,35 @@ impl Payment {
         Self { id: request.id(), signed: Some(request), ..unsigned }
     }
 
+    /// Takes in what the node says of it. What waits there may be an earlier run's signature, which offers less, and a reorg or a
+    /// restart can bring that back. So this run's is sent for whatever comes to wait or to be held.
+    pub(super) fn note(&mut self, status: Option<RequestStatus>) {
+        let (was_recorded, was_held_up) = (self.is_recorded(), self.is_held_up());
+        self.status = status;
+        let is_as_sent =
+            self.is_sent && self.status.is_some() && !was_recorded && (was_held_up || !self.is_held_up());
+        self.is_sent = self.is_recorded() || is_as_sent;
+    }
+
+    /// Whether it is paid, or refused for good.
+    pub(super) fn has_ended(&self) -> bool {
+        self.refusal.as_ref().is_some_and(|it| !it.retryable) || self.status.as_ref().is_some_and(is_done)
+    }
+
+    /// Whether it was last seen in a payout that was not buried.
+    pub(super) fn is_barely_paid(&self) -> bool {
+        let payment = self.status.as_ref().and_then(|it| it.withdrawal.as_ref()?.payment);
+        payment.is_some_and(|it| it.confirmations < BURIED_DEPTH)
+    }
+
     /// Whether a signature for it could still be of use.
     pub(super) fn is_open(&self) -> bool {
         self.refusal.as_ref().is_none_or(|it| it.retryable)
             && !self.status.as_ref().is_some_and(RequestStatus::is_saved)
+    }
+
+    pub(super) fn is_recorded(&self) -> bool {
+        self.status.as_ref().is_some_and(|it| it.state != State::Submitted)
     }
 
     pub(super) fn is_held_up(&self) -> bool {

@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use api::MAX_PAGE;
-use chain::{Action, Reference};
+use chain::Action;
 use primitives::Sats;
 
 use super::payment::Payment;
@@ -16,9 +16,6 @@ use crate::commands::wallet::fate::{Records, Use, asks_for, taken_by};
 use crate::commands::wallet::progress::Progress;
 use crate::commands::wallet::spend::{Consent, Payee, Spend, check_funds, pays_the_vault};
 use crate::commands::wallet::{Wallet, with_retries};
-
-/// The most digits to which a reference is taken to be padded with zeros.
-const PADDED_DIGITS: usize = 20;
 
 /// What the owner will pay in fees.
 #[derive(Clone, Copy, clap::Args)]
@@ -36,9 +33,8 @@ impl Wallet {
         // The balance is read first, or the requests of a second run at the same time would count twice against it.
         let records = self.records().await?;
         let mut payments = Vec::from_iter(rows.into_iter().map(|row| Payment::new(records.account.key, row)));
-        self.survey(&records, &mut payments).await?;
-        self.rule_out_lost_zeros(&records, &payments).await?;
-        self.rule_out_vaults(&payments).await?;
+        let problems = self.survey(&records, &mut payments).await?;
+        self.rule_out_vaults(&payments, problems).await?;
         let (fee, max_fee) = self.price_all(&mut payments, fees).await?;
 
         let new = Vec::from_iter(payments.iter().filter(|it| it.needs_funds()));
@@ -55,8 +51,12 @@ impl Wallet {
         Ok(payments)
     }
 
-    /// Learns where each payment stands. It fails if a reference names some other payment.
-    pub(super) async fn survey(&self, records: &Records, payments: &mut [Payment]) -> anyhow::Result<()> {
+    /// Learns where each payment stands. Returns the rows whose reference names some other payment, or respells that of the same.
+    pub(super) async fn survey(
+        &self,
+        records: &Records,
+        payments: &mut [Payment],
+    ) -> anyhow::Result<Problems> {
         let count = payments.len();
         let (mut problems, mut progress) = (Problems::default(), Progress::new());
         for (index, batch) in payments.chunks_mut(MAX_PAGE).enumerate() {
@@ -70,15 +70,20 @@ impl Wallet {
                 batch.iter_mut().zip(&used).filter_map(|(payment, &is_used)| is_used.then_some(payment));
             self.look_up(made.collect()).await?;
             for (payment, is_used) in batch.iter_mut().zip(used).filter(|(it, _)| it.status.is_none()) {
-                if !problems.are_enough()
-                    && (is_used || self.has_signed_another(records, &payment.reference, payment.id).await?)
-                    && let Some(conflict) = self.meet_rival(records, payment).await?
-                {
+                if !is_used && !self.has_signed_another(records, &payment.reference, payment.id).await? {
+                    continue;
+                }
+                if problems.are_enough() {
+                    let why = "is used by another request, so it may name another payment too";
+                    problems.add(payment.line, format!("the reference {} {why}", payment.reference));
+                } else if let Some(conflict) = self.meet_rival(records, payment).await? {
                     problems.add(payment.line, conflict.message);
                 }
             }
         }
-        Ok(problems.into_result()?)
+        drop(progress);
+        self.find_twins(records, payments, &mut problems).await?;
+        Ok(problems)
     }
 
     /// Settles a payment whose reference has gone to a request with another id. That may be the same payment under a nonce, or its
@@ -112,53 +117,20 @@ impl Wallet {
             let ids = Vec::from_iter(batch.iter().map(|it| it.id));
             let statuses = with_retries(async || self.node.requests(ids.clone()).await).await?;
             for (payment, status) in batch.iter_mut().zip(statuses) {
-                payment.is_sent = status.as_ref().is_some_and(|it| payment.is_sent || it.waiting.is_none());
-                payment.status = status;
+                payment.note(status);
             }
         }
         Ok(())
     }
 
-    /// A spreadsheet saves `007` as `7`, which the chain would pay again. It does so to a whole column, so one call's worth of rows
-    /// that are spread over the list is enough to show it.
-    async fn rule_out_lost_zeros(&self, records: &Records, payments: &[Payment]) -> anyhow::Result<()> {
-        let is_new = |it: &&Payment| it.is_open() && it.status.is_none();
-        let numbers = Vec::from_iter(
-            payments.iter().filter(is_new).filter(|it| paddings(&it.reference).next().is_some()),
-        );
-        let Some((&last, others)) = numbers.split_last() else { return Ok(()) };
-        let step = others.len().div_ceil(MAX_PAGE / PADDED_DIGITS - 1).max(1);
-        let sample = others.iter().copied().step_by(step).chain([last]);
-        let twins = Vec::from_iter(sample.flat_map(|it| paddings(&it.reference).map(move |twin| (it, twin))));
-        let references = Vec::from_iter(twins.iter().map(|(_, twin)| twin.clone()));
-        let used =
-            with_retries(async || self.node.used_references(records.account.key, references.clone()).await)
-                .await?;
-        let mut problems = Problems::default();
-        for ((Payment { line, reference, action, .. }, twin), is_used) in twins.into_iter().zip(used) {
-            if is_used
-                && !problems.are_enough()
-                && let Use::Made(made) | Use::Open(made) = self.use_of(records, &twin, None).await?
-                && asks_for(&made, action)
-            {
-                let why = "a spreadsheet drops leading zeros unless the column is text";
-                problems.add(
-                    *line,
-                    format!("the reference is {reference}, and the same payment was made as {twin}; {why}"),
-                );
-            }
-        }
-        Ok(problems.into_result()?)
-    }
-
-    async fn rule_out_vaults(&self, payments: &[Payment]) -> anyhow::Result<()> {
+    /// It fails if it finds one, or there are `problems` already.
+    async fn rule_out_vaults(&self, payments: &[Payment], mut problems: Problems) -> anyhow::Result<()> {
         let taproot = Vec::from_iter(payments.iter().filter_map(|it| match &it.action {
             Action::Withdraw { script, .. } if it.needs_funds() && script.is_p2tr() => {
                 Some((it.line, script))
             }
             _ => None,
         }));
-        let mut problems = Problems::default();
         if !taproot.is_empty() {
             let sets = with_retries(async || self.node.committees().await).await?;
             let vaults = BTreeSet::from_iter(sets.into_iter().map(|it| it.script));
@@ -208,14 +180,4 @@ impl Wallet {
         problems.into_result()?;
         Ok((now, at_most))
     }
-}
-
-/// If `reference` is a number, the same with each other count of leading zeros.
-fn paddings(reference: &Reference) -> impl Iterator<Item = Reference> {
-    let text = reference.to_string();
-    let number = text.parse::<u64>().ok().filter(|_| text.bytes().all(|it| it.is_ascii_digit()));
-    let widths = number
-        .into_iter()
-        .flat_map(|it| (it.to_string().len()..=PADDED_DIGITS).map(move |width| format!("{it:0width$}")));
-    widths.filter(move |it| *it != text).filter_map(|it| it.parse().ok())
 }

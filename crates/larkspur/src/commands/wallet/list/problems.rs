@@ -2,7 +2,8 @@
 
 use crate::output::advise;
 
-const SHOWN: usize = 20;
+/// After so many problems, the file is likely the wrong one.
+const ENOUGH: usize = 20;
 
 #[derive(Default)]
 pub(super) struct Problems(Vec<(u64, String)>);
@@ -13,9 +14,9 @@ impl Problems {
         self.0.push((line, why.to_string()));
     }
 
-    /// Whether a slow search for more would show the owner nothing new.
+    /// Whether to name further lines on suspicion, if it would take a call for each to be sure.
     pub(super) fn are_enough(&self) -> bool {
-        self.0.len() > SHOWN
+        self.0.len() >= ENOUGH
     }
 
     pub(super) fn into_result(mut self) -> Result<(), api::Error> {
@@ -26,8 +27,7 @@ impl Problems {
         let describe = |(line, why): &(u64, String)| {
             if *line == 0 { why.clone() } else { format!("line {line}: {why}") }
         };
-        let mut lines = Vec::from_iter(self.0.iter().take(SHOWN).map(describe));
-        lines.extend(self.are_enough().then(|| "More rows are wrong too".into()));
+        let lines = Vec::from_iter(self.0.iter().map(describe));
         Err(advise(lines.join(".\n"), "This run has paid nothing. Correct that, and run it again."))
     }
 }

@@ -1,6 +1,6 @@
 //! Reading a list of payments as spreadsheets save it. Whatever could mean two things is refused, with its line.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bitcoin::Denomination;
 use chain::{Action, Reference};
@@ -8,7 +8,11 @@ use primitives::{Sats, text};
 
 use super::columns::Columns;
 use super::problems::Problems;
-use crate::amount::{self, Amount};
+use super::records::{Record, may_name_a_payee, names_a_payee, records};
+use super::shifts::Layout;
+use super::spelling::is_digits;
+use super::totals::{Label, Sums, Total};
+use crate::amount::{self, DecimalMark};
 use crate::commands::wallet::names;
 use crate::commands::wallet::spend::{Payee, check_link};
 use crate::output::advise;
@@ -18,6 +22,8 @@ pub(super) const MAX_ROWS: usize = 100_000;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How far down the header may be.
 const MAX_TITLE_ROWS: usize = 50;
+/// What people put before a line to comment it out.
+const COMMENT_MARKS: [&str; 7] = ["#", "//", "/*", "--", ";", "%", "REM "];
 
 /// A payment, and the line of the file that asks for it. Its maximum fee is still zero.
 #[derive(Debug, PartialEq)]
@@ -27,18 +33,22 @@ pub(super) struct Row {
     pub(super) action: Action,
 }
 
-/// A row of the file that is not blank.
-struct Record {
-    line: u64,
-    cells: Vec<String>,
+/// What a row below the header is.
+enum Kind {
+    Payment,
+    Total(Total),
+    /// A note, or the header once more.
+    Ignored,
 }
 
 pub(super) fn read(text: &str) -> Result<Vec<Row>, api::Error> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let (delimiter, header_line, columns) = find_header(&text)?;
-    let records = Vec::from_iter(records(&text, delimiter).take(MAX_TITLE_ROWS + MAX_ROWS + 1));
+    let records = Vec::from_iter(records(&text, delimiter).take(MAX_TITLE_ROWS + 2 * MAX_ROWS + 1));
     let (title, body) = records.split_at(records.partition_point(|it| it.line <= header_line));
-    if body.len() > MAX_ROWS {
+    let kinds = Vec::from_iter(body.iter().map(|it| (it, kind_of(it, &columns, delimiter))));
+    let payments = Vec::from_iter(kinds.iter().filter(|it| matches!(it.1, Ok(Kind::Payment))).map(|it| it.0));
+    if payments.len() > MAX_ROWS || body.len() > 2 * MAX_ROWS {
         return Err(advise(
             format!("a list may have at most {MAX_ROWS} rows"),
             "Split it into several files.",
@@ -46,18 +56,37 @@ pub(super) fn read(text: &str) -> Result<Vec<Row>, api::Error> {
     }
 
     let mut problems = Problems::default();
-    for record in title.iter().filter(|it| it.cells.iter().any(|cell| names_a_payee(cell))) {
-        problems.add(record.line, "this looks like a payment, but it is above the header");
+    for record in title {
+        // A title's own quotation marks do no harm.
+        if record.text.contains('\n')
+            && let Err(why) = check_quotes(record, &columns, delimiter)
+        {
+            problems.add(record.line, why);
+        } else if names_a_payee(record.text)
+            || is_like_a_payment(record, &columns) && may_name_a_payee(record.text)
+        {
+            problems.add(record.line, "this looks like a payment, but it is above the header");
+        }
     }
-    let marks = decimal_marks(body, &columns, delimiter);
-    let mut reader =
-        Reader { columns, marks, rows: Vec::new(), unit: None, total: Sats::ZERO, subtotal: Sats::ZERO };
-    for record in body {
-        if let Err(why) = reader.take(record) {
+    let amounts = body.iter().filter_map(|it| Some((it.cell(columns.amount), columns.unit(it).ok()?)));
+    let mut reader = Reader {
+        columns: &columns,
+        layout: Layout::of(&payments, &columns, delimiter),
+        mark: DecimalMark::of(
+            amounts.filter(|it| amount::is_number(it.0)),
+            if delimiter == b';' { ',' } else { '.' },
+        ),
+        rows: Vec::new(),
+        unit: None,
+        sums: Sums::default(),
+    };
+    for (record, kind) in kinds {
+        if let Err(why) = kind.and_then(|kind| reader.take(record, kind)) {
             problems.add(record.line, why);
         }
     }
-    compare_references(&reader.rows, &mut problems);
+    find_comments(&payments, &columns, &mut problems);
+    find_repeats(&reader.rows, &mut problems);
     problems.into_result()?;
     if reader.rows.is_empty() {
         return Err(advise("the file has a header, but no payments", "Check that it was exported in full."));
@@ -65,32 +94,10 @@ pub(super) fn read(text: &str) -> Result<Vec<Row>, api::Error> {
     Ok(reader.rows)
 }
 
-fn records(text: &str, delimiter: u8) -> impl Iterator<Item = Record> {
-    let mut builder = csv::ReaderBuilder::new();
-    let reader = builder.has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes());
-    // A flexible reader of text in memory has no way to fail.
-    reader.into_records().flatten().filter_map(move |record| {
-        let start = record.position()?;
-        let blank_lines = text.get(start.byte() as usize..)?.bytes().take_while(|&it| it == b'\n').count();
-        let cells = Vec::from_iter(record.iter().map(|cell| unwrapped(cell).to_owned()));
-        cells
-            .iter()
-            .any(|it| !it.is_empty())
-            .then(|| Record { line: start.line() + blank_lines as u64, cells })
-    })
-}
-
-/// Exports write `="007"` to keep a cell as text, and a quoted cell that follows a space keeps its quotes.
-fn unwrapped(cell: &str) -> &str {
-    let cell = cell.trim_matches(text::is_blank);
-    let quoted = cell.strip_prefix('=').unwrap_or(cell).strip_prefix('"').and_then(|it| it.strip_suffix('"'));
-    quoted.unwrap_or(cell)
-}
-
 /// The delimiter is the one that makes a header of some row.
 fn find_header(text: &str) -> Result<(u8, u64, Columns), api::Error> {
     for delimiter in DELIMITERS {
-        for Record { line, cells } in records(text, delimiter).take(MAX_TITLE_ROWS) {
+        for Record { line, cells, .. } in records(text, delimiter).take(MAX_TITLE_ROWS) {
             if let Some(columns) = Columns::named_by(&cells) {
                 let refuse = |why| advise(format!("line {line}: {why}"), "Correct the header.");
                 return columns.map(|it| (delimiter, line, it)).map_err(refuse);
@@ -105,104 +112,105 @@ fn find_header(text: &str) -> Result<(u8, u64, Columns), api::Error> {
     Err(advise(problem, "Begin it with a line such as `reference,address,amount (BTC)`."))
 }
 
-/// The decimal marks that the amounts show. Semicolons suggest a comma, so such a file that shows neither may have either.
-fn decimal_marks(body: &[Record], columns: &Columns, delimiter: u8) -> BTreeSet<char> {
-    let mark = |it: &Record| amount::decimal_mark(columns.amount(&it.cells), columns.unit(&it.cells).ok()?);
-    let shown = BTreeSet::from_iter(body.iter().filter_map(mark));
-    if shown.is_empty() && delimiter == b';' { ['.', ','].into() } else { shown }
-}
-
-struct Reader {
-    columns: Columns,
-    marks: BTreeSet<char>,
-    rows: Vec<Row>,
-    /// That of the last payment. A total is rarely given one in the column for units.
-    unit: Option<Denomination>,
-    total: Sats,
-    /// What the rows since the last total add up to.
-    subtotal: Sats,
-}
-
-impl Reader {
-    fn take(&mut self, Record { line, cells }: &Record) -> Result<(), String> {
-        if cells.iter().any(|cell| cell.lines().skip(1).any(names_a_payee)) {
-            return Err("a quotation mark is not closed, so one cell has swallowed the next rows".into());
-        }
-        if let Some(again) = Columns::named_by(cells) {
-            return if again? == self.columns {
-                Ok(())
-            } else {
-                Err("this header differs from the first".into())
-            };
-        }
-        let (reference, address) = (self.columns.reference(cells), self.columns.address(cells));
-        if is_total(cells) {
-            return self.check_total(cells);
-        }
-        if is_note(cells) {
-            return Ok(());
-        }
-        self.columns.check_width(cells)?;
-        self.unit = self.columns.unit(cells)?;
-        let amount = self.amount(cells)?;
-        (self.total, self.subtotal) =
-            (self.total.saturating_add(amount), self.subtotal.saturating_add(amount));
-        self.rows.push(Row {
-            line: *line,
-            reference: unmangled(reference)?,
-            action: payment(address, amount)?,
-        });
-        Ok(())
+fn kind_of(record: &Record, columns: &Columns, delimiter: u8) -> Result<Kind, String> {
+    check_quotes(record, columns, delimiter)?;
+    if let Some(again) = Columns::named_by(&record.cells) {
+        let is_same = again? == *columns && !may_name_a_payee(record.text);
+        return if is_same { Ok(Kind::Ignored) } else { Err("this header differs from the first".into()) };
     }
-
-    fn amount(&self, cells: &[String]) -> Result<Sats, String> {
-        let cell = self.columns.amount(cells);
-        if cell.is_empty() {
-            return Err("the amount is missing".into());
-        }
-        amount::in_cell(cell, self.columns.unit(cells)?.or(self.unit), &self.marks)
-            .map_err(|why| format!("the amount is `{:.40}`: {why}", cell.escape_debug().to_string()))
+    if let Some(total) = Total::stated_by(record, columns) {
+        return Ok(Kind::Total(total));
     }
-
-    fn check_total(&mut self, cells: &[String]) -> Result<(), String> {
-        let subtotal = std::mem::take(&mut self.subtotal);
-        if self.columns.amount(cells).is_empty() {
-            return Ok(());
-        }
-        match self.amount(cells)? {
-            stated if stated == self.total || stated == subtotal => Ok(()),
-            stated => Err(format!(
-                "the total is {}, but the rows above add up to {}",
-                Amount(stated),
-                Amount(self.total)
-            )),
-        }
-    }
+    Ok(if is_note(record) { Kind::Ignored } else { Kind::Payment })
 }
 
-fn names_a_payee(text: &str) -> bool {
-    let mut words = text.split(|it: char| !it.is_ascii_alphanumeric());
-    words.any(|word| api::script_of(word).is_ok() || names::account(word).is_ok())
-}
-
-fn is_total(cells: &[String]) -> bool {
-    let is_label = |cell: &String| {
-        let label = cell.trim_end_matches(':').to_lowercase();
-        ["total", "totals", "subtotal", "grand total", "sum"].contains(&label.as_str())
+/// A cell may have several lines. But one whose quotation mark is not closed runs on to the next such mark, with the rows between.
+fn check_quotes(record: &Record, columns: &Columns, delimiter: u8) -> Result<(), String> {
+    // A mark in the middle of a cell ends its quoted part and vanishes, so the cell is no longer what the file shows.
+    let (shown, is_open) = (record.text.replace("\"\"", "\""), has_open_quote(record.text));
+    let is_garbled = |(column, cell): (usize, &String)| {
+        let is_as_shown = shown.contains(cell) || record.text.contains(cell);
+        match columns.is_read(column) {
+            true => !is_as_shown || is_open && cell.contains(char::from(delimiter)),
+            false => !is_as_shown && is_open,
+        }
     };
-    cells.iter().any(is_label) && !cells.iter().any(|cell| may_name_a_payee(cell))
+    let is_a_row = |&(place, line): &(usize, &str)| {
+        let open = if place == 0 { line.rsplit_once('"') } else { line.split_once('"') };
+        let bare =
+            open.filter(|_| has_open_quote(line)).map_or(line.into(), |(head, tail)| [head, tail].concat());
+        let is_total = |it: &Record| it.cells.len() > 1 && Total::stated_by(it, columns).is_some();
+        let is_payment = |it: &Record| it.cells.len() >= columns.width && is_like_a_payment(it, columns);
+        names_a_payee(line) || records(&bare, delimiter).any(|it| is_total(&it) || is_payment(&it))
+    };
+    if record.text.contains('\n') && (is_open || record.text.lines().enumerate().filter(is_a_row).count() > 1)
+    {
+        return Err("a quotation mark is not closed, so one cell has swallowed the next rows".into());
+    }
+    if record.cells.iter().enumerate().any(is_garbled) {
+        return Err("a quotation mark is not closed at the end of its cell".into());
+    }
+    Ok(())
+}
+
+fn has_open_quote(text: &str) -> bool {
+    text.matches('"').count() % 2 == 1
+}
+
+fn is_like_a_payment(record: &Record, columns: &Columns) -> bool {
+    names::reference(record.cell(columns.reference)).is_ok() && amount::is_number(record.cell(columns.amount))
 }
 
 /// Text on a line of its own. A lone word may be a reference whose other cells were lost.
-fn is_note(cells: &[String]) -> bool {
-    let Some((first, rest)) = cells.split_first() else { return false };
+fn is_note(record: &Record) -> bool {
+    let Some((first, rest)) = record.cells.split_first() else { return false };
     let is_alone = first.starts_with("# ") || first.contains(' ') && rest.iter().all(String::is_empty);
-    is_alone && !cells.iter().any(|cell| may_name_a_payee(cell))
+    is_alone && !has_open_quote(record.text) && !may_name_a_payee(record.text)
 }
 
-/// Whether it has a word as long as an address, which may be a mistyped one.
-fn may_name_a_payee(text: &str) -> bool {
-    text.split(|it: char| !it.is_ascii_alphanumeric()).any(|word| word.len() >= 26)
+/// Reads the rows by what has been settled for the whole file.
+struct Reader<'a> {
+    columns: &'a Columns,
+    layout: Layout<'a>,
+    mark: DecimalMark,
+    rows: Vec<Row>,
+    /// That of the last payment. A total is rarely given one in the column for units.
+    unit: Option<Denomination>,
+    sums: Sums,
+}
+
+impl Reader<'_> {
+    fn take(&mut self, record: &Record, kind: Kind) -> Result<(), String> {
+        let (columns, mark) = (self.columns, self.mark);
+        match kind {
+            Kind::Ignored => Ok(()),
+            Kind::Total(total) => {
+                let unit = columns.unit(record)?.or(self.unit);
+                // A total may name a unit of its own.
+                self.sums.check(&total, |it| amount_in(it, None, mark).or_else(|_| amount_in(it, unit, mark)))
+            }
+            Kind::Payment => {
+                self.layout.check(record)?;
+                self.unit = columns.unit(record)?;
+                let amount = amount_in(record.cell(columns.amount), self.unit, mark)?;
+                self.sums.add(amount);
+                self.rows.push(Row {
+                    line: record.line,
+                    reference: unmangled(record.cell(columns.reference))?,
+                    action: payment(record.cell(columns.address), amount)?,
+                });
+                Ok(())
+            }
+        }
+    }
+}
+
+fn amount_in(cell: &str, unit: Option<Denomination>, mark: DecimalMark) -> Result<Sats, String> {
+    if cell.is_empty() {
+        return Err("the amount is missing".into());
+    }
+    amount::in_cell(cell, unit, mark)
+        .map_err(|why| format!("the amount is `{:.40}`: {why}", cell.escape_debug().to_string()))
 }
 
 /// A reference has no checksum. If a spreadsheet has rewritten it as a number, paying it would repeat the original's payment.
@@ -218,6 +226,11 @@ fn unmangled(cell: &str) -> Result<Reference, String> {
         ["nan", "inf", "infinity", "null", "none", "na", "n/a", "#n/a", "-"].contains(&lower.as_str());
     if is_void || cell.starts_with('#') && cell.ends_with(['!', '?', '#']) {
         return Err(format!("the reference is {cell}, which stands for an error or a missing value"));
+    }
+    if Label::of(cell).is_some_and(|(_, rest)| !rest.contains(char::is_alphanumeric)) {
+        return Err(format!(
+            "the reference is {cell}, so this may be a sum and no payment; delete its address"
+        ));
     }
     if cell.starts_with(['\'', '=']) {
         return Err(format!(
@@ -239,18 +252,32 @@ pub(super) fn payment(payee: &str, amount: Sats) -> Result<Action, String> {
     Ok(action)
 }
 
-fn compare_references(rows: &[Row], problems: &mut Problems) {
-    let has_hash = |row: &Row| row.reference.to_string().starts_with('#');
-    let (mut lines, all_have_one) = (BTreeMap::new(), rows.iter().all(has_hash));
-    for row @ Row { line, reference, .. } in rows {
+/// Shops number their orders as `#1001`, so that is no comment if every row begins so. Nor is a mark that every reference has, unless it
+/// also begins the line.
+fn find_comments(payments: &[&Record], columns: &Columns, problems: &mut Problems) {
+    let mark_of = |cell: &str| COMMENT_MARKS.into_iter().find(|it| cell.starts_with(it));
+    let are_numbered = payments.iter().all(|it| it.cell(0).strip_prefix('#').is_some_and(is_digits));
+    let are_all_marked = payments.iter().all(|it| mark_of(it.cell(columns.reference)).is_some());
+    for record in payments {
+        let (first, reference) = (record.cell(0), record.cell(columns.reference));
+        let mark =
+            mark_of(first).filter(|_| !are_numbered).or(mark_of(reference).filter(|_| !are_all_marked));
+        if let Some(mark) = mark.map(str::trim) {
+            let remedy = "delete the row, or put a column before it if the mark belongs to the cell";
+            let remedy = if are_all_marked { remedy } else { "delete the row or the mark" };
+            problems.add(record.line, format!("it begins with {mark}, so it may be commented out; {remedy}"));
+        }
+    }
+}
+
+fn find_repeats(rows: &[Row], problems: &mut Problems) {
+    let mut lines = BTreeMap::new();
+    for Row { line, reference, .. } in rows {
         if let Some(first) = lines.insert(reference.to_string(), line) {
             problems.add(
                 *line,
                 format!("the reference {reference} is also on line {first}, and can be paid only once"),
             );
-        }
-        if has_hash(row) && !all_have_one {
-            problems.add(*line, "it begins with #, so it may be commented out; delete the row or the #");
         }
     }
 }

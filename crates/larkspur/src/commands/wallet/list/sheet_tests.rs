@@ -96,3 +96,141 @@ fn a_file_that_cannot_be_read_as_a_whole_says_why() {
         assert!(refusal.contains(cause), "{file:.80}: {refusal}");
     }
 }
+
+/// Fails unless the list is refused for that line alone, and for that cause.
+#[track_caller]
+fn assert_refused(file: &str, line: u64, cause: &str) {
+    let refusal = paid(file).expect_err(file);
+    assert!(
+        refusal.starts_with(&format!("line {line}: ")) && refusal.contains(cause) && !refusal.contains('\n'),
+        "{file}: {refusal}"
+    );
+}
+
+#[track_caller]
+fn assert_amounts(file: &str, amounts: &[u64]) {
+    assert_eq!(
+        paid(file).map(|rows| Vec::from_iter(rows.iter().map(|it| it.1))),
+        Ok(amounts.into()),
+        "{file}"
+    );
+}
+
+#[test]
+fn a_fraction_of_a_satoshi_is_not_taken_for_thousands() {
+    let list = |rows| format!("reference,address,amount (sat)\n{rows}");
+    assert_refused(&list("a,@,25000.0\nb,@,812.375"), 3, "ambiguous");
+    assert_refused(&list("a,@,25000\nb,@,812.375"), 3, "ambiguous");
+    assert_refused(&list("a,@,25000\nb,@,\"812,375\""), 3, "ambiguous");
+    assert_refused(&list("a,@,812.375"), 2, "ambiguous");
+    assert_refused("reference;address;amount (sat)\na;@;25000,0\nb;@;812,375", 3, "ambiguous");
+    assert_amounts(&list("a,@,\"25,000\"\nb,@,\"812,375\"\nc,@,900"), &[25_000, 812_375, 900]);
+    assert_amounts("reference;address;amount (sat)\na;@;25.000\nb;@;812.375", &[25_000, 812_375]);
+}
+
+#[test]
+fn a_column_for_what_came_in_is_not_paid() {
+    for (headings, cause) in [
+        ("amount_in,amount_out", "no column is named `amount`"),
+        ("in amount,fee", "no column is named `amount`"),
+        ("amount_in_btc,amount_out_btc", "could be what to pay"),
+        ("Amount In (BTC),Out (BTC)", "could be what to pay"),
+    ] {
+        assert_refused(&format!("reference,address,{headings}\na,@,5 BTC,0.5 BTC"), 1, cause);
+    }
+    assert_amounts("reference,address,amount_in,amount\na,@,5 BTC,0.5 BTC", &[50_000_000]);
+}
+
+#[test]
+fn a_row_whose_cells_may_have_moved_is_refused() {
+    for (header, rows, cause) in [
+        ("reference,address,amount (sat),note", "a,@,25000,rent\nb,@,750,000", "`750` or `750,000`"),
+        ("reference,address,amount (BTC),note", "a,@,0.5,rent\nb,@,1,25", "`1` or `1,25`"),
+        ("reference,address,amount (sat),id,note", "a,@,25000,17,rent\nb,@,750,250,18", "`750` or `750,250`"),
+        ("reference,address,usd,amount (BTC),note", "a,@,900,0.01\nb,@,1,250,0.02", "`250` or `0.02`"),
+        ("reference,address,name,amount (sat),id", "a,@,Al,25000,7\nb,@,25000,700", "`25000` or `700`"),
+        ("address,amount (BTC),name,reference,note", "@,1,Al,a-1\n@,1,Smith,John,a-2", "`John` or `a-2`"),
+        ("address,amount (BTC),name,reference,note", "@,1,Al,a-1,\n@,1,a-2,rent", "`a-2` or `rent`"),
+    ] {
+        assert_refused(&format!("{header}\n{rows}"), 3, cause);
+    }
+    assert_refused("reference,address,amount (BTC),note\na,@,1,25", 2, "`1` or `1,25`");
+}
+
+#[test]
+fn a_number_beside_the_amount_or_a_comma_at_the_end_is_no_slip() {
+    for (rest, rows) in [
+        (",customer", "a,@,1,25\nb,@,0.5,26"),
+        (",customer id", "a,@,1,25\nb,@,0.5,26"),
+        (",note", "a,@,\"1\",25\nb,@,0.5,rent"),
+        (",date", "a,@,1,2027-01-05,\nb,@,0.5,2027-01-06,"),
+        (",customer", "a,@,1,25,\nb,@,0.5,26,"),
+    ] {
+        assert_amounts(&format!("reference,address,amount (BTC){rest}\n{rows}"), &[100_000_000, 50_000_000]);
+    }
+    assert_amounts("reference,address,amount (BTC),customer_id\na,@,1,25", &[100_000_000]);
+    assert_amounts("address,amount (BTC),reference\n@,1,25", &[100_000_000]);
+}
+
+#[test]
+fn a_total_must_be_right_wherever_it_stands() {
+    let list = |end| format!("reference,address,amount (BTC)\na,@,50\nSubtotal,,50\nb,@,1.25\n{end}");
+    for wrong in [
+        "Grand total,,1.25",
+        "Total,,1.25",
+        "Total,1.25",
+        ",,Total,1.25",
+        "Total: 9 BTC",
+        "Total for May: 9",
+        "Total 9 BTC in 2 payments",
+        "Total (BTC),,9",
+    ] {
+        assert_refused(&list(wrong), 5, "add up to 51.25 BTC");
+    }
+    assert_refused(&list("Total,@,51.25"), 5, "may be a sum");
+    for right in [
+        "Subtotal,,1.25\nGrand total,,51.25",
+        "Total,51.25",
+        "Total: 5125000000 sat",
+        "Total,2,51.25",
+        "Total: 2 payments",
+        "Totals for May 2027",
+    ] {
+        assert_amounts(&list(right), &[5_000_000_000, 125_000_000]);
+    }
+}
+
+#[test]
+fn a_quotation_mark_that_is_not_closed_swallows_no_row() {
+    for rows in [
+        "a,\"Bob,@,0.2\nb,\"Carol\",@,3",
+        "a,\"Bob,@q,0.2\nb,\"Carol,@,3",
+        "a,\",@,0.2\nb,\",@,3",
+        "a,\"Bob,bcrt 1qzy g3zy,0.2\nb,\"Carol,@,3",
+    ] {
+        assert_refused(&format!("reference,name,address,amount (BTC)\n{rows}"), 2, "not closed");
+    }
+    for rest in ["\"\nb,@,2,\"", "\"rent\nb,x,2,\"rent", "\"rent\nTotal,,9,\n"] {
+        assert_refused(&format!("reference,address,amount (BTC),note\na,@,1,{rest}"), 2, "not closed");
+    }
+    assert_refused("address|amount (BTC)|reference|name\n@|1|\"a|Al", 2, "not closed");
+    assert_refused("reference,address,amount (BTC)\na,@,\"1\"5", 2, "not closed");
+    assert_refused("reference,address,amount (BTC),\"note\na,@q,1,\"x\"\nb,@,1,", 1, "not closed");
+}
+
+#[test]
+fn a_row_that_is_commented_out_is_not_paid() {
+    for row in ["#bob,b,@,1", "# bob,b,@,1", "//bob,b,@,1", "#,b,@,1", "-- ,b,@,1", "bob,#b,@,1"] {
+        assert_refused(&format!("name,reference,address,amount (BTC)\nal,a,@,1\n{row}"), 3, "commented out");
+    }
+    assert_refused("reference,address,amount (BTC)\n#order-1,@,1", 2, "commented out");
+    assert_amounts("reference,address,amount (sat)\n#1001,@,1000\n#1002,@,2000", &[1_000, 2_000]);
+    assert_amounts("address,reference,amount (sat)\n@,#a,1000\n@,#b,2000", &[1_000, 2_000]);
+}
+
+#[test]
+fn every_faulty_line_is_named() {
+    let rows = String::from_iter((0..30).map(|it| format!("order-{it},@,5\n")));
+    let refusal = paid(&format!("reference,address,amount (sat)\n{rows}")).unwrap_err();
+    assert!((2..32).all(|line| refusal.contains(&format!("line {line}: 5 sat is too little"))), "{refusal}");
+}

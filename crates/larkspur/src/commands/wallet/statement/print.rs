@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::line::Line;
 use crate::amount::Amount;
+use crate::commands::wallet::list::could_rewrite;
 use crate::output::{name_of, table};
 
 const COLUMNS: [&str; 12] = [
@@ -115,14 +116,7 @@ fn cells(line: &Line) -> [String; COLUMNS.len()] {
 /// Any stranger can put a reference into a statement, by a transfer. An apostrophe keeps a spreadsheet from running it as a formula, or
 /// from rewriting it as a number or a date. One also follows each semicolon, at which some spreadsheets begin a new cell.
 fn as_text(reference: &str) -> String {
-    let is_plain_number =
-        reference.len() < 12 && reference.parse::<u64>().is_ok_and(|it| it.to_string() == reference);
-    let is_like_a_number = reference.chars().all(|it| !it.is_ascii_alphabetic() || "eE".contains(it));
-    let is_safe = match reference.chars().next() {
-        Some('0'..='9') => is_plain_number || !is_like_a_number,
-        first => first.is_some_and(|it| it.is_ascii_alphabetic()),
-    };
-    format!("{}{}", if is_safe { "" } else { "'" }, reference.replace(';', ";'"))
+    format!("{}{}", if could_rewrite(reference) { "'" } else { "" }, reference.replace(';', ";'"))
 }
 
 #[cfg(test)]
@@ -135,6 +129,9 @@ mod tests {
             assert_eq!(as_text(kept), kept);
         }
         for marked in ["=1+1", "+A1", "-2", "@SUM(A1)", "\"=1\"", "007", "1e5", "1-2", "123456789012345678"] {
+            assert_eq!(as_text(marked), format!("'{marked}"));
+        }
+        for marked in ["JAN-01", "1Jan", "SEPT2", "true", "9pm", "2027-01-05T10:00"] {
             assert_eq!(as_text(marked), format!("'{marked}"));
         }
         assert_eq!(as_text("a;=1+1"), "a;'=1+1");

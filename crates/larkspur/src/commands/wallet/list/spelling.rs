@@ -1,0 +1,413 @@
+//! What a spreadsheet makes of a text. It takes `007` for a number and `JAN-01` for a date, and saves them in a spelling of its own.
+//! A reference has no checksum, so the chain would pay the new spelling again.
+
+use std::collections::BTreeMap;
+
+use jiff::civil::{Date, date};
+
+/// The names of the months in English, German, French, Spanish, Italian, Portuguese and Dutch, as far as a reference can spell them.
+const MONTHS: [&str; 12] = [
+    "january januar janvier enero gennaio janeiro januari",
+    "february februar fevrier febrero febbraio fevereiro februari",
+    "march mrz mars marzo marco maart mrt",
+    "april avril abril aprile",
+    "may mai mayo maggio maio mei",
+    "june juni juin junio giugno junho",
+    "july juli juillet julio luglio julho",
+    "august aout agosto augustus",
+    "september septembre septiembre settembre setembro",
+    "october oktober octobre octubre ottobre outubro",
+    "november novembre noviembre novembro",
+    "december dezember decembre diciembre dicembre dezembro",
+];
+const FALSE_AND_TRUE: [&str; 2] =
+    ["false falsch faux falso onwaar", "true wahr vrai verdadero vero verdadeiro waar"];
+/// A spreadsheet gives a date without a year the one in which it opens the file.
+const YEARS: std::ops::RangeInclusive<i16> = 2020..=2060;
+/// The day that spreadsheets number 0.
+const DAY_ZERO: Date = date(1899, 12, 30);
+
+/// What a cell can hold.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Value {
+    Text(String),
+    Number(Number),
+    Truth(bool),
+    /// The year has two digits, since many formats show no more.
+    Date(Date),
+    Day {
+        month: i8,
+        day: i8,
+    },
+    /// Milliseconds from midnight.
+    Time(Option<Date>, u64),
+}
+
+/// `digits` times ten to the `exponent`. The digits neither begin nor end with a zero.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Number {
+    is_negative: bool,
+    digits: String,
+    exponent: i64,
+}
+
+/// All that some spreadsheet, in some language, could take a text for.
+#[derive(Default)]
+struct Readings {
+    exact: Vec<Value>,
+    /// What is left of those once digits or a year are lost. Texts that share only these are different.
+    rough: Vec<Value>,
+}
+
+/// Whether a spreadsheet could run `text` as a formula, or save it in another spelling.
+pub(in crate::commands::wallet) fn could_rewrite(text: &str) -> bool {
+    let is_plain_number = text.len() < 12 && text.parse::<u64>().is_ok_and(|it| it.to_string() == text);
+    let has_no_word = text.chars().all(|it| !it.is_ascii_alphabetic() || "eE".contains(it));
+    let is_like_a_number = has_no_word && text.starts_with(|it: char| it.is_ascii_digit());
+    !is_plain_number && (is_like_a_number || !Readings::of(text).exact.is_empty())
+}
+
+/// References, in which to find those that are another spelling of a given one.
+#[derive(Default)]
+pub(super) struct Spellings {
+    texts: BTreeMap<usize, String>,
+    exact: BTreeMap<Value, Vec<usize>>,
+    rough: BTreeMap<Value, Vec<usize>>,
+}
+
+impl Spellings {
+    /// Adds `text` under the number `place`, unless no spreadsheet would change it or make it of another text.
+    pub(super) fn add(&mut self, place: usize, text: &str) {
+        let Readings { exact, rough } = Readings::of(text);
+        if exact.is_empty() {
+            return;
+        }
+        self.texts.insert(place, text.into());
+        exact.into_iter().for_each(|it| self.exact.entry(it).or_default().push(place));
+        rough.into_iter().for_each(|it| self.rough.entry(it).or_default().push(place));
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.texts.is_empty()
+    }
+
+    /// The places of the texts that a spreadsheet could have made of `other`, or `other` of them. If `other` `is_listed` beside
+    /// them, its form has come through unharmed, so texts of that form are taken at their word.
+    pub(super) fn twins_of(&self, other: &str, is_listed: bool) -> Vec<usize> {
+        let Readings { exact, rough } = Readings::of(other);
+        let same = exact.iter().filter_map(|it| self.exact.get(it)).flatten();
+        let near = exact.iter().filter_map(|it| self.rough.get(it));
+        let near = near.chain(rough.iter().filter_map(|it| self.exact.get(it))).flatten();
+        let mut twins = Vec::from_iter(
+            same.chain(near.filter(|it| !is_listed || shape(&self.texts[it]) != shape(other))).copied(),
+        );
+        twins.sort();
+        twins.dedup();
+        twins.retain(|it| self.texts[it] != other && !are_other_dates(&self.texts[it], other));
+        twins
+    }
+}
+
+/// The text with each run of digits as one 9, so that `order-7` and `order-18` have the same shape.
+pub(super) fn shape(text: &str) -> String {
+    runs(text).map(|it| if is_digits(it) { "9" } else { it }).collect()
+}
+
+pub(super) fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit())
+}
+
+/// Each run of digits, of letters and of other characters.
+fn runs(text: &str) -> impl Iterator<Item = &str> {
+    let kind = |it: &u8| (it.is_ascii_digit(), it.is_ascii_alphabetic());
+    text.as_bytes().chunk_by(move |a, b| kind(a) == kind(b)).filter_map(|it| str::from_utf8(it).ok())
+}
+
+impl Readings {
+    fn of(text: &str) -> Self {
+        let mut readings = Self { exact: Vec::new(), rough: vec![Value::Text(text.into())] };
+        readings.add_values(&text.to_ascii_lowercase());
+        // A spreadsheet drops the mark for text and runs a formula, and people put marks before a row to comment it out.
+        let bare = text.trim_start_matches(|it: char| it.is_ascii_punctuation());
+        if bare != text {
+            if readings.exact.is_empty() {
+                readings.add_values(&bare.to_ascii_lowercase());
+                readings.exact.extend(sum(text).map(Value::Number));
+            }
+            readings.exact.push(Value::Text(bare.into()));
+        }
+        readings
+    }
+
+    fn add_values(&mut self, text: &str) {
+        for number in ['.', ','].into_iter().filter_map(|mark| Number::read(text, mark)) {
+            self.rough.extend(number.rounded().into_iter().map(Value::Number));
+            self.exact.push(Value::Number(number));
+        }
+        if let Some(truth) = FALSE_AND_TRUE.iter().position(|names| names.split(' ').any(|it| it == text)) {
+            self.exact.push(Value::Truth(truth == 1));
+            self.rough.push(Value::Number(Number::whole(truth as i128)));
+        }
+        dates(text).into_iter().for_each(|(_, it)| self.add_date(it));
+        self.add_time(None, text);
+        if let Some((day, time)) = text.split_once('t')
+            && let Some((_, Value::Date(day))) = dates(day).first()
+        {
+            self.add_time(Some(*day), time.trim_end_matches('z'));
+        }
+    }
+
+    fn add_date(&mut self, value: Value) {
+        // A date that loses its format shows the number of its day.
+        let number = |it: Date| Value::Number(Number::whole((it - DAY_ZERO).get_days().into()));
+        match value {
+            Value::Date(it) => {
+                self.rough.extend([Value::Day { month: it.month(), day: it.day() }, number(it)])
+            }
+            Value::Day { month, day } => {
+                self.rough.extend(YEARS.filter_map(|year| Date::new(year, month, day).ok()).map(number));
+            }
+            _ => {}
+        }
+        self.exact.push(value);
+    }
+
+    fn add_time(&mut self, day: Option<Date>, text: &str) {
+        let Some(time) = milliseconds(text) else { return };
+        if let Some(day) = day.filter(|_| time == 0) {
+            return self.add_date(Value::Date(day));
+        }
+        self.exact.push(Value::Time(day, time));
+        if time % 1_000 != 0 {
+            // Excel shows only minutes, seconds and tenths of such a time.
+            let shown =
+                [time / 1_000 * 1_000, (time + 500) / 1_000 * 1_000, (time + 50) / 100 * 100 % 3_600_000];
+            self.rough.extend(shown.map(|it| Value::Time(day, it)));
+        }
+    }
+}
+
+impl Number {
+    fn new(is_negative: bool, digits: &str, exponent: i64) -> Self {
+        let digits = digits.trim_start_matches('0');
+        let kept = digits.trim_end_matches('0');
+        match kept {
+            "" => Self { is_negative: false, digits: String::new(), exponent: 0 },
+            _ => Self {
+                is_negative,
+                digits: kept.into(),
+                exponent: exponent + (digits.len() - kept.len()) as i64,
+            },
+        }
+    }
+
+    fn whole(number: i128) -> Self {
+        Self::new(number < 0, &number.unsigned_abs().to_string(), 0)
+    }
+
+    /// Reads such as `+007`, `1.10`, `12e3`, `5%`, `$1,000` and `(5)`, where `mark` is the decimal one.
+    fn read(text: &str, mark: char) -> Option<Self> {
+        let bare = text.trim_matches(|it| "+-()$%".contains(it));
+        let (before, after) = text.split_once(bare).filter(|_| !bare.is_empty())?;
+        let has = |sign| before.contains(sign) || after.contains(sign);
+        let (mantissa, exponent) = bare.split_once('e').unwrap_or((bare, "0"));
+        let (whole, fraction) = mantissa.split_once(mark).unwrap_or((mantissa, ""));
+        let digits = whole.replace(['.', ','], "") + fraction;
+        if !is_digits(&digits) || whole.split(['.', ',']).skip(1).any(|group| group.len() != 3) {
+            return None;
+        }
+        let exponent = i64::from(exponent.parse::<i32>().ok()?) - fraction.len() as i64;
+        Some(Self::new(has('-') || has('('), &digits, exponent - if has('%') { 2 } else { 0 }))
+    }
+
+    /// Spreadsheets keep 15 to 17 digits of a number, and show fewer of a long fraction.
+    fn rounded(&self) -> Vec<Self> {
+        let Self { is_negative, digits, exponent } = self;
+        let is_long_fraction = *exponent < 0 && digits.len().max(exponent.unsigned_abs() as usize) > 8;
+        let mut rounded = Vec::new();
+        for kept in if is_long_fraction { 6 } else { 15 }..digits.len().min(18) {
+            let (head, tail) = digits.split_at(kept);
+            let cut = head.parse::<u64>().unwrap_or_default();
+            let heads = [cut, cut + u64::from(tail >= "5")];
+            rounded.extend(
+                heads.map(|it| Self::new(*is_negative, &it.to_string(), exponent + tail.len() as i64)),
+            );
+        }
+        if let Ok(float) =
+            format!("{}{digits}e{exponent}", if *is_negative { "-" } else { "" }).parse::<f64>()
+        {
+            // The shortest spelling of the nearest float, and for a whole number the exact one.
+            let spellings =
+                [format!("{float:e}"), format!("{float:.0$}", if *exponent < 0 { 17 } else { 0 })];
+            rounded.extend(spellings.iter().filter_map(|it| Self::read(it, '.')).filter(|it| it != self));
+        }
+        rounded
+    }
+}
+
+/// What a formula such as `+49-170-123` comes to.
+fn sum(text: &str) -> Option<Number> {
+    let terms = text.strip_prefix('=').or(text.starts_with(['+', '-']).then_some(text))?.replace('-', "+-");
+    let terms = terms.split('+').filter(|it| !it.is_empty()).map(|it| it.parse::<i64>().ok().map(i128::from));
+    terms.sum::<Option<i128>>().map(Number::whole)
+}
+
+/// The numbers and words of a text that has nothing else but the marks of dates.
+fn fields(text: &str) -> Vec<&str> {
+    Vec::from_iter(runs(text).filter(|it| !["-", "/", ".", ",", ".-"].contains(it)))
+}
+
+/// Each date that `text` could be, with the order in which it has year, month and day.
+fn dates(text: &str) -> Vec<(&'static str, Value)> {
+    let fields = fields(text);
+    let read = |order: &'static str| {
+        let field = |name| order.find(name).map(|place| fields[place]);
+        let small = |it: &str| it.parse::<i8>().ok().filter(|_| is_digits(it) && it.len() <= 2);
+        let month = field('m').and_then(|it| small(it).or_else(|| month_named(it)))?;
+        let day = field('d').map_or(Some(1), small)?;
+        let Some(year) = field('y') else {
+            return Date::new(2000, month, day).ok().map(|_| (order, Value::Day { month, day }));
+        };
+        let year = year.parse::<i16>().ok().filter(|_| is_digits(year) && [1, 2, 4].contains(&year.len()))?;
+        Some((order, Value::Date(Date::new(2000 + year % 100, month, day).ok()?)))
+    };
+    let orders = ["ymd", "dmy", "mdy", "dm", "md", "my", "ym"];
+    orders.into_iter().filter(|it| it.len() == fields.len()).filter_map(read).collect()
+}
+
+fn month_named(word: &str) -> Option<i8> {
+    let is_it = |names: &&str| word.len() >= 3 && names.split(' ').any(|name| name.starts_with(word));
+    MONTHS.iter().position(is_it).map(|it| it as i8 + 1)
+}
+
+/// Whether two texts are written alike and differ in their numbers, as `01/02/2027` and `02/01/2027` do. They are the same date only
+/// to two spreadsheets that disagree, and one that saves a file keeps the order in which it read it.
+fn are_other_dates(one: &str, other: &str) -> bool {
+    let texts = [one, other].map(str::to_ascii_lowercase);
+    let [one, other] = &texts;
+    let (first, second) = (dates(one), dates(other));
+    let values = |order| [&first, &second].map(|it| it.iter().find(|it| it.0 == order).map(|it| &it.1));
+    let shared = Vec::from_iter(first.iter().map(|it| values(it.0)).filter(|[_, it]| it.is_some()));
+    let has = |test: fn(&&str) -> bool| texts.iter().any(|it| fields(it).iter().any(test));
+    let is_padded_alike = !(has(|it| it.len() == 1) && has(|it| it.starts_with('0')));
+    // No spreadsheet writes a date as two small numbers.
+    let is_short = texts.iter().all(|it| matches!(fields(it)[..], [a, b] if a.len().max(b.len()) <= 2));
+    let [is_number, is_other_number] = [one, other].map(|it| Number::read(it, '.'));
+    shape(one) == shape(other)
+        && !first.is_empty()
+        && !second.is_empty()
+        && (is_number.is_none() || is_number != is_other_number)
+        && shared.iter().all(|[a, b]| a != b)
+        && (is_short || is_padded_alike && !shared.is_empty())
+}
+
+/// Reads such as `9:30`, `9:30:15.5`, `30:15.5` and `9pm`.
+fn milliseconds(text: &str) -> Option<u64> {
+    let half =
+        [("am", 0), ("pm", 12)].into_iter().find_map(|(it, hours)| Some((text.strip_suffix(it)?, hours)));
+    let clock = half.map_or(text, |it| it.0);
+    let (clock, fraction) = clock.split_once(['.', ',']).map_or((clock, None), |(a, b)| (a, Some(b)));
+    let numbers = clock.split(':').map(|it| it.parse::<u32>().ok().filter(|_| is_digits(it)).map(u64::from));
+    let (hours, minutes, seconds) = match (&numbers.collect::<Option<Vec<_>>>()?[..], fraction) {
+        (&[hours], None) if half.is_some() => (hours, 0, 0),
+        (&[hours, minutes], None) => (hours, minutes, 0),
+        (&[minutes, seconds], Some(_)) => (0, minutes, seconds),
+        (&[hours, minutes, seconds], _) => (hours, minutes, seconds),
+        _ => return None,
+    };
+    let hours = half.map_or(hours, |(_, added)| hours % 12 + added);
+    let fraction = format!("{:0<3.3}", fraction.unwrap_or_default()).parse::<u64>().ok()?;
+    Some(((hours * 60 + minutes) * 60 + seconds) * 1_000 + fraction)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn are_twins(row: &str, other: &str) -> bool {
+        let mut spellings = Spellings::default();
+        spellings.add(0, row);
+        spellings.twins_of(other, false) == [0]
+    }
+
+    /// Gnumeric 1.12 and LibreOffice 7.4 wrote most of these. The rest follow Excel's formats.
+    #[test]
+    fn what_a_spreadsheet_saves_is_a_twin_of_what_it_opened() {
+        for (opened, saved) in [
+            ("007", "7"),
+            ("00", "0"),
+            ("000000000000000000000000123", "123"),
+            ("210000000003139471430009017", "210000000003139000000000000"),
+            ("123456789012345678", "123456789012345000 123456789012346000 123456789012345680"),
+            ("9007199254740993", "9007199254740992 9007199254740990"),
+            ("JAN-01", "01/01/01 01/01/27 2027/01/01 Jan/01/2027 Jan-01 01-Jan 46388"),
+            ("jan-15", "01/01/15 01/15/27 2028/01/15 15.Jan"),
+            ("Jan-2027", "01/01/27 2027/01/01 Jan-27"),
+            ("01JAN27", "1-Jan-2027 2027/01/01"),
+            ("SEPT2", "2-Sep"),
+            ("Jan5,2027", "01/05/27"),
+            ("2027-10", "2027/10/01 2027/10 Oct-27 Okt-27"),
+            ("2027-1-5", "2027-01-05 2027-Jan-05 2027/01/05 1/5/2027 05.01.2027 46392"),
+            ("2027/01/05", "05/01/2027 01/05/2027"),
+            ("01/02/2027", "1/2/2027 01/02/27 2/1/2027"),
+            ("13/02/2027", "02/13/2027"),
+            ("1/2", "01/02/27 1/2/2027 2027/01/02 2-Jan 01-Feb"),
+            ("1.2.3", "02/01/03 1/2/2003 2003/01/02 01.02.2003"),
+            ("0001-02", "2001/02/01 2001/2"),
+            ("1.10", "1.1"),
+            ("2027.010", "2027.01 2027010"),
+            (".5", "0.5"),
+            ("1.123456789012345678", "1.12345678901235 1.12345679"),
+            ("+4917012345", "4917012345"),
+            ("-007", "-7"),
+            ("5-", "-5"),
+            ("(5)", "-5"),
+            ("$5.50", "5.5"),
+            ("5$", "$5.00 5"),
+            ("5%", "0.05 5.00%"),
+            ("12E3", "12000"),
+            ("0e123", "0"),
+            ("0.00001", "1E-05"),
+            ("1,5", "1.5"),
+            ("true", "TRUE WAHR 1"),
+            ("False", "FALSE"),
+            ("1:2", "01:02:00 1:02"),
+            ("100:30", "100:30:00"),
+            ("12:30.5", "00:12:30.500 0:12:31 12:30.50"),
+            ("1:30pm", "13:30:00"),
+            ("2027-01-05T10:00", "2027-01-05T10:00:00"),
+            ("2027-01-05T00:00:00Z", "2027/01/05"),
+            ("+49-170-123", "-244"),
+            ("=1+1", "2"),
+            ("'007", "007 7"),
+        ] {
+            assert!(could_rewrite(opened), "{opened}");
+            for saved in saved.split(' ') {
+                assert!(are_twins(saved, opened) && are_twins(opened, saved), "{opened} and {saved}");
+            }
+        }
+        assert!(are_twins("#order-1", "order-1") && are_twins("#1001", "1001"));
+    }
+
+    #[test]
+    fn references_that_follow_each_other_are_no_twins() {
+        for references in [
+            "7 8 70 107 0070x order-7",
+            "JAN-01 JAN-02 FEB-01 JAN-27",
+            "2027-01 2027-02 2028-01 2027-10",
+            "2027-01-02 2027-02-01 2028-01-02 2001-02-27",
+            "01/02/2027 02/01/2027 01/02/2028",
+            "1-2 2-1 1-13 13-1 1-1",
+            "1.1 1.2 1.11 2.1",
+            "123456789012345678 123456789012345679",
+            "100000000000000000009 100000000000000000010 100000000000000000011",
+            "2027-01-05T10:00:00 2027-01-05T10:00:01 2027-01-06T10:00:00",
+            "#1001 #1002",
+        ] {
+            for (one, other) in references.split(' ').flat_map(|a| references.split(' ').map(move |b| (a, b)))
+            {
+                assert!(!are_twins(one, other), "{one} and {other}");
+            }
+        }
+    }
+}

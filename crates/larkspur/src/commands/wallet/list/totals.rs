@@ -1,0 +1,120 @@
+//! The rows of a list that state a sum, and what the payments above them add up to.
+
+use primitives::Sats;
+
+use super::columns::Columns;
+use super::records::{Record, may_name_a_payee};
+use crate::amount::{Amount, is_number, unit_named};
+
+/// Which rows a sum covers.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Label {
+    /// Those since the last sum of any kind.
+    Subtotal,
+    /// Those since the last total that was checked, since a file may be several lists in a row.
+    Total,
+    GrandTotal,
+}
+
+impl Label {
+    /// The label that a cell begins with, and the rest of the cell.
+    pub(super) fn of(cell: &str) -> Option<(Self, &str)> {
+        let names = [
+            (Self::Subtotal, &["subtotal", "sub-total", "sub total"][..]),
+            (Self::GrandTotal, &["grand total", "grand-total", "grandtotal", "overall total"]),
+            (Self::Total, &["total", "sum"]),
+        ];
+        let rest_after = |name: &&str| {
+            let (_, rest) = cell.split_at_checked(name.len()).filter(|it| it.0.eq_ignore_ascii_case(name))?;
+            let rest = rest.strip_prefix(['s', 'S']).unwrap_or(rest);
+            rest.chars().next().is_none_or(|it| it.is_whitespace() || ":=(".contains(it)).then_some(rest)
+        };
+        names.into_iter().find_map(|(label, names)| Some((label, names.iter().find_map(rest_after)?)))
+    }
+}
+
+/// A row that states a sum.
+pub(super) struct Total {
+    label: Label,
+    /// What stands in the column for amounts. If that is empty, all else in the row that may be the sum.
+    pub(super) figures: Vec<String>,
+}
+
+impl Total {
+    pub(super) fn stated_by(record: &Record, columns: &Columns) -> Option<Self> {
+        let (column, (label, rest)) =
+            record.cells.iter().enumerate().find_map(|(column, cell)| Some((column, Label::of(cell)?)))?;
+        // A payment that lacks its address may have a note that begins like a label.
+        let has_reference = !record.cell(columns.reference).is_empty()
+            && ![columns.reference, columns.address, 0].contains(&column);
+        if has_reference || may_name_a_payee(record.text) {
+            return None;
+        }
+        let figures = match record.cell(columns.amount) {
+            amount if column != columns.amount && !amount.is_empty() => vec![amount.into()],
+            _ => {
+                let others =
+                    record.cells.iter().enumerate().filter(|it| it.0 != column).map(|it| it.1.as_str());
+                others.chain([rest]).flat_map(figures_in).collect()
+            }
+        };
+        Some(Self { label, figures })
+    }
+}
+
+/// The sums in such as `1.25`, `for May: 1.25` and `1.25 BTC in 3 payments`. Dates and counts are none.
+fn figures_in(text: &str) -> Vec<String> {
+    let last = text.rsplit([':', '=', ')']).next().unwrap_or_default().trim().trim_end_matches('.');
+    if is_number(last) {
+        return vec![last.into()];
+    }
+    let words =
+        Vec::from_iter(text.split_whitespace().map(|it| it.trim_matches(|it| "():=,.;".contains(it))));
+    let with_unit = words.windows(2).filter(|it| unit_named(it[1]).is_some()).map(|it| it.join(" "));
+    let alone = words.iter().filter(|it| it.contains(['.', ',']) || it.ends_with(char::is_alphabetic));
+    let with_unit = Vec::from_iter(with_unit.filter(|it| is_number(it)));
+    if with_unit.is_empty() {
+        alone.filter(|it| is_number(it)).map(|it| it.to_string()).collect()
+    } else {
+        with_unit
+    }
+}
+
+/// What the payments so far add up to, for each kind of label.
+#[derive(Default)]
+pub(super) struct Sums {
+    subtotal: Sats,
+    total: Sats,
+    grand_total: Sats,
+}
+
+impl Sums {
+    pub(super) fn add(&mut self, amount: Sats) {
+        for sum in [&mut self.subtotal, &mut self.total, &mut self.grand_total] {
+            *sum = sum.saturating_add(amount);
+        }
+    }
+
+    /// Ends the section that `total` covers. One of its figures must be right, since the others may be counts or fees.
+    pub(super) fn check(
+        &mut self,
+        total: &Total,
+        read: impl Fn(&str) -> Result<Sats, String>,
+    ) -> Result<(), String> {
+        let subtotal = std::mem::take(&mut self.subtotal);
+        let Some(first) = total.figures.first() else { return Ok(()) };
+        let sum = match total.label {
+            Label::Subtotal => subtotal,
+            Label::Total => std::mem::take(&mut self.total),
+            Label::GrandTotal => {
+                self.total = Sats::ZERO;
+                self.grand_total
+            }
+        };
+        if total.figures.iter().any(|it| read(it).is_ok_and(|it| it == sum || it == self.grand_total)) {
+            return Ok(());
+        }
+        let sum = if sum == Sats::ZERO { self.grand_total } else { sum };
+        Err(format!("the total is {}, but the rows above add up to {}", Amount(read(first)?), Amount(sum)))
+    }
+}

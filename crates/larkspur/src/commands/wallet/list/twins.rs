@@ -1,0 +1,90 @@
+//! Finding the rows that repeat a payment under another spelling of its reference.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use primitives::Sats;
+
+use super::history::{Place, Used};
+use super::payment::Payment;
+use super::problems::Problems;
+use super::spelling::Spellings;
+use crate::commands::wallet::Wallet;
+use crate::commands::wallet::fate::Records;
+
+impl Wallet {
+    /// Compares every row that is not recorded, and that a spreadsheet could have rewritten, with every reference of the account.
+    pub(super) async fn find_twins(
+        &self,
+        records: &Records,
+        payments: &[Payment],
+        problems: &mut Problems,
+    ) -> anyhow::Result<()> {
+        let mut twins = Twins::among(payments);
+        if !twins.spellings.is_empty() {
+            self.each_use(records, |it, place| twins.compare(it, place)).await?;
+        }
+        twins.report(problems);
+        Ok(())
+    }
+}
+
+pub(super) struct Twins<'a> {
+    payments: &'a [Payment],
+    listed: BTreeSet<String>,
+    /// Those of the payments that this run could still make.
+    spellings: Spellings,
+    /// What is wrong, by the payment's place.
+    found: BTreeMap<usize, String>,
+}
+
+impl<'a> Twins<'a> {
+    pub(super) fn among(payments: &'a [Payment]) -> Self {
+        let mut spellings = Spellings::default();
+        for (place, it) in payments.iter().enumerate().filter(|(_, it)| it.is_open() && !it.is_recorded()) {
+            spellings.add(place, &it.reference.to_string());
+        }
+        let listed = payments.iter().map(|it| it.reference.to_string()).collect();
+        Self { payments, listed, spellings, found: BTreeMap::new() }
+    }
+
+    pub(super) fn compare(&mut self, Used { reference: other, payment: earlier }: &Used, found_in: Place) {
+        for place in self.spellings.twins_of(other, self.listed.contains(other)) {
+            let row = &self.payments[place];
+            let Some(Used { reference, payment: Some((to, amount)) }) = Used::by(&row.reference, &row.action)
+            else {
+                continue;
+            };
+            let fact = match (earlier, found_in) {
+                (Some((payee, paid)), _) if *payee != to || !is_same_or_rounded(*paid, amount) => continue,
+                (Some(_), Place::Block) => format!("the same payment was made as {other}"),
+                (Some(_), Place::Mempool) => format!("the same payment waits as {other}"),
+                (Some(_), Place::Outbox) => format!("this wallet has signed the same payment as {other}"),
+                (Some(_), Place::Line(0)) => format!("the file also has the same payment as {other}"),
+                (Some(_), Place::Line(line)) => format!("line {line} has the same payment as {other}"),
+                (None, _) => format!("{other} was cancelled"),
+            };
+            let why = "a spreadsheet may have rewritten it. Restore it, or give a new payment a reference that begins with a word";
+            self.found
+                .entry(place)
+                .or_insert_with(|| format!("the reference is {reference}, and {fact}; {why}"));
+        }
+    }
+
+    /// It also compares the rows with each other, since a sheet may hold a row both as it was exported and as it was saved.
+    pub(super) fn report(mut self, problems: &mut Problems) {
+        for row in self.payments.iter().filter(|it| it.is_open()) {
+            Used::by(&row.reference, &row.action).inspect(|it| self.compare(it, Place::Line(row.line)));
+        }
+        self.found.into_iter().for_each(|(place, why)| problems.add(self.payments[place].line, why));
+    }
+}
+
+/// The spreadsheet that rewrote a reference may also have saved its amount with fewer decimals.
+fn is_same_or_rounded(Sats(one): Sats, Sats(other): Sats) -> bool {
+    let rounds_to = |exact: u64, shown: u64| {
+        (0..=8)
+            .map(|it| 10u64.pow(it))
+            .any(|step| shown.is_multiple_of(step) && shown.abs_diff(exact) <= step / 2)
+    };
+    rounds_to(one, other) || rounds_to(other, one)
+}

@@ -1,0 +1,22 @@
+# A list with a wrong total was paid
+
+## How it showed
+
+An independent test of the wallet paid 51.25 BTC under a `Grand total` of 1.25, and 12.5 BTC under `Total,1.25`. `Total: 9 BTC` was taken for a note.
+
+## Cause
+
+Any label could match the sum of the last section, and a total whose amount cell was empty passed.
+
+## Fix
+
+`list/totals.rs` gives each label its rows. A subtotal covers its section, a total all since the last total, and a grand total the file. Any of them may also state the sum of all rows so far.
+If the amount's cell is empty, the figure is looked for in the rest of the row. A row with an address whose reference is `Total` is refused.
+
+## Cost
+
+A total row that sums only another column, such as fees, is refused.
+
+## Tests
+
+`a_total_must_be_right_wherever_it_stands`, and the seeded test of damaged lists.

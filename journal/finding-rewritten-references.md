@@ -1,0 +1,42 @@
+# Finding the rows that a spreadsheet has rewritten
+
+## The problem
+
+A list that is opened and saved between two runs comes back with `7` for `007`, or `2027/01/01` for `JAN-01`. The chain takes that for a new reference. The wallet has to find the earlier spelling,
+whichever machine or release used it, at a node that need not keep an index. And a new row that merely has an earlier row's recipient and amount, as a salary has, must still be paid.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Ask the node for each spelling that a row could have had. | A number has up to 63 paddings, so 100,000 rows would take 50 minutes at the rate limit. That is why 0.2.0 took a sample. A rounded number or a date has too many to list. |
+| Refuse references that look like dates or numbers, on the first run. | It refuses ordinary lists of invoice numbers, and does nothing for what 0.2.0 has paid. |
+| Refuse a row that equals an earlier payment in recipient and amount. | It refuses every salary, and misses a cancellation, which names neither. |
+| Remember the lists in the outbox. | Another machine has none. |
+| Have the node index references by a normal form. | It would put a model of spreadsheets into every signer's store, and each correction of the model would be a migration. |
+| Page through the account's requests. | The saved ones need the index, which is off by default. |
+| **Read the blocks, and compare in the wallet.** | It needs nothing new of the node. It is slow on a long chain, so the wallet keeps what it has read. |
+
+The wallet reads only if a row that is not recorded could be a number, a date, a time or a truth value, or begins with a mark. A list of `order-17` reads nothing.
+It reads the requests that are not saved, then the sealed blocks, then its own outbox. The references in each run of 250 sealed blocks go into a file of their own, which never changes. So there is nothing to lock, and an interrupted run loses little.
+
+## The model
+
+We gave 140 texts to Gnumeric 1.12.55 and to LibreOffice Calc, in American and German settings. They disagree: `JAN-01` became `2027/01/01`, `01/01/27` and `01/01/01`. We had no Excel, and added its formats from memory.
+So a text has a set of readings, and two texts are twins if they share one. Some readings are rough, such as a number cut to 15 digits or a date without its year. Sharing only those does not count,
+or `123456789012345678` would be a twin of the next id, and one New Year's Day of the next.
+
+Two dates that are written alike with other numbers, such as `01/02/2027` and `02/01/2027`, are no twins. A file would have to pass between two spreadsheets that disagree, and the opposite rule would refuse daily payments on a third of the year's days.
+
+A twin stops the list if it was cancelled, or paid the same recipient the same amount. An amount that is the other one rounded counts as the same, since the spreadsheet saves what it shows.
+
+## Cost
+
+The first such list on a machine reads the whole chain. The default rate limit allows 2,000 blocks a second, so a year's million blocks take about nine minutes, which we computed and did not run. Later lists read at most 250 old blocks again.
+`submit` makes the same check, since a file may have been signed before the other spelling was paid.
+
+An honest `8` is refused if `008` paid the same recipient the same amount, or was cancelled. Nothing could tell it from a rewritten one. It needs another reference.
+
+## What it cannot see
+
+A formula other than a sum, such as `+A1`, and a format that the user has chosen and that drops information, such as `Jan-27` for `2027-01-15`. Nor does a node know what waits only at other nodes.
