@@ -108,6 +108,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [paying-by-name](paying-by-name.md): which of the clients' guards the rule on references replaced.
 - [one-place-for-a-payments-fate](one-place-for-a-payments-fate.md): what became of a payment, from the outbox and the node together.
 - [paying-a-list](paying-a-list.md): lists, cold keys and statements.
+- [finding-rewritten-references](finding-rewritten-references.md): how the wallet finds a row that a spreadsheet has respelled.
 - [openapi](openapi.md): a document that generators and validators can use.
 - [account-page](account-page.md): the dashboard's account page and search.
 - [receipts](receipts.md): proving a payment, and checking a deposit address, without trusting a node.
@@ -342,3 +343,18 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [estimate-outlasts-two-blocks](bug-estimate-outlasts-two-blocks.md): an estimate lasted three blocks without an answer.
 - [idle-connection](bug-idle-connection.md): a long reclaim failed on a connection that the server had closed.
 - [slow-second-server](bug-slow-second-server.md): a slow second server was never used.
+- [list-pays-rewritten-references](bug-list-pays-rewritten-references.md): a list that a spreadsheet had saved again was paid twice.
+- [list-samples-lost-zeros](bug-list-samples-lost-zeros.md): a few old rows in a long list were paid twice.
+- [list-pays-a-cancelled-row](bug-list-pays-a-cancelled-row.md): cancelled rows were paid once their zeros were lost.
+- [list-multiplies-a-fraction](bug-list-multiplies-a-fraction.md): `812.375` sat was paid as 812,375 sat.
+- [list-pays-amount-in](bug-list-pays-amount-in.md): a list paid its `amount_in` column.
+- [list-cuts-an-amount](bug-list-cuts-an-amount.md): a comma cut an amount short.
+- [list-accepts-a-wrong-total](bug-list-accepts-a-wrong-total.md): a list with a wrong total was paid.
+- [list-open-quote](bug-list-open-quote.md): an open quotation mark paid one row under another's reference.
+- [list-pays-a-commented-row](bug-list-pays-a-commented-row.md): rows that were commented out were paid.
+- [prepare-drops-a-cancelled-row](bug-prepare-drops-a-cancelled-row.md): the cold key's steps dropped a cancelled row, and all succeeded.
+- [statement-lets-references-change](bug-statement-lets-references-change.md): a statement let a spreadsheet rewrite references.
+- [list-names-twenty-lines](bug-list-names-twenty-lines.md): only 20 faulty lines were named.
+- [list-reports-a-dead-txid](bug-list-reports-a-dead-txid.md): `pay --wait` reported a payout that was not mined.
+- [list-never-offers-its-fee](bug-list-never-offers-its-fee.md): a second run never offered its higher fee.
+- [example-keeps-a-bad-order](bug-example-keeps-a-bad-order.md): one bad order stopped the example's payouts.
