@@ -96,7 +96,7 @@ impl Client {
 
     /// Serves one request. It always returns a reply, within a bounded time.
     ///
-    /// The servers have [noted](Servers::ask) the cause of each failure, so a reply only says that there was one.
+    /// The servers have noted the cause of each failure, so a reply only says that there was one.
     pub async fn serve(&self, request: Request) -> Reply {
         let servers = &self.servers;
         match request {
