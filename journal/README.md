@@ -45,6 +45,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [deposits](deposits.md): a log that Basalt alone determines.
 - [memo](memo.md): why a deposit's memo names amounts, and is backed by one output.
 - [forwards](forwards.md): an address for each account, and a connector that ends every withheld forward.
+- [spare-connectors](spare-connectors.md): a way round a forward that the market has left behind.
 - [deposits-in-the-log](deposits-in-the-log.md): watches and sightings in blocks, in place of a second replication protocol.
 - [customer-numbers](customer-numbers.md): one account for a million customers.
 - [rescan](rescan.md): why the books keep nothing for strangers, and read the last blocks again at a handover.
@@ -358,3 +359,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [list-reports-a-dead-txid](bug-list-reports-a-dead-txid.md): `pay --wait` reported a payout that was not mined.
 - [list-never-offers-its-fee](bug-list-never-offers-its-fee.md): a second run never offered its higher fee.
 - [example-keeps-a-bad-order](bug-example-keeps-a-bad-order.md): one bad order stopped the example's payouts.
+- [stale-forward-holds-deposits](bug-stale-forward-holds-deposits.md): a forward that the market left behind held up its set's later deposits.

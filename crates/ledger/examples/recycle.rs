@@ -15,7 +15,7 @@ use chain::{Chain, Params, SAVED_DEPTH};
 use ledger::basalt::{BasaltBlock, BasaltTx, Fetched, Request};
 use ledger::books::follower::Follower;
 use ledger::tx::payout::{Payout, PayoutTerms};
-use ledger::tx::sweep::{self, Sweep};
+use ledger::tx::sweep::{self, Sweep, SweepTerms};
 use ledger::view::chains::View;
 use ledger::view::vaults::Vaults;
 use primitives::{BasaltHeight, Epoch, Millis, Sats, VBytes};
@@ -108,7 +108,9 @@ impl Mempool {
             if batch.fee_outputs.iter().chain(&batch.coins).any(|(coin, _)| self.spent.contains(coin)) {
                 continue;
             }
-            let Ok(mut sweep) = Sweep::build(view, from.epoch(), number, SpendPath::KeyPath) else {
+            let (from, spend_path, fee) = (from.epoch(), SpendPath::KeyPath, Sats::ZERO);
+            let terms = SweepTerms { from, batch: number, spend_path, fee, leaves_spares: false };
+            let Ok(mut sweep) = Sweep::build(view, &terms) else {
                 continue;
             };
             while rate.scaled(7, 5).fee_for(size(sweep.inputs.len())) > sweep.most_fee

@@ -173,12 +173,14 @@ impl Scene {
                 deposits,
                 spend_path,
                 fee: Sats(3_000),
+                spare: None,
             }));
             all.push(Terms::Sweep(SweepTerms {
                 from: Epoch::ZERO,
                 batch: 0,
                 spend_path,
                 fee: Sats(100_000),
+                leaves_spares: false,
             }));
         }
         all

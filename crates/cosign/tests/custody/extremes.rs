@@ -27,8 +27,13 @@ fn extreme_terms_and_parameters_cause_no_panic() {
             for number in [0, 1, u64::from(u32::MAX), u64::MAX] {
                 let (rate, fee) = (FeeRate::from_sat_per_kvb(number), Sats(number));
                 let payout = Terms::Payout(PayoutTerms { spend_path, rate, fee, ..bench.payout_terms() });
-                let sweep =
-                    Terms::Sweep(SweepTerms { from: Epoch(0), batch: number as u16, spend_path, fee });
+                let sweep = Terms::Sweep(SweepTerms {
+                    from: Epoch(0),
+                    batch: number as u16,
+                    spend_path,
+                    fee,
+                    leaves_spares: false,
+                });
                 for terms in [payout, sweep] {
                     let (basalt_height, basalt_block) =
                         (bench.witness().basalt().height().unwrap(), bench.ledger.tip());

@@ -1,7 +1,9 @@
 //! A large payment to a numbered address may be charged more than the address states, but only what the market asks.
 
 use chain::testing::account;
-use cosign::{Deposit, DepositState, ForwardTerms, Message, Refusal, Terms};
+use cosign::{
+    CONNECTOR, Deposit, DepositState, ForwardTerms, MAX_SPARE_CONNECTORS, Message, Refusal, Spare, Terms,
+};
 use primitives::{FeeRate, Sats};
 use vault::{AddressTerms, SpendPath};
 
@@ -216,7 +218,11 @@ fn nor_if_its_own_forward_holds_the_large_payment_too() {
 fn four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_old() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     bench.set_market(40);
-    let (own, large) = (unannounced_deposits(&mut bench), pay_as_customer(&mut bench, 5 * COIN));
+    // They pin every spare connector too, or the payment would go by one of those.
+    let spares = [(); MAX_SPARE_CONNECTORS].map(|()| Spare(bench.send(&[bench.vault(0).output(CONNECTOR)])));
+    let connectors = [None].into_iter().chain(spares.map(Some));
+    let pins = Vec::from_iter(connectors.map(|spare| (spare, unannounced_deposits(&mut bench))));
+    let large = pay_as_customer(&mut bench, 5 * COIN);
     let hostile = devices(0..4);
     bench.mute = hostile.clone();
     bench.intercepts =
@@ -225,7 +231,13 @@ fn four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_
     while bench.intercepted.is_empty() {
         bench.run(TICK);
     }
-    bench.ledger.submit(bench.signed_for(at_rate(&bench, &own, SpendPath::KeyPath, 39)).unwrap()).unwrap();
+    for (spare, own) in pins {
+        let Terms::Forward(pin) = at_rate(&bench, &own, SpendPath::KeyPath, 39) else { unreachable!() };
+        bench
+            .ledger
+            .submit(bench.signed_for(Terms::Forward(ForwardTerms { spare, ..pin })).unwrap())
+            .unwrap();
+    }
     wait_for_the_script(&mut bench, 6);
 
     bench.set_market(200);

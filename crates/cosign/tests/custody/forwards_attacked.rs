@@ -16,12 +16,12 @@ use crate::deposits::credited;
 use crate::forwarding::{GATHERING, LIMIT, mine, most_expensive_forward, pay, shop, state};
 use crate::recycling::finish;
 
-fn has_arrived(bench: &Bench, deposit: &Deposit) -> bool {
+pub(crate) fn has_arrived(bench: &Bench, deposit: &Deposit) -> bool {
     matches!(state(bench, deposit), DepositState::Arrived { .. })
 }
 
 /// One transaction that pays `count` deposit addresses.
-fn pay_many(bench: &mut Bench, count: u32, amount: Sats, max_fee: Sats) -> Vec<Deposit> {
+pub(crate) fn pay_many(bench: &mut Bench, count: u32, amount: Sats, max_fee: Sats) -> Vec<Deposit> {
     let (vault, account) = (bench.vault(0), account(9).key());
     assert!(bench.nodes.get_mut(&shop()).unwrap().watch(
         &bench.chain,
@@ -75,8 +75,13 @@ fn one_underpaid_forward_of_a_hostile_device_holds_up_no_deposit_for_long() {
     let own = pay_many(&mut bench, 150, Sats(1_400), LIMIT);
     bench.mute = devices(0..15);
     mine(&mut bench, 1);
-    let terms =
-        ForwardTerms { from: Epoch(0), deposits: own, spend_path: SpendPath::KeyPath, fee: Sats(30_000) };
+    let terms = ForwardTerms {
+        from: Epoch(0),
+        deposits: own,
+        spend_path: SpendPath::KeyPath,
+        fee: Sats(30_000),
+        spare: None,
+    };
     bench.ledger.submit(bench.signed_for(Terms::Forward(terms)).unwrap()).unwrap();
     bench.mute.clear();
     let deposit = pay(&mut bench, 0, 1, 10_000_000, Sats(1_000_000));
@@ -111,7 +116,8 @@ fn a_forward_that_pays_the_market_rate_is_replaced_if_it_leaves_half_the_deposit
         bench.mute = devices(0..15);
         mine(&mut bench, 1);
         let (deposits, fee) = (all[..taken].to_vec(), Sats(2_000 * taken as u64));
-        let terms = ForwardTerms { from: Epoch(0), deposits, spend_path: SpendPath::KeyPath, fee };
+        let terms =
+            ForwardTerms { from: Epoch(0), deposits, spend_path: SpendPath::KeyPath, fee, spare: None };
         bench.ledger.submit(bench.signed_for(Terms::Forward(terms)).unwrap()).unwrap();
         bench.mute.clear();
         bench.run(Millis(10_000));

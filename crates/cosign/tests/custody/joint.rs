@@ -68,7 +68,8 @@ fn half(
     deposit: Deposit,
     spend_path: SpendPath,
 ) -> Result<Transaction, Refusal> {
-    let forward = ForwardTerms { from: Epoch(1), deposits: vec![deposit], spend_path, fee: Sats(15_000) };
+    let forward =
+        ForwardTerms { from: Epoch(1), deposits: vec![deposit], spend_path, fee: Sats(15_000), spare: None };
     bench.signed_for(Terms::Joint(JointTerms { signers: Epoch(signers), forward }))
 }
 
@@ -156,7 +157,13 @@ fn neither_set_signs_by_the_emergency_leaf_before_its_deadline() {
 fn each_proposal_of_the_one_transaction_has_its_own_name() {
     let (bench, deposit) = behind_an_undone_handover();
     let draft = |(signers, spend_path)| {
-        let forward = ForwardTerms { from: Epoch(1), deposits: vec![deposit], spend_path, fee: Sats(15_000) };
+        let forward = ForwardTerms {
+            from: Epoch(1),
+            deposits: vec![deposit],
+            spend_path,
+            fee: Sats(15_000),
+            spare: None,
+        };
         let terms = Terms::Joint(JointTerms { signers: Epoch(signers), forward });
         cosign::testing::draft(bench.witness(), &bench.chain, terms).unwrap()
     };
@@ -202,7 +209,8 @@ fn neither_set_lets_a_coordinator_burn_a_customers_higher_limit() {
     for signers in [Epoch(0), Epoch(1)] {
         let verdict = |fee| {
             let (from, deposits) = (Epoch(1), deposits.clone());
-            let forward = ForwardTerms { from, deposits, spend_path: SpendPath::KeyPath, fee: Sats(fee) };
+            let forward =
+                ForwardTerms { from, deposits, spend_path: SpendPath::KeyPath, fee: Sats(fee), spare: None };
             bench.signed_for(Terms::Joint(JointTerms { signers, forward })).err()
         };
         assert_eq!([10_000, 90_000].map(verdict), [None, Some(Refusal::FeeTooHigh)]);

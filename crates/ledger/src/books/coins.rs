@@ -17,6 +17,8 @@ use super::packed::PackedSet;
 
 /// What a connector holds: the least that Basalt relays, and less than any fee output. Each forward spends its set's connector, and makes the next.
 pub const CONNECTOR: Sats = Sats(330);
+/// A payout makes a set a spare connector only while it has fewer than this.
+pub const MAX_SPARE_CONNECTORS: usize = 4;
 /// How many sets have a connector. Making one more turns the oldest into an ordinary coin, which is swept like any dust.
 pub const FORWARDING_SETS: usize = 7;
 
@@ -144,6 +146,13 @@ impl Holding {
     pub(crate) fn amounts_up_to(&self, most: Sats) -> impl Iterator<Item = Sats> {
         let first = (Reverse(most), OutPoint::new(Txid::all_zeros(), 0));
         self.by_size.iter_from(first).map(|(Reverse(amount), _)| amount)
+    }
+
+    /// Those of them that are worth just as much as a connector.
+    pub(super) fn like_connectors(&self) -> impl Iterator<Item = OutPoint> {
+        let first = (Reverse(CONNECTOR), OutPoint::new(Txid::all_zeros(), 0));
+        let coins = self.by_size.iter_from(first).take_while(|&(Reverse(amount), _)| amount == CONNECTOR);
+        coins.map(|(_, outpoint)| outpoint)
     }
 
     pub fn in_fee_outputs(&self) -> Sats {

@@ -23,7 +23,9 @@ pub(super) use self::redo::Redo;
 use self::undo::{Change, Undo};
 use super::alarm::Alarm;
 use super::baton::{Baton, FIRST_PAYMENT};
-use super::coins::{Address, CONNECTOR, Claim, Coin, Coins, FeeOutput, GUARD_KEYS_BLOCKS, Holding};
+use super::coins::{
+    Address, CONNECTOR, Claim, Coin, Coins, FeeOutput, GUARD_KEYS_BLOCKS, Holding, MAX_SPARE_CONNECTORS,
+};
 use super::commitment::{Commitment, Skipped};
 use super::dust::DustSchedule;
 use super::fetches::{MAX_FETCHES, is_marked};
@@ -559,7 +561,28 @@ impl Books {
             || self.newest_places().contains(&(self.addresses.place(address) as usize))
     }
 
-    /// The same for the address at `place`, or whether the baton has yet to reach it.
+    /// Whether a forward of the set at `address` may spend `coin` in place of its connector.
+    ///
+    /// Any such coin keeps the set from being safe to forget, just as its connector does. A deposit is lost if the coin carries its claim.
+    pub(crate) fn is_spare_connector(&self, address: Address, coin: OutPoint) -> bool {
+        let is_spare = |it: Coin| {
+            it.address == address && it.amount == CONNECTOR && !it.is_connector && it.claims.is_empty()
+        };
+        self.at(address).connector.is_some() && self.coins.get(coin).is_some_and(is_spare)
+    }
+
+    /// The first [`MAX_SPARE_CONNECTORS`] of those.
+    pub fn spare_connectors(&self, address: Address) -> Vec<OutPoint> {
+        let spares = self.at(address).like_connectors().filter(|&it| self.is_spare_connector(address, it));
+        spares.take(MAX_SPARE_CONNECTORS).collect()
+    }
+
+    /// Whether a payout may make another.
+    pub fn has_room_for_a_spare(&self, address: Address) -> bool {
+        self.at(address).connector.is_some() && self.spare_connectors(address).len() < MAX_SPARE_CONNECTORS
+    }
+
+    /// The same as [`forwards`](Self::forwards) for the address at `place`, or whether the baton has yet to reach it.
     pub fn may_forward_at(&self, place: usize) -> bool {
         let mut connected = self.holdings().filter(|(_, holding)| holding.connector.is_some());
         place >= *self.newest_places().start()

@@ -140,12 +140,9 @@ fn recent_blocks(view: &View) -> u64 {
 }
 
 /// No rule is needed for a sweep's fee rate. One that pays too much wastes only its fee output, and one that pays too little can be replaced.
-fn validate_sweep(
-    view: &View,
-    &SweepTerms { from, batch, spend_path, fee }: &SweepTerms,
-) -> Result<Spend, Refusal> {
-    validate_spend_path(view, view.vault_of(from), spend_path)?;
-    Sweep::build(view, from, batch, spend_path)?.with_fee(fee)
+fn validate_sweep(view: &View, terms: &SweepTerms) -> Result<Spend, Refusal> {
+    validate_spend_path(view, view.vault_of(terms.from), terms.spend_path)?;
+    Sweep::build(view, terms)?.with_fee(terms.fee)
 }
 
 /// Nor for a forward's, within the limits that its addresses state. A tighter bound could keep a stuck forward from being replaced.

@@ -11,10 +11,10 @@
 //! - A signature commits to the amount and the script of every input, and a deposit address commits to its account, customer and fee limit.
 //!   So signers need not look the deposits up. A coordinator that lies about one gets an invalid transaction.
 //! - The deposits pay for it, each within its own limit, and the memo names what is left. Nothing is deducted later.
-//! - It spends its set's connector, which the books follow. The set is not safe to forget until that is spent, and then no forward
-//!   that was ever signed is still valid.
+//! - It spends its set's connector or a spare one, which the books follow. The set is not safe to forget until all of those are spent,
+//!   and then no forward that was ever signed is still valid.
 
-use bitcoin::{Amount, Sequence, TxOut, VarInt};
+use bitcoin::{Amount, OutPoint, Sequence, TxOut, VarInt};
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Epoch, FeeRate, Key, Sats, VBytes, codec};
 use vault::{SpendPath, Tier, Vault};
@@ -49,7 +49,13 @@ pub struct ForwardTerms {
     pub spend_path: SpendPath,
     /// What it pays the miner.
     pub fee: Sats,
+    /// The spare connector that it spends, unless it spends the set's own.
+    pub spare: Option<Spare>,
 }
+
+/// A coin at a set's address that is worth as much as a connector, and that the books hold as ordinary dust.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Spare(#[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")] pub OutPoint);
 
 /// What a deposit is charged for its forward, at one market fee rate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,8 +89,12 @@ pub fn build(view: &View, terms: &ForwardTerms) -> Result<Spend, Refusal> {
 
 /// The forward that spends the connector of `to`, and pays its address. Users' money is lost if a deposit is charged more than its address allows.
 pub(super) fn build_into(view: &View, to: &Vault, terms: &ForwardTerms) -> Result<Spend, Refusal> {
-    let ForwardTerms { deposits, spend_path, fee, .. } = terms;
-    let connector = view.books.at(to.into()).connector.ok_or(Refusal::NoConnector)?;
+    let ForwardTerms { deposits, spend_path, fee, spare, .. } = terms;
+    let connector = match *spare {
+        Some(Spare(coin)) => Some(coin).filter(|&coin| view.books.is_spare_connector(to.into(), coin)),
+        None => view.books.at(to.into()).connector,
+    };
+    let connector = connector.ok_or(Refusal::NoConnector)?;
     require(!deposits.is_empty(), Refusal::NothingNew)?;
     let charge = charge(view, deposits.len(), *fee);
     require(deposits.iter().all(|deposit| charge <= deposit.affordable_fee()), Refusal::OverBudget)?;

@@ -47,7 +47,7 @@ pub struct PayoutTerms {
     pub rate: FeeRate,
     /// What it pays the miner, if that is more than `rate` comes to. It changes the baton's amount and nothing else.
     pub fee: Sats,
-    /// A set that the baton has skipped, and that is to get a connector because a deposit waits at one of its addresses.
+    /// A set that is to get a connector because a deposit waits: its first if the baton has skipped it, and otherwise a spare one.
     pub connector_for: Option<Epoch>,
 }
 
@@ -222,7 +222,7 @@ struct Builder<'a> {
     inputs: Vec<(OutPoint, Sats)>,
     input_fee: Sats,
     commitment_bytes: u64,
-    /// Each address that has the baton gets a connector for its [forwards](super::forward), and so does a skipped one that needs it.
+    /// Each address that has the baton gets a connector for its [forwards](super::forward), and so does any other that needs one.
     connectors: Vec<TxOut>,
 }
 
@@ -238,20 +238,22 @@ impl<'a> Builder<'a> {
         let (baton, limit) = (view.books.baton(), view.books.limit().under(params.daily_fee_limit));
         let input_size = input_size(from, terms.spend_path);
         let input_fee = terms.rate.fee_for(input_size);
-        let coins =
-            view.books.at(baton.address).largest_first().take_while(|&(_, amount)| amount > input_fee);
+        let coins = usable_coins(view, from, input_fee);
         // An input's size is rounded up, and the transaction's only once.
         let most = params.max_tx_size.0 / input_size.0.saturating_sub(1).max(1) + 1;
         let inputs = [(baton.outpoint, baton.amount)].into_iter().chain(coins.take(most as usize)).collect();
         let (budget, commitment_bytes) =
             (FeeBudget::of(view.books, view.loss, params), commitment.output().size() as u64);
         let holders = [from].into_iter().filter(|&from| from != to).chain([to]);
-        let skipped = terms.connector_for.and_then(|epoch| view.vault_of(epoch)).filter(|&it| it != from);
-        let lacking = skipped
+        let asked = terms.connector_for.and_then(|epoch| view.vault_of(epoch));
+        let lacking = asked
+            .filter(|&it| it != from)
             .into_iter()
             .chain(holders)
             .filter(|&vault| view.books.at(vault.into()).connector.is_none());
-        let connectors = lacking.map(|vault| vault.output(CONNECTOR)).collect();
+        // The spare comes first. After another connector had ended its set's forwarding, the books would take it for that set's own.
+        let spare = asked.filter(|&vault| view.books.has_room_for_a_spare(vault.into()));
+        let connectors = spare.into_iter().chain(lacking).map(|vault| vault.output(CONNECTOR)).collect();
         Self { view, terms, from, budget, limit, inputs, input_fee, commitment_bytes, connectors }
     }
 
@@ -312,7 +314,7 @@ impl<'a> Builder<'a> {
 
     /// What the coins beside the baton that `draft` does not spend would bring in.
     fn left_at_home(&self, draft: Draft) -> Sats {
-        let rest = self.view.books.at(self.from.into()).largest_first().skip(draft.inputs - 1);
+        let rest = usable_coins(self.view, self.from, self.input_fee).skip(draft.inputs - 1);
         rest.map(|(_, amount)| amount.saturating_sub(self.input_fee)).sum()
     }
 
@@ -386,6 +388,20 @@ impl<'a> Builder<'a> {
         let connectors = CONNECTOR.saturating_mul(self.connectors.len() as u64);
         draft.paying + draft.in_fee_outputs + connectors + self.fee(draft)
     }
+}
+
+/// The coins beside the baton at `home` that pay for their inputs, largest first.
+///
+/// One that is worth no more than a connector is left out. A forward may be spending it, and Basalt would then refuse the payout.
+fn usable_coins<'a>(
+    view: &View<'a>,
+    home: &Vault,
+    input_fee: Sats,
+) -> impl Iterator<Item = (OutPoint, Sats)> + use<'a> {
+    view.books
+        .at(home.into())
+        .largest_first()
+        .take_while(move |&(_, amount)| amount > input_fee.max(CONNECTOR))
 }
 
 /// What a payout may plan to spend of `budget`. A quarter is held back, because a replacement must pay more than what it replaces.

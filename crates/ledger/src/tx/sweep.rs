@@ -21,10 +21,10 @@ use super::sizes::batch_len;
 use super::spend::{Spend, VAULT_OUTPUT_BYTES, fullest_script, spend_size};
 use super::{fee_outputs, funding, top_ups};
 use crate::books::baton::SMALLEST_COIN;
-use crate::books::coins::Address;
+use crate::books::coins::{Address, CONNECTOR};
 use crate::view::chains::View;
 
-/// What a coordinator chooses about a sweep. Neither its coins nor its one output are among the choices.
+/// What a coordinator chooses about a sweep. Its one output is not among the choices, and nor is any coin that is worth more than a connector.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SweepTerms {
     /// The address to sweep.
@@ -35,6 +35,8 @@ pub struct SweepTerms {
     pub spend_path: SpendPath,
     /// What it pays the miner.
     pub fee: Sats,
+    /// Whether it leaves out the coins that could be spare connectors. A forward of one would otherwise hold up the whole batch.
+    pub leaves_spares: bool,
 }
 
 /// What one sweep may spend.
@@ -85,11 +87,16 @@ pub struct Sweep<'a> {
 }
 
 impl<'a> Sweep<'a> {
-    /// Takes as many of the batch's coins as its fee output pays for, at the posted price.
-    pub fn build(view: &View<'a>, from: Epoch, batch: u16, spend_path: SpendPath) -> Result<Self, Refusal> {
+    /// Takes as many of the batch's coins as its fee output pays for, at the posted price. It does not read `terms.fee`.
+    pub fn build(view: &View<'a>, terms: &SweepTerms) -> Result<Self, Refusal> {
+        let SweepTerms { from, batch, spend_path, leaves_spares, .. } = *terms;
         let from = view.vault_of(from).ok_or(Refusal::UnknownEpoch)?;
         let batch = batches(view, from).into_iter().nth(batch.into()).ok_or(Refusal::Unfunded)?;
-        let Batch { fee_outputs: mut inputs, coins, to, is_fresh } = batch;
+        let Batch { fee_outputs: mut inputs, mut coins, to, is_fresh } = batch;
+        if leaves_spares {
+            coins.retain(|&(_, amount)| amount != CONNECTOR);
+            require(!coins.is_empty(), Refusal::Unfunded)?;
+        }
         let is_by_script = matches!(spend_path, SpendPath::Script { .. });
         // A fee output that has no coins left gets no other to help it, so no larger sweep may be able to hold it in the mempool for good.
         let left = match coins.is_empty() && !is_by_script {

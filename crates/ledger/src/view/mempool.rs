@@ -80,7 +80,7 @@ pub struct MempoolView<'a> {
     pub left_out: FeeRate,
     /// Whether deposits wait for a forward. Only a coordinator sets it.
     pub has_deposits: bool,
-    /// A skipped set among theirs that has no connector. Only a coordinator sets it.
+    /// A set among theirs that has no connector, or needs a spare one. Only a coordinator sets it.
     pub awaiting_connector: Option<Epoch>,
 }
 

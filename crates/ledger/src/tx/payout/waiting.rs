@@ -4,7 +4,7 @@ use chain::Withdrawal;
 use itertools::Itertools;
 use primitives::{Sats, VBytes};
 
-use super::{Builder, Draft, at_first};
+use super::{Builder, Draft, at_first, usable_coins};
 use crate::books::baton::SMALLEST_COIN;
 use crate::books::coins::{Address, Holding};
 use crate::tx::budget::half;
@@ -91,8 +91,8 @@ impl Builder<'_> {
     fn fewest_sweeps_for(&self, planner: Planner, next: &Withdrawal) -> Option<Work> {
         let (reserve, bare) = (self.reserve(), self.bare());
         let most_coins = (reserve.0 / self.input_fee.0.max(1)) as usize;
-        let beside = self.view.books.at(self.from.into()).largest_first().map(|(_, amount)| amount);
-        let beside = beside.take_while(|&amount| amount > self.input_fee).take(most_coins);
+        let beside =
+            usable_coins(self.view, self.from, self.input_fee).map(|(_, amount)| amount).take(most_coins);
         let from_home = Vec::from_iter(running_totals([bare.funds].into_iter().chain(beside)));
 
         let (funding, paying) = (self.fee(bare), self.fee(bare.with_payment(next)) + self.input_fee);
@@ -140,7 +140,7 @@ impl Builder<'_> {
     }
 
     fn coins_to_gather(&self, draft: Draft, next: &Withdrawal) -> u64 {
-        let coins = self.view.books.at(self.from.into()).largest_first().skip(draft.inputs - 1);
+        let coins = usable_coins(self.view, self.from, self.input_fee).skip(draft.inputs - 1);
         coins_for(self.missing(draft, next), coins.map(|(_, amount)| amount), self.input_fee)
     }
 

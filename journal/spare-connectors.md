@@ -1,0 +1,52 @@
+# Spare connectors
+
+## The problem
+
+Every forward of a set spent that set's one connector. When the market left a forward behind, and its own deposits could pay no more, it kept the connector.
+A newcomer had to evict it, which takes its whole fee. The rule that we wanted is that a deposit which can pay for a forward of its own is never held by those that cannot.
+
+## The options
+
+Only the last two were built.
+
+| Option | Why not, or why |
+|---|---|
+| Let a numbered address's higher limit pay for the eviction. | It passes both reported cases and not the kind. A thousand tiny payments pay 500,000 sat at 5 sat/vB, which is five times the limit of 1 BTC, and a plain address has no higher limit. It would also let one hostile device make any large deposit pay its whole limit. |
+| Charge unequal shares, so that the small deposits stay in and pay what they can. | The newcomer then pays their deficit, which grows with the rise and with their number. |
+| Chain a child on the stale forward. | The same deficit. |
+| Keep each forward so small that any newcomer can evict it. | On paper that allows about 320 deposits a block at 5 sat/vB, and 23 at 60 for addresses from a quiet day. Worse, it does not survive a replacement. Deposits near their limit can follow the market only in bulk, and that multiplies the fee. |
+| Have a payout evict the forward, at the reserve's expense. | The baton's set cannot spend the connector of an older set, and most deposits go to those. |
+| Have a payout replace the set's connector in the books. | That changes how nodes read Basalt, so it needs new rules, and a node that upgraded late would have other books for good. |
+| **Let a forward spend any bare coin of 330 sat at the set's address.** | Chosen. The books already hold a second connector as ordinary dust, and read its spend as a forward, since that happens to the eighth. Only the policy changes. |
+| **Put no deposit in a forward that it could not leave.** | Chosen too. No spare helps a deposit that is inside the stale forward. |
+
+## Why a spare is as safe as the connector
+
+A withheld forward must not pay a set whose keys are gone. A set is not safe to forget while any coin lies at its address, so the spare has been swept by then, and the forward is void.
+A coin with a deposit's claim is no spare, since spending it would drop the claim. A stranger's gift of 330 sat is one, and is harmless.
+
+## Who uses one
+
+A device that finds all of a set's connectors held by stale forwards, which it cannot replace, asks for a spare in its next payout. Only a deposit that can pay for a forward of its own goes by a spare.
+To hold that one too, the market must rise by the ratio of a lone forward to one input, which is three to five. The policy allows a set four spares, which also bounds the payouts that a hostile device can make for nothing else.
+
+## What it touched
+
+- A spare is dust, so the next recycle sweeps it. A forward of it could then hold up a whole batch of real coins, and a hostile device could stage that. A sweep may now leave out the coins of 330 sat. That also frees a batch from a stale forward on an expired connector.
+- Under 5.7 sat/vB a payout would take a coin of 330 sat as an input, and Basalt would refuse it for the conflict. Payouts now take none.
+
+## What we got wrong
+
+- The bound on a forward with a large deposit first had a fallback: if no group could leave, take all who can pay. The coordinator tries two ways of charging and took the larger result, so the fallback of one beat the sound choice of the other.
+  It made a forward of 31 and at once replaced it with one of 301. The fallback now counts only if neither way is sound. We had first blamed the deposit fee, which rises with the market, and the allowance for that stayed.
+
+## What is left
+
+A hostile device can still put a large deposit into a large forward that underpays, or pin all five connectors. The deposit then waits until the market falls.
+
+## Cost
+
+The peer protocol is version 6, since the terms of a forward and of a sweep each gained a field. All nodes must restart together.
+
+A deposit behind a stale forward waits one block more, for a payout that the reserve pays for. A forward that holds a deposit with over five times the others' limit is smaller. By arithmetic it takes about 250 deposits at 5 sat/vB,
+and 20 at 60 sat/vB if their addresses are from a quiet day. The rest go in the next block. Deposits with like limits still fill a forward.
