@@ -138,6 +138,11 @@ impl Checker {
         Height(self.blocks.len() as u64)
     }
 
+    /// How many withdrawals Basalt's blocks pay, whether or not any node has read them yet.
+    pub fn paid(cluster: &Cluster, users: &Users) -> primitives::Seq {
+        primitives::Seq(payments::count_mined(cluster, users) as u64)
+    }
+
     /// How many credits the final blocks undo.
     pub fn undone_credits(&self) -> usize {
         self.blocks.iter().map(|block| block.undone.len()).sum()

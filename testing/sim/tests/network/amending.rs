@@ -136,8 +136,7 @@ fn pay_promptly_until(trial: &mut Trial, done: impl Fn(&Cluster) -> bool) {
         assert!(trial.cluster.now() < limit, "it never happened");
         trial.work_for(Millis(50)).unwrap();
         let cluster = &trial.cluster;
-        let custody = cluster.hosts().filter_map(|host| Some(cluster.replica(host)?.custody()));
-        let paid = custody.filter_map(|it| Some(it.basalt().baton()?.paid)).max().unwrap();
+        let paid = sim::Checker::paid(cluster, &trial.users);
         waiting.push((cluster.saved(), cluster.now(), cluster.ledger().height()));
         waiting.retain(|&(saved, ..)| saved > paid);
         let is_late = |&(_, at, height): &(_, Millis, u32)| {
