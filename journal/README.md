@@ -360,3 +360,6 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [list-never-offers-its-fee](bug-list-never-offers-its-fee.md): a second run never offered its higher fee.
 - [example-keeps-a-bad-order](bug-example-keeps-a-bad-order.md): one bad order stopped the example's payouts.
 - [stale-forward-holds-deposits](bug-stale-forward-holds-deposits.md): a forward that the market left behind held up its set's later deposits.
+- [low-override](bug-low-override.md): an override with too low a seal lost a saved withdrawal.
+- [reboots-stop-seals-for-good](bug-reboots-stop-seals-for-good.md): after plain reboots in an emergency, seals never resumed.
+- [copy-with-one-identity](bug-copy-with-one-identity.md): a device's key ran twice, with both copies warm and no alarm.

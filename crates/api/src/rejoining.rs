@@ -36,6 +36,9 @@ pub struct Vouch {
     /// Whether the device first forgets its votes, its pledges and its marks. That is only for a record which names something that no node has.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub discard_record: bool,
+    /// Whether it goes on although its peers or Basalt contradict the number. That is only for a seal that no node has any more, or a peer that lies.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub force: bool,
 }
 
 /// An operator's word that a device's disk has not been restored or replaced since the device was last warm.

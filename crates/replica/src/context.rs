@@ -87,6 +87,11 @@ impl Context {
         !self.chain.knows(block) && self.chain.relation(block, self.chain.sealed()) != Relation::Conflicting
     }
 
+    /// The key of the device in office that `peer` has proved, if any.
+    pub(crate) fn device_key_of(&self, peer: PeerId) -> Option<primitives::Key> {
+        self.chain.federation().devices().get(usize::from(self.peers.get(&peer)?.device?)).copied()
+    }
+
     /// Records that `peer` has named a block, and so can be asked for it if this node lacks it.
     pub(crate) fn want(&mut self, peer: PeerId, block: BlockId) {
         if self.lacks(block) {

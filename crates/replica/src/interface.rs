@@ -79,6 +79,8 @@ pub enum Event {
     Neighbour(PeerId),
     /// Our operator has listed the peer that has just connected. Unlike the former, no peer can bring this about.
     Listed(PeerId),
+    /// A second connection has proved a connected peer's identity, and was refused.
+    Redialled(PeerId),
     /// The last connection to a peer is gone.
     Disconnected(PeerId),
     /// A gossip message not seen before. The next flush gives exactly one [`Action::Verdict`] on it.

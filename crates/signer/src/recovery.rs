@@ -12,7 +12,7 @@
 //!       the founding mark, or its operator's word
 //! ```
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use chain::{Chain, Office, RequestStatus};
@@ -23,7 +23,7 @@ use crate::frontier::Frontier;
 use crate::marks::Marks;
 use crate::pause::Timer;
 use crate::record::{Identity, Record};
-use crate::rounds::Rounds;
+use crate::rounds::{Abstentions, Rounds};
 use crate::testimony::{Answer, Answers, Testimony};
 use crate::votes::Lock;
 
@@ -76,6 +76,10 @@ pub(crate) struct State {
     /// See [`Testimony::signed`].
     pub(crate) signed: VecDeque<[u8; 32]>,
     pub(crate) answers: Answers,
+    /// The devices that have lately said that another process holds this one's key, and when.
+    pub(crate) reports_of_a_copy: BTreeMap<Key, Millis>,
+    /// Whether those are too many to be all liars.
+    pub(crate) is_reported_copied: bool,
     /// Whether its key had a founding mark at the start.
     pub(crate) was_unused: bool,
     /// The newest seal that any node holds, if the operator has vouched for that.
@@ -87,6 +91,7 @@ pub(crate) struct State {
     /// The last statement that this process has voted for. In the record, a later nil vote takes its place.
     pub(crate) last_backed: Option<StatementId>,
     pub(crate) rounds: Rounds,
+    pub(crate) abstentions: Abstentions,
     /// Whether eight witnesses have shown, while it was cold, that it has forgotten no pledge.
     pub(crate) lacks_no_pledge: bool,
 }
@@ -107,6 +112,8 @@ impl State {
             agreed_height: BasaltHeight::ZERO,
             signed: VecDeque::new(),
             answers: Answers::default(),
+            reports_of_a_copy: BTreeMap::new(),
+            is_reported_copied: false,
             was_unused: false,
             vouched: None,
             entropy,
@@ -114,6 +121,7 @@ impl State {
             timer: Timer::default(),
             last_backed: None,
             rounds: Rounds::default(),
+            abstentions: Abstentions::default(),
             lacks_no_pledge: false,
         }
     }
@@ -221,9 +229,9 @@ impl State {
         }
     }
 
-    /// Whether another process with this device's key has answered.
+    /// Whether another process with this device's key has answered, this one or its witnesses.
     pub(crate) fn is_key_in_use(&self, own: Key) -> bool {
-        self.answers.of(&own).is_some()
+        self.answers.of(&own).is_some() || self.is_reported_copied
     }
 
     /// A pledge outlasts the emergency in which it was made, until the next set's handover is buried.

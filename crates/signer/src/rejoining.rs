@@ -10,7 +10,7 @@ use crate::marks::Marks;
 use crate::meter::Purpose;
 use crate::permit::{Act, Wait};
 use crate::record::Record;
-use crate::recovery::{Basalt, LEASE, Recovery};
+use crate::recovery::{Basalt, LEASE, Recovery, meets_every_seal};
 use crate::rounds::Rounds;
 use crate::sign_state::next_decision;
 use crate::signer::Signer;
@@ -37,6 +37,8 @@ pub struct Standing {
     pub needs_roll_call: bool,
     /// The block with its stamp, while it waits for that block to be final.
     pub stamped: Option<BlockId>,
+    /// The rounds whose end it waits for. Witnesses should be asked to [abstain](Signer::abstain) from them if that takes long.
+    pub awaited: Option<Frontier>,
     /// This step has changed its [votes](Signer::votes).
     pub has_new_votes: bool,
 }
@@ -115,6 +117,11 @@ impl Signer {
         state.was_unused = state.record.identity.is_none();
     }
 
+    /// Whether a device with this record has anything left to learn from the others.
+    pub fn is_asking(&self) -> bool {
+        self.lock().state.is_asking()
+    }
+
     /// What this device answers when another asks.
     pub fn testify(&self, chain: &Chain) -> Testimony {
         let is_warm = self.permits(chain, Act::GiveWord).is_ok();
@@ -141,9 +148,28 @@ impl Signer {
         }
     }
 
+    /// Has a witness vote nil through the rounds that another device waits for, which its testimony then shows.
+    pub fn abstain(&self, chain: &Chain, awaited: Frontier) {
+        let Testimony { is_warm, voted, .. } = self.testify(chain);
+        self.bind(|state| {
+            if let Some(own) = state.record.frontier
+                && is_warm
+                && awaited.number == next_decision(chain).1
+                && let Some(frontier) = state.abstentions.grant(awaited, own, voted.map(|(round, _)| round))
+            {
+                state.record_mut().frontier = Some(frontier);
+            }
+        });
+    }
+
     /// Takes what the holder of the key `device` has answered to a question that this process sent at `asked_at`.
     pub fn hear(&self, chain: &Chain, device: Key, asked_at: Millis, testimony: Testimony) {
         self.lock().state.answers.add(chain, device, asked_at, testimony);
+    }
+
+    /// Takes the word of the holder of the key `device` that another process holds this one's.
+    pub fn hear_of_a_copy(&self, device: Key, now: Millis) {
+        self.lock().state.reports_of_a_copy.insert(device, now);
     }
 
     /// Tells a device where both chains stand, and has it take the steps of its recovery that are due. Call it at every step.
@@ -155,6 +181,8 @@ impl Signer {
             let state = &mut self.lock().state;
             state.basalt = basalt;
             state.answers.forget_before(now.since(LEASE));
+            state.reports_of_a_copy.retain(|_, at| now < *at + LEASE);
+            state.is_reported_copied = state.reports_of_a_copy.len() >= meets_every_seal(chain.federation());
             let is_level = is_caught_up && state.unreached_marks(chain).is_none();
             state.has_caught_up |= is_level;
             is_level && state.is_asking()
@@ -170,8 +198,17 @@ impl Signer {
             needs_roll_call: (state.agreed_height.plus(1)..=basalt.height)
                 .contains(&chain.office().signers.deadline()),
             stamped: state.stamped_block(chain),
+            awaited: state.rounds.awaited().filter(|_| state.is_asking()),
             has_new_votes,
         }
+    }
+
+    /// The blocks on which this device, or another that it has heard, is locked.
+    pub fn locked_blocks(&self, chain: &Chain) -> Vec<BlockId> {
+        let (Some(own), state) = (self.device_key(chain), &self.lock().state) else { return Vec::new() };
+        let heard = state.heard(chain, own).filter_map(|(_, it)| it.testimony.lock.as_ref());
+        let locks = state.record.votes.iter().filter_map(|votes| votes.lock.as_ref()).chain(heard);
+        locks.map(|lock| lock.candidate.statement.block).collect()
     }
 
     /// What the record has and `chain` lacks, because its store is old or new.

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Chain, Relation, SealError};
 use primitives::{BasaltHeight, Key, Millis, codec};
 
-use crate::frontier::Frontier;
+use crate::frontier::{Frontier, MOST_ROUNDS};
 use crate::marks::Marks;
 use crate::sign_state::{Decision, next_decision};
 use crate::votes::{Lock, Phase};
@@ -37,6 +37,29 @@ pub struct Testimony {
     /// The txids of the last payouts that it has signed for unsealed blocks.
     #[borsh(deserialize_with = "codec::bounded::<RECENT_PAYOUTS, _, _>")]
     pub signed: Vec<[u8; 32]>,
+}
+
+impl Testimony {
+    /// How far it may have voted on the seal after that of its frontier, if at all.
+    pub(crate) fn frontier_ahead(&self) -> Option<Frontier> {
+        let Frontier { number, round } = self.frontier.filter(|_| self.may_be_a_seal_ahead)?;
+        Some(Frontier {
+            number: number.next(),
+            round: Some(round.unwrap_or(0).saturating_sub(1).min(MOST_ROUNDS)),
+        })
+    }
+
+    /// The last round in which it will vote nil whatever is proposed, if that lies beyond its votes. Only such a round can put its
+    /// frontier there.
+    pub(crate) fn abstains_through(&self) -> Option<u32> {
+        self.frontier?.round.filter(|&round| self.voted.is_none_or(|(voted, _)| voted < round))
+    }
+
+    /// Whether it will precommit no more statements up to `frontier`, so that its lock tells all.
+    pub(crate) fn has_passed(&self, frontier: Frontier) -> bool {
+        let abstained = self.abstains_through().map(|round| (round, Phase::Precommit));
+        frontier.is_passed_by(self.seal.1.next(), self.voted.max(abstained))
+    }
 }
 
 /// The newest answer of each device. All were given after this process started.

@@ -26,6 +26,7 @@
 //! | what must hold | `properties.rs`, `liveness.rs` |
 //! | the model as a whole, and its search | `protocol.rs`, `search.rs` |
 //! | a second model, of machines that are restored | `recovery.rs` |
+//! | a third, of reboots while no round ends | `stall.rs` |
 
 mod device;
 mod fixture;
@@ -35,6 +36,7 @@ mod properties;
 mod protocol;
 mod recovery;
 mod search;
+mod stall;
 mod state;
 mod steps;
 
@@ -42,6 +44,7 @@ pub use device::SignRequest;
 pub use protocol::Protocol;
 pub use recovery::{Clash, RecoveryRule, Restores};
 pub use search::Findings;
+pub use stall::{StallPromise, StallRule};
 pub use state::{Basalt, Block, Clock, Motion, Payout, Set, State};
 pub use steps::Step;
 

@@ -3,7 +3,7 @@
 #![cfg(test)]
 
 use model::Clash::{HeightDenied, SealAndPayout, SealDenied, TwoSeals};
-use model::{RecoveryRule, Restores};
+use model::{RecoveryRule, Restores, StallPromise, StallRule};
 
 const FIVE: Restores = Restores { federation: (5, 4, 3), liars: 0, restores: None, without: None };
 
@@ -39,4 +39,16 @@ fn each_rule_is_needed() {
     ] {
         assert!(Restores { without: Some(rule), ..FIVE }.can_cause(clash), "{rule:?}");
     }
+}
+
+#[test]
+fn while_no_round_ends_every_device_that_returns_ends_up_voting_because_witnesses_abstain() {
+    assert!(StallPromise::AllVoteAgain.holds(None));
+    assert!(!StallPromise::AllVoteAgain.holds(Some(StallRule::Abstaining)));
+}
+
+#[test]
+fn reboots_in_such_a_stall_undo_no_seal_because_an_abstention_is_kept() {
+    assert!(StallPromise::OneSeal.holds(None));
+    assert!(!StallPromise::OneSeal.holds(Some(StallRule::KeepingItsWord)));
 }

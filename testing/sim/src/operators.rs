@@ -3,7 +3,7 @@
 use chain::BURIED_DEPTH;
 use cosign::Awaits;
 use primitives::{Millis, Sats};
-use replica::{Absence, Wait};
+use replica::{Absence, Override, Wait};
 use vault::Federation;
 
 use crate::{Cluster, HostId, Users};
@@ -30,7 +30,12 @@ pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId, refusers: 
     if !is_early && has_no_other_way(cluster, replica.chain().federation(), &absence, refusers) {
         let newest = cluster.newest_seal();
         tracing::info!(at = cluster.now().0, host = host.0, ?absence, "override");
-        cluster.call(host, |replica, _| replica.operator().vouch_for_seal(newest));
+        // They have asked every node, so a contradiction means that the seal is lost or that a peer lies.
+        cluster.call(host, |replica, _| match replica.signers().overriding() {
+            Override::Refused(_) => replica.operator().vouch_for_seal(newest),
+            Override::Waiting { newest: named, .. } if named == newest => {}
+            _ => _ = replica.operator().order_override(newest, false),
+        });
     }
 }
 

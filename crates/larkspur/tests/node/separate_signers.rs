@@ -67,7 +67,7 @@ async fn play_a_hacked_node(network: &Network) {
     let short = api::SocketPath::new(&path).unwrap();
     let listener = UnixListener::bind(&short).unwrap();
     let frame = |body: Vec<u8>| borsh::to_vec(&body).unwrap();
-    let hello = |genesis: [u8; 32]| frame(borsh::to_vec(&(1_u32, genesis, [7_u8; 32])).unwrap());
+    let hello = |genesis: [u8; 32]| frame(borsh::to_vec(&(2_u32, genesis, [7_u8; 32])).unwrap());
     let (ours, connected) = (hello(network.cluster.genesis().hash().0), |peer: u32| {
         frame(borsh::to_vec(&(0_u8, peer, [0_u8; 28])).unwrap())
     });

@@ -85,3 +85,19 @@ async fn a_second_node_with_a_devices_key_does_not_start_on_its_machine_and_stay
     assert_eq!(http.get(format!("{url}/readyz")).send().await.unwrap().status(), 503);
     network.run(&["wallet", "withdraw", "0.01btc", RECIPIENT, "--wait"]).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_copy_that_has_the_devices_identity_too_raises_the_alarm() {
+    let mut network = Network::running().await;
+    configure_a_copy(&network).await;
+    network.write("copy.identity", &network.read("device-4.identity"));
+    network.configure("copy", |config| {
+        (config.testing, config.faults.machine_memory) = (true, Some("another-machine".into()));
+    });
+    network.start("copy");
+    for device in &NODES[..3] {
+        let has_alarm = |status: &Status| status.alarms.iter().any(|it| it.name == "key_in_use_elsewhere");
+        network.until(device, "that a key runs twice", has_alarm).await;
+    }
+    assert!(!network.read("copy.log").contains("this device is warm"));
+}

@@ -69,7 +69,7 @@ async fn devices_found_a_network_only_once_and_after_that_say_what_their_operato
     for node in &devices[..3] {
         let operator = api::Client::new(network.operator_url(node)).as_operator(&network.path(node)).unwrap();
         operator
-            .vouch(api::Vouch { discard_record: false, newest_seal: primitives::SealNumber(0) })
+            .vouch(api::Vouch { discard_record: false, force: false, newest_seal: primitives::SealNumber(0) })
             .await
             .unwrap();
     }

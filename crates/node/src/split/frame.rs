@@ -10,7 +10,7 @@ use replica::{Bytes, Event, GossipId, Misbehaviour, PeerId, Verdict};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// It goes up with any change to these frames or to the bulletin.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// The longest message, with room for its recipients.
 const MAX_FRAME_BYTES: usize = replica::MAX_DIRECT_BYTES + (64 << 10);
@@ -42,6 +42,7 @@ pub(super) enum FromNode {
     },
     /// The node sends no more until it is told [`FromSigner::Handled`], so that a vote never queues in the socket behind a flood.
     EndOfBatch,
+    Redialled(PeerId),
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -87,6 +88,7 @@ impl FromNode {
             Event::Connected(peer) => Self::Connected(peer),
             Event::Neighbour(peer) => Self::Neighbour(peer),
             Event::Listed(peer) => Self::Listed(peer),
+            Event::Redialled(peer) => Self::Redialled(peer),
             Event::Disconnected(peer) => Self::Disconnected(peer),
             Event::Gossip { from, id, bytes } => Self::Gossip { from, id: id.0, bytes },
             Event::Direct { from, bytes } => Self::Direct { from, bytes },
@@ -99,6 +101,7 @@ impl FromNode {
             Self::Connected(peer) => Event::Connected(peer),
             Self::Neighbour(peer) => Event::Neighbour(peer),
             Self::Listed(peer) => Event::Listed(peer),
+            Self::Redialled(peer) => Event::Redialled(peer),
             Self::Disconnected(peer) => Event::Disconnected(peer),
             Self::Gossip { from, id, bytes } => Event::Gossip { from, id: GossipId(id), bytes },
             Self::Direct { from, bytes } => Event::Direct { from, bytes },

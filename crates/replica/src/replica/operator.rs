@@ -7,7 +7,7 @@ use primitives::{Key, Now, Sats, SealNumber};
 use signer::Unconfirmable;
 
 use super::Replica;
-use crate::{PeerId, Unapprovable};
+use crate::{Contradiction, Override, PeerId, Unapprovable};
 
 /// The operator's controls over this node's signers.
 pub struct Operator<'a> {
@@ -45,8 +45,25 @@ impl Operator<'_> {
         self.replica.cx.keys.signer.confirm_disk()
     }
 
-    /// See [`signer::Signer::vouch_for_seal`]. If any node holds a later seal, that seal may be undone.
+    /// Has the device [vouch](Self::vouch_for_seal) for `newest` once it has looked at its peers and at Basalt, unless they contradict that.
+    /// [`Signers::overriding`](super::Signers::overriding) shows what becomes of it. A refusal here leaves the record as it was.
+    pub fn order_override(self, newest: SealNumber, discards_record: bool) -> Result<(), Contradiction> {
+        let Self { replica } = self;
+        if discards_record || replica.cx.keys.signer.is_asking() {
+            replica.rejoining.overriding = Override::order(&replica.cx, newest, replica.stepped_at);
+            if let Override::Refused(contradiction) = replica.rejoining.overriding {
+                return Err(contradiction);
+            }
+        }
+        if discards_record {
+            replica.operator().discard_record();
+        }
+        Ok(())
+    }
+
+    /// See [`signer::Signer::vouch_for_seal`]. Nothing is checked, and if any node holds a later seal, that seal may be undone.
     pub fn vouch_for_seal(self, newest: SealNumber) {
+        self.replica.rejoining.overriding = Override::None;
         self.replica.cx.keys.signer.vouch_for_seal(newest);
     }
 

@@ -3,9 +3,10 @@
 use primitives::Now;
 
 use super::{Replica, word};
+use crate::key_copies::Process;
 use crate::peers::{Peer, Usage};
 use crate::relay::{BlockRelay, OfferRelay, Route, UndoneRelay, lingering};
-use crate::signing::Cosigning;
+use crate::signing::{Cosigning, Rejoining};
 use crate::sync::{self, LocalStatus};
 use crate::wire::{Direct, Gossip, Status, is_unknown};
 use crate::{Action, Event, Misbehaviour, PeerId, Verdict};
@@ -24,6 +25,11 @@ impl Replica {
             }
             Event::Neighbour(peer) => _ = self.cx.peers.entry(peer).and_modify(|it| it.is_neighbour = true),
             Event::Listed(peer) => _ = self.cx.peers.entry(peer).and_modify(|it| it.is_listed = true),
+            Event::Redialled(peer) => {
+                if let Some(device) = self.cx.device_key_of(peer) {
+                    self.key_copies.note(device, Process::Refused, now.steady);
+                }
+            }
             Event::Disconnected(peer) => self.remove_peer(peer, now),
             Event::Gossip { from, id, bytes } => {
                 let outcome = self.handle_gossip(from, &bytes, now);
@@ -97,7 +103,9 @@ impl Replica {
         if matches!(message, Direct::Settlement(_)) {
             self.tick_soon(now);
         }
-        let Self { cx, presence, tracker, downloader, roll_calls, relay, sealing, rejoining, .. } = self;
+        let Self {
+            cx, presence, tracker, downloader, roll_calls, relay, sealing, rejoining, key_copies, ..
+        } = self;
         cx.peers.entry(from).and_modify(|peer| peer.last_received = now.steady);
         let route = Route::Direct(from);
         match message {
@@ -136,7 +144,13 @@ impl Replica {
             Direct::RollCall(message) => {
                 roll_calls.handle(cx, &|cx, challenge| word(cx, sealing, challenge), from, message, now)
             }
-            Direct::Recall(message) => rejoining.handle(cx, sealing, from, message, now),
+            Direct::Abstain(awaited) => Rejoining::abstain(cx, from, awaited, now),
+            Direct::Recall(message) => rejoining.handle(cx, sealing, key_copies, from, message, now),
+            Direct::RunsTwice => {
+                if let Some(witness) = cx.device_key_of(from) {
+                    cx.keys.signer.hear_of_a_copy(witness, now.steady);
+                }
+            }
         }
         Ok(())
     }
@@ -145,13 +159,12 @@ impl Replica {
         if !sync::record_status(&mut self.cx, from, status, now)? {
             return Ok(());
         }
-        let seat = self.cx.peers.get(&from).and_then(|peer| peer.device);
-        if let Some(&device) = seat.and_then(|it| self.cx.chain.federation().devices().get(usize::from(it))) {
+        if let Some(device) = self.cx.device_key_of(from) {
             let own_run = self.cx.keys.owns(&device).then_some(self.cx.run);
             own_run
                 .into_iter()
                 .chain([status.timestamp.run])
-                .for_each(|run| self.key_copies.note(device, run, now.steady));
+                .for_each(|run| self.key_copies.note(device, Process::Run(run), now.steady));
         }
         if !status.knows_keys {
             self.presence.prove_keys(&mut self.cx, from);

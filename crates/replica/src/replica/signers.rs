@@ -7,6 +7,8 @@ use primitives::{BlockId, Key, Millis};
 use signer::{Absence, Expiry, Purpose};
 
 use super::Replica;
+use crate::signing::overriding;
+use crate::{Contradiction, Override};
 
 /// How this node's signers stand.
 #[derive(Clone, Copy)]
@@ -40,6 +42,21 @@ impl<'a> Signers<'a> {
     /// Whether this is a device that has started without its anchor, and has yet to become warm.
     pub fn is_cold(self) -> bool {
         self.replica.rejoining.standing.is_cold
+    }
+
+    /// How the operator's last override stands.
+    pub fn overriding(self) -> Override {
+        self.replica.rejoining.overriding
+    }
+
+    /// The seats of the other devices that have told this one nothing, and so may hold any seal.
+    pub fn unasked(self) -> Vec<u8> {
+        overriding::unasked(&self.replica.cx)
+    }
+
+    /// What on Basalt shows that this device's record, and those that it has heard of, lack a seal.
+    pub fn unsealed_payout(self) -> Option<Contradiction> {
+        overriding::unsealed_payout(&self.replica.cx)
     }
 
     /// When the operator's pause expires, while there is one.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chain::testing::{Network, Setup, device, federation};
 use primitives::{BasaltHeight, Digest, Millis, SealNumber};
-use signer::{Act, Assurance, Choice, LEASE, Phase, Signer, Testimony, Unconfirmable, Wait};
+use signer::{Act, Assurance, Choice, Frontier, LEASE, Phase, Signer, Testimony, Unconfirmable, Wait};
 
 use crate::bench::{Bench, CHALLENGE, PAYOUT, pledge};
 
@@ -89,7 +89,7 @@ fn it_waits_for_the_end_of_the_open_round_and_takes_on_its_lock() {
     bench.restart();
     let testimony = bench.signer.testify(&bench.chain);
     assert_eq!((testimony.lock, testimony.voted), (Some(lock.clone()), Some((2, Phase::Precommit))));
-    assert_eq!(testimony.frontier, Some(signer::Frontier { number: SealNumber(1), round: Some(3) }));
+    assert_eq!(testimony.frontier, Some(Frontier { number: SealNumber(1), round: Some(3) }));
     assert!(testimony.may_be_a_seal_ahead);
 
     // It may have been one round ahead, or one seal.
@@ -97,7 +97,7 @@ fn it_waits_for_the_end_of_the_open_round_and_takes_on_its_lock() {
     let prevote = |round| bench.signer.vote(&bench.chain, round, Choice::Prevote(id)).unwrap().statement;
     assert_eq!([3, 4].map(prevote), [None, Some(id)]);
     assert_eq!(
-        [0, 1].map(|round| bench.permits(Act::Vote(SealNumber(2), round))),
+        [2, 3].map(|round| bench.permits(Act::Vote(SealNumber(2), round))),
         [Err(Wait::Rounds), Ok(())]
     );
     assert_eq!(bench.permits(Act::Vote(SealNumber(3), 0)), Ok(()));
@@ -125,13 +125,11 @@ fn the_seal_of_that_round_ends_the_wait_too() {
 #[test]
 fn beside_a_witness_that_may_be_a_seal_ahead_it_helps_to_decide_only_the_open_seal() {
     let mut bench = Bench::cold();
+    let lock = Some(bench.lock(0));
     bench.outwait_old_words();
     bench.hear(1..=4, &bench.voter(0, Phase::Precommit));
-    assert!(
-        bench
-            .hear(5..=8, &Testimony { may_be_a_seal_ahead: true, ..bench.voter(0, Phase::Precommit) })
-            .is_cold
-    );
+    let ahead = Testimony { may_be_a_seal_ahead: true, lock, ..bench.voter(0, Phase::Precommit) };
+    assert!(bench.hear(5..=8, &ahead).is_cold);
     let may_vote = |(number, round)| bench.permits(Act::Vote(SealNumber(number), round)).is_ok();
     assert_eq!([(1, 1), (1, 2), (2, 2)].map(may_vote), [false, true, false]);
 
@@ -144,10 +142,80 @@ fn it_helps_with_the_next_seal_too_if_they_still_may_be_ahead() {
     let mut bench = Bench::cold();
     bench.outwait_old_words();
     for number in [1, 2].map(SealNumber) {
-        bench.hear(1..=8, &Testimony { may_be_a_seal_ahead: true, ..bench.witness() });
+        let lock = Some(bench.lock(0));
+        bench.hear(1..=8, &Testimony { may_be_a_seal_ahead: true, lock, ..bench.witness() });
         assert_eq!([0, 1].map(|round| bench.permits(Act::Vote(number, round)).is_ok()), [false, true]);
         bench.seal();
     }
+}
+
+#[test]
+fn five_witnesses_that_have_ended_the_round_with_no_lock_show_that_nobody_was_a_seal_ahead() {
+    let mut bench = Bench::cold();
+    bench.outwait_old_words();
+    assert!(
+        !bench
+            .hear(1..=8, &Testimony { may_be_a_seal_ahead: true, ..bench.voter(1, Phase::Precommit) })
+            .is_cold
+    );
+}
+
+#[test]
+fn beside_a_lock_it_waits_until_five_witnesses_abstain_in_both_seals() {
+    let (mut bench, mut witness) = (Bench::cold(), Bench::warm());
+    let lock = bench.lock(0);
+    witness.lock(0);
+    witness.signer.vote(&witness.chain, 0, Choice::Precommit(lock.clone())).unwrap();
+    let round = |round| Frontier { number: SealNumber(1), round: Some(round) };
+    let rebooted = Testimony {
+        may_be_a_seal_ahead: true,
+        frontier: Some(round(2)),
+        lock: Some(lock),
+        ..bench.witness()
+    };
+    bench.outwait_old_words();
+    bench.hear(1..=4, &rebooted);
+    let standing = bench.hear(5..=8, &witness.signer.testify(&witness.chain));
+    assert_eq!((standing.is_cold, standing.awaited), (true, Some(round(2))));
+
+    witness.signer.abstain(&witness.chain, round(2));
+    assert!(witness.signer.must_commit());
+    witness.step();
+    witness.restart();
+    assert!(!bench.hear([5], &witness.signer.testify(&witness.chain)).is_asking);
+    assert!(bench.signer.votes().unwrap().lock.is_some());
+    let first_rounds = |bench: &Bench| {
+        [1, 2]
+            .map(|number| (0..).find(|&it| bench.permits(Act::Vote(SealNumber(number), it)).is_ok()).unwrap())
+    };
+    assert_eq!([&witness, &bench].map(first_rounds), [[3, 2], [4, 3]]);
+}
+
+#[test]
+fn a_witness_that_lacks_the_last_seal_may_have_voted_on_the_open_one() {
+    let mut bench = Bench::cold();
+    let frontier = Some(Frontier { number: SealNumber(1), round: Some(3) });
+    let lagging = Testimony { may_be_a_seal_ahead: true, frontier, ..bench.witness() };
+    bench.seal();
+    bench.outwait_old_words();
+    bench.hear(1..=4, &lagging);
+    bench.hear(5..=8, &bench.witness());
+    assert_eq!(bench.permits(Act::Vote(SealNumber(2), 1)), Err(Wait::Rounds));
+}
+
+#[test]
+fn a_hostile_device_can_make_a_witness_give_up_only_64_rounds_of_a_seal() {
+    let bench = Bench::warm();
+    let ask =
+        |round| bench.signer.abstain(&bench.chain, Frontier { number: SealNumber(1), round: Some(round) });
+    ask(u32::MAX);
+    let has_a_say = |round| {
+        ask(round);
+        let has_a_say = bench.permits(Act::Vote(SealNumber(1), round)).is_ok();
+        bench.signer.vote(&bench.chain, round, Choice::Nil(Phase::Precommit)).unwrap();
+        has_a_say
+    };
+    assert_eq!((0..100).position(has_a_say), Some(65));
 }
 
 #[test]
@@ -272,6 +340,22 @@ fn it_stays_cold_while_another_process_answers_with_its_key() {
     bench.hear(1..=5, &bench.witness());
     bench.outwait_old_words();
     assert!(bench.hear(0..=14, &bench.witness()).is_cold);
+    assert_eq!(bench.permits(Act::TakePart), Err(Wait::KeyInUse));
+    assert_eq!(bench.signer.confirm_disk(), Err(Unconfirmable::KeyInUse));
+
+    bench.outwait_old_words();
+    assert!(!bench.hear(1..=14, &bench.witness()).is_cold);
+}
+
+#[test]
+fn it_stays_cold_while_five_devices_say_that_its_key_runs_twice() {
+    let mut bench = Bench::warm();
+    bench.reboot();
+    for seat in 1..=5 {
+        assert_ne!(bench.permits(Act::TakePart), Err(Wait::KeyInUse));
+        bench.signer.hear_of_a_copy(device(seat).key(), bench.now);
+        bench.step();
+    }
     assert_eq!(bench.permits(Act::TakePart), Err(Wait::KeyInUse));
     assert_eq!(bench.signer.confirm_disk(), Err(Unconfirmable::KeyInUse));
 

@@ -61,8 +61,11 @@ impl Cluster {
             wait_until_up(&id.to_string(), service, is_up).await?;
             // No device has signed anything beyond the seals of that past, but none can know that.
             if past.is_some() && matches!(id, NodeId::Device(_)) {
-                let vouch =
-                    api::Vouch { newest_seal: client.status().await?.seal_number, discard_record: false };
+                let vouch = api::Vouch {
+                    newest_seal: client.status().await?.seal_number,
+                    discard_record: false,
+                    force: false,
+                };
                 operator_port.as_operator(&service.dir.join(DATA_DIR))?.vouch(vouch).await?;
             }
             anyhow::Ok(())

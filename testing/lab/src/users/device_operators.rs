@@ -133,7 +133,7 @@ impl Attendant {
         let newest_seal =
             statuses.into_iter().flatten().chain(seen_earlier).map(|it| it.seal_number).max()?;
         operator
-            .vouch(Vouch { newest_seal, discard_record: false })
+            .vouch(Vouch { newest_seal, discard_record: false, force: false })
             .await
             .ok()
             .map(|_| Intervention::Override)

@@ -1155,9 +1155,12 @@ fn expect_no_second_seal(trial: Trial, disk: fn(&Arc<MemoryStore>) -> Arc<Memory
     let (mut trial, stalled, leader, number) = with_votes_on_their_way(trial, true, disk, have_marks);
     let cluster = &mut trial.cluster;
     let second = await_seal(cluster, leader, number).map(|seal| seal.statement);
-    let first = chain(cluster, stalled).last_seal().unwrap().statement.clone();
-    assert_eq!(first.number, number);
-    assert!(second.is_none_or(|second| second == first), "two seals have one number");
+    let first = chain(cluster, stalled).last_seal().map(|seal| seal.statement.clone());
+    match first.filter(|first| first.number == number) {
+        Some(first) => assert!(second.is_none_or(|second| second == first), "two seals have one number"),
+        // The stalled devices have abstained from that round, so that the others could vote again.
+        None => assert!(second.is_some() && lock(cluster, stalled).is_none()),
+    }
 
     expect_one_history(trial);
 }

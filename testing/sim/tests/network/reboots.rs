@@ -101,3 +101,66 @@ fn the_simulated_operators_override_no_device_whose_witnesses_could_sign_its_pay
     trial.cluster.keep_back(0.0);
     run_until(&mut trial.cluster, |cluster| !is_cold(cluster, replaced));
 }
+
+fn reboot_in_turn(cluster: &mut Cluster, devices: &[HostId], at_once: usize) {
+    for group in devices.chunks(at_once) {
+        group.iter().for_each(|&host| cluster.reboot(host));
+        group.iter().for_each(|&host| cluster.start(host));
+        run_until(cluster, |cluster| group.iter().all(|&host| is_back(cluster, host)));
+    }
+}
+
+/// Reboots `absent`, and leaves them down. That is done between two seals, or while some other device is locked.
+fn lose_the_quorum(cluster: &mut Cluster, absent: &[HostId], leaves_a_lock: bool) {
+    let locks = |cluster: &Cluster| {
+        Vec::from_iter(
+            cluster
+                .devices()
+                .filter(|&host| cluster.replica(host).is_some_and(|it| it.signers().lock().is_some())),
+        )
+    };
+    if leaves_a_lock {
+        run_until(cluster, |it| {
+            locks(it).iter().any(|host| !absent.contains(host))
+                && locks(it).iter().all(|host| !absent.contains(host))
+        });
+    } else {
+        cluster.producers().for_each(|host| cluster.pause(host));
+        cluster.run_for(seconds(1));
+    }
+    absent.iter().for_each(|&host| cluster.reboot(host));
+    cluster.producers().for_each(|host| cluster.resume(host));
+    cluster.run_for(seconds(2));
+    assert_eq!(!locks(cluster).is_empty(), leaves_a_lock);
+}
+
+#[test]
+fn every_device_votes_again_after_the_survivors_of_an_emergency_have_rebooted_in_turn() {
+    for (federation, survivors, at_once, leaves_a_lock) in [
+        (FederationSize::FIFTEEN, 10, 2, false),
+        (FederationSize::FIVE, 3, 1, false),
+        (FederationSize::FIVE, 3, 1, true),
+    ] {
+        let mut trial =
+            quiet_network(Topology { federation, emergency_delay_blocks: 40, ..Topology::default() });
+        let (cluster, devices) = (&mut trial.cluster, hosts(0..federation.devices as u8));
+        let (survivors, absent) = devices.split_at(survivors);
+        lose_the_quorum(cluster, absent, leaves_a_lock);
+        run_until(cluster, |cluster| cluster.replica(HostId(0)).unwrap().is_emergency());
+        reboot_in_turn(cluster, &survivors.repeat(if at_once == 1 { 3 } else { 1 }), at_once);
+
+        absent.iter().for_each(|&host| cluster.start(host));
+        expect_another_seal(cluster, &devices);
+    }
+}
+
+#[test]
+fn devices_that_reboot_in_turn_become_warm_while_seals_wait_for_the_members() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    let (cluster, devices) = (&mut trial.cluster, hosts(0..5));
+    cluster.producers().for_each(|host| cluster.crash(host));
+    reboot_in_turn(cluster, &devices.repeat(3), 1);
+
+    cluster.producers().for_each(|host| cluster.start(host));
+    expect_another_seal(cluster, &devices);
+}

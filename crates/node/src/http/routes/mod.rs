@@ -13,6 +13,7 @@ mod feed;
 mod metrics;
 mod money;
 mod operator;
+mod rejoining;
 mod requests;
 mod search;
 mod signers;
@@ -129,8 +130,8 @@ fn operator_routes() -> OpenApiRouter<App> {
         .routes(routes!(operator::approval, operator::approve))
         .routes(routes!(amendments::approved_amendment, amendments::approve_amendment))
         .routes(routes!(operator::recovery, operator::accept_loss))
-        .routes(routes!(operator::rejoining, operator::vouch))
-        .routes(routes!(operator::confirm_disk))
+        .routes(routes!(rejoining::rejoining, rejoining::vouch))
+        .routes(routes!(rejoining::confirm_disk))
         .routes(routes!(operator::pause, operator::set_pause))
 }
 

@@ -4,6 +4,7 @@ use primitives::StatementId;
 use seal::{Message, Phase, Vote};
 
 use super::*;
+use crate::wire::Recall;
 
 fn peer_of(harness: &Harness, seat: u8) -> PeerId {
     harness.replica.cx.peers.ids_where(|_, peer| peer.device == Some(seat))[0]
@@ -24,6 +25,45 @@ fn two_processes_with_one_devices_key_are_noticed_even_under_one_identity() {
     let mut seats = harness.replica.signers().seats_in_use_twice();
     seats.sort();
     assert_eq!(seats, [0, 1]);
+}
+
+/// Lets a second pass, in which device 1 sends a status and asks for a testimony. Returns whether it got one, and whether it was told of a copy.
+fn ask(harness: &mut Harness, run: u64, is_redialled: bool) -> (bool, bool) {
+    harness.now = harness.now + Millis(1_000);
+    let (peer, timestamp) = (peer_of(harness, 1), Timestamp { run, at: harness.now.steady });
+    if is_redialled {
+        harness.step(Event::Redialled(peer));
+    }
+    harness.direct(peer, &Direct::Status(Status { timestamp, ..harness.status() }));
+    let replies =
+        sent(&harness.direct(peer, &Direct::Recall(Recall::Ask(timestamp, primitives::Digest([1; 32])))));
+    let has = |wanted: fn(&Direct) -> bool| replies.iter().any(|(_, message)| wanted(message));
+    (has(|it| matches!(it, Direct::Recall(Recall::Answer { .. }))), has(|it| matches!(it, Direct::RunsTwice)))
+}
+
+#[test]
+fn a_copy_whose_connections_are_refused_is_noticed_and_gets_no_testimony_when_the_first_process_stalls() {
+    let mut harness = Harness::new(vec![device(0)]);
+    harness.meet_devices([1]);
+    assert_eq!(ask(&mut harness, 1, false), (true, false));
+    (0..10).for_each(|_| assert!(!ask(&mut harness, 1, true).0));
+    assert_eq!(harness.replica.signers().seats_in_use_twice(), [1]);
+
+    (0..25).for_each(|_| assert_eq!(ask(&mut harness, 2, false), (false, true)));
+    assert!((0..20).any(|_| ask(&mut harness, 2, false) == (true, false)));
+}
+
+#[test]
+fn a_device_that_dials_while_its_dead_connection_lingers_is_no_copy() {
+    let mut harness = Harness::new(vec![device(0)]);
+    harness.meet_devices([1]);
+    for _ in 0..10 {
+        harness.now = harness.now + Millis(1_000);
+        harness.step(Event::Redialled(peer_of(&harness, 1)));
+    }
+    ask(&mut harness, 2, false);
+    (0..10).for_each(|_| assert_eq!(ask(&mut harness, 2, false), (true, false)));
+    assert!(harness.replica.signers().seats_in_use_twice().is_empty());
 }
 
 #[test]

@@ -1,0 +1,82 @@
+//! An operator overrides a cold device, and may name too low a seal.
+
+use primitives::{RequestId, Sats, SealNumber};
+use replica::{Contradiction, Override};
+use sim::{Cluster, FederationSize, HostId, Topology, Trial};
+
+use crate::loss::Loss;
+use crate::lost_disks::{expect_another_seal, hosts, is_saved_at, quiet_network};
+use crate::{chain, run_until, seconds};
+
+const LATE: HostId = HostId(4);
+
+/// A withdrawal is saved, and its payout waits in the mempool. Every machine is then restored to before it, except one that stays down.
+fn restored_behind_a_payout() -> (Trial, RequestId, SealNumber) {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    cluster.hosts().for_each(|host| cluster.call(host, |it, _| it.sync().unwrap()).unwrap());
+    let others = cluster.hosts().filter(|&host| host != LATE);
+    let backups = Vec::from_iter(others.map(|host| (host, cluster.backup(host))));
+    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    let id = users.withdraw(cluster, LATE, 0, Sats(50_000)).unwrap().id();
+    run_until(cluster, |it| {
+        is_saved_at(it, LATE, id) && it.replica(LATE).unwrap().custody().payouts().pending().is_some()
+    });
+    cluster.call(LATE, |it, _| it.sync().unwrap());
+    let newest = chain(cluster, LATE).last_seal_number();
+    cluster.reboot(LATE);
+    backups.iter().for_each(|(host, disk)| Loss::Machine.strike(cluster, *host, disk));
+    backups.iter().for_each(|(host, _)| cluster.start(*host));
+    (trial, id, newest)
+}
+
+fn newest_of_the_running(cluster: &Cluster) -> SealNumber {
+    cluster.hosts().filter_map(|host| Some(cluster.replica(host)?.chain().last_seal_number())).max().unwrap()
+}
+
+fn order(cluster: &mut Cluster, host: HostId, newest: SealNumber) -> Result<(), Contradiction> {
+    cluster.call(host, |it, _| it.operator().order_override(newest, false)).unwrap()
+}
+
+fn standing(cluster: &Cluster, host: HostId) -> (bool, Override) {
+    let signers = cluster.replica(host).unwrap().signers();
+    (signers.is_cold(), signers.overriding())
+}
+
+#[test]
+fn an_override_that_a_payout_in_the_mempool_contradicts_is_refused_however_early_it_comes() {
+    let (mut trial, ..) = restored_behind_a_payout();
+    let (cluster, [early, later]) = (&mut trial.cluster, [0, 1].map(HostId));
+    let named = newest_of_the_running(cluster);
+    order(cluster, early, named).unwrap();
+    cluster.run_for(seconds(10));
+
+    assert!(matches!(standing(cluster, early), (true, Override::Refused(Contradiction::Payout(_)))));
+    assert!(matches!(order(cluster, later, named), Err(Contradiction::Payout(_))));
+    assert_eq!(cluster.replica(later).unwrap().signers().unasked(), [LATE.0]);
+}
+
+#[test]
+fn an_override_that_a_peer_contradicts_is_refused() {
+    let (mut trial, _, newest) = restored_behind_a_payout();
+    let cluster = &mut trial.cluster;
+    let named = newest_of_the_running(cluster);
+    cluster.start(LATE);
+    cluster.run_for(seconds(5));
+
+    assert_eq!(order(cluster, HostId(0), named), Err(Contradiction::Seal(newest)));
+}
+
+#[test]
+fn an_override_with_the_true_seal_waits_for_it_and_the_withdrawal_stays_saved() {
+    let (mut trial, id, newest) = restored_behind_a_payout();
+    let cluster = &mut trial.cluster;
+    cluster.run_for(seconds(3));
+    hosts(0..3).into_iter().for_each(|host| order(cluster, host, newest).unwrap());
+    cluster.run_for(seconds(5));
+    assert!(matches!(standing(cluster, HostId(0)), (true, Override::Waiting { .. })));
+
+    cluster.start(LATE);
+    expect_another_seal(cluster, &hosts(0..5));
+    assert!(is_saved_at(cluster, HostId(0), id));
+}
