@@ -1,17 +1,21 @@
 //! The customers' deposits behind a credit. The chain credits an account once for all its payments in one forward.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use api::{FeedCursor, FeedEntry, FeedQuery, MAX_PAGE};
+use api::{FeedCursor, FeedEntry, FeedEntryKind, FeedQuery, MAX_PAGE};
 use bitcoin::OutPoint;
 use primitives::{Height, Key};
 
 use super::line::Line;
-use crate::commands::wallet::{Wallet, with_retries};
+use crate::commands::wallet::{Wallet, pages, with_retries};
 
 /// By the crediting block and the output that paid the vault, and then by the depositor's own output.
 #[derive(Default)]
-pub(super) struct Deposits(BTreeMap<(Height, OutPoint), BTreeMap<OutPoint, FeedEntry>>);
+pub(super) struct Deposits {
+    entries: BTreeMap<(Height, OutPoint), BTreeMap<OutPoint, FeedEntry>>,
+    /// Those of which no sealed block says yet whose they were.
+    unattributed: BTreeSet<OutPoint>,
+}
 
 impl Wallet {
     pub(super) async fn deposits_between(
@@ -25,21 +29,37 @@ impl Wallet {
         while cursor.is_some() {
             let query = FeedQuery { cursor, limit: Some(MAX_PAGE), ..FeedQuery::default() };
             let page = with_retries(async || self.node.deposit_feed(account, query).await).await?;
-            // An entry that names the customer replaces an earlier one that could not.
-            for entry in page.items {
-                let of_credit = deposits.0.entry((entry.height, entry.vault_output)).or_default();
-                of_credit.insert(OutPoint::new(entry.txid, entry.vout), entry);
+            if page.more && Some(page.cursor) <= cursor {
+                return Err(pages::repeated().into());
             }
-            cursor = Some(page.cursor).filter(|it| page.more && it.height <= last);
+            page.items.into_iter().filter(|it| it.height <= last).for_each(|entry| deposits.add(entry));
+            // A customer can be named any time after the credit.
+            cursor = Some(page.cursor)
+                .filter(|it| page.more && (it.height <= last || deposits.unattributed() > 0));
         }
         Ok(deposits)
     }
 }
 
 impl Deposits {
+    /// An entry that names the customer replaces an earlier one that could not.
+    fn add(&mut self, entry: FeedEntry) {
+        let output = OutPoint::new(entry.txid, entry.vout);
+        match entry.kind {
+            FeedEntryKind::Unattributed => self.unattributed.insert(output),
+            FeedEntryKind::Saved => self.unattributed.remove(&output),
+        };
+        self.entries.entry((entry.height, entry.vault_output)).or_default().insert(output, entry);
+    }
+
+    /// How many lines would lack their customer and their fee.
+    pub(super) fn unattributed(&self) -> usize {
+        self.unattributed.len()
+    }
+
     /// A line for each deposit of a credit. It stays whole if they do not add up to it, as when a deep reorg has had it made again.
     pub(super) fn split(&self, credit: Line) -> Vec<Line> {
-        let deposits = credit.output.and_then(|output| self.0.get(&(credit.height, output)));
+        let deposits = credit.output.and_then(|output| self.entries.get(&(credit.height, output)));
         let lines = Vec::from_iter(deposits.into_iter().flatten().map(|(&output, it)| Line {
             output: Some(output),
             customer: it.customer,

@@ -34,7 +34,7 @@ pub(super) struct Args {
 impl Wallet {
     pub(super) async fn statement(&self, args: &Args) -> anyhow::Result<()> {
         let account = self.own_account().await?.key;
-        let (first_height, last_height, complete) = self.heights_of(args).await?;
+        let (first_height, last_height, is_closed) = self.heights_of(args).await?;
         let (opening_balance, history) = self.history(account, first_height, last_height).await?;
         let closing_balance =
             history.last().map_or(Some(opening_balance), |it| it.balance).unwrap_or_default();
@@ -54,12 +54,18 @@ impl Wallet {
             return Err(advise(problem, "Tell its operator, and name another with --node.").into());
         }
 
-        let account = Bech32Key(account);
+        let (account, unattributed) = (Bech32Key(account), deposits.unattributed());
+        if unattributed > 0 {
+            eprintln!(
+                "warning: no sealed block says yet whose {unattributed} of these deposits were, so they lack their customers and fees. Run this again later."
+            );
+        }
         let statement = Statement {
             account,
             first_height,
             last_height,
-            complete,
+            complete: is_closed && unattributed == 0,
+            is_closed,
             opening_balance,
             entries,
             closing_balance,

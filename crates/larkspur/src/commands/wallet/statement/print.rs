@@ -30,8 +30,11 @@ pub(super) struct Statement {
     pub(super) account: Bech32Key,
     pub(super) first_height: Height,
     pub(super) last_height: Height,
-    /// False if the range reaches beyond the newest saved block, so that a later statement for it may have more entries.
+    /// False if a later statement for the same range may have more entries, or name more customers.
     pub(super) complete: bool,
+    /// False if the range reaches beyond the newest saved block.
+    #[serde(skip)]
+    pub(super) is_closed: bool,
     pub(super) opening_balance: Sats,
     pub(super) entries: Vec<Line>,
     pub(super) closing_balance: Sats,
@@ -39,7 +42,7 @@ pub(super) struct Statement {
 
 impl Statement {
     pub(super) fn write_text(&self, mut out: impl Write) -> io::Result<()> {
-        let so_far = if self.complete { "" } else { ", which is the newest that is saved" };
+        let so_far = if self.is_closed { "" } else { ", which is the newest that is saved" };
         writeln!(out, "account          {}", self.account)?;
         writeln!(out, "blocks           {} to {}{so_far}", self.first_height.0, self.last_height.0)?;
         writeln!(out, "opening balance  {}\n", Amount(self.opening_balance))?;

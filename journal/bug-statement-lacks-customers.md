@@ -1,0 +1,23 @@
+# A statement was called complete without its customers
+
+## How it showed
+
+An independent test of deposits found it on real processes. A statement's range ended between some credits and their sightings. It was marked complete, and 202 of its 512 deposits had no customer and no fee, although the feed named them all.
+
+## Cause
+
+The wallet stopped reading the feed at the end of the range. A customer can be named in any later block.
+
+## Fix
+
+It reads on while a deposit of the range is unattributed. If one still is at the end of the feed, the statement has `"complete": false`, and the wallet warns.
+
+## Cost
+
+Such a statement reads more of the feed.
+
+## Tests
+
+`a_statement_reads_on_for_a_late_customer_and_is_not_complete_without_one` is in `crates/larkspur/tests/product/customers.rs`.
+
+It fails with the programs of 0.2.0. The first case now passes on real processes.
