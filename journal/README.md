@@ -47,6 +47,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [forwards](forwards.md): an address for each account, and a connector that ends every withheld forward.
 - [spare-connectors](spare-connectors.md): a way round a forward that the market has left behind.
 - [deposits-in-the-log](deposits-in-the-log.md): watches and sightings in blocks, in place of a second replication protocol.
+- [whose-deposit](whose-deposit.md): why a customer follows from the sealed blocks and a txid alone.
 - [customer-numbers](customer-numbers.md): one account for a million customers.
 - [rescan](rescan.md): why the books keep nothing for strangers, and read the last blocks again at a handover.
 - [recovery](recovery.md): going on after a deep reorg has undone credits.
@@ -363,3 +364,9 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [low-override](bug-low-override.md): an override with too low a seal lost a saved withdrawal.
 - [reboots-stop-seals-for-good](bug-reboots-stop-seals-for-good.md): after plain reboots in an emergency, seals never resumed.
 - [copy-with-one-identity](bug-copy-with-one-identity.md): a device's key ran twice, with both copies warm and no alarm.
+- [forwarded-deposits-lose-their-customers](bug-forwarded-deposits-lose-their-customers.md): forwarded deposits lost their customers with one disk.
+- [stream-never-names-the-customer](bug-stream-never-names-the-customer.md): a stream's last word on a deposit was final, with no customer.
+- [statement-lacks-customers](bug-statement-lacks-customers.md): a statement was called complete without its customers.
+- [feed-takes-back-a-saved-entry](bug-feed-takes-back-a-saved-entry.md): after a deep reorg, the feed took back a saved entry.
+- [wiped-node-never-attributes](bug-wiped-node-never-attributes.md): a node that had missed a deep reorg never named the customer of a deposit that was mined again.
+- [wiped-node-forgets-an-undone-deposit](bug-wiped-node-forgets-an-undone-deposit.md): a wiped node forgot whose an undone deposit was.

@@ -43,11 +43,11 @@ pub struct Deposit {
     pub customer: Option<u32>,
     /// Where it is.
     pub state: DepositState,
-    /// Whether the state is the last: it is `saved`, or it is `reclaimed` or `lost` with six confirmations.
+    /// Whether the entry is the last: it is not provisional, and it is `saved`, or `reclaimed` or `lost` with six confirmations.
     #[serde(rename = "final")]
     pub is_final: bool,
-    /// Whether other nodes may not know it yet: it is unconfirmed, or it was paid or stolen at a deposit address and no sealed block
-    /// says so yet. Such an entry is never final.
+    /// Whether other nodes may not know all of it yet: it is unconfirmed, or it was paid or stolen at a deposit address and no sealed block
+    /// says so yet. Such an entry is never final, and its null fields may still be filled in.
     // The lab measures release 0.1.0 too, whose deposits lack it.
     #[serde(default)]
     pub provisional: bool,

@@ -11,4 +11,5 @@ pub fn migrate(store: &dyn Store) {
 /// Brings a store of release 0.2.0 to this build's format.
 pub fn migrate_from_0_2_0(store: &dyn Store) {
     chain::complete_request_index(store);
+    cosign::migrate_from_0_2_0(store);
 }

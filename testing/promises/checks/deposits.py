@@ -109,7 +109,8 @@ def stays_final(record):
     """Once any node has called a deposit final, no call that begins later is told anything else."""
     for call, entry, claim, said in _later_answers(record, lambda entry: entry["final"]):
         if said < call.t0:
-            ok = entry and all(entry.get(field) == claim.get(field) for field in ("state", "final", "account", "amount"))
+            fields = ("state", "final", "account", "amount", "customer", "paid", "epoch", "max_fee")
+            ok = entry and all(entry.get(field) == claim.get(field) for field in fields)
             yield ok, ok or f"{call.node} said {entry} {call.t0 - said:.2f} s after {claim} was said, {record.when(call.t0)}"
 
 

@@ -5,8 +5,8 @@ use vault::SignerSet;
 
 use super::Chain;
 use crate::rules::watches;
-use crate::state::tables::WATCHES_AND_SIGHTINGS;
-use crate::types::{Block, Body, Extension, Header, RequestError, Sighting, Watch};
+use crate::state::tables::{FIRST_EXTENDED, WATCHES_AND_SIGHTINGS};
+use crate::types::{Block, Body, Credit, Extension, Header, RequestError, Sighting, Watch};
 
 /// What one block records about deposit addresses.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +57,16 @@ impl Chain {
             ..body
         };
         Block::sign(self.network(), Header { body: body.digest(), ..header }, body, owner)
+    }
+
+    /// Whether `credit` was due in a sealed block of release 0.1.0, which had no place for sightings.
+    pub fn predates_sightings(&self, credit: &Credit) -> bool {
+        if self.genesis.starts_extended() {
+            return false;
+        }
+        let last =
+            FIRST_EXTENDED.get(&*self.store, &()).map_or(self.sealed().height, |it| it.height.minus(1));
+        self.header_at(last).is_some_and(|header| credit.basalt_height <= header.basalt_height)
     }
 
     /// The signer set of `epoch`, if its election is sealed. It need never have taken office.

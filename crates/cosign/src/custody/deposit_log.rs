@@ -66,6 +66,7 @@ impl Custody {
         log.feed.follow(cx.chain, &tracker.records);
         let Some(books) = follower.books() else { return };
         log.follow(cx.chain, books, tracker);
+        tracker.offer_undone_payments();
         vaults.iter().for_each(|vault| log.judge.sets.add(vault));
         if follower.current(cx.now).is_none() {
             return;

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Sighting;
 use ledger::tx::deposit::Deposit;
 use primitives::Epoch;
 
@@ -16,6 +17,13 @@ pub struct Announcement {
     pub epoch: Epoch,
     /// The payment.
     pub deposit: Deposit,
+}
+
+impl From<&Sighting> for Announcement {
+    fn from(sighting: &Sighting) -> Self {
+        let deposit = Deposit::new(sighting.outpoint, sighting.amount, sighting.terms());
+        Self { epoch: sighting.epoch, deposit }
+    }
 }
 
 /// The order in which deposits get a node's room. The sets take turns, and each puts first the deposits that can pay most.

@@ -5,10 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{OutPoint, TxOut, Txid};
 use chain::{Sighted, Sighting};
 use ledger::basalt::BasaltBlock;
-use ledger::tx::deposit::Deposit;
 use vault::DepositAddresses;
 
-use super::announcement::Announcement;
 use super::records::{Payment, Source, Spending};
 
 /// What a true sighting shows.
@@ -42,17 +40,24 @@ impl<'a> Evidence<'a> {
     }
 
     /// `set` has the addresses of the sighting's epoch.
-    ///
-    /// The script commits to the account, the limit and the customer number. Without that check, a miner could show a stranger's payment
-    /// under its own number at an exchange, and be credited there.
     pub(super) fn judge(&self, sighting: &Sighting, set: &DepositAddresses) -> Option<Fact> {
-        let (&Sighting { outpoint, amount, epoch, .. }, mined) = (sighting, self.source);
+        let (outpoint, mined) = (sighting.outpoint, self.source);
         if sighting.event == Sighted::Spent {
             return Some(Fact::Spent(Spending { by: *self.spenders.get(&outpoint)?, mined }));
         }
         let output = self.outputs.get(&outpoint.txid)?.get(outpoint.vout as usize)?;
-        let announcement = Announcement { epoch, deposit: Deposit::new(outpoint, amount, sighting.terms()) };
-        (output.value.to_sat() == amount.0 && output.script_pubkey == set.script_of(sighting.terms()))
-            .then_some(Fact::Paid(Payment { announcement, mined, spent: None }))
+        pays(output, sighting, set).then_some(Fact::Paid(Payment {
+            announcement: sighting.into(),
+            mined,
+            spent: None,
+        }))
     }
+}
+
+/// Whether `output` has the amount and the address that `sighting` says.
+///
+/// The script commits to the account, the limit and the customer number. Without this check, a miner could show a stranger's payment
+/// under its own number at an exchange, and be credited there.
+pub(super) fn pays(output: &TxOut, sighting: &Sighting, set: &DepositAddresses) -> bool {
+    output.value.to_sat() == sighting.amount.0 && output.script_pubkey == set.script_of(sighting.terms())
 }

@@ -1,14 +1,17 @@
-//! Where the sealed chain credits each account, or sights a payment that it has credited before. Every node has the same rows.
+//! Where the sealed chain credits each account, or sights a payment that it has credited before. Every node has the same credits.
+//!
+//! A sighting has a row unless this node knows that it comes before its credit. Whether it is true is left to whoever reads the row.
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Body, Chain, Credit};
+use chain::{Body, Chain, Credit, Sighted};
 use primitives::{Height, Key, codec};
-use store::{SharedStore, Table};
+use store::{SharedStore, Store, Table};
 
+use super::claims::Claim;
 use super::records::Records;
 
 const ROWS: Table<([u8; 32], (Height, u64)), Row> = Table::new("deposits/feed");
@@ -62,11 +65,17 @@ impl Feed {
             |it: &Credit| records.has_read(it) || chain.undone_credit(it.deposit, it.account).is_some();
         // Only a rewind lets an output be credited again, and looking each one up would take a new node minutes.
         let (mut read, has_rewound) = (0, LazyCell::new(|| chain.has_undone_any_credit()));
+        // It passes an undone credit whose transaction it lacks, so as to hold up no other account.
+        let unknown = LazyCell::new(|| {
+            BTreeSet::from_iter(
+                chain.all_undone_credits().filter(|it| !records.has_read(it)).map(|it| it.account),
+            )
+        });
         for height in (self.read.next().0..=chain.sealed().height.0).take(BLOCKS_AT_ONCE).map(Height) {
             let Some(block) = chain.block_at(height).filter(|it| it.body.credits.iter().all(is_known)) else {
                 break;
             };
-            read += self.add_block(height, &block.body, records, || *has_rewound);
+            read += self.add_block(height, &block.body, records, || *has_rewound, |it| unknown.contains(&it));
             self.read = height;
             if read > 0 || height.0.is_multiple_of(NOTE_EVERY_BLOCKS) {
                 READ.put(&*self.store, &(), &height);
@@ -84,15 +93,22 @@ impl Feed {
         body: &Body,
         records: &Records,
         has_rewound: impl Fn() -> bool,
+        has_unknown_credit: impl Fn(Key) -> bool,
     ) -> usize {
         let credits = body.credits.iter().map(|it| (Kind::Credit, it.account, it.deposit));
         let sightings = body.extension.iter().flat_map(|it| &it.sightings);
+        for &sighting in sightings.clone().filter(|it| it.event == Sighted::Paid) {
+            records.claims().add(Claim { sighting, block: height });
+        }
+        let is_earlier = |block: Option<Height>| block.is_some_and(|it| it < height);
         let all =
             Vec::from_iter(credits.chain(sightings.map(|it| (Kind::Sighting, it.account, it.outpoint))));
         let mut sighted = BTreeSet::new();
         for (record, &(kind, account, output)) in (0..).zip(&all) {
             let is_news = match kind {
-                Kind::Credit if has_rewound() && records.shares().credited_in(account, output).is_some() => {
+                Kind::Credit
+                    if has_rewound() && is_earlier(records.shares().credited_in(account, output)) =>
+                {
                     false
                 }
                 Kind::Credit => {
@@ -100,7 +116,7 @@ impl Feed {
                     true
                 }
                 Kind::Sighting => {
-                    records.credited_in(account, output).is_some_and(|it| it < height)
+                    (is_earlier(records.credited_in(account, output)) || has_unknown_credit(account))
                         && sighted.insert((account, output))
                 }
             };
@@ -112,10 +128,15 @@ impl Feed {
         all.len()
     }
 
-    /// The account's first row at or after this place.
+    /// The account's first row at or after this place, in the blocks that have been read.
     pub(crate) fn row_from(&self, account: Key, height: Height, record: u32) -> Option<Row> {
         ROWS.scan(&*self.store, &(account.0, (height, record.into())), 1)
             .pop()
-            .filter(|it| it.account == account)
+            .filter(|it| it.account == account && it.height <= self.read)
     }
+}
+
+/// Has all sealed blocks read again. That adds rows, and moves none.
+pub(super) fn start_over(store: &dyn Store) {
+    READ.remove(store, &());
 }

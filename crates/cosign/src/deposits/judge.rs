@@ -1,12 +1,13 @@
-//! Reading Basalt's blocks again, one at a time: for sealed sightings, for [hearsay](super::hearsay), and to [look back](super::look_back).
+//! Reading Basalt's blocks again, one at a time: for sealed sightings, for [hearsay](super::hearsay), to [look back](super::look_back),
+//! and for [traces](super::traces).
 //!
-//! The three take turns, so none can starve another. Only a block refutes a sighting. A read that fails is made again.
+//! The four take turns, so none can starve another. Only a block refutes a sighting. A read that fails is made again.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bitcoin::BlockHash;
-use chain::Sighting;
+use chain::{Sighted, Sighting};
 use ledger::basalt::{BasaltBlock, Request};
 use ledger::books::ledger::Books;
 use ledger::timeouts::BLOCK_RETRY_AFTER;
@@ -19,6 +20,7 @@ use super::hearsay::{Hearsay, MAX_FROM_BLOCKS, Teller};
 use super::look_back::LookBack;
 use super::records::{Payment, Source};
 use super::sets::Sets;
+use super::traces::Traces;
 use super::tracker::Tracker;
 use crate::timeouts::FALSE_OFFER_PAUSE;
 
@@ -33,11 +35,13 @@ enum Purpose {
     Sealed(Vec<(Sighting, Height)>),
     Hearsay(Teller, Vec<Sighting>),
     LookBack,
+    Traces,
 }
 
 pub(crate) struct Judge {
     pub(crate) sets: Sets,
     pub(crate) hearsay: Hearsay,
+    pub(crate) traces: Traces,
     look_back: LookBack,
     /// Sealed sightings are judged from this height downwards, and then from the top again. It is `None` once none is left.
     next_height: Option<BasaltHeight>,
@@ -54,8 +58,9 @@ pub(crate) struct Judge {
 impl Judge {
     pub(super) fn open(store: SharedStore) -> Self {
         let (hearsay, refuted, at_hand, asked, turn, retry, hearsay_pause) = Default::default();
-        let (sets, look_back) = (Sets::new(store.clone()), LookBack::open(store));
+        let (sets, look_back) = (Sets::new(store.clone()), LookBack::open(store.clone()));
         Self {
+            traces: Traces::new(store),
             sets,
             hearsay,
             look_back,
@@ -106,11 +111,12 @@ impl Judge {
         if self.asked.is_some() || self.retry.is_running(now) {
             return None;
         }
-        for _ in 0..3 {
-            self.turn = (self.turn + 1) % 3;
+        for _ in 0..4 {
+            self.turn = (self.turn + 1) % 4;
             let next = match self.turn {
                 0 => self.next_sealed(books, tracker),
                 1 => self.next_hearsay(books, tracker, now),
+                2 => self.traces.step(books, tracker, &mut self.sets).map(|it| (it, Purpose::Traces)),
                 _ => self
                     .look_back
                     .step(&tracker.watchlist.sealed, books.height())
@@ -211,17 +217,26 @@ impl Judge {
             }
             Purpose::Hearsay(teller, sightings) => {
                 let evidence = Evidence::gather(block, source, sightings.iter().map(|it| it.outpoint));
+                let mut undone = Vec::new();
                 for sighting in sightings {
+                    let is_undone =
+                        sighting.event == Sighted::Paid && tracker.undone.has_payer(sighting.outpoint.txid);
                     match self.sets.get(sighting.epoch).and_then(|set| evidence.judge(&sighting, &set)) {
                         // A stranger could otherwise have every spend on Basalt stored.
                         Some(Fact::Spent(_)) if tracker.records.payment(sighting.outpoint).is_none() => {
                             self.hearsay_pause.start(now, FALSE_OFFER_PAUSE)
                         }
                         Some(fact) => tracker.learn(books, sighting.outpoint, &fact),
+                        None if is_undone => {
+                            undone.push(sighting);
+                            self.hearsay_pause.start(now, FALSE_OFFER_PAUSE)
+                        }
                         None => self.refute(teller, &sighting, source, now),
                     }
                 }
+                self.traces.add_hearsay(&undone, tracker);
             }
+            Purpose::Traces => self.traces.search(block, source),
             Purpose::LookBack => {
                 let found = block.transactions.iter().flat_map(|tx| tracker.watchlist.payments(tx));
                 for announcement in Vec::from_iter(found) {

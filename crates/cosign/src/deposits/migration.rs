@@ -1,13 +1,13 @@
-//! The rows about deposits that release 0.1.0 stored.
+//! The rows about deposits that earlier releases stored.
 //!
-//! All its addresses were plain, so its rows have no place for a customer number. No block holds its addresses or payments, so each is
+//! All the addresses of release 0.1.0 were plain, so its rows have no place for a customer number. No block holds its addresses or payments, so each is
 //! queued to be offered.
 
 use ledger::books::coins::Address;
 use store::{Store, rewrite_table};
 
 use super::records::{self, PAYMENTS, Payment};
-use super::{unsighted, watchlist};
+use super::{feed, unsighted, watchlist};
 
 /// An address's epoch, account and fee limit.
 const WATCHED_BYTES: usize = 4 + 32 + 8;
@@ -26,7 +26,7 @@ const DROPPED: [&str; 5] = [
 /// How `None` is encoded.
 const NO_CUSTOMER: u8 = 0;
 
-/// Changes the rows that this build would misread.
+/// Brings the rows of release 0.1.0 to the format of release 0.2.0.
 pub fn migrate(store: &dyn Store) {
     rewrite_table(store, watchlist::OWN.name(), |key, row| {
         let row = with_no_customer(row, WATCHED_BYTES);
@@ -43,6 +43,11 @@ pub fn migrate(store: &dyn Store) {
     rewrite_table(store, "deposits/open", |_, row| Some(with_no_customer(row, ANNOUNCEMENT_BYTES)));
     records::note_all_shares(store);
     DROPPED.into_iter().for_each(|table| rewrite_table(store, table, |_, _| None));
+}
+
+/// Release 0.2.0 kept no claims, and after a deep reorg its feed could lack rows. Both follow from the sealed blocks.
+pub fn migrate_from_0_2_0(store: &dyn Store) {
+    feed::start_over(store);
 }
 
 fn with_no_customer(mut row: Vec<u8>, after_limit: usize) -> Vec<u8> {

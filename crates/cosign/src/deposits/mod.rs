@@ -3,9 +3,11 @@
 //! The vault's money depends on nothing here. A payment to a deposit address is not the vault's until its [forward](ledger::tx::forward)
 //! is mined. If every node forgets the payment, its owner can announce it again, or reclaim it.
 //!
-//! Start with `tracker`, which reads each Basalt block, and `log`, which reads the watches and sightings in Larkspur's.
+//! Start with `tracker`, which reads each Basalt block, and `log`, which reads the watches and sightings in Larkspur's. `claims` says whose a
+//! saved deposit was.
 
 pub(crate) mod announcement;
+pub(crate) mod claims;
 mod coverage;
 mod evidence;
 pub(crate) mod feed;
@@ -20,7 +22,9 @@ pub(crate) mod records;
 mod sets;
 pub(crate) mod shares;
 mod sightings;
+mod signed;
 pub(crate) mod spenders;
+mod traces;
 pub(crate) mod tracker;
 mod unchecked;
 pub(crate) mod undone;

@@ -18,6 +18,7 @@ use primitives::{BasaltHeight, Height, Key, Sats, codec};
 use store::{SharedStore, Store, Table};
 
 use super::announcement::Announcement;
+use super::claims::Claims;
 use super::shares::{Recent, Shares};
 
 /// The hash of each block. It is read for every payment, so it is kept apart from the list below, which grows with the block's payments.
@@ -221,9 +222,12 @@ impl Records {
             let (credited, ahead) = (Ok(credit.amount), Sats::ZERO);
             vec![Arrival { deposit: output, output, account, paid, credited, ahead, mined }]
         };
-        // A row that is here already is from a block that has held the same transaction since.
-        let is_new = |it: &&Arrival| it.account == account && ARRIVALS.get(&*self.store, &it.key()).is_none();
-        arrivals.iter().filter(is_new).for_each(|arrival| self.add_arrival(arrival, true));
+        for undone in arrivals.iter().filter(|it| it.account == account) {
+            // A row that is here already is from a block that has held the same transaction, perhaps at a fee that left nothing.
+            let known = ARRIVALS.get(&*self.store, &undone.key());
+            self.add_arrival(&known.map_or(*undone, |it| Arrival { paid: undone.paid, ..it }), true);
+            note_share(&*self.store, undone, true);
+        }
     }
 
     fn add_arrival(&self, arrival: &Arrival, may_be_credited: bool) {
@@ -263,6 +267,10 @@ impl Records {
 
     pub(crate) fn shares(&self) -> Shares<'_> {
         Shares(&*self.store)
+    }
+
+    pub(crate) fn claims(&self) -> Claims<'_> {
+        Claims(&*self.store)
     }
 
     /// Notes the first sealed credit for an output.

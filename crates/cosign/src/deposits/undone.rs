@@ -2,17 +2,18 @@
 //!
 //! A credit names a forward, and only the forward names the payments that were saved with it. After a deep reorg it is on neither chain,
 //! but a Basalt server keeps the stale blocks that it once had. Every node stores what it finds there, for peers whose servers lack them.
-//! The credit is sealed, and its txid vouches for whatever a server or a peer sends.
+//! The credit is sealed, and its txid vouches for whatever a server or a peer sends. The forward in turn vouches for its *payers*, the
+//! transactions that made its payments, which alone show whose those were.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::consensus::{deserialize, serialize};
 use bitcoin::hashes::Hash;
-use bitcoin::{Block, BlockHash, Transaction, Txid};
+use bitcoin::{Block, BlockHash, OutPoint, Transaction, Txid};
 use chain::{Chain, Credit};
-use ledger::basalt::Request;
+use ledger::basalt::{BasaltTx, Request};
 use ledger::timer::Timer;
-use primitives::{BasaltHeight, BlockId, Millis};
+use primitives::{BasaltHeight, BlockId, Key, Millis};
 use store::{SharedStore, Table};
 
 use super::records::{Records, Source};
@@ -32,9 +33,22 @@ pub enum UndoneDeposits {
     Reading,
 }
 
-/// The credits of one block whose transactions have yet to be found. One that waited for a sweep lies in an earlier block.
-struct Search {
+/// What has yet to be found for the credits of one block. It lies in that block or in an earlier one.
+#[derive(Default, PartialEq)]
+struct Wanted {
+    /// Those whose own transactions are lacking.
     credits: Vec<Credit>,
+    payers: BTreeSet<Txid>,
+}
+
+impl Wanted {
+    fn is_empty(&self) -> bool {
+        self.credits.is_empty() && self.payers.is_empty()
+    }
+}
+
+struct Search {
+    wanted: Wanted,
     next: Source,
     /// It is set once the server has failed to send `next`.
     retry: Option<Timer>,
@@ -44,6 +58,12 @@ pub(crate) struct Undone {
     store: SharedStore,
     /// The sealed block up to which every undone credit is known or searched for.
     sealed: Option<BlockId>,
+    /// The credits whose transactions are stored and recorded, each with the payers that were lacking when it was last looked at.
+    recorded: BTreeMap<(OutPoint, Key), BTreeSet<Txid>>,
+    /// The payers that are stored.
+    payers: BTreeSet<Txid>,
+    /// Those of them that nobody has [taken](Self::take_new_payers) yet.
+    new_payers: Vec<Txid>,
     /// By the block of their credits.
     searches: BTreeMap<BlockHash, Search>,
     /// The search whose request is outstanding.
@@ -52,66 +72,144 @@ pub(crate) struct Undone {
 
 impl Undone {
     pub(super) fn open(store: SharedStore) -> Self {
-        Self { store, sealed: None, searches: BTreeMap::new(), asked: None }
+        let (sealed, recorded, payers, new_payers, searches, asked) = Default::default();
+        Self { store, sealed, recorded, payers, new_payers, searches, asked }
     }
 
     pub(crate) fn follow_seals(&mut self, chain: &Chain, records: &Records) {
         if self.sealed.replace(chain.sealed()) == Some(chain.sealed()) {
             return;
         }
-        let mut wanted = BTreeMap::<_, Vec<_>>::new();
+        let mut all = BTreeMap::<_, (Source, Wanted)>::new();
+        let mut last: Option<(Txid, BasaltTx)> = None;
         for credit in chain.all_undone_credits() {
-            match TRANSACTIONS.get(&*self.store, &credit.deposit.txid.to_byte_array()) {
-                None => wanted.entry(credit.basalt_block).or_default().push(credit),
-                Some(_) if records.has_read(&credit) => {}
-                Some(bytes) => deserialize(&bytes)
-                    .iter()
-                    .for_each(|tx| self.found(&credit, tx, block_of(&credit), records)),
+            let (_, wanted) =
+                all.entry(credit.basalt_block).or_insert((block_of(&credit), Wanted::default()));
+            let txid = credit.deposit.txid;
+            if let Some(lacking) = self.recorded.get_mut(&(credit.deposit, credit.account)) {
+                lacking.retain(|it| !self.payers.contains(it));
+                wanted.payers.extend(&*lacking);
+                continue;
+            }
+            // A transaction's credits follow each other.
+            last = last.filter(|it| it.0 == txid).or_else(|| Some((txid, (&self.transaction(txid)?).into())));
+            match &last {
+                Some((_, tx)) => wanted.payers.extend(self.record(&credit, tx, block_of(&credit), records)),
+                None => {
+                    wanted.payers.extend(self.list(&credit, records));
+                    wanted.credits.push(credit);
+                }
             }
         }
-        // A search that has gained a credit starts over, since it may have passed that transaction.
-        self.searches.retain(|block, search| wanted.get(block) == Some(&search.credits));
-        for (block, credits) in wanted {
-            let next = block_of(&credits[0]);
-            self.searches.entry(block).or_insert(Search { credits, next, retry: None });
+        // A search that has gained something starts over, since it may have passed that transaction.
+        self.searches.retain(|block, search| all.get(block).is_some_and(|it| it.1 == search.wanted));
+        for (block, (next, wanted)) in all.into_iter().filter(|(_, it)| !it.1.is_empty()) {
+            self.searches.entry(block).or_insert(Search { wanted, next, retry: None });
         }
     }
 
     pub(crate) fn state(&self, records: &Records) -> UndoneDeposits {
-        let unread = self.searches.values().filter(|it| it.credits.iter().any(|it| !records.has_read(it)));
+        let unread =
+            self.searches.values().filter(|it| it.wanted.credits.iter().any(|it| !records.has_read(it)));
         let state =
             |it: &Search| it.retry.as_ref().map_or(UndoneDeposits::Reading, |_| UndoneDeposits::Missing);
         unread.map(state).max().unwrap_or(UndoneDeposits::Known)
     }
 
     /// The credits whose transactions this node has yet to find.
-    pub(crate) fn wanted(&self) -> impl Iterator<Item = &Credit> {
-        self.searches.values().flat_map(|search| &search.credits)
+    pub(crate) fn wanted_credits(&self) -> impl Iterator<Item = &Credit> {
+        self.searches.values().flat_map(|search| &search.wanted.credits)
+    }
+
+    /// Those transactions, and the payers that it has yet to find.
+    pub(crate) fn wanted(&self) -> BTreeSet<Txid> {
+        let payers = self.searches.values().flat_map(|search| &search.wanted.payers).copied();
+        self.wanted_credits().map(|credit| credit.deposit.txid).chain(payers).collect()
     }
 
     pub(crate) fn transaction(&self, txid: Txid) -> Option<Transaction> {
         deserialize(&TRANSACTIONS.get(&*self.store, &txid.to_byte_array())?).ok()
     }
 
-    /// Takes a transaction from a peer, if an undone credit names it.
-    pub(crate) fn handle_transaction(&mut self, tx: &Transaction, records: &Records) {
-        let txid = tx.compute_txid();
-        let named = self
-            .searches
-            .values_mut()
-            .flat_map(|it| it.credits.extract_if(.., move |it| it.deposit.txid == txid));
-        Vec::from_iter(named).iter().for_each(|credit| self.found(credit, tx, block_of(credit), records));
-        self.searches.retain(|_, search| !search.credits.is_empty());
+    pub(super) fn has_payer(&self, txid: Txid) -> bool {
+        self.payers.contains(&txid)
     }
 
-    fn found(&self, credit: &Credit, tx: &Transaction, mined: Source, records: &Records) {
+    /// Each stored payer comes once after every start.
+    pub(super) fn take_new_payers(&mut self) -> Vec<Txid> {
+        std::mem::take(&mut self.new_payers)
+    }
+
+    /// Takes a transaction from a peer, if it is wanted.
+    pub(crate) fn handle_transaction(&mut self, tx: &Transaction, records: &Records) {
+        self.take(tx, None, records);
+    }
+
+    /// The same for a transaction that may be known to have been `mined` in a block.
+    fn take(&mut self, tx: &Transaction, mined: Option<Source>, records: &Records) {
+        let (txid, mut searches) = (tx.compute_txid(), std::mem::take(&mut self.searches));
+        for Search { wanted, .. } in searches.values_mut() {
+            if wanted.payers.remove(&txid) {
+                self.save(txid, tx);
+                self.add_payer(txid);
+            }
+            let credits = Vec::from_iter(wanted.credits.extract_if(.., |it| it.deposit.txid == txid));
+            if !credits.is_empty() {
+                self.save(txid, tx);
+                let tx = tx.into();
+                for credit in &credits {
+                    wanted.payers.extend(self.record(
+                        credit,
+                        &tx,
+                        mined.unwrap_or(block_of(credit)),
+                        records,
+                    ));
+                }
+            }
+        }
+        searches.retain(|_, search| !search.wanted.is_empty());
+        self.searches = searches;
+    }
+
+    fn save(&self, txid: Txid, tx: &Transaction) {
         let mut tx = tx.clone();
         tx.input.iter_mut().for_each(|input| input.witness.clear());
-        TRANSACTIONS.put(&*self.store, &credit.deposit.txid.to_byte_array(), &serialize(&tx));
-        if !records.has_read(credit) {
-            records.add_undone(credit, &(&tx).into(), mined);
+        TRANSACTIONS.put(&*self.store, &txid.to_byte_array(), &serialize(&tx));
+    }
+
+    fn add_payer(&mut self, txid: Txid) {
+        self.new_payers.extend(self.payers.insert(txid).then_some(txid));
+    }
+
+    /// Records the deposits of `credit` from its transaction, and returns the payers that are lacking.
+    fn record(&mut self, credit: &Credit, tx: &BasaltTx, mined: Source, records: &Records) -> BTreeSet<Txid> {
+        let is_read = records.has_read(credit);
+        // A forward's rows are the same in any block, but those of a deposit with a memo are not.
+        if !is_read || records.shares().of(credit.account, credit.deposit).all(|it| it == credit.deposit) {
+            records.add_undone(credit, tx, mined);
+        }
+        if !is_read {
             records.add_credit_number(credit);
         }
+        let lacking = self.list(credit, records);
+        self.recorded.insert((credit.deposit, credit.account), lacking.clone());
+        lacking
+    }
+
+    /// Lists the known deposits of `credit` at its height, and returns the payers that are lacking.
+    fn list(&mut self, credit: &Credit, records: &Records) -> BTreeSet<Txid> {
+        let mut lacking = BTreeSet::new();
+        for deposit in records.shares().of(credit.account, credit.deposit) {
+            records.add_to_account(credit.account, credit.basalt_height, deposit);
+            if deposit == credit.deposit || self.has_payer(deposit.txid) || lacking.contains(&deposit.txid) {
+                continue;
+            }
+            match TRANSACTIONS.get(&*self.store, &deposit.txid.to_byte_array()) {
+                Some(_) => self.add_payer(deposit.txid),
+                None => _ = lacking.insert(deposit.txid),
+            }
+        }
+        lacking
     }
 
     /// The next request, unless one is outstanding.
@@ -124,24 +222,24 @@ impl Undone {
 
     /// Takes Basalt's answer.
     pub(crate) fn handle_block(&mut self, block: Option<&Block>, records: &Records, now: Millis) {
-        let Some((key, mut search)) = self.asked.take().and_then(|key| self.searches.remove_entry(&key))
-        else {
+        let Some(search) = self.asked.take().and_then(|key| self.searches.get_mut(&key)) else { return };
+        let Some(block) = block.filter(|it| it.block_hash() == search.next.block) else {
+            search.retry = Some(Timer::started(now, timeouts::STALE_BLOCK_RETRY_AFTER));
             return;
         };
-        if let Some(block) = block.filter(|it| it.block_hash() == search.next.block) {
-            let by_txid = BTreeMap::from_iter(block.txdata.iter().map(|tx| (tx.compute_txid(), tx)));
-            let height = BasaltHeight(search.next.height.0.saturating_sub(1));
-            let parent = Source { height, block: block.header.prev_blockhash };
-            search.credits.retain(|credit| {
-                let tx = by_txid.get(&credit.deposit.txid);
-                tx.iter().for_each(|tx| self.found(credit, tx, search.next, records));
-                tx.is_none()
-            });
-            (search.next, search.retry) = (parent, None);
-        } else {
-            search.retry = Some(Timer::started(now, timeouts::STALE_BLOCK_RETRY_AFTER));
+        let height = BasaltHeight(search.next.height.0.saturating_sub(1));
+        let mined =
+            std::mem::replace(&mut search.next, Source { height, block: block.header.prev_blockhash });
+        search.retry = None;
+        let mut wanted = self.wanted();
+        // A forward comes after its payers, and makes them wanted.
+        for tx in block.txdata.iter().rev() {
+            let txid = tx.compute_txid();
+            if wanted.contains(&txid) {
+                self.take(tx, Some(mined), records);
+                wanted.extend(tx.input.iter().map(|input| input.previous_output.txid));
+            }
         }
-        self.searches.extend((!search.credits.is_empty()).then_some((key, search)));
     }
 }
 

@@ -33,7 +33,8 @@ pub enum Action {
     Work(Job),
     /// Sync the store before any later action is carried out.
     ///
-    /// Only a pledge and a recovery ask for this. A signature that rests on a seal needs no disk: a quorum of devices has synced its
+    /// Only a pledge, a recovery and a forward of unknown payments ask for this.
+    /// A signature that rests on a seal needs no disk: a quorum of devices has synced its
     /// votes for that seal, so it would be decided again even if every node lost power.
     Sync,
 }

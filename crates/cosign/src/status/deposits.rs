@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Txid};
-use chain::{Chain, Credit};
+use chain::{Chain, Credit, Sighting};
 use ledger::basalt::BasaltTx;
 use ledger::books::follower::Follower;
 use ledger::books::ledger::Books;
@@ -11,6 +11,8 @@ use primitives::{BasaltHeight, Epoch, Height, Key, Sats};
 use vault::RECLAIM_AFTER_BLOCKS;
 
 use crate::deposits::announcement::Announcement;
+use crate::deposits::claims::Claim;
+use crate::deposits::log::DepositLog;
 use crate::deposits::pool::FORWARD_UNTIL_BLOCKS;
 use crate::deposits::records::{self, Arrival, Listed, Payment, Source, Uncredited};
 use crate::deposits::spenders::Reclaim;
@@ -27,7 +29,7 @@ pub struct DepositStatus {
     pub paid: Option<Sats>,
     /// The height at which it was paid, if this node knows.
     pub mined_at: Option<BasaltHeight>,
-    /// The height at which it was paid or, if it has been since, spent.
+    /// The height at which it was paid or, if it has been since, spent. If its credit was undone, it is that credit's.
     pub changed_at: BasaltHeight,
     /// The part of its amount that has repaid an advance. It is zero until its credit is sealed.
     pub repaid: Sats,
@@ -35,8 +37,10 @@ pub struct DepositStatus {
     pub announcement: Option<Announcement>,
     /// The first sealed block that holds a true sighting of its being paid.
     pub sighted_in: Option<Height>,
-    /// Whether its state does not follow from the two chains yet, so that another node may not know it.
+    /// Whether some of this does not follow from the two chains yet, so that another node may not know it, or it may still be filled in.
     pub is_provisional: bool,
+    /// Whether this node has yet to find out what the sealed blocks say of it. It must then not be shown.
+    pub is_unsure: bool,
     /// Where it is now.
     pub state: DepositState,
 }
@@ -116,6 +120,7 @@ pub(crate) fn unconfirmed(
         announcement: Some(announcement),
         sighted_in: None,
         is_provisional: true,
+        is_unsure: false,
         state: DepositState::Unconfirmed { uncredited: None, set_retired: !forwards },
     });
     let tip = Source { height: books.height(), block: books.block() };
@@ -130,6 +135,7 @@ pub(crate) fn unconfirmed(
             announcement: None,
             sighted_in: None,
             is_provisional: true,
+            is_unsure: false,
             state: DepositState::Unconfirmed { uncredited: it.credited.err(), set_retired: false },
         });
     to_address.chain(to_vault).collect()
@@ -141,9 +147,20 @@ const MOST_ROWS_FOR_A_PAGE: usize = 4_000;
 /// Some of an account's deposits, newest first, and the position at which the next page starts.
 pub type DepositPage = (Vec<DepositStatus>, Option<u64>);
 
+/// What the sealed blocks say of whose a forwarded payment was.
+pub(super) enum Attribution {
+    /// The first true claim.
+    By(Claim),
+    /// None is true.
+    Unclaimed,
+    /// There are claims, and this node is looking for the transaction that they name.
+    Unsure,
+}
+
 /// Answers from the records, for Basalt's best chain.
 pub(crate) struct Reader<'a> {
     pub(crate) tracker: &'a Tracker,
+    pub(crate) log: &'a DepositLog,
     pub(crate) follower: &'a Follower,
     pub(crate) books: &'a Books,
     pub(crate) chain: &'a Chain,
@@ -191,6 +208,7 @@ impl Reader<'_> {
             announcement: None,
             sighted_in: None,
             is_provisional: false,
+            is_unsure: false,
             state: DepositState::Reclaimed { by: spent.by, height: spent.mined.height },
         })
     }
@@ -226,33 +244,97 @@ impl Reader<'_> {
     /// The rows are those of one output and account, on any branch.
     fn of_rows(&self, payment: Option<Payment>, arrivals: &[Arrival]) -> Option<DepositStatus> {
         let arrived = arrivals.iter().find(|it| self.is_on_best_chain(it.mined));
-        let kept = self.kept(arrivals, arrived);
-        let payment = payment.filter(|it| kept.is_some() || self.is_on_best_chain(it.mined));
-        match (kept.or_else(|| arrived.map(|it| self.of_arrival(it))), payment.map(|it| self.of_payment(&it)))
-        {
-            (Some(DepositStatus { state, changed_at, repaid, .. }), Some(payment)) => {
-                Some(DepositStatus { state, changed_at, repaid, is_provisional: false, ..payment })
+        if let Some(kept) = self.kept(payment, arrivals, arrived) {
+            return Some(kept);
+        }
+        let mined = payment.filter(|it| self.is_on_best_chain(it.mined)).map(|it| self.of_payment(&it));
+        let Some(arrival) = arrived else { return mined };
+        let status = self.of_arrival(arrival);
+        let Some(mined) = mined else {
+            if let Some(account) = arrival.account.filter(|_| status.is_provisional)
+                && (payment.is_some()
+                    || self.tracker.records.claims().about(arrival.deposit).next().is_some())
+            {
+                self.log.judge.traces.ask(arrival.deposit, account);
             }
-            (arrival, payment) => arrival.or(payment),
+            return Some(status);
+        };
+        let DepositStatus { state, changed_at, repaid, is_provisional, .. } = status;
+        let is_provisional = is_provisional && mined.sighted_in.is_none();
+        Some(DepositStatus { state, changed_at, repaid, is_provisional, ..mined })
+    }
+
+    /// As far as the feed has read. It follows from the sealed blocks and the payment's txid, whatever Basalt's best chain holds.
+    pub(super) fn attribution(&self, outpoint: OutPoint, account: Key) -> Attribution {
+        let (records, claims) = (&self.tracker.records, self.tracker.records.claims());
+        match records.payment(outpoint) {
+            Some(payment) => {
+                let claim =
+                    claims.first_like(&payment.sighting()).filter(|it| it.sighting.account == account);
+                claim.map_or(Attribution::Unclaimed, Attribution::By)
+            }
+            None if claims.about(outpoint).next().is_none() => Attribution::Unclaimed,
+            None => {
+                self.log.judge.traces.ask(outpoint, account);
+                Attribution::Unsure
+            }
         }
     }
 
     /// The deposit as it was first saved, if Basalt has undone that. A second credit for it only makes up for the first.
-    fn kept(&self, arrivals: &[Arrival], arrived: Option<&Arrival>) -> Option<DepositStatus> {
+    ///
+    /// A new node may never see the blocks that held it, so all its heights are those that the sealed blocks state.
+    fn kept(
+        &self,
+        payment: Option<Payment>,
+        arrivals: &[Arrival],
+        arrived: Option<&Arrival>,
+    ) -> Option<DepositStatus> {
         let undone =
             arrivals.iter().filter_map(|it| Some((it, self.chain.undone_credit(it.output, it.account?)?)));
         let (arrival, undone) = undone.min_by_key(|(_, undone)| undone.undone_at)?;
+        let (credit, has_memo) = (&undone.credit, arrival.deposit == arrival.output);
         // A deposit with a memo may have been mined again at another fee.
-        let amount =
-            if arrival.deposit == arrival.output { undone.credit.amount } else { arrival.credited.ok()? };
-        Some(DepositStatus {
+        let amount = if has_memo { credit.amount } else { arrival.credited.ok()? };
+        let kept = DepositStatus {
             repaid: undone.repaid.saturating_sub(arrival.ahead).min(amount),
+            changed_at: credit.basalt_height,
+            is_provisional: !has_memo && !self.chain.predates_sightings(credit),
             state: DepositState::Kept {
                 output: arrival.output,
                 amount,
                 height: arrived.map(|it| it.mined.height),
             },
             ..self.of_arrival(arrival)
+        };
+        if has_memo {
+            return Some(DepositStatus { mined_at: Some(credit.basalt_height), ..kept });
+        }
+        let as_in = |sighting: Sighting, kept| DepositStatus {
+            paid: Some(sighting.amount),
+            mined_at: Some(sighting.height),
+            announcement: Some((&sighting).into()),
+            ..kept
+        };
+        let read = self.log.feed.height();
+        Some(match self.attribution(arrival.deposit, credit.account) {
+            Attribution::By(first) => {
+                let last = self.tracker.records.claims().last_like(&first.sighting, undone.undone_at);
+                DepositStatus {
+                    sighted_in: Some(first.block),
+                    is_provisional: false,
+                    is_unsure: read < undone.undone_at,
+                    ..as_in(last.unwrap_or(first).sighting, kept)
+                }
+            }
+            Attribution::Unclaimed => {
+                let kept = DepositStatus { is_unsure: read < self.chain.sealed().height, ..kept };
+                match payment {
+                    Some(payment) => as_in(payment.sighting(), kept),
+                    None => kept,
+                }
+            }
+            Attribution::Unsure => DepositStatus { is_unsure: true, ..kept },
         })
     }
 
@@ -272,8 +354,10 @@ impl Reader<'_> {
         };
         let sealed_in = |sighting| self.tracker.sightings.sealed_in(&sighting);
         let (deposit, sighted_in) = (announcement.deposit, sealed_in(payment.sighting()));
-        let is_sealed =
-            sighted_in.is_some() && spent.is_none_or(|it| sealed_in(payment.sighting_of(it)).is_some());
+        // Basalt shows a reclaim to every node.
+        let needs_sighting = spent.filter(|_| !matches!(state, DepositState::Reclaimed { .. }));
+        let is_sealed = sighted_in.is_some()
+            && needs_sighting.is_none_or(|it| sealed_in(payment.sighting_of(it)).is_some());
         DepositStatus {
             outpoint: deposit.outpoint,
             account: Some(deposit.account),
@@ -283,7 +367,8 @@ impl Reader<'_> {
             repaid: Sats::ZERO,
             announcement: Some(announcement),
             sighted_in,
-            is_provisional: !is_sealed && !matches!(state, DepositState::Reclaimed { .. }),
+            is_provisional: !is_sealed,
+            is_unsure: false,
             state,
         }
     }
@@ -295,6 +380,9 @@ impl Reader<'_> {
             (credit.deposit == output && credit.account == account).then_some(credit)
         });
         let repaid = credit.as_ref().map_or(Sats::ZERO, |credit| self.chain.repaid_by(credit));
+        // Release 0.1.0 has called its credits final, and none of them had a customer.
+        let awaits_sighting =
+            deposit != output && !credit.as_ref().is_some_and(|credit| self.chain.predates_sightings(credit));
         let arrived = |amount| DepositState::Arrived { output, height: mined.height, amount, credit };
         DepositStatus {
             outpoint: deposit,
@@ -305,7 +393,8 @@ impl Reader<'_> {
             repaid: repaid.saturating_sub(ahead).min(credited.unwrap_or_default()),
             announcement: None,
             sighted_in: None,
-            is_provisional: false,
+            is_provisional: awaits_sighting,
+            is_unsure: false,
             state: credited.map_or_else(DepositState::Uncredited, arrived),
         }
     }

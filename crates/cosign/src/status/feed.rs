@@ -1,15 +1,16 @@
 //! An account's saved deposits in the order of the sealed chain, each joined to its sighting.
 //!
-//! A credit names only the account. Whose payment it was is known for good once a true sighting of it is sealed too, so a deposit is
-//! listed in full at the later of the two. What one node has merely seen never counts, or the feed would differ from node to node.
+//! A credit names only the account. Whose payment it was is known for good once a true [claim](crate::deposits::claims) is sealed too, so
+//! a deposit is listed in full at the later of the two. Neither Basalt's best chain nor what one node has seen may count, or the feed would
+//! differ from node to node, and from day to day. A node that cannot tell yet ends its page there.
 
 use bitcoin::OutPoint;
 use chain::BURIED_DEPTH;
 use primitives::{Height, Key, Sats};
 
-use super::deposits::{DepositState, DepositStatus, Reader};
-use crate::deposits::feed::{Feed, Kind, Row};
-use crate::deposits::shares::Shares;
+use super::deposits::{Attribution, DepositState, DepositStatus, Reader};
+use crate::deposits::claims::Claim;
+use crate::deposits::feed::{Kind, Row};
 
 /// Bounds the work of one page, however many of its rows give no entry. Signing waits while they are read.
 const MOST_READS: usize = 2_000;
@@ -57,12 +58,17 @@ pub struct FeedPart {
     pub next: FeedPlace,
     /// Whether it ends below the sealed block.
     pub has_more: bool,
+    /// Whether it ends where this node cannot go on just now.
+    pub is_waiting: bool,
 }
 
+/// This node cannot tell yet what a row says.
+struct Unsure;
+
 impl Reader<'_> {
-    pub(crate) fn feed(&self, feed: &Feed, account: Key, from: FeedPlace, limit: usize) -> FeedPart {
-        let (mut items, mut next, mut reads) = (Vec::new(), from, 0);
-        let shares = self.tracker.records.shares();
+    pub(crate) fn feed(&self, account: Key, from: FeedPlace, limit: usize) -> FeedPart {
+        let (feed, shares) = (&self.log.feed, self.tracker.records.shares());
+        let (mut items, mut next, mut reads, mut unsure_at) = (Vec::new(), from, 0, None);
         while let Some(row) = feed.row_from(account, next.height, next.record) {
             let place = |share| FeedPlace { height: row.height, record: row.record, share };
             let deposits = match row.kind {
@@ -71,18 +77,73 @@ impl Reader<'_> {
             };
             for (share, deposit) in (0..).zip(deposits).filter(|&(share, _)| place(share) >= from) {
                 if items.len() >= limit || reads >= MOST_READS {
-                    return FeedPart { items, next: place(share), has_more: true };
+                    let next = unsure_at.unwrap_or(place(share));
+                    return FeedPart { items, next, has_more: true, is_waiting: unsure_at.is_some() };
                 }
                 reads += 1;
-                items.extend(
-                    self.of_output(deposit, account)
-                        .and_then(|it| item(&shares, &row, &it, place(share + 1))),
-                );
+                // It reads on beyond the end of the page, so that the later payments are traced together with the first.
+                match self.item(&row, deposit, place(share + 1)) {
+                    Ok(item) => items.extend(item.filter(|_| unsure_at.is_none())),
+                    Err(Unsure) => unsure_at = unsure_at.or(Some(place(share))),
+                }
             }
             next = FeedPlace { record: row.record + 1, ..place(0) };
         }
         let end = FeedPlace { height: feed.height().next(), ..FeedPlace::default() };
-        FeedPart { items, next: from.max(end), has_more: feed.height() < self.chain.sealed().height }
+        let is_waiting = unsure_at.is_some() || feed.height() < self.chain.sealed().height;
+        FeedPart { items, next: unsure_at.unwrap_or(from.max(end)), has_more: is_waiting, is_waiting }
+    }
+
+    /// What `row` says of a deposit, if anything. A second credit for it only makes up for one that a deep reorg has undone.
+    fn item(&self, row: &Row, outpoint: OutPoint, next: FeedPlace) -> Result<Option<FeedItem>, Unsure> {
+        let records = &self.tracker.records;
+        let Some(credited_in) = records.credited_in(row.account, outpoint) else { return Ok(None) };
+        let is_credit = matches!(row.kind, Kind::Credit);
+        if !is_credit && credited_in >= row.height {
+            return Ok(None);
+        }
+        // Basalt may have undone the credit, and the rewind be still unsealed.
+        let status = self.of_output(outpoint, row.account).ok_or(Unsure)?;
+        let (DepositState::Arrived { output, amount, .. } | DepositState::Kept { output, amount, .. }) =
+            status.state
+        else {
+            return Err(Unsure);
+        };
+        if records.shares().credited_in(row.account, output) != Some(credited_in) {
+            return Err(Unsure);
+        }
+        if is_credit && row.output != output {
+            return Ok(None);
+        }
+        let (is_attributed, customer, paid) = if output == outpoint {
+            if !is_credit {
+                return Ok(None);
+            }
+            (true, None, status.paid)
+        } else {
+            match self.attribution(outpoint, row.account) {
+                Attribution::Unsure => return Err(Unsure),
+                Attribution::By(Claim { sighting, block })
+                    if block == row.height || (is_credit && block < row.height) =>
+                {
+                    (true, sighting.customer, Some(sighting.amount))
+                }
+                _ if is_credit => (false, None, None),
+                _ => return Ok(None),
+            }
+        };
+        let (repaid, vault_output) = (status.repaid, output);
+        Ok(Some(FeedItem {
+            next,
+            outpoint,
+            is_attributed,
+            customer,
+            paid,
+            amount,
+            repaid,
+            credited_in,
+            vault_output,
+        }))
     }
 
     /// Some of the account's mined deposits that may yet enter its feed, and the output at which the others start.
@@ -105,31 +166,4 @@ impl Reader<'_> {
         let read = read.filter_map(|it| self.of_output(it, account));
         (read.filter(may_enter).take(limit).collect(), rows.next())
     }
-}
-
-/// What `row` says of a deposit, if anything. A second credit for it only makes up for one that a deep reorg has undone.
-fn item(shares: &Shares, row: &Row, status: &DepositStatus, next: FeedPlace) -> Option<FeedItem> {
-    let (DepositState::Arrived { output, amount, .. } | DepositState::Kept { output, amount, .. }) =
-        status.state
-    else {
-        return None;
-    };
-    let credited_in = shares.credited_in(row.account, output)?;
-    let is_listed = match row.kind {
-        Kind::Credit => row.output == output,
-        Kind::Sighting => status.sighted_in == Some(row.height) && credited_in < row.height,
-    };
-    let has_memo = output == status.outpoint;
-    let is_attributed = has_memo || status.sighted_in.is_some_and(|height| height <= row.height);
-    is_listed.then_some(FeedItem {
-        next,
-        outpoint: status.outpoint,
-        is_attributed,
-        customer: status.announcement.and_then(|it| it.deposit.customer).filter(|_| is_attributed),
-        paid: status.paid.filter(|_| is_attributed),
-        amount,
-        repaid: status.repaid,
-        credited_in,
-        vault_output: output,
-    })
 }

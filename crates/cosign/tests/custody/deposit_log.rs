@@ -22,7 +22,7 @@ use crate::forwarding::{LIMIT, mine, pay, pay_to, reclaim, shop, state};
 /// No forward can afford a payment with this limit.
 const STINGY: Sats = Sats(256);
 
-fn offer(bench: &mut Bench, node: Key) -> Extension {
+pub(crate) fn offer(bench: &mut Bench, node: Key) -> Extension {
     bench.nodes.get_mut(&node).unwrap().offer(&bench.chain)
 }
 
@@ -128,7 +128,7 @@ fn a_payment_is_provisional_until_its_sighting_is_sealed_and_then_every_node_tel
     bench.grow_with(of_sightings(&sightings));
     let block = bench.chain.tip().height;
     bench.run(Millis(500));
-    assert_eq!(deposits.map(|it| statuses(&bench, &it)[0].is_provisional), [true, false]);
+    assert_eq!(deposits.map(|it| statuses(&bench, &it)[0].is_provisional), [true, true]);
 
     bench.grow_with(of_sightings(&sightings));
     bench.save(&[]);

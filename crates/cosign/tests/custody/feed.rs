@@ -28,7 +28,7 @@ fn pending(bench: &Bench) -> Vec<bitcoin::OutPoint> {
     deposits.iter().map(|it| it.outpoint).collect()
 }
 
-fn pay_as(bench: &mut Bench, customer: u32, amount: u64) -> Deposit {
+pub(crate) fn pay_as(bench: &mut Bench, customer: u32, amount: u64) -> Deposit {
     pay_to(bench, 0, AddressTerms::numbered(account(1).key(), LIMIT, customer), amount)
 }
 

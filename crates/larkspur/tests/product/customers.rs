@@ -178,3 +178,88 @@ async fn a_sponsor_buys_watches_that_are_crowded_out_and_no_new_disk_renews_its_
         assert_eq!(after.saved.balance + price.saturating_mul(3), before);
     }
 }
+
+/// Blocks record 32 free watches each, and 256 sightings, so at first most of these payments are known only to the node that gave them out.
+#[tokio::test]
+async fn a_stream_calls_no_deposit_final_before_it_names_the_customer_although_the_node_that_knew_it_is_lost()
+{
+    const CUSTOMERS: u32 = 2_000;
+    let mut network = with_basalt_paused().await;
+    let (shop, account) = (api::Client::new(network.operator_url("producer-3")), network.key("wallet"));
+    let node = network.client("device-1");
+    let mut stream = answer(async || node.events_with_deposits(None, account).await).await.unwrap();
+    let script = async |customer| {
+        let query = api::DepositAddressQuery { epoch: None, max_fee: None, customer: Some(customer) };
+        answer(async || shop.deposit_address(account, query).await).await.unwrap().script
+    };
+    let scripts: Vec<_> = futures::stream::iter(1..=CUSTOMERS).map(script).buffered(32).collect().await;
+    let outputs = Vec::from_iter(scripts.iter().map(|it| (it, Sats(100_000))));
+    let txids = [pay(&network, &outputs).await, pay(&network, &outputs).await];
+    network.basalt().resume().await.unwrap();
+    let mut awaited = until("some are forwarded", async || {
+        let all = [shop.deposits(txids[0]).await.ok()?, shop.deposits(txids[1]).await.ok()?].concat();
+        let forwarded = all.iter().filter(|it| it.spent_by.is_some()).map(|it| (it.txid, it.vout));
+        Some(std::collections::BTreeSet::from_iter(forwarded)).filter(|it| !it.is_empty())
+    })
+    .await;
+    network.kill("producer-3");
+
+    while !awaited.is_empty() {
+        let event = tokio::time::timeout(crate::network::TIMEOUT, stream.next()).await.unwrap();
+        if let Some(api::Event::Deposit(it)) = event.unwrap() {
+            assert!(
+                it.provisional || (it.customer, it.paid) == (Some(it.vout + 1), Some(Sats(100_000))),
+                "{it:?}"
+            );
+            assert!(!(it.provisional && it.is_final), "{it:?}");
+            if it.is_final {
+                awaited.remove(&(it.txid, it.vout));
+            }
+        }
+    }
+}
+
+/// The proxy plays a node whose sighting comes a page after the credit, beyond the statement's range, or has yet to come.
+#[tokio::test]
+async fn a_statement_reads_on_for_a_late_customer_and_is_not_complete_without_one() {
+    let mut network = Network::running().await;
+    network.kill("producer-3");
+    network.configure("producer-3", |config| config.api.index = true);
+    network.start("producer-3");
+    let (node, account) = (network.client("producer-3"), network.key("wallet"));
+    let query = api::DepositAddressQuery { epoch: None, max_fee: None, customer: Some(7) };
+    let to = answer(async || node.deposit_address(account, query).await).await.unwrap();
+    reaches(&node, pay(&network, &[(&to.script, COIN)]).await, DepositState::Saved).await;
+    let saved = until("the feed names the customer", async || {
+        let page = node.deposit_feed(to.account, FeedQuery::default()).await.ok()?;
+        page.items.into_iter().find(|it| it.kind == FeedEntryKind::Saved)
+    })
+    .await;
+
+    for is_sighted in [true, false] {
+        let [later, last] = [1, 2].map(|it| format!("{}-0-0", saved.height.0 + it));
+        let bare = api::FeedEntry {
+            kind: FeedEntryKind::Unattributed,
+            customer: None,
+            paid: None,
+            fee: None,
+            ..saved
+        };
+        let alter = move |path: &str, _, page: &mut serde_json::Value| {
+            if path.contains("/deposit-feed") {
+                let is_first = !path.contains(&later);
+                page["items"] = serde_json::json!([if is_first { bare } else { saved }]);
+                page["cursor"] = if is_first { &later[..] } else { &last[..] }.into();
+                page["more"] = (is_first && is_sighted).into();
+            }
+        };
+        let (url, end) =
+            (crate::proxy::start(network.url("producer-3"), alter).await, saved.height.0.to_string());
+
+        let statement = network.run(&["wallet", "statement", "--to", &end, "--node", &url]).await.unwrap();
+
+        let line =
+            statement["entries"].as_array().unwrap().iter().find(|it| it["kind"] == "deposit").unwrap();
+        assert_eq!((line["customer"] == 7, statement["complete"] == true), (is_sighted, is_sighted));
+    }
+}

@@ -96,7 +96,7 @@ async fn a_deposit_to_an_address_from_before_is_credited_and_no_earlier_payment_
     for node in NODES {
         let now = network.until(node, &format!("deposits/{}", text(&credited["txid"])), |_| true).await;
         assert!(
-            ["state", "amount", "paid", "epoch"].iter().all(|it| now[0][it] == credited[it]),
+            ["state", "final", "amount", "paid", "epoch"].iter().all(|it| now[0][it] == credited[it]),
             "{node}: {now}"
         );
         let now = network.until(node, &format!("deposits/{}", text(&too_small)), |_| true).await;

@@ -153,8 +153,9 @@ impl Subscriber {
             return Some(());
         }
         let (app, asked) = (self.app.clone(), query.clone());
-        let page =
-            app.read_stream_page(move |view| view.deposits_of(account).map(|it| it.for_feed(account, asked)));
+        let page = app.read_stream_page(move |view| {
+            view.deposits_of(account).and_then(|it| it.for_feed(account, asked))
+        });
         let Ok((answer, permit)) = page.await else {
             // The reader is sent the status, which says why, and then this is tried again.
             tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;

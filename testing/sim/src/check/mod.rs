@@ -65,6 +65,8 @@ pub enum Violation {
     WrongCredit(OutPoint),
     #[error("{0} denies or misreports payment {1}, whose sighting is sealed")]
     DeniedPayment(HostId, OutPoint),
+    #[error("the feed of {0:?} lists {1} unlike another node's, untruly, or twice")]
+    WrongFeed(HostId, OutPoint),
     #[error("forward {0} {1}")]
     WrongForward(Txid, &'static str),
     #[error("the block at {0} has a price that no payout posted")]
@@ -288,6 +290,7 @@ impl Checker {
     pub fn audit(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         self.check_payments(cluster.signed(), cluster, users)?;
         sightings::check(cluster, users)?;
+        sightings::check_feeds(cluster, users)?;
         self.check_sweeps(cluster.signed(), cluster, users)?;
         self.check_forwards(cluster.signed(), users)?;
         self.check_forgotten(cluster)?;

@@ -1,4 +1,8 @@
-//! Nodes tell of a payment only what its depositor did, and once one calls its sighting sealed, none denies it.
+//! Nodes tell of a payment only what its depositor did, and once one calls its sighting sealed, none denies it. All have one feed.
+
+use std::collections::BTreeSet;
+
+use cosign::FeedPlace;
 
 use super::Violation;
 use crate::{Cluster, Users};
@@ -27,6 +31,34 @@ pub(super) fn check(cluster: &Cluster, users: &Users) -> Result<(), Violation> {
             });
             if answers && told != Some((sealed, mined.height, payment.vault.epoch(), deposit)) {
                 return Err(Violation::DeniedPayment(*host, outpoint));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Each node's feed is a beginning of the longest, and names each payment's true customer at most once.
+pub(super) fn check_feeds(cluster: &Cluster, users: &Users) -> Result<(), Violation> {
+    let payments = &users.depositors.payments;
+    for account in BTreeSet::from_iter(payments.iter().map(|it| it.deposit.account)) {
+        let mut longest = Vec::new();
+        for (host, replica) in cluster.honest_hosts().filter_map(|host| Some((host, cluster.replica(host)?)))
+        {
+            let (custody, chain) = (replica.custody(), replica.chain());
+            if !custody.basalt().backs_credits(chain) || custody.deposits().lacks_one_of(account) {
+                continue;
+            }
+            let mut named = BTreeSet::new();
+            let feed = custody.deposits().feed(chain, account, FeedPlace::default(), usize::MAX).items;
+            for (place, item) in feed.into_iter().enumerate() {
+                longest.extend((place == longest.len()).then_some(item));
+                let truth = payments.iter().map(|it| it.deposit).find(|it| it.outpoint == item.outpoint);
+                let is_true =
+                    truth.is_none_or(|it| (it.customer, Some(it.amount)) == (item.customer, item.paid));
+                if item != longest[place] || (item.is_attributed && !(is_true && named.insert(item.outpoint)))
+                {
+                    return Err(Violation::WrongFeed(host, item.outpoint));
+                }
             }
         }
     }

@@ -79,8 +79,7 @@ pub(super) async fn account_deposits(
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<Deposit>>> {
     quota.spend_on(query.length())?;
-    let page =
-        app.read_deposits(move |view| Ok(view.deposits_of(account)?.of_account(account, query))).await?;
+    let page = app.read_deposits(move |view| view.deposits_of(account)?.of_account(account, query)).await?;
     let items = with_pending_reclaims(&app, &quota, page.items).await?;
     Ok(Json(Page { items, next: page.next }))
 }
@@ -107,7 +106,7 @@ pub(super) async fn deposits(
 /// Announce a payment to a deposit address, so that this node has it forwarded.
 ///
 /// It is needed only if no node watches the address. The payment may be mined or in the mempool. Its entry is provisional until a sighting of it
-/// is sealed, or it is forwarded.
+/// is sealed.
 #[utoipa::path(post, path = "/deposits", tag = "deposits", request_body = AnnounceDeposit, responses((status = OK, body = Vec<Deposit>)))]
 pub(super) async fn announce(
     State(app): State<App>,

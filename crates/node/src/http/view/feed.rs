@@ -22,6 +22,12 @@ impl View<'_> {
         let limit = query.length();
         let part =
             self.custody.deposits().feed(self.chain, account, FeedPlace { height, record, share }, limit);
+        // A client that is told of `more` asks again at once.
+        if part.is_waiting && part.items.is_empty() {
+            let message =
+                "this node has yet to read the next sealed blocks, or to find a payment that they name";
+            return Err(HttpError::new(ErrorCode::NotReady, message));
+        }
         let (pending, pending_next) =
             self.custody.deposits().pending(self.chain, account, query.pending_from, limit);
         Ok(FeedPage {

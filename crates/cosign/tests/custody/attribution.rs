@@ -1,0 +1,293 @@
+//! Whose a saved deposit was follows from the sealed blocks and its txid, whatever becomes of Basalt's branches and of any node's disk.
+
+use bitcoin::{OutPoint, Transaction};
+use chain::testing::{account, device, producer};
+use chain::{BURIED_DEPTH, Sighting};
+use cosign::{Deposit, DepositState, DepositStatus, FeedItem, FeedPlace, Terms};
+use primitives::{Key, Millis};
+use store::{MemoryStore, Store};
+use vault::{RECLAIM_AFTER_BLOCKS, SpendPath};
+
+use crate::bench::{Bench, COIN};
+use crate::deposit_answers::{peer, statuses, wipe_the_shop};
+use crate::deposit_log::{of_sightings, offer, paid, seal_offers, tell_of};
+use crate::feed::pay_as;
+use crate::forwarding::{mine, most_expensive_forward, pay, reclaim, shop};
+
+/// Whether the API would list the account's deposits.
+pub(crate) fn may_answer(bench: &Bench, node: Key) -> bool {
+    let (custody, owner) = (&bench.nodes[&node], account(1).key());
+    custody.basalt().block() == Some(bench.ledger.tip())
+        && custody.basalt().backs_credits(&bench.chain)
+        && custody.deposits().has_judged_account(&bench.chain, owner)
+        && !custody.deposits().lacks_one_of(owner)
+}
+
+/// As much of the feed as `node` gives now, and whether that is all.
+pub(crate) fn feed_so_far(bench: &Bench, node: Key) -> (Vec<FeedItem>, bool) {
+    let (mut items, mut from) = (Vec::new(), FeedPlace::default());
+    while may_answer(bench, node) {
+        let part = bench.nodes[&node].deposits().feed(&bench.chain, account(1).key(), from, 2);
+        items.extend(part.items);
+        if part.is_waiting || !part.has_more {
+            return (items, !part.has_more);
+        }
+        from = part.next;
+    }
+    (items, false)
+}
+
+/// It asks again while the node is unsure, as a client does.
+pub(crate) fn whole_feed(bench: &mut Bench, node: Key) -> Vec<FeedItem> {
+    for _ in 0..50 {
+        match feed_so_far(bench, node) {
+            (items, true) => return items,
+            (_, false) => bench.run(Millis(200)),
+        }
+    }
+    panic!("the feed is stuck");
+}
+
+fn customers(bench: &mut Bench, node: Key) -> Vec<(bool, Option<u32>)> {
+    whole_feed(bench, node).iter().map(|it| (it.is_attributed, it.customer)).collect()
+}
+
+pub(crate) fn entry(bench: &Bench, node: Key, outpoint: OutPoint) -> Option<DepositStatus> {
+    bench.nodes[&node].deposits().of_output(&bench.chain, outpoint, account(1).key())
+}
+
+/// Does what the replicas do, until `to` wants nothing that `from` has.
+pub(crate) fn send_undone_transactions(bench: &mut Bench, from: Key, to: Key) {
+    let next = |bench: &Bench| {
+        let wanted = bench.nodes[&to].deposits().wanted_transactions();
+        wanted.into_iter().find_map(|txid| bench.nodes[&from].deposits().undone_transaction(txid))
+    };
+    while let Some(tx) = next(bench) {
+        bench.nodes.get_mut(&to).unwrap().add_undone_transaction(&tx);
+    }
+}
+
+/// A transaction that would replace the one of `outpoint`, which is in the mempool.
+pub(crate) fn rival_of(bench: &Bench, outpoint: OutPoint) -> Transaction {
+    let pending = bench.ledger.mempool().entries().find(|it| it.txid == outpoint.txid);
+    basalt::faucet::double_spend(&pending.unwrap().tx)
+}
+
+/// What becomes of a payment that a deep reorg has undone.
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    MinedAgain,
+    Replaced,
+}
+
+/// Customer 7's payment is saved, and then undone. It returns the feed and the entry from before the reorg.
+fn with_an_undone_payment(fate: Fate, is_sighted: bool) -> (Bench, Deposit, Vec<FeedItem>, DepositStatus) {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let fork = bench.ledger.height();
+    let deposit = pay_as(&mut bench, 7, 400_000);
+    let rival = rival_of(&bench, deposit.outpoint);
+    mine(&mut bench, 2 + BURIED_DEPTH);
+    if is_sighted {
+        bench.grow_with(of_sightings(&[paid(&bench, &deposit)]));
+    }
+    bench.save(&[]);
+    let (feed, told) = (whole_feed(&mut bench, shop()), statuses(&bench, &deposit).remove(0));
+
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.mine_privately((fate == Fate::Replaced).then_some(rival));
+    bench.mine(1);
+    bench.save(&[]);
+    assert!(matches!(statuses(&bench, &deposit)[0].state, DepositState::Kept { .. }));
+    (bench, deposit, feed, told)
+}
+
+#[test]
+fn the_signers_of_a_forward_name_its_customers_after_a_power_cut_and_the_loss_of_the_disk_that_knew_them() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay_as(&mut bench, 7, 400_000);
+    mine(&mut bench, 1);
+    assert_eq!(bench.mempool_len(), 1, "no forward was signed");
+    bench.restart_all(MemoryStore::after_crash);
+    wipe_the_shop(&mut bench);
+
+    mine(&mut bench, 1 + BURIED_DEPTH);
+    bench.save(&[]);
+    assert!(statuses(&bench, &deposit)[0].is_provisional);
+    seal_offers(&mut bench, peer());
+
+    assert_eq!(customers(&mut bench, shop()), [(false, None), (true, Some(7))]);
+    assert!(!statuses(&bench, &deposit)[0].is_provisional);
+    mine(&mut bench, 1);
+    assert!(bench.stores[&peer()].rows().iter().all(|(table, ..)| *table != "deposits/signed"));
+}
+
+/// The customer number is no part of the txid.
+#[test]
+fn a_coordinator_cannot_give_a_payment_to_another_customer_by_having_false_terms_signed() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.mute = crate::bench::devices(0..15);
+    let deposit = pay_as(&mut bench, 7, 400_000);
+    bench.mine(1);
+    let truth = most_expensive_forward(&bench, 0, &[deposit], SpendPath::KeyPath);
+    let truth = cosign::ForwardTerms { fee: primitives::Sats(1_500), ..truth };
+    let lie = cosign::ForwardTerms { deposits: vec![Deposit { customer: Some(666), ..deposit }], ..truth };
+    let forward = bench.signed_for(Terms::Forward(truth)).unwrap();
+    let proposal =
+        cosign::testing::draft(bench.witness(), &bench.chain, Terms::Forward(lie)).unwrap().proposal;
+    assert_eq!(proposal.txid, forward.compute_txid());
+    bench.mute.clear();
+    assert_eq!(bench.verdict(&proposal), Ok(()));
+
+    bench.ledger.submit(forward).unwrap();
+    bench.mine(1);
+    bench.run(Millis(1_000));
+
+    assert_eq!(offer(&mut bench, peer()).sightings, []);
+    assert_eq!(entry(&bench, peer(), deposit.outpoint).unwrap().announcement, None);
+}
+
+#[test]
+fn a_reclaimed_payment_is_provisional_while_it_shows_what_only_its_node_knows() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay(&mut bench, 0, 1, 400_000, primitives::Sats(256));
+    (0..RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
+    bench.ledger.submit(reclaim(&bench, 0, 1, &deposit)).unwrap();
+    bench.mine(BURIED_DEPTH);
+    bench.run(Millis(10_000));
+    let told = statuses(&bench, &deposit).remove(0);
+    assert!(matches!(told.state, DepositState::Reclaimed { .. }) && told.is_provisional);
+
+    seal_offers(&mut bench, shop());
+
+    assert!(!statuses(&bench, &deposit)[0].is_provisional);
+}
+
+#[test]
+fn a_deep_reorg_changes_neither_the_feed_nor_whose_a_deposit_was_even_at_a_node_with_an_empty_disk() {
+    for fate in [Fate::MinedAgain, Fate::Replaced] {
+        let (mut bench, deposit, feed, before) = with_an_undone_payment(fate, true);
+        mine(&mut bench, 4 + BURIED_DEPTH);
+        seal_offers(&mut bench, shop());
+        assert_eq!(whole_feed(&mut bench, shop()), feed);
+        let told = statuses(&bench, &deposit).remove(0);
+        let facts = |it: &DepositStatus| (it.announcement, it.paid, it.mined_at, it.is_provisional);
+        assert_eq!(facts(&told), facts(&before));
+
+        wipe_the_shop(&mut bench);
+
+        assert_eq!(whole_feed(&mut bench, shop()), feed);
+        let listed = bench.nodes[&shop()].deposits().of_account(&bench.chain, deposit.account, None, 10);
+        assert_eq!(listed.0, [told]);
+    }
+}
+
+#[test]
+fn a_node_whose_server_lacks_an_undone_payment_is_unsure_whose_it_was_until_a_peer_sends_it() {
+    let (mut bench, deposit, feed, _) = with_an_undone_payment(Fate::Replaced, true);
+    let DepositState::Kept { output, .. } = statuses(&bench, &deposit)[0].state else { panic!() };
+    bench.keeps_stale_blocks = false;
+    wipe_the_shop(&mut bench);
+    let forward = bench.nodes[&peer()].deposits().undone_transaction(output.txid).unwrap();
+    bench.nodes.get_mut(&shop()).unwrap().add_undone_transaction(&forward);
+    for _ in 0..3 {
+        assert!(may_answer(&bench, shop()) && statuses(&bench, &deposit)[0].is_unsure);
+        assert_eq!(feed_so_far(&bench, shop()), (vec![], false));
+        bench.run(Millis(1_000));
+    }
+
+    send_undone_transactions(&mut bench, peer(), shop());
+
+    assert_eq!(whole_feed(&mut bench, shop()), feed);
+}
+
+#[test]
+fn a_payment_that_is_replaced_before_any_block_has_sighted_it_still_gets_its_customer() {
+    let (mut bench, deposit, ..) = with_an_undone_payment(Fate::Replaced, false);
+    let miner = producer(2).key();
+    bench.restart(producer(2), MemoryStore::shared());
+    bench.run(Millis(2_000));
+    let [truth] = offer(&mut bench, shop()).sightings[..] else { panic!("it is not offered") };
+
+    tell_of(&mut bench, miner, &[Sighting { customer: Some(666), ..truth }]);
+    assert_eq!(offer(&mut bench, miner).sightings, []);
+    tell_of(&mut bench, miner, &[truth]);
+    seal_offers(&mut bench, miner);
+
+    assert_eq!(customers(&mut bench, shop()), [(false, None), (true, Some(7))]);
+    assert!(!statuses(&bench, &deposit)[0].is_provisional);
+    assert_eq!(offer(&mut bench, shop()).sightings, []);
+}
+
+/// The only true sighting names a block that a reorg of one has replaced, and every node that saw that block has lost its disk.
+#[test]
+fn a_node_finds_a_payment_by_its_txid_if_no_sighting_names_its_block() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay_as(&mut bench, 7, 400_000);
+    bench.mine(1);
+    let truth = paid(&bench, &deposit);
+    bench.grow_with(of_sightings(&[Sighting { customer: Some(666), ..truth }, truth]));
+    bench.ledger.reorg(1).unwrap();
+    mine(&mut bench, 3 + BURIED_DEPTH);
+    bench.save(&[]);
+    assert_eq!(customers(&mut bench, shop()), [(true, Some(7))]);
+
+    bench.restart_all(|_| MemoryStore::shared());
+    bench.run(Millis(2_000));
+
+    assert_eq!(customers(&mut bench, shop()), [(true, Some(7))]);
+    seal_offers(&mut bench, shop());
+    assert!(!entry(&bench, peer(), deposit.outpoint).unwrap().is_provisional);
+    assert_eq!(customers(&mut bench, peer()), [(true, Some(7))]);
+}
+
+#[test]
+fn a_deposit_with_a_memo_stays_in_a_new_nodes_feed_although_it_was_mined_again_at_a_fee_that_took_it_all() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let fork = bench.ledger.height();
+    let deposit = bench.deposit(0, &account(1), 1_500);
+    mine(&mut bench, 1 + BURIED_DEPTH);
+    bench.save(&[]);
+    let feed = whole_feed(&mut bench, shop());
+
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.set_market(60);
+    bench.save(&[]);
+    let payment = bench.ledger.mempool().entries().find(|it| it.txid == deposit.txid).unwrap().tx.clone();
+    for _ in 0..40 {
+        bench.save(&[100_000]);
+        bench.mine_slowly(1);
+        if bench.deposit_fee().0 > 1_500 {
+            break;
+        }
+    }
+    assert!(bench.deposit_fee().0 > 1_500 && bench.ledger.locate(&deposit.txid).is_none());
+    bench.ledger.mine_privately([(*payment).clone()]);
+    wipe_the_shop(&mut bench);
+
+    assert_eq!((feed.len(), whole_feed(&mut bench, shop())), (1, feed));
+}
+
+/// Release 0.2.0 had no claims, and a node that had missed a deep reorg wrote no row for a sighting that followed an undone credit.
+#[test]
+fn the_migration_mends_a_feed_of_the_last_release_and_keeps_its_cursors() {
+    let (mut bench, _, early, _) = with_an_undone_payment(Fate::MinedAgain, false);
+    seal_offers(&mut bench, shop());
+    let feed = whole_feed(&mut bench, shop());
+    assert_eq!(customers(&mut bench, shop()), [(false, None), (true, Some(7))]);
+    let disk = MemoryStore::shared();
+    let is_sighting = |key: &[u8]| key[32..40] == feed[1].next.height.0.to_be_bytes();
+    for (table, key, value) in bench.stores[&peer()].rows() {
+        if table != "deposits/claims" && !(table == "deposits/feed" && is_sighting(&key)) {
+            disk.put(table, key, Some(value));
+        }
+    }
+
+    cosign::migrate_from_0_2_0(&*disk);
+    bench.restart(device(7), disk);
+    let rest =
+        |bench: &Bench| bench.witness().deposits().feed(&bench.chain, account(1).key(), early[0].next, 9);
+    assert!(rest(&bench).is_waiting && rest(&bench).next == early[0].next);
+
+    assert_eq!(whole_feed(&mut bench, peer()), feed);
+    assert_eq!(rest(&bench).items, feed[1..]);
+}

@@ -1,0 +1,23 @@
+# A stream's last word on a deposit was final, with no customer
+
+## How it showed
+
+An independent test of deposits found it on real processes. After a burst, the node that had given out the addresses was down for a while. Another node's stream sent 62 deposits in one run, and 828 in another, as `saved` and final with a null customer. The entries later gained their customers, and the stream sent nothing.
+
+## Cause
+
+A deposit was final as soon as its credit was sealed, and a stream stops following a final deposit. It also did not count a new `customer` or `paid` as a change.
+
+## Fix
+
+A provisional entry is [never final](whose-deposit.md), so the stream follows it until its sighting is sealed. A new customer, amount or address is an event.
+
+## Cost
+
+A stream keeps such a deposit in memory for longer.
+
+## Tests
+
+`a_stream_calls_no_deposit_final_before_it_names_the_customer_although_the_node_that_knew_it_is_lost` is in `crates/larkspur/tests/product/customers.rs`. The promise check now also holds a final entry's customer, payment and address against later answers.
+
+The test fails with the programs of 0.2.0. The first case now passes on real processes.
