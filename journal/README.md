@@ -370,3 +370,5 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [feed-takes-back-a-saved-entry](bug-feed-takes-back-a-saved-entry.md): after a deep reorg, the feed took back a saved entry.
 - [wiped-node-never-attributes](bug-wiped-node-never-attributes.md): a node that had missed a deep reorg never named the customer of a deposit that was mined again.
 - [wiped-node-forgets-an-undone-deposit](bug-wiped-node-forgets-an-undone-deposit.md): a wiped node forgot whose an undone deposit was.
+- [emergency-recovery-leaves-followers-halted](bug-emergency-recovery-leaves-followers-halted.md): in an emergency, followers stayed halted after every signer had accepted a loss.
+- [dead-pledge-stops-seals](bug-dead-pledge-stops-seals.md): a pledge for a fork that lost stopped all seals.

@@ -6,7 +6,7 @@ use ledger::tx::spend::Spend;
 use primitives::{BlockId, Height, Now};
 use vault::{SpendPath, Tier};
 
-use super::Custody;
+use super::{Awaits, Custody};
 
 /// The blocks that payouts have made final, or may yet.
 #[derive(Clone, Copy)]
@@ -27,6 +27,13 @@ impl Finality<'_> {
         let mined = self.custody.basalt().baton().map(|baton| baton.relies_on);
         let mined = mined.filter(|block| block.height > chain.sealed().height);
         mined.into_iter().chain(self.custody.signer.signer.pledged(chain)).collect()
+    }
+
+    /// Whether a pledge for a fork that has lost bars this device's votes, or a rewind that its operator has accepted has yet to end the alarm
+    /// at other nodes. Without seals only a buried payout ends either, and nobody may be able to ask for one.
+    pub(super) fn needs_a_settlement(self, chain: &Chain) -> bool {
+        self.custody.recovery().is_some_and(|it| it.awaits == Awaits::Seal)
+            || self.custody.signer.signer.pledged(chain).into_iter().any(|block| !chain.on_best_chain(block))
     }
 
     /// The block that the mined baton relies on. No chain without it can be paid any more.

@@ -50,6 +50,8 @@ pub(crate) struct Context<'a> {
     pub(crate) stamped: Option<Height>,
     /// This device backs no answer until a block at this height is final.
     pub(crate) awaited_settlement: Option<Height>,
+    /// This device signs no seal, or other nodes stay halted, until some new block is final. Any payout that settles one will do.
+    pub(crate) needs_a_settlement: bool,
     pub(crate) live: &'a BTreeSet<Key>,
     /// The devices whose proposals this node's operator refuses.
     pub(crate) refused: &'a [Key],
