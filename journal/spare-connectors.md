@@ -17,18 +17,18 @@ Only the last two were built.
 | Keep each forward so small that any newcomer can evict it. | On paper that allows about 320 deposits a block at 5 sat/vB, and 23 at 60 for addresses from a quiet day. Worse, it does not survive a replacement. Deposits near their limit can follow the market only in bulk, and that multiplies the fee. |
 | Have a payout evict the forward, at the reserve's expense. | The baton's set cannot spend the connector of an older set, and most deposits go to those. |
 | Have a payout replace the set's connector in the books. | That changes how nodes read Basalt, so it needs new rules, and a node that upgraded late would have other books for good. |
-| **Let a forward spend any bare coin of 330 sat at the set's address.** | Chosen. The books already hold a second connector as ordinary dust, and read its spend as a forward, since that happens to the eighth. Only the policy changes. |
+| **Let a forward spend a second connector, which a payout makes.** | Chosen. The books already hold a second connector as ordinary dust, and read its spend as a forward, since that happens to the eighth. Only the policy changes. |
 | **Put no deposit in a forward that it could not leave.** | Chosen too. No spare helps a deposit that is inside the stale forward. |
 
 ## Why a spare is as safe as the connector
 
 A withheld forward must not pay a set whose keys are gone. A set is not safe to forget while any coin lies at its address, so the spare has been swept by then, and the forward is void.
-A coin with a deposit's claim is no spare, since spending it would drop the claim. A stranger's gift of 330 sat is one, and is harmless.
+A forward must also descend from a payout, or a reorg could put it ahead of the handover that names its address. The books know a payout only by its baton, so a spare is an output of the payouts of the last 12 blocks' batons, and serves once.
 
 ## Who uses one
 
 A device that finds all of a set's connectors held by stale forwards, which it cannot replace, asks for a spare in its next payout. Only a deposit that can pay for a forward of its own goes by a spare.
-To hold that one too, the market must rise by the ratio of a lone forward to one input, which is three to five. The policy allows a set four spares, which also bounds the payouts that a hostile device can make for nothing else.
+To hold that one too, the market must rise by the ratio of a lone forward to one input, which is three to five. The policy allows a set four at a time.
 
 ## What it touched
 
@@ -38,7 +38,14 @@ To hold that one too, the market must rise by the ratio of a lone forward to one
 ## What we got wrong
 
 - The bound on a forward with a large deposit first had a fallback: if no group could leave, take all who can pay. The coordinator tries two ways of charging and took the larger result, so the fallback of one beat the sound choice of the other.
-  It made a forward of 31 and at once replaced it with one of 301. The fallback now counts only if neither way is sound. We had first blamed the deposit fee, which rises with the market, and the allowance for that stayed.
+  It made a forward of 31 and at once replaced it with one of 301. We had first blamed the deposit fee, which rises with the market, and the allowance for that stayed.
+
+An independent attack on real processes then found three faults in what we had landed.
+
+- **Any bare coin of 330 sat counted as a spare, and we had argued that a stranger's gift was harmless.** A reorg of three blocks put an honest forward of such a gift ahead of the handover. The books took it for a theft, and 1 BTC was called stolen.
+  We weighed counting gifts once the handover is buried, which leaves the same loss to a deep reorg, and marking spares in the books, which would differ at a node that upgraded late.
+- **The rich always went first,** and we had put the smaller forwards down as a cost. One deposit of 10 BTC in each block held the others to 14 a block at 60 sat/vB, so they starved. Now whoever has waited longer goes first, and the others then fill a whole forward.
+- **What was left of the fallback still trapped a large deposit,** in the replacement of a stale forward, when the market rose twice. The fallback is gone. Such a deposit is left out, and goes by a spare.
 
 ## What is left
 
@@ -48,5 +55,4 @@ A hostile device can still put a large deposit into a large forward that underpa
 
 The peer protocol is version 6, since the terms of a forward and of a sweep each gained a field. All nodes must restart together.
 
-A deposit behind a stale forward waits one block more, for a payout that the reserve pays for. A forward that holds a deposit with over five times the others' limit is smaller. By arithmetic it takes about 250 deposits at 5 sat/vB,
-and 20 at 60 sat/vB if their addresses are from a quiet day. The rest go in the next block. Deposits with like limits still fill a forward.
+A deposit behind a stale forward waits one block more, and the reserve pays for a payout and for sweeping the spare. When a crowd and a deposit with over five times their limit wait together, they may go in different blocks. Deposits with like limits still fill a forward.

@@ -40,28 +40,35 @@ impl Connectors<'_> {
         !self.spenders.contains_key(&deposit.outpoint) && deposit.affordable_fee() >= self.alone
     }
 
+    /// Its forward must be replaced, and spends a spare that can no longer be used.
+    fn has_lost_its_spare(&self, deposit: &Deposit) -> bool {
+        let holder = self.spenders.get(&deposit.outpoint);
+        holder.is_some_and(|it| it.chunk_rate < self.market && self.connector_of(it).is_none())
+            && deposit.affordable_fee() >= self.alone
+    }
+
+    fn connector_of(&self, forward: &PendingSweep) -> Option<OutPoint> {
+        self.all().find(|coin| self.spenders.get(coin).is_some_and(|it| it.txid == forward.txid))
+    }
+
     /// Whether one of `deposits` would go by a new spare.
     pub(super) fn are_lacking_for(&self, deposits: &[Deposit]) -> bool {
-        self.open().is_none() && deposits.iter().any(|it| self.may_take_a_spare(it))
+        self.open().is_none()
+            && deposits.iter().any(|it| self.may_take_a_spare(it) || self.has_lost_its_spare(it))
     }
 
     /// Each connector's deposits, in the order of `deposits`. One that a pending forward holds stays with that forward's connector.
     pub(super) fn divide(&self, deposits: Vec<Deposit>) -> BTreeMap<OutPoint, Vec<Deposit>> {
-        let open = self.open().unwrap_or(self.main);
-        let holders =
-            BTreeMap::from_iter(self.all().filter_map(|it| Some((self.spenders.get(&it)?.txid, it))));
-        let (mut divided, mut held_elsewhere) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let (open, mut divided) = (self.open().unwrap_or(self.main), BTreeMap::<_, Vec<_>>::new());
         for deposit in deposits {
             let connector = match self.spenders.get(&deposit.outpoint) {
-                Some(forward) => holders.get(&forward.txid).copied(),
-                None if self.may_take_a_spare(&deposit) => Some(open),
+                _ if self.may_take_a_spare(&deposit) || self.has_lost_its_spare(&deposit) => Some(open),
+                Some(forward) => self.connector_of(forward),
                 None => Some(self.main),
             };
-            connector.map_or(&mut held_elsewhere, |it| divided.entry(it).or_default()).push(deposit);
-        }
-        // Their forward spends a spare that is not among these. No other deposit is made to pay for evicting it.
-        if !held_elsewhere.is_empty() {
-            divided.entry(open).or_insert(held_elsewhere);
+            if let Some(connector) = connector {
+                divided.entry(connector).or_default().push(deposit);
+            }
         }
         divided
     }

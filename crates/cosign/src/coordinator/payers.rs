@@ -10,37 +10,42 @@ use primitives::{FeeRate, Sats, VBytes};
 /// The posted deposit fee rises with the market, by the price of one input at up to twice the market's rate.
 const DEPOSIT_FEE_SIZE: VBytes = VBytes(128);
 
-/// The deposits of one forward, and what they pay the miner.
-pub(super) struct Payers {
-    pub(super) deposits: Vec<Deposit>,
-    pub(super) fee: Sats,
-    /// Whether the richest might be unable to [escape](Escape). Evicting a rival can take all who can pay, and this is then better than waiting.
-    pub(super) may_trap: bool,
-}
-
-/// As many of `deposits` as can each pay their share of `fee` within their `limit`, and trap none of the others.
+/// As many of `deposits` as can each pay their share of `fee` within their `limit` and [trap](Escape) none of the others, and that fee.
+///
+/// Where rich and poor cannot all go together, whoever has waited longer goes first. A stream of either then starves no other.
 pub(super) fn choose(
     view: &View,
     deposits: &[Deposit],
     limit: impl Fn(&Deposit) -> Sats + Copy,
     size: impl Fn(usize) -> VBytes + Copy,
     fee: impl Fn(usize) -> Option<Sats> + Copy,
-) -> Option<Payers> {
-    let (payers, their_fee) = most_that_can_pay(view, deposits, limit, size, fee)?;
-    let mut richest_first = payers.clone();
-    richest_first.sort_by_key(|it| Reverse(it.affordable_fee()));
-    let escape = Escape { view, richest_first: &richest_first, size };
-    let allows = escape.allows();
-    let is_sound = |(count, fee): &(usize, Sats)| {
-        let (group, charge) = (&richest_first[..*count], forward::charge(view, *count, *fee));
-        allows(*count, *fee) && group.iter().all(|it| charge <= limit(it))
-    };
-    match (1..=payers.len()).rev().filter_map(|count| Some((count, fee(count)?))).find(is_sound) {
-        Some((count, fee)) if count < payers.len() => {
-            Some(Payers { deposits: richest_first[..count].to_vec(), fee, may_trap: false })
+) -> Option<(Vec<Deposit>, Sats)> {
+    let (mut deposits, mut of_the_richest) = (deposits.to_vec(), None);
+    while let Some((payers, their_fee)) = most_that_can_pay(view, &deposits, limit, size, fee) {
+        let mut richest_first = payers.clone();
+        richest_first.sort_by_key(|it| Reverse(it.affordable_fee()));
+        let escape = Escape::new(view, &richest_first, size);
+        let is_sound = |&(count, fee): &(usize, Sats)| {
+            let charge = forward::charge(view, count, fee);
+            escape.allows(count, fee) && richest_first[..count].iter().all(|it| charge <= limit(it))
+        };
+        let rich = richest_first.get(escape.rich - 1)?.affordable_fee();
+        match (1..=payers.len()).rev().filter_map(|count| Some((count, fee(count)?))).find(is_sound) {
+            Some((count, _)) if count == payers.len() => return Some((payers, their_fee)),
+            Some((count, fee)) => {
+                let group = &richest_first[..count];
+                let mut ahead_of_the_rich = payers.iter().take_while(|it| it.affordable_fee() < rich);
+                if ahead_of_the_rich.all(|it| group.contains(it)) {
+                    return Some((group.to_vec(), fee));
+                }
+                of_the_richest.get_or_insert((group.to_vec(), fee));
+            }
+            None => {}
         }
-        sound => Some(Payers { deposits: payers, fee: their_fee, may_trap: sound.is_none() }),
+        deposits.retain(|it| it.affordable_fee() < rich);
     }
+    // The others could pay only with their help.
+    of_the_richest
 }
 
 fn most_that_can_pay(
@@ -74,9 +79,23 @@ struct Escape<'a, S> {
     view: &'a View<'a>,
     richest_first: &'a [Deposit],
     size: S,
+    /// How many can go on together in any market in which one of them could go alone.
+    rich: usize,
+    /// The highest market in which those can pay within what their addresses state.
+    as_stated: FeeRate,
 }
 
-impl<S: Fn(usize) -> VBytes> Escape<'_, S> {
+impl<'a, S: Fn(usize) -> VBytes> Escape<'a, S> {
+    fn new(view: &'a View<'a>, richest_first: &'a [Deposit], size: S) -> Self {
+        let mut escape = Self { view, richest_first, size, rich: 1, as_stated: FeeRate::ZERO };
+        let alone = escape.follows_up_to(1);
+        escape.rich =
+            (1..=richest_first.len()).rfind(|&count| escape.follows_up_to(count) >= alone).unwrap_or(1);
+        let stated = richest_first.iter().take(escape.rich).map(Deposit::affordable_above_market).min();
+        escape.as_stated = escape.highest_rate(escape.rich, stated.unwrap_or_default());
+        escape
+    }
+
     /// The highest market in which so many can each pay their share, within `limit`.
     fn highest_rate(&self, count: usize, limit: Sats) -> FeeRate {
         let each = limit.saturating_sub(self.view.genesis.params.account_fee);
@@ -91,18 +110,11 @@ impl<S: Fn(usize) -> VBytes> Escape<'_, S> {
         self.highest_rate(count, poorest.map_or(Sats::ZERO, Deposit::affordable_fee))
     }
 
-    /// Tells whether a forward of the richest `count` may pay `fee`.
-    fn allows(&self) -> impl Fn(usize, Sats) -> bool {
-        // These can go on together in any market in which one of them could go alone.
-        let alone = self.follows_up_to(1);
-        let rich =
-            (1..=self.richest_first.len()).rfind(|&count| self.follows_up_to(count) >= alone).unwrap_or(1);
-        // Beyond what their addresses state they may pay only the market, which is by then more than the others can follow.
-        let stated = self.richest_first.iter().take(rich).map(Deposit::affordable_above_market).min();
-        let as_stated = self.highest_rate(rich, stated.unwrap_or_default());
-        move |count, fee| {
-            let can_pay = as_stated.max(self.follows_up_to(count)).scaled(7, 8).fee_for((self.size)(rich));
-            count <= rich || fee <= can_pay
-        }
+    /// Whether a forward of the richest `count` may pay `fee`.
+    ///
+    /// Beyond what their addresses state the rich may pay only the market, which is by then more than the others can follow.
+    fn allows(&self, count: usize, fee: Sats) -> bool {
+        let can_pay = self.as_stated.max(self.follows_up_to(count)).scaled(7, 8);
+        count <= self.rich || fee <= can_pay.fee_for((self.size)(self.rich))
     }
 }

@@ -1,15 +1,14 @@
 //! A large payment to a numbered address may be charged more than the address states, but only what the market asks.
 
 use chain::testing::account;
-use cosign::{
-    CONNECTOR, Deposit, DepositState, ForwardTerms, MAX_SPARE_CONNECTORS, Message, Refusal, Spare, Terms,
-};
+use cosign::{Deposit, DepositState, ForwardTerms, MAX_SPARE_CONNECTORS, Message, Refusal, Terms};
 use primitives::{FeeRate, Sats};
 use vault::{AddressTerms, SpendPath};
 
 use crate::bench::{Bench, COIN, TICK, devices};
 use crate::burning::BY_SCRIPT;
 use crate::forwarding::{mine, most_expensive_forward, pay, pay_to, state};
+use crate::stale_forwards::make_spare;
 use crate::{joint, thrift};
 
 const STATED: Sats = Sats(4_096);
@@ -217,9 +216,9 @@ fn nor_if_its_own_forward_holds_the_large_payment_too() {
 #[test]
 fn four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_old() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
-    bench.set_market(40);
     // They pin every spare connector too, or the payment would go by one of those.
-    let spares = [(); MAX_SPARE_CONNECTORS].map(|()| Spare(bench.send(&[bench.vault(0).output(CONNECTOR)])));
+    let spares = [(); MAX_SPARE_CONNECTORS].map(|()| make_spare(&mut bench));
+    bench.set_market(40);
     let connectors = [None].into_iter().chain(spares.map(Some));
     let pins = Vec::from_iter(connectors.map(|spare| (spare, unannounced_deposits(&mut bench))));
     let large = pay_as_customer(&mut bench, 5 * COIN);

@@ -1,6 +1,6 @@
 //! A forward that the market leaves behind holds up no deposit that can pay for a forward of its own.
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction};
 use chain::testing::account;
 use cosign::{CONNECTOR, Deposit, ForwardTerms, MAX_SPARE_CONNECTORS, PayoutTerms, Refusal, Spare, Terms};
 use primitives::{Epoch, Millis, Sats};
@@ -55,12 +55,40 @@ fn a_large_deposit_is_put_in_no_forward_that_it_could_not_leave() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let large = pay_as_customer(&mut bench, COIN);
     forwarded(&mut bench, 300, 1_600);
-    assert!(bench.ledger.mempool().spender(&large.outpoint).is_some());
 
     bench.set_market(8);
     mine_slowly(&mut bench, BLOCKS_TO_ARRIVE);
 
     assert!(has_arrived(&bench, &large));
+}
+
+#[test]
+fn a_large_deposit_is_not_put_in_the_replacement_of_such_a_forward_either() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    forwarded(&mut bench, 300, 3_000);
+    bench.set_market(8);
+    let large = pay_as_customer(&mut bench, COIN);
+    mine(&mut bench, 1);
+
+    bench.set_market(25);
+    mine_slowly(&mut bench, BLOCKS_TO_ARRIVE);
+
+    assert!(has_arrived(&bench, &large));
+}
+
+#[test]
+fn a_large_deposit_in_every_block_starves_no_crowd_of_small_ones() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.set_market(60);
+    let mut all = Vec::new();
+    for block in 0..8 {
+        let small = pay_many(&mut bench, 60, Sats(1_000_000), LIMIT);
+        let large = pay_as_customer(&mut bench, 10 * COIN);
+        all.extend(small.into_iter().chain([large]).filter(|_| block < 5));
+        mine(&mut bench, 1);
+    }
+
+    assert_eq!(all.iter().filter(|it| bench.ledger.coin(&it.outpoint).is_some()).count(), 0);
 }
 
 #[test]
@@ -114,41 +142,48 @@ fn whatever_the_market_leaves_behind_each_deposit_that_can_pay_alone_arrives() {
     }
 }
 
-/// A forward of a deposit to the first set, which underpays, on `spare`.
-fn underpaying(bench: &Bench, deposit: Deposit, spare: OutPoint) -> Terms {
-    let terms = most_expensive_forward(bench, 0, &[deposit], SpendPath::KeyPath);
-    Terms::Forward(ForwardTerms { fee: Sats(600), spare: Some(Spare(spare)), ..terms })
+fn payout_for_a_spare(bench: &Bench) -> Result<Transaction, Refusal> {
+    bench.signed_for(Terms::Payout(PayoutTerms { connector_for: Some(Epoch(0)), ..bench.payout_terms() }))
 }
 
+/// Mines a payout that makes the first set a spare connector.
+pub(crate) fn make_spare(bench: &mut Bench) -> Spare {
+    let payout = payout_for_a_spare(bench).unwrap();
+    let vout = payout.output.iter().position(|it| *it == bench.vault(0).output(CONNECTOR)).unwrap();
+    let txid = bench.ledger.submit(payout).unwrap();
+    bench.mine(1);
+    Spare(OutPoint::new(txid, vout as u32))
+}
+
+/// A reorg could put a forward of a stranger's coin ahead of the handover, where the books would take it for a theft.
 #[test]
-fn only_a_bare_coin_of_a_connectors_worth_at_the_sets_own_address_is_a_spare() {
+fn only_what_a_recent_payout_made_is_a_spare() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
-    bench.hand_over();
-    mine(&mut bench, 3);
     bench.mute = devices(0..15);
     let deposit = pay(&mut bench, 0, 1, COIN, LIMIT);
-    let coins = [(0, CONNECTOR), (0, CONNECTOR + Sats(1)), (1, CONNECTOR)]
-        .map(|(epoch, amount)| bench.send(&[bench.vault(epoch).output(amount)]));
-    mine(&mut bench, 1);
+    let gift = Spare(bench.send(&[bench.vault(0).output(CONNECTOR)]));
+    let made = make_spare(&mut bench);
+    let verdict = |bench: &Bench, spare| {
+        let terms = most_expensive_forward(bench, 0, &[deposit], SpendPath::KeyPath);
+        bench.signed_for(Terms::Forward(ForwardTerms { spare: Some(spare), ..terms })).err()
+    };
 
-    let verdicts = coins.map(|coin| bench.signed_for(underpaying(&bench, deposit, coin)).err());
-
-    assert_eq!(verdicts, [None, Some(Refusal::NoConnector), Some(Refusal::NoConnector)]);
+    make_spare(&mut bench);
+    bench.mine(10);
+    assert_eq!([made, gift].map(|it| verdict(&bench, it)), [None, Some(Refusal::NoConnector)]);
+    bench.mine(1);
+    assert_eq!(verdict(&bench, made), Some(Refusal::NoConnector));
 }
 
 #[test]
 fn payouts_make_a_set_only_so_many_spares() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     bench.mute = devices(0..15);
-    let for_a_spare = |bench: &Bench| {
-        bench.signed_for(Terms::Payout(PayoutTerms { connector_for: Some(Epoch(0)), ..bench.payout_terms() }))
-    };
     for _ in 0..MAX_SPARE_CONNECTORS {
-        bench.ledger.submit(for_a_spare(&bench).unwrap()).unwrap();
-        bench.mine(1);
+        make_spare(&mut bench);
     }
 
-    assert_eq!(for_a_spare(&bench).err(), Some(Refusal::NothingNew));
+    assert_eq!(payout_for_a_spare(&bench).err(), Some(Refusal::NothingNew));
 }
 
 #[test]
@@ -156,17 +191,17 @@ fn a_forward_on_a_spare_holds_up_neither_a_payout_nor_the_sweep_of_other_coins()
     let mut bench = Bench::with_connector(&[COIN; 5]);
     bench.set_market(3);
     bench.mute = devices(0..15);
-    let spare = bench.send(&[bench.vault(0).output(CONNECTOR)]);
+    let spare = make_spare(&mut bench);
     let own = pay_many(&mut bench, 400, Sats(1_200), LIMIT);
     mine(&mut bench, 1);
     let terms = most_expensive_forward(&bench, 0, &own, SpendPath::KeyPath);
-    let pin = bench.signed_for(Terms::Forward(ForwardTerms { spare: Some(Spare(spare)), ..terms })).unwrap();
+    let pin = bench.signed_for(Terms::Forward(ForwardTerms { spare: Some(spare), ..terms })).unwrap();
     bench.ledger.submit(pin).unwrap();
     bench.mute.clear();
 
     bench.hand_over();
     mine_slowly(&mut bench, 3);
 
-    assert!(bench.ledger.mempool().spender(&spare).is_some());
+    assert!(bench.ledger.mempool().spender(&spare.0).is_some());
     assert!(bench.coins_at(0).iter().all(|&it| it < COIN / 2), "{:?}", bench.coins_at(0));
 }

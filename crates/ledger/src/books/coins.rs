@@ -148,11 +148,12 @@ impl Holding {
         self.by_size.iter_from(first).map(|(Reverse(amount), _)| amount)
     }
 
-    /// Those of them that are worth just as much as a connector.
-    pub(super) fn like_connectors(&self) -> impl Iterator<Item = OutPoint> {
-        let first = (Reverse(CONNECTOR), OutPoint::new(Txid::all_zeros(), 0));
-        let coins = self.by_size.iter_from(first).take_while(|&(Reverse(amount), _)| amount == CONNECTOR);
-        coins.map(|(_, outpoint)| outpoint)
+    /// Those of them that `txid` made, and that are worth just as much as a connector.
+    pub(super) fn like_connectors(&self, txid: Txid) -> impl Iterator<Item = OutPoint> {
+        let coins = self.by_size.iter_from((Reverse(CONNECTOR), OutPoint::new(txid, 0)));
+        let alike =
+            coins.take_while(move |&(Reverse(amount), coin)| amount == CONNECTOR && coin.txid == txid);
+        alike.map(|(_, outpoint)| outpoint)
     }
 
     pub fn in_fee_outputs(&self) -> Sats {

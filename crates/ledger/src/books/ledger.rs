@@ -41,6 +41,8 @@ mod undo;
 
 /// How many blocks can be disconnected. After a deeper reorg the books are read again from the start.
 const UNDO_DEPTH: usize = 24;
+/// A spare connector can be used while its payout's baton was the newest in one of so many blocks. That is well within what every node can still undo.
+const SPARE_LASTS_BLOCKS: usize = 12;
 
 /// The vault as it stands after some Basalt block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -561,20 +563,16 @@ impl Books {
             || self.newest_places().contains(&(self.addresses.place(address) as usize))
     }
 
-    /// Whether a forward of the set at `address` may spend `coin` in place of its connector.
+    /// The coins that a forward of the set at `address` may spend in place of its connector: those that the last blocks' payouts made as spares.
     ///
-    /// Any such coin keeps the set from being safe to forget, just as its connector does. A deposit is lost if the coin carries its claim.
-    pub(crate) fn is_spare_connector(&self, address: Address, coin: OutPoint) -> bool {
-        let is_spare = |it: Coin| {
-            it.address == address && it.amount == CONNECTOR && !it.is_connector && it.claims.is_empty()
-        };
-        self.at(address).connector.is_some() && self.coins.get(coin).is_some_and(is_spare)
-    }
-
-    /// The first [`MAX_SPARE_CONNECTORS`] of those.
+    /// A spare keeps the set from being safe to forget, just as its connector does. Deposits are lost if a stranger's coin counts too, since
+    /// a reorg could then put the forward ahead of the handover that names the address. The books know a payout only by its baton.
     pub fn spare_connectors(&self, address: Address) -> Vec<OutPoint> {
-        let spares = self.at(address).like_connectors().filter(|&it| self.is_spare_connector(address, it));
-        spares.take(MAX_SPARE_CONNECTORS).collect()
+        let holding = self.at(address);
+        let payouts = (1..=SPARE_LASTS_BLOCKS).filter_map(|depth| self.baton_at_depth(depth));
+        let payouts = payouts.filter(|baton| baton.number > 0).map(|baton| baton.outpoint.txid).dedup();
+        let spares = payouts.flat_map(|txid| holding.like_connectors(txid));
+        spares.filter(|_| holding.connector.is_some()).collect()
     }
 
     /// Whether a payout may make another.

@@ -53,7 +53,7 @@ pub struct ForwardTerms {
     pub spare: Option<Spare>,
 }
 
-/// A coin at a set's address that is worth as much as a connector, and that the books hold as ordinary dust.
+/// A second connector that a payout has made for a set. The books hold it as ordinary dust, and it serves for one forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Spare(#[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")] pub OutPoint);
 
@@ -91,7 +91,7 @@ pub fn build(view: &View, terms: &ForwardTerms) -> Result<Spend, Refusal> {
 pub(super) fn build_into(view: &View, to: &Vault, terms: &ForwardTerms) -> Result<Spend, Refusal> {
     let ForwardTerms { deposits, spend_path, fee, spare, .. } = terms;
     let connector = match *spare {
-        Some(Spare(coin)) => Some(coin).filter(|&coin| view.books.is_spare_connector(to.into(), coin)),
+        Some(Spare(coin)) => Some(coin).filter(|coin| view.books.spare_connectors(to.into()).contains(coin)),
         None => view.books.at(to.into()).connector,
     };
     let connector = connector.ok_or(Refusal::NoConnector)?;
