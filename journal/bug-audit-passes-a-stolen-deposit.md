@@ -15,7 +15,7 @@ The audit collects the sightings of the blocks that it replays, and reads Basalt
 Consensus does not check a sighting, so a miner could write a false one to accuse honest signers. One counts only if the transaction that it names pays that amount to the script of those terms. Its height is ignored, since a reorg can mine the payment elsewhere.
 We first thought of trusting the sightings of spends, as nodes do. A thief with both layers can keep those out of the blocks, so the audit finds the spends on Basalt itself.
 
-The promise check stages a stolen deposit in its part `operations`, and used to demand that the closing audit pass all the same. It now demands exit code 3 and that theft's txid. Its two later thefts must now be named too, or the first would have satisfied their check.
+The promise check stages a stolen deposit in its part `operations`, and used to demand that the closing audit pass all the same. It now demands exit code 3 and that theft's txid. An independent reader saw that the theft would then hide any undecided finding, so the audit prints such a one under `besides`, and the check demands that there is none. Its two later thefts must now be named too, or the first would have satisfied their check.
 
 ## Cost
 

@@ -47,7 +47,13 @@ An independent attack on real processes then found three faults in what we had l
 - **The rich always went first,** and we had put the smaller forwards down as a cost. One deposit of 10 BTC in each block held the others to 14 a block at 60 sat/vB, so they starved. Now whoever has waited longer goes first, and the others then fill a whole forward.
 - **What was left of the fallback still trapped a large deposit,** in the replacement of a stale forward, when the market rose twice. The fallback is gone. Such a deposit is left out, and goes by a spare.
 
+The same attack noted that the devices' thrift saw no progress while the set's own connector was held, so that one stall might let every later forward overpay. We wrote a repair and took it out again, since we could not stage the stall: the device still refused after two blocks.
+We think that this is because its pool is empty for a moment after each block, which ends the count.
+
 ## What is left
+
+A spare takes a payout. None is made while signers are paused, the reserve is empty or the market is over `fee_cap`, and the attack showed the old wait during a pause.
+`a_deposit_gets_past_a_stale_forward_while_no_payout_can_be_made` is expected to fail. Spares that are made ahead, and that the books keep as connectors, would end this. That takes new rules.
 
 A hostile device can still put a large deposit into a large forward that underpays, or pin all five connectors. The deposit then waits until the market falls.
 

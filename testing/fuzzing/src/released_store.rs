@@ -14,7 +14,7 @@ use crate::Outcome;
 pub(crate) use crate::damage::seeds;
 use crate::damage::{self, Edit, Files, Kind};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../golden/released/network.tar.gz");
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../golden/released/0.1.0.tar.gz");
 /// The device's votes, two tables that the migration leaves alone, and two that it rewrites.
 const TABLES: [&str; 5] =
     ["seal/record", "chain/blocks", "chain/references", "chain/deltas", "deposits/payments"];

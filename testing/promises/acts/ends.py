@@ -91,13 +91,13 @@ def larkspur_blocks(node):
 
 
 def audit(cluster, nodes, thefts):
-    """Runs `larkspur audit`, and returns who it says has signed each transaction. It must pass, or name the first of the staged `thefts`."""
+    """Runs `larkspur audit`, and returns who it says has signed each transaction. It must pass, or name the first of the staged `thefts` and nothing else."""
     for node in nodes:
         servers = ["--node", node.url, "--basalt", f"127.0.0.1:{cluster.basalt.api}"]
         code, said = cluster.cli("audit", "--signers", "--genesis", "genesis.json", *servers, timeout=300)
         if code != 1:  # That code means that it could not finish.
             break
     findings = {name: value for name, value in said.items() if name != "signed"} if isinstance(said, dict) else said
-    is_right = code == 3 and thefts[0] in str(findings) if thefts else code == 0
+    is_right = code == 3 and thefts[0] in said["finding"] and said["besides"] is None if thefts else code == 0
     cluster.note("audit", is_right, f"exit {code}: {str(findings)[:1500]}")
     return said.get("signed", []) if isinstance(said, dict) else []

@@ -1,9 +1,10 @@
 //! A forward that the market leaves behind holds up no deposit that can pay for a forward of its own.
 
 use bitcoin::{OutPoint, Transaction};
+use chain::Params;
 use chain::testing::account;
 use cosign::{CONNECTOR, Deposit, ForwardTerms, MAX_SPARE_CONNECTORS, PayoutTerms, Refusal, Spare, Terms};
-use primitives::{Epoch, Millis, Sats};
+use primitives::{Epoch, FeeRate, Millis, Sats};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vault::{AddressTerms, SpendPath};
@@ -204,4 +205,21 @@ fn a_forward_on_a_spare_holds_up_neither_a_payout_nor_the_sweep_of_other_coins()
 
     assert!(bench.ledger.mempool().spender(&spare.0).is_some());
     assert!(bench.coins_at(0).iter().all(|&it| it < COIN / 2), "{:?}", bench.coins_at(0));
+}
+
+/// A pause of the signers and an empty reserve stop payouts too.
+#[test]
+#[should_panic(expected = "it waits behind the stale forward")]
+fn a_deposit_gets_past_a_stale_forward_while_no_payout_can_be_made() {
+    let params = Params { fee_cap: FeeRate::from_sat_per_vb(7), ..Params::default() };
+    let mut bench = Bench::with(&[COIN; 5], COIN, params);
+    bench.save(&[50_000]);
+    bench.mine(1);
+    forwarded(&mut bench, 300, 1_600);
+    bench.set_market(8);
+
+    let later = pay(&mut bench, 0, 1, COIN, LIMIT);
+    mine_slowly(&mut bench, BLOCKS_TO_ARRIVE);
+
+    assert!(has_arrived(&bench, &later), "it waits behind the stale forward");
 }

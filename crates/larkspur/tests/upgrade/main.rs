@@ -1,4 +1,4 @@
-//! A network that release 0.1.0 founded, filled and left in mid-recycle goes on under this build, with all its files.
+//! A network that a release founded, filled and left in mid-recycle goes on under this build, with all its files.
 #![cfg(test)]
 
 mod references;
@@ -46,7 +46,15 @@ async fn withdraw(network: &Released, amount: &str, reference: &str) -> Value {
 
 #[tokio::test]
 async fn every_withdrawal_is_paid_once_and_in_order_and_an_empty_node_replays_both_kinds_of_history() {
-    let mut network = Released::unpack().await;
+    expect_every_withdrawal_to_be_paid(Released::unpack().await).await;
+}
+
+#[tokio::test]
+async fn every_withdrawal_from_release_0_2_0_is_paid_once_and_in_order() {
+    expect_every_withdrawal_to_be_paid(Released::of("0.2.0").await).await;
+}
+
+async fn expect_every_withdrawal_to_be_paid(mut network: Released) {
     network.upgrade().await;
 
     let (paid, committees) = (network.told("paid"), network.told("committees"));
@@ -81,7 +89,15 @@ async fn every_withdrawal_is_paid_once_and_in_order_and_an_empty_node_replays_bo
 
 #[tokio::test]
 async fn a_deposit_to_an_address_from_before_is_credited_and_no_earlier_payment_is_forgotten() {
-    let mut network = Released::unpack().await;
+    expect_deposits_to_go_on(Released::unpack().await).await;
+}
+
+#[tokio::test]
+async fn the_addresses_the_deposits_and_the_feed_of_release_0_2_0_are_kept() {
+    expect_deposits_to_go_on(Released::of("0.2.0").await).await;
+}
+
+async fn expect_deposits_to_go_on(mut network: Released) {
     network.upgrade().await;
 
     let address = network.told("address");

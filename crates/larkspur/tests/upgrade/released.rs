@@ -1,4 +1,4 @@
-//! The network that `testing/golden/released/record-network` packed, unpacked and run by this build.
+//! The networks that `testing/golden/released/record-network` packed, unpacked and run by this build.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -15,7 +15,7 @@ use tokio::process::{Child, Command};
 pub(crate) const NODES: [&str; 7] =
     ["device-1", "device-2", "device-3", "device-4", "producer-1", "producer-2", "follower"];
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/golden/released/network.tar.gz");
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/golden/released");
 
 /// The ports in the packed settings. A node's are the first three plus its place in [`NODES`].
 const PEER_PORT: usize = 11_400;
@@ -46,11 +46,17 @@ pub(crate) struct Released {
 }
 
 impl Released {
+    /// The network of release 0.1.0.
+    pub(crate) async fn unpack() -> Self {
+        Self::of("0.1.0").await
+    }
+
     /// Unpacks the files and starts Basalt. The settings are the release's, with ports that are free now. Tests that run side by side
     /// have the same keys, so each network also gets a machine's memory of its own.
-    pub(crate) async fn unpack() -> Self {
+    pub(crate) async fn of(release: &str) -> Self {
+        let archive = format!("{ARCHIVES}/{release}.tar.gz");
         let (directory, mut ports) = (TempDir::new().unwrap(), Ports::default());
-        let unpack = Command::new("tar").args(["-xzof", ARCHIVE]).current_dir(&directory).status().await;
+        let unpack = Command::new("tar").args(["-xzof", &archive]).current_dir(&directory).status().await;
         assert!(unpack.unwrap().success());
         let of_nodes = [PEER_PORT, API_PORT, OPERATOR_PORT].into_iter().flat_map(|it| it..it + NODES.len());
         let packed = of_nodes.chain([BASALT_PORT, BASALT_PORT + 1]);
@@ -109,7 +115,7 @@ impl Released {
         self.processes.remove(node).unwrap().kill().await.unwrap();
     }
 
-    /// Follows the runbook's steps for the upgrade, up to the moment at which every node is ready.
+    /// Follows the runbook's steps for the upgrade, up to the moment at which every node is ready. The devices have no anchors, as after a reboot.
     pub(crate) async fn upgrade(&mut self) {
         NODES.into_iter().for_each(|node| self.start(node));
         for device in &NODES[..3] {

@@ -52,3 +52,23 @@ async fn no_command_from_before_the_upgrade_pays_twice_or_pays_what_was_cancelle
     paid.sort_unstable();
     assert_eq!(paid, [1_000_001, 1_000_002, 1_000_003, 2_000_001, 2_000_002, 2_000_004]);
 }
+
+/// That release made a payment with a reference by name, and not under a nonce.
+#[tokio::test]
+async fn the_open_and_cancelled_payments_in_a_wallet_of_release_0_2_0_stay_so() {
+    let mut network = Released::of("0.2.0").await;
+    network.upgrade().await;
+    let rent = async |name, amount| {
+        wallet(&network, name, &["withdraw", amount, RECIPIENT, "--reference", "rent"]).await
+    };
+
+    rent("held", "2000009sat").await.unwrap_err();
+    assert_eq!(rent("held", "2000001sat").await.unwrap()["id"], network.told("held")["id"]);
+    let again = wallet(&network, "plain", &["withdraw", "2000004sat", RECIPIENT]).await;
+    assert_eq!(again.unwrap()["id"], network.told("plain")["id"]);
+    assert_eq!(rent("cancelled", "2000003sat").await.unwrap_err()["cancelled"], true);
+
+    let mut paid = payments(&network).await;
+    paid.sort_unstable();
+    assert_eq!(paid, [1_000_001, 1_000_002, 1_000_003, 2_000_001, 2_000_004]);
+}

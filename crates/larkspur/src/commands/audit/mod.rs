@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use api::{Client, Committee};
 use audit::{Finding, Replay, SignerLog, VaultHistory};
 use chain::{Genesis, Seal};
@@ -62,7 +62,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if *finding == Finding::BasaltMoved {
         return args.output.finish(outcome);
     }
-    fail(args.output, finding, None)
+    fail(args.output, finding, None, None)
 }
 
 async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
@@ -124,22 +124,27 @@ async fn compare(
     let theft = later.theft().or(stolen);
     let rescan = sources.read_again(replay.rescan_for(history)).await?;
     sources.progress.finish_and_clear();
-    let report = match (replay.reconcile(history, &rescan), unnamed) {
-        (Ok(report), None) => report,
-        // After a theft, the operators must learn whose keys were used before they make the vault whole.
-        (Err(finding), _) if finding.is_conclusive() => return fail(args.output, &finding, signed),
-        (_, Some(finding)) | (Err(finding), None) => {
-            return fail(args.output, &theft.unwrap_or(finding), signed);
-        }
-    };
-    if let Some(theft) = theft {
-        return fail(args.output, &theft, signed);
-    }
     let offices = Vec::from_iter(replay.offices().cloned());
     let agrees = |(index, claim)| offices.get(index).is_some_and(|vault| is_the_same(claim, vault));
-    ensure!(claimed.iter().enumerate().all(agrees), Finding::FalseCommittees);
-    replay.check_is_up_to_date(history)?;
-    show(args.output, &genesis, &offices, &report, signed).map(|()| ExitCode::SUCCESS)
+    let false_claim = (!claimed.iter().enumerate().all(agrees)).then_some(Finding::FalseCommittees);
+    let outcome = match (replay.reconcile(history, &rescan), unnamed) {
+        (Err(finding), _) if finding.is_conclusive() => Err(finding),
+        (_, Some(finding)) | (Err(finding), None) => Err(finding),
+        (Ok(report), None) => {
+            false_claim.map_or_else(|| replay.check_is_up_to_date(history), Err).map(|()| report)
+        }
+    };
+    // After a theft, the operators must learn whose keys were used before they make the vault whole.
+    match (outcome, theft) {
+        (Ok(report), None) => {
+            show(args.output, &genesis, &offices, &report, signed).map(|()| ExitCode::SUCCESS)
+        }
+        (Ok(_), Some(finding)) | (Err(finding), None) => fail(args.output, &finding, None, signed),
+        (Err(finding), Some(theft)) if finding.is_conclusive() => {
+            fail(args.output, &finding, Some(&theft).filter(|&it| *it != finding), signed)
+        }
+        (Err(finding), Some(theft)) => fail(args.output, &theft, Some(&finding), signed),
+    }
 }
 
 pub(super) fn read_genesis(file: &Path) -> anyhow::Result<Genesis> {

@@ -23,7 +23,13 @@ pub(super) struct WhoSigned {
     pub(super) totals: Vec<SignerTotal>,
 }
 
-pub(super) fn fail(output: Output, finding: &Finding, signed: Option<WhoSigned>) -> anyhow::Result<ExitCode> {
+/// `besides` is a second finding, which the first would otherwise hide.
+pub(super) fn fail(
+    output: Output,
+    finding: &Finding,
+    besides: Option<&Finding>,
+    signed: Option<WhoSigned>,
+) -> anyhow::Result<ExitCode> {
     let mut rows: Vec<_> = signed.iter().flat_map(WhoSigned::rows).collect();
     let (code, text) = if finding.is_conclusive() {
         (FAILED, format!("FAILED: {finding}."))
@@ -35,9 +41,11 @@ pub(super) fn fail(output: Output, finding: &Finding, signed: Option<WhoSigned>)
             ),
         )
     };
+    rows.extend(besides.map(|it| ("besides", it.to_string())));
     rows.push(("", text));
     let mut verdict =
         json!({"passed": false, "undecided": code == UNDECIDED, "finding": finding.to_string()});
+    verdict["besides"] = json!(besides.map(Finding::to_string));
     if let Some(signed) = signed {
         signed.add_to(&mut verdict);
     }
