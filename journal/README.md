@@ -372,3 +372,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [wiped-node-forgets-an-undone-deposit](bug-wiped-node-forgets-an-undone-deposit.md): a wiped node forgot whose an undone deposit was.
 - [emergency-recovery-leaves-followers-halted](bug-emergency-recovery-leaves-followers-halted.md): in an emergency, followers stayed halted after every signer had accepted a loss.
 - [dead-pledge-stops-seals](bug-dead-pledge-stops-seals.md): a pledge for a fork that lost stopped all seals.
+- [low-reserve-strands-a-deposit](bug-low-reserve-strands-a-deposit.md): a timely deposit was never forwarded while the reserve was under its floor.

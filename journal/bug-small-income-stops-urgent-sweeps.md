@@ -8,7 +8,7 @@ An independent test of payouts left the reserve at its floor, with 1,000 UTXOs a
 
 Fee outputs went below the floor only if the ordinary plan was empty. The deposits' fees bought one tiny ordinary output every second block, which moved seven UTXOs. The same test was in front of a top-up's fee output.
 
-We found three more faults of the same order. The first was the tester's lead.
+We found three more faults of the same order. The first was the tester's lead, and a second tester showed it on real processes. That case passes too.
 
 - A withdrawal whose many small UTXOs at the baton's address cost too much never had one large UTXO swept for it.
 - Fee outputs that nobody waited for could take the coins that would have paid the next withdrawal. If the old signers were gone, it was never paid.

@@ -4,7 +4,8 @@ use chain::Chain;
 use ledger::books::records::Balance;
 use ledger::tx::budget::{self, FeeBudget};
 use ledger::tx::fee_outputs::Planner;
-use primitives::{FeeRate, Now, Sats};
+use ledger::tx::late_deposits;
+use primitives::{Epoch, FeeRate, Now, Sats};
 
 use super::Custody;
 use crate::status::diagnosis::sweeps_lack;
@@ -65,6 +66,15 @@ impl Reserve<'_> {
         let params = chain.params_at(chain.sealed().height);
         let covered = budget::highest_rescue_rate(self.balance(chain)?.reserve, &params);
         (self.custody.basalt().market_rate()? > covered).then_some(covered)
+    }
+
+    /// The old sets whose deposits this node knows to wait, because the reserve could not pay for sweeping their forwards.
+    pub fn held_forwards(self, chain: &Chain) -> Vec<Epoch> {
+        let view = self.custody.view(chain).map(|(view, _)| view);
+        let Some(view) = view.filter(|it| !it.is_halted && !late_deposits::can_be_swept(it)) else {
+            return Vec::new();
+        };
+        self.custody.pool.by_set().into_keys().filter(|&epoch| epoch < view.books.baton().holder).collect()
     }
 
     /// Whether coins that are worth sweeping stay at an old address because the reserve is at its floor.

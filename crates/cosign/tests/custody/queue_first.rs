@@ -7,6 +7,8 @@ use itertools::iproduct;
 use primitives::{Epoch, Sats};
 
 use crate::bench::{Bench, COIN, devices};
+use crate::deposits::credited;
+use crate::forwarding::{LIMIT, mine, pay};
 
 const CENT: u64 = COIN / 100;
 
@@ -243,4 +245,69 @@ fn fee_outputs_for_coins_that_a_handover_spends_do_not_sweep_dust_beyond_its_bud
     bench.mine_slowly(4);
     let (burnt, left) = (before - bench.held(), bench.coins_at(0).len());
     assert!(burnt <= Params::default().dust_budget.0 && left < 1_500, "{burnt} sat, with {left} coins left");
+}
+
+/// Its first address holds 300 larger coins, which stay there.
+fn under_the_floor(reserve: u64, params: Params) -> Bench {
+    let mut bench = Bench::with(&[COIN; 300], reserve, Params { reserve_target: Sats(10 * COIN), ..params });
+    bench.hand_over();
+    bench
+}
+
+#[test]
+fn deposits_to_the_last_set_are_credited_while_the_reserve_is_under_its_floor() {
+    let mut bench = under_the_floor(COIN / 10, Params::default());
+    pay(&mut bench, 0, 1, CENT, LIMIT);
+    bench.deposit(0, &account(2), 50_000);
+    mine(&mut bench, 3 * BURIED_DEPTH);
+    assert_eq!(credited(&bench).len(), 2);
+    assert!(bench.coins_at(0).len() > 200, "the other coins wait for a top-up");
+}
+
+#[test]
+fn a_deposit_is_forwarded_while_the_daily_limit_for_sweeps_is_used_up() {
+    let params = Params { daily_fee_limit: Sats(200_000), ..Params::default() };
+    let mut bench = Bench::with(&[COIN; 2_000], COIN, params);
+    bench.unsweepable = Some(Epoch(0));
+    bench.hand_over();
+    assert!(bench.witness().reserve().fee_limit_left(&bench.chain).unwrap().1 < Sats(5_000));
+    bench.unsweepable = None;
+    let deposit = pay(&mut bench, 0, 1, CENT, LIMIT);
+    mine(&mut bench, 2);
+    assert!(bench.ledger.coin(&deposit.outpoint).is_none());
+}
+
+#[test]
+fn a_deposit_that_the_reserve_could_not_sweep_stays_reclaimable_and_a_device_says_why() {
+    let mut bench = under_the_floor(100_000, Params::default());
+    let deposit = pay(&mut bench, 0, 1, CENT, LIMIT);
+    mine(&mut bench, 3);
+    assert!(bench.ledger.coin(&deposit.outpoint).is_some());
+    assert_eq!(bench.witness().reserve().held_forwards(&bench.chain), [Epoch(0)]);
+
+    bench.send(&[bench.vault(1).output(Sats(CENT))]);
+    mine(&mut bench, 4 * BURIED_DEPTH);
+    assert_eq!(credited(&bench).len(), 1);
+}
+
+#[test]
+fn a_strangers_late_deposits_neither_use_up_the_reserve_nor_hold_up_a_withdrawals_sweeps() {
+    let mut bench = under_the_floor(60_000, Params::default());
+    for _ in 0..60 {
+        bench.deposit(0, &account(1), 20_000);
+        bench.mine_slowly(1);
+    }
+    bench.save(&[50_000]);
+    bench.mine_slowly(1);
+    assert_eq!(bench.paid(), bench.requested);
+
+    let mut bench = under_the_floor(COIN / 10, Params::default());
+    for block in 0..3 * BURIED_DEPTH {
+        if block == 2 * BURIED_DEPTH {
+            bench.save(&[250 * COIN]);
+        }
+        (0..20).for_each(|_| _ = bench.deposit(0, &account(1), 20_000));
+        bench.mine_slowly(1);
+    }
+    assert_eq!(bench.paid(), bench.requested);
 }

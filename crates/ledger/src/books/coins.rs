@@ -156,6 +156,10 @@ impl Holding {
         alike.map(|(_, outpoint)| outpoint)
     }
 
+    pub(crate) fn largest_fee_output(&self) -> Sats {
+        self.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default()
+    }
+
     pub fn in_fee_outputs(&self) -> Sats {
         self.fee_outputs.values().map(|(amount, _)| amount).sum()
     }

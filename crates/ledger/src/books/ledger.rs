@@ -388,6 +388,15 @@ impl Books {
         buried.sorted_by_key(|coin| Reverse(coin.amount)).collect()
     }
 
+    /// The coins at `address` that carry deposits which are not credited yet, largest first.
+    pub(crate) fn coins_with_deposits(&self, address: Address) -> Vec<&Coin> {
+        if self.at(address).claimed == Sats::ZERO {
+            return Vec::new();
+        }
+        let coins = self.coins.special().values().filter(|it| it.address == address && !it.claims.is_empty());
+        coins.sorted_by_key(|coin| Reverse(coin.amount)).collect()
+    }
+
     /// Where the sweeps that are not buried have taken such gifts. A reorg would only put them back.
     ///
     /// A gift that was stolen does not count, since it is no income of its block and lies at no address.

@@ -263,7 +263,7 @@ impl<'a> Planner<'a> {
     /// An address gets no more once it has about enough for the script. What it lacks then is signers.
     fn afresh(&self, address: Address, holding: &Holding) -> Vec<Batch> {
         let len = batch_len(self.genesis);
-        let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
+        let held = holding.largest_fee_output();
         // Fee outputs that are too small to go home are dust like any other, once there is nothing else to move.
         let left_over =
             if holding.largest_first().len() == 0 { holding.fee_outputs.len().min(len) } else { 0 };

@@ -7,6 +7,7 @@ pub mod fee_outputs;
 pub mod forward;
 pub mod funding;
 pub mod joint;
+pub mod late_deposits;
 pub mod payout;
 pub mod prices;
 pub mod proposal;

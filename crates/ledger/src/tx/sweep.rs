@@ -9,6 +9,7 @@
 //! The books say which coins go with which fee output. A coordinator that could choose would spend each on one small coin.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,7 +20,7 @@ use super::fee_outputs::Planner;
 use super::refusal::{Refusal, require};
 use super::sizes::batch_len;
 use super::spend::{Spend, VAULT_OUTPUT_BYTES, fullest_script, spend_size};
-use super::{fee_outputs, funding, top_ups};
+use super::{fee_outputs, funding, late_deposits, top_ups};
 use crate::books::baton::SMALLEST_COIN;
 use crate::books::coins::{Address, CONNECTOR};
 use crate::view::chains::View;
@@ -42,7 +43,7 @@ pub struct SweepTerms {
 /// What one sweep may spend.
 pub struct Batch {
     pub fee_outputs: Vec<(OutPoint, Sats)>,
-    /// Largest first, after any [top-ups](top_ups).
+    /// Largest first, after any [top-ups](top_ups) and [late deposits](late_deposits).
     pub coins: Vec<(OutPoint, Sats)>,
     to: Address,
     is_fresh: bool,
@@ -54,7 +55,7 @@ pub struct Batch {
 pub fn batches(view: &View, from: &Vault) -> Vec<Batch> {
     let (holding, len) = (view.books.at(from.into()), batch_len(view.genesis));
     let dust = Planner::as_posted(view.genesis, view.books).dust_limit(from.into());
-    let mut coins = top_ups::first(view.genesis, view.books, from.into()).peekable();
+    let mut coins = in_order(view, from.into()).peekable();
     let ((movers, mut spare), mut batches) =
         (funding::sort_out(holding, view.books.baton().address), Vec::new());
     for (outpoint, amount, output) in movers {
@@ -74,6 +75,17 @@ pub fn batches(view: &View, from: &Vault) -> Vec<Batch> {
         Some(Batch { fee_outputs, coins: Vec::new(), to: outputs.first()?.2.made_for, is_fresh: false })
     }));
     batches
+}
+
+/// The coins at `address` in the order in which sweeps take them: the top-ups, the late deposits, and then the others by size.
+fn in_order(view: &View, address: Address) -> impl Iterator<Item = (OutPoint, Sats)> {
+    let mut first = top_ups::coins(view.genesis, view.books, address);
+    first.extend(late_deposits::at(&Planner::as_posted(view.genesis, view.books), address));
+    let mut taken = BTreeSet::new();
+    first.retain(|&(coin, _)| taken.insert(coin));
+    first
+        .into_iter()
+        .chain(view.books.at(address).largest_first().filter(move |(coin, _)| !taken.contains(coin)))
 }
 
 /// A sweep whose fee is still open.

@@ -4,8 +4,6 @@
 //! the reserve may be unable to pay for that. So a top-up goes first in its address's sweeps, and gets a fee output even below the floor.
 //! A vault that is short without it, or whose reserve is spent, may spend a little of it on that, and on nothing else.
 
-use std::collections::BTreeSet;
-
 use bitcoin::OutPoint;
 use chain::Genesis;
 use primitives::Sats;
@@ -60,12 +58,10 @@ fn total<'a>(top_ups: impl IntoIterator<Item = &'a (OutPoint, Sats)>) -> Sats {
     top_ups.into_iter().map(|&(_, gift)| gift).sum()
 }
 
-/// The coins at `address` in the order in which sweeps take them: the top-ups, and then the others by size.
-pub fn first(genesis: &Genesis, books: &Books, address: Address) -> impl Iterator<Item = (OutPoint, Sats)> {
-    let top_ups = books.buried_gifts(address, smallest(genesis, books));
-    let taken = BTreeSet::from_iter(top_ups.iter().map(|coin| coin.outpoint));
-    let others = books.at(address).largest_first().filter(move |(coin, _)| !taken.contains(coin));
-    top_ups.into_iter().map(|coin| (coin.outpoint, coin.amount)).chain(others)
+/// The top-ups at `address`, largest first, each with its amount.
+pub(crate) fn coins(genesis: &Genesis, books: &Books, address: Address) -> Vec<(OutPoint, Sats)> {
+    let gifts = books.buried_gifts(address, smallest(genesis, books));
+    gifts.into_iter().map(|coin| (coin.outpoint, coin.amount)).collect()
 }
 
 /// What a payout may spend on fetching them. There is nothing unless the vault is whole with them.
@@ -95,7 +91,7 @@ pub fn plan(planner: &Planner, mut budget: Sats, is_fetch: bool) -> Vec<Planned>
     for (address, holding) in
         planner.books.holdings_before(planner.to).filter(|it| is_unfunded(planner.books, it.1))
     {
-        let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
+        let held = holding.largest_fee_output();
         let top_ups = at(planner.genesis, planner.books, address).len().min(most);
         if top_ups == 0
             || held >= planner.by_script(1)

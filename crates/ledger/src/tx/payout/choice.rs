@@ -3,7 +3,8 @@
 //! 1. It pays the next withdrawal, if the baton's address can. No fee output stands in the way of that.
 //! 2. It funds the sweep of a [top-up](top_ups).
 //! 3. It funds the sweeps that the next withdrawal [waits for](super::waiting), and sets aside what the rest of that work will cost.
-//! 4. It funds the other sweeps, from what is left above the floor.
+//! 4. It funds the sweep of [deposits](late_deposits) at old addresses.
+//! 5. It funds the other sweeps, from what is left above the floor.
 //!
 //! No step asks whether a later one has found something to do, or a few satoshis of income could switch it off.
 
@@ -18,7 +19,7 @@ use crate::tx::budget::half;
 use crate::tx::delay::Delay;
 use crate::tx::fee_outputs::{Means, Planned, Planner, total};
 use crate::tx::refusal::{Refusal, require};
-use crate::tx::top_ups;
+use crate::tx::{late_deposits, top_ups};
 
 /// Sweeps that nobody waits for leave this many times what the work for the next withdrawal will cost.
 const SET_ASIDE_FACTOR: u64 = 2;
@@ -113,25 +114,29 @@ impl Builder<'_> {
         })
     }
 
-    /// The fee outputs for top-ups, for `work` and for the rest, in that order. Together they hold at most `cash`.
+    /// The fee outputs for top-ups, for `work`, for deposits and for the rest, in that order. Together they hold at most `cash`.
     fn fee_outputs(&self, planner: Planner, work: Work, cash: Sats) -> Vec<Planned> {
         let to_spare = half(self.reserve().saturating_sub(work.cost.saturating_mul(SET_ASIDE_FACTOR)));
         let (urgent, ordinary) =
             (self.budget.urgent_sweeps.min(cash), self.budget.sweeps.min(cash).min(to_spare));
         let means = Means { awaited: work.to_sweep, urgent, ordinary };
-        let all = planner.plan_within(means);
-
-        // Sweeps take a top-up first, so any fee output of that size at its address will do.
+        // Sweeps take top-ups and deposits first, so an address needs no fee output of their own if it gets one that is large enough.
+        let mut all = planner.plan_within(means);
         let mut first = top_ups::plan(&planner, urgent, false);
         first.retain(|top_up| {
             !all.iter().any(|it| it.address == top_up.address && it.amount >= top_up.amount)
         });
-        if first.is_empty() {
-            return all;
+        if !first.is_empty() {
+            let mut rest = planner.plan_within(means.less(total(&first)));
+            rest.retain(|it| first.iter().all(|top_up| top_up.address != it.address));
+            all = [first, rest].concat();
         }
-        let mut rest = planner.plan_within(means.less(total(&first)));
-        rest.retain(|it| first.iter().all(|top_up| top_up.address != it.address));
-        first.into_iter().chain(rest).take(planner.most_outputs()).collect()
+
+        let budget = late_deposits::budget(self.view.books, self.view.loss).min(to_spare);
+        let for_deposits =
+            late_deposits::plan(&planner, &all, budget.min(urgent.saturating_sub(total(&all))));
+        all.retain(|it| for_deposits.iter().all(|larger| larger.address != it.address));
+        all.into_iter().chain(for_deposits).take(planner.most_outputs()).collect()
     }
 
     /// The coins that a handover takes along need no sweep. The result holds no more than `planned`, so `draft` can still pay for it.
