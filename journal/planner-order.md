@@ -33,6 +33,7 @@ Every signer rebuilds a payout, so two builds that plan differently refuse each 
 
 By reading, the plans are the same for a payout without fee outputs, and for one whose fee outputs all get what they want, unless it is a handover that takes UTXOs from an address with dust. They can differ while a withdrawal
 waits for sweeps or gathering and the budget is short, and while a top-up lies at an old address. Such a payout is signed only while one build has a quorum of both layers, so it waits for the upgrade to go on. We did not run a mixed network in those states.
+The same release raised the peer protocol to version 6 for another reason, so all nodes restart together, and no network mixes this planner with that of 0.2.0.
 
 The books, the audit and the judges do not rebuild plans. They check bounds: the daily limit, half of the reserve, the holdings at all addresses against what is owed, and the mark of a fetch. None of those changed, so every history of 0.1.0 and 0.2.0
 reads as before, and an old node reads the new payouts. No format and no rule of the chain changed.
