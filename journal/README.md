@@ -318,6 +318,15 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [watch-bought-twice](bug-watch-bought-twice.md): `wallet watch` bought a watch again once its own purchase had raised the price.
 - [scan-skips-noted-customers](bug-scan-skips-noted-customers.md): a scan with `--customers` left out the customers that the wallet had noted.
 - [held-payments-left-out-of-the-funds](bug-held-payments-left-out-of-the-funds.md): the wallet spent money that a held withdrawal needed.
+- [repeated-cursor-hangs-the-wallet](bug-repeated-cursor-hangs-the-wallet.md): a cache that repeated a page kept the wallet reading for ever.
+- [backward-statement](bug-backward-statement.md): a statement whose range ran backwards had a false opening balance.
+- [receipt-by-number-is-a-strangers](bug-receipt-by-number-is-a-strangers.md): `wallet receipt NUMBER` wrote a stranger's receipt.
+- [reclaim-at-a-foreign-server](bug-reclaim-at-a-foreign-server.md): at another network's server, `wallet reclaim` said that there was nothing to reclaim.
+- [wait-hangs-after-a-replacement](bug-wait-hangs-after-a-replacement.md): `wallet deposits --wait` never ended if the payment was replaced after a reorg.
+- [wait-ends-on-lost-dust](bug-wait-ends-on-lost-dust.md): a stranger's dust in the vault or at an expired address ended `wallet deposits --wait`.
+- [redeposit-above-the-limit](bug-redeposit-above-the-limit.md): `wallet redeposit` moved a payment that could not pay for its forward.
+- [no-warning-of-plain-http-to-basalt](bug-no-warning-of-plain-http-to-basalt.md): the wallet did not warn of plain HTTP to a Basalt server.
+- [advice-lacks-the-customer](bug-advice-lacks-the-customer.md): the wallet's advice to announce a payment left out its customer.
 - [reruns-after-a-cancellation](bug-reruns-after-a-cancellation.md): the wallet paid a cancelled reference when it was run again, and two smaller slips.
 - [dashboard-misreads-two-states](bug-dashboard-misreads-two-states.md): the dashboard showed a provisional payment as done, and a deposit that repaid an advance as held up.
 - [withdrawal-to-a-missed-address](bug-withdrawal-to-a-missed-address.md): a node that was cut off took a withdrawal to the vault's new address.

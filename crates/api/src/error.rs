@@ -115,6 +115,15 @@ impl Error {
         Self { code: ErrorCode::NonceUsed, ..Self::new(ErrorCode::ReferenceUsed, message) }
     }
 
+    /// A client's error for a list whose cursor does not advance.
+    pub fn repeated_page() -> Self {
+        let what_to_do = "A cache in front of it may be at fault. Ask another node.".into();
+        Self {
+            what_to_do,
+            ..Self::new(ErrorCode::Other, "the node gives the same page of a list again and again")
+        }
+    }
+
     /// Whether the trouble is the node's, so that the call can be repeated at once. The other retryable errors wait
     /// for something to happen on the chain, which may be never.
     pub fn is_transient(&self) -> bool {

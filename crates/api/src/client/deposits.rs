@@ -48,8 +48,11 @@ impl Client {
     /// One page of them.
     pub async fn deposits_page(&self, key: Key, page: PageQuery) -> Result<Page<Deposit>> {
         let call = self.get(&format!("accounts/{}/deposits", Bech32Key(key))).query(&page);
-        let Page { items, next } = self.json(call).await?;
-        // A page may be empty, so a caller would follow for ever one that leads no further back.
-        Ok(Page { items, next: next.filter(|&next| page.from.is_none_or(|from| next < from)) })
+        let answer: Page<Deposit> = self.json(call).await?;
+        // A page may be empty, so a caller would follow for ever one that leads no further back. Nor is it the list's end.
+        if answer.next.zip(page.from).is_some_and(|(next, from)| next >= from) {
+            return Err(crate::Error::repeated_page().into());
+        }
+        Ok(answer)
     }
 }

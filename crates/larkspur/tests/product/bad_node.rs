@@ -123,3 +123,23 @@ async fn the_wallet_refuses_a_memo_for_another_account_or_amount_and_an_address_
         assert!(shown.expect_err(field).what_to_do.contains("Do not use this node"));
     }
 }
+
+#[tokio::test]
+async fn a_list_that_comes_back_to_an_earlier_page_fails_the_command() {
+    let mut network = Network::running().await;
+    crate::exchange::restart_with_index(&mut network, "device-1", true);
+    network.run(&["wallet", "statement"]).await.unwrap();
+    let repeat = |path: &str, _, answer: &mut serde_json::Value| {
+        if ["/history?", "/requests?", "/deposits?"].iter().any(|it| path.contains(it)) {
+            answer["next"] = json!(1);
+        }
+    };
+    let cache = proxy::start(network.operator_url("device-1"), repeat).await;
+
+    for command in
+        [&["statement"][..], &["payments"], &["deposits"], &["deposits", "--wait"], &["reclaim", RECIPIENT]]
+    {
+        let refusal = network.run(&[&["wallet", "--node", &cache], command].concat()).await.unwrap_err();
+        assert!(refusal.message.contains("the same page"), "{command:?}: {refusal:?}");
+    }
+}

@@ -85,6 +85,23 @@ async fn a_customers_address_that_was_derived_offline_is_found_by_its_number() {
     assert_eq!([scan("43-50").await, scan("42-50").await], [false, true]);
 }
 
+/// The proxy plays a node that has no room for another address.
+#[tokio::test]
+async fn the_advice_to_announce_a_payment_names_its_customer() {
+    let network = with_basalt_paused().await;
+    let refuse = |path: &str, _, answer: &mut serde_json::Value| {
+        if path.contains("deposit-address") {
+            answer["watched"] = false.into();
+        }
+    };
+    let full = crate::proxy::start(network.operator_url("device-1"), refuse).await;
+
+    let (_, said) =
+        network.output(network.command(&["wallet", "deposit", "--customer", "7", "--node", &full])).await;
+
+    assert!(said.contains("`larkspur wallet announce TXID --customer 7`"), "{said}");
+}
+
 #[tokio::test]
 async fn a_scan_for_some_customers_also_finds_those_that_the_wallet_has_noted() {
     let network = with_basalt_paused().await;

@@ -145,6 +145,22 @@ async fn a_request_that_never_arrived_is_neither_cancelled_nor_sent_at_the_cost_
 }
 
 #[tokio::test]
+async fn a_request_whose_cancellation_was_refused_keeps_its_nonce_and_can_be_cancelled_with_its_rival() {
+    let mut network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT]).await;
+    let other = withdraw(&network, "2btc", &[&HELD, &ELSEWHERE]).await.unwrap();
+    assert_names(wallet(&network, &[&["cancel", &lost]]).await, id_of(&other));
+    restart_all(&mut network).await;
+
+    assert_names(withdraw(&network, "3btc", &[]).await, &lost);
+
+    wallet(&network, &[&["resend", id_of(&other)], &ELSEWHERE]).await.unwrap();
+    wallet(&network, &[&["cancel", id_of(&other), "--wait"]]).await.unwrap();
+    assert!(wallet(&network, &[&["status", &lost]]).await.unwrap_err().cancelled);
+}
+
+#[tokio::test]
 async fn cancelling_a_reference_spares_another_payment_that_has_taken_its_nonce() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
@@ -254,4 +270,108 @@ async fn a_watch_that_is_run_again_at_a_higher_price_is_bought_once_on_any_machi
 
     assert_eq!(wallet(&network, &[&watch, &["--wait", "--node", &dearer]]).await.unwrap()["id"], first);
     assert_names(wallet(&network, &[&watch, &["--node", &dearer], &ELSEWHERE]).await, &first);
+}
+
+/// The proxy plays the handover.
+#[tokio::test]
+async fn a_watch_that_is_run_again_after_a_handover_is_bought_once() {
+    let network = Network::running().await;
+    let move_on = |path: &str, _, answer: &mut Value| {
+        if path.contains("watch-price") {
+            answer["epoch"] = (answer["epoch"].as_u64().unwrap() + 1).into();
+        }
+    };
+    let later = proxy::start(network.operator_url("device-1"), move_on).await;
+
+    for (numbers, how) in [("1-5", &[][..]), ("6-9", &["--reference", "watch"])] {
+        let first = lose(&network, &[&["watch", numbers], how].concat()).await;
+        let again = wallet(&network, &[&["watch", numbers, "--wait", "--node", &later], how]).await;
+        assert_eq!(again.unwrap()["id"], first);
+    }
+}
+
+#[tokio::test]
+async fn a_payment_with_a_mistyped_nonce_does_not_keep_its_money_for_ever() {
+    let network = Network::running().await;
+    withdraw(&network, "9btc", &[&["--nonce", "20270109"]]).await.unwrap_err();
+    let behind_a_gap = withdraw(&network, "8btc", &[&["--nonce", "50"]]).await.unwrap();
+    wallet(&network, &[&["cancel", id_of(&behind_a_gap)]]).await.unwrap();
+
+    withdraw(&network, "all", &[&["--reference", "close"]]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_refused_advertisement_does_not_block_a_key_that_cannot_pay_to_cancel_it() {
+    let network = Network::running().await;
+    let (key, node) = (["--key", "new.key"], ["--node", &network.operator_url("producer-1")]);
+    wallet(&network, &[&["new"], &key]).await.unwrap();
+    wallet(&network, &[&["advertise"], &key]).await.unwrap_err();
+
+    wallet(&network, &[&["advertise", "--replaces", "producer-1.key"], &key, &node]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_lost_cancellation_is_not_sent_against_another_payment_with_its_nonce() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT]).await;
+    let (sender, calls) = std::sync::mpsc::channel();
+    let loss = move |path: &str| {
+        if path == "/v1/requests" && sender.send(()).is_ok() { Loss::Call } else { Loss::Nothing }
+    };
+    let lossy = proxy::start_lossy(network.operator_url("device-1"), loss, |_, _, _| ()).await;
+    until("the cancellation is lost", async || {
+        network.output(network.command(&["wallet", "cancel", &lost, "--node", &lossy])).await;
+        calls.try_recv().ok()
+    })
+    .await;
+    let other = withdraw(&network, "2btc", &[&HELD, &ELSEWHERE]).await.unwrap();
+
+    assert_eq!(wallet(&network, &[&["reprice", id_of(&other), "--wait"]]).await.unwrap()["state"], "paid");
+}
+
+#[tokio::test]
+async fn a_dead_request_is_shown_with_its_twin_although_only_the_outbox_has_that() {
+    let network = Network::running().await;
+    let rent = ["withdraw", "1btc", RECIPIENT, "--reference", "rent"];
+    let dead = lose(&network, &[&rent[..], &["--nonce", "0"]].concat()).await;
+    use_nonce(&network, 0, Action::Withdraw { script: recipient(), amount: Sats(9_000), max_fee: Sats::MAX })
+        .await;
+    let twin = lose(&network, &rent).await;
+
+    assert_names(wallet(&network, &[&["status", &dead]]).await, &twin);
+}
+
+/// The proxy runs the other command just before the first one has done its last check, and so needs a thread of its own.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_does_not_take_the_money_or_the_reference_of_one_that_has_overtaken_it() {
+    let network = Network::running().await;
+    let list = ["pay", "list.csv", "--yes"];
+    for (round, (command, amount, other)) in [
+        (&["withdraw", "6btc", RECIPIENT, "--reference", "late"][..], "6btc", "first"),
+        (&list, "6btc", "second"),
+        (&list, "1btc", "row-2"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        network.write("list.csv", &format!("reference,address,amount\nrow-{round},{RECIPIENT},6btc\n"));
+        let (sender, overtaker) = std::sync::mpsc::channel();
+        let held = [&["wallet", "withdraw", amount, RECIPIENT, "--reference", other][..], &HELD].concat();
+        let mut held = network.command(&held);
+        held.env("LARKSPUR_NODE", network.operator_url("device-1"));
+        sender.send(held).unwrap();
+        let overtake = move |path: &str, _, _: &mut Value| {
+            if path.contains("/requests?")
+                && let Ok(mut command) = overtaker.try_recv()
+            {
+                tokio::task::block_in_place(|| assert!(command.output().unwrap().status.success()));
+            }
+        };
+        let slow = proxy::start(network.operator_url("device-1"), overtake).await;
+
+        wallet(&network, &[command, &["--node", &slow]]).await.expect_err(other);
+
+        wallet(&network, &[&["cancel", "--reference", other, "--wait"]]).await.unwrap();
+    }
 }

@@ -19,7 +19,7 @@ use crate::proxy::{self, Loss};
 
 const MACHINES: [&str; 3] = ["wallet.key", "second.key", "third.key"];
 const STEPS: usize = 70;
-const RESTART_EVERY: usize = 14;
+const RESTART_EVERY: usize = 7;
 
 /// A payment that the owner wants. No two have the same amount.
 #[derive(Default)]
@@ -28,8 +28,8 @@ struct Order {
     reference: Option<String>,
     /// The machines that have shown it as saved. Without a reference, the same command means a second payment there.
     shown_on: BTreeSet<&'static str>,
-    /// The requests for it with which a command has succeeded, and where.
-    accepted: Vec<(RequestId, &'static str)>,
+    /// The requests for it with which a command has succeeded.
+    accepted: Vec<RequestId>,
     has_asked_to_cancel: bool,
 }
 
@@ -38,6 +38,8 @@ struct Story {
     rng: ChaCha8Rng,
     lossy: String,
     orders: Vec<Order>,
+    /// Every request, and the machine that was the first to file it.
+    signed: BTreeMap<RequestId, (Request, &'static str)>,
     /// What the wallet has said will never be paid.
     dead_requests: BTreeSet<RequestId>,
     dead_references: BTreeSet<String>,
@@ -52,15 +54,15 @@ impl Story {
         let mut faults = ChaCha8Rng::seed_from_u64(rng.random());
         let loss = move |path: &str| {
             let is_sending = matches!(path, "/v1/requests" | "/v1/requests/batch");
-            match faults.random_range(0..if is_sending { 6 } else { 150 }) {
+            match faults.random_range(0..if is_sending { 12 } else { 400 }) {
                 0 => Loss::Call,
                 1 => Loss::Answer,
                 _ => Loss::Nothing,
             }
         };
         let lossy = proxy::start_lossy(network.operator_url("device-1"), loss, |_, _, _| ()).await;
-        let (orders, dead_requests, dead_references) = Default::default();
-        Self { network, rng, lossy, orders, dead_requests, dead_references }
+        let (orders, signed, dead_requests, dead_references) = Default::default();
+        Self { network, rng, lossy, orders, signed, dead_requests, dead_references }
     }
 
     async fn run(&self, machine: &str, words: &[&str]) -> Result<Value, api::Error> {
@@ -89,13 +91,14 @@ impl Story {
     }
 
     async fn step(&mut self) {
-        let machine = MACHINES[[0, 0, 1, 2][self.rng.random_range(0..4)]];
+        let machine = MACHINES[[0, 0, 0, 0, 1, 2][self.rng.random_range(0..6)]];
         let choice = self.rng.random_range(0..10);
         let mut own = self.signed_on(machine);
         own.retain(|it| it.action.is_payment());
-        match own[own.len().saturating_sub(6)..].choose(&mut self.rng) {
-            Some(request) if choice < 3 => self.amend(machine, request).await,
-            _ if choice < 6 && !self.orders.is_empty() => {
+        own.dedup_by_key(|it| it.id());
+        match own[own.len().saturating_sub(3)..].choose(&mut self.rng) {
+            Some(request) if choice < 2 => self.amend(machine, request).await,
+            _ if choice < 5 && !self.orders.is_empty() => {
                 let index = self.rng.random_range(self.orders.len().saturating_sub(5)..self.orders.len());
                 self.pay(machine, index).await;
             }
@@ -111,12 +114,15 @@ impl Story {
                 self.pay(machine, number).await;
             }
         }
+        for request in self.signed_on(machine) {
+            self.signed.entry(request.id()).or_insert((request, machine));
+        }
     }
 
     async fn pay(&mut self, machine: &'static str, index: usize) {
         let Order { amount, reference, shown_on, .. } = &self.orders[index];
         let (amount, text) = (*amount, format!("{amount}sat"));
-        let max_fee = ["--max-fee", if self.rng.random() { "1sat" } else { "9000sat" }];
+        let max_fee = ["--max-fee", if self.rng.random_ratio(2, 3) { "1sat" } else { "9000sat" }];
         let outcome = match reference {
             None if shown_on.contains(machine) => return,
             None => self.run(machine, &[&["withdraw", &text, RECIPIENT][..], &max_fee].concat()).await,
@@ -157,12 +163,12 @@ impl Story {
             let id =
                 action.named_id(self.network.key("wallet"), &reference.as_ref().unwrap().parse().unwrap());
             assert!(shown.to_string().contains(&id.to_string()), "{shown}");
-            return self.orders[index].accepted.push((id, machine));
+            return self.orders[index].accepted.push(id);
         };
         let mut signed = MACHINES.into_iter().flat_map(|it| self.signed_on(it));
         let (request, order) = (signed.find(|it| it.id() == status.id).unwrap(), &mut self.orders[index]);
         assert_eq!(request.action.amount(), Sats(order.amount), "it succeeded with another payment");
-        order.accepted.push((status.id, machine));
+        order.accepted.push(status.id);
         order.shown_on.extend(status.is_saved().then_some(machine));
     }
 
@@ -197,7 +203,7 @@ impl Story {
         let genesis = node.status().await.unwrap().genesis;
         let mut open = Vec::from_iter(MACHINES.into_iter().flat_map(|it| self.signed_on(it)));
         // A request whose command has succeeded goes ahead of one whose command has failed.
-        let accepted = BTreeSet::from_iter(self.orders.iter().flat_map(|it| &it.accepted).map(|it| it.0));
+        let accepted = BTreeSet::from_iter(self.orders.iter().flat_map(|it| &it.accepted).copied());
         open.sort_by_key(|it| (it.nonce(), it.action.is_payment(), !accepted.contains(&it.id())));
         for request in &mut open {
             if let Action::Withdraw { script, amount, .. } = request.action.clone() {
@@ -213,7 +219,7 @@ impl Story {
             let outcomes = node.submit_batch(&open).await.ok()?;
             let mut have_ended = statuses.iter().zip(outcomes).map(|(status, outcome)| {
                 status.as_ref().is_some_and(RequestStatus::is_saved)
-                    || matches!(outcome, api::Outcome::Refused(it) if it.is_final)
+                    || matches!(outcome, api::Outcome::Refused(it) if it.is_final || it.code == api::ErrorCode::Expired)
             });
             open.retain(|_| !have_ended.next().unwrap());
             open.is_empty().then_some(())
@@ -242,14 +248,26 @@ impl Story {
         assert!(paid.len() > 3, "too little has happened");
 
         // A payment whose command has succeeded can lose its nonce or reference only to another machine, which cannot know of it.
-        let unpaid =
-            self.orders.iter().filter(|it| !paid.contains_key(&it.amount) && !it.has_asked_to_cancel);
-        for (id, machine) in unpaid.flat_map(|it| &it.accepted) {
-            let signed = MACHINES.map(|it| (it, self.signed_on(it)));
-            let dropped = signed.iter().flat_map(|(_, all)| all).find(|it| it.id() == *id).unwrap();
-            let is_rival = |it: &Request| it.place() == dropped.place() && it.id() != *id;
-            let is_excused = signed.iter().any(|(other, all)| other != machine && all.iter().any(is_rival));
-            assert!(is_excused, "{machine} has dropped {id}");
+        let node = self.network.client("device-1");
+        let sealed = node.status().await.unwrap().sealed.height;
+        let accepted = BTreeSet::from_iter(self.orders.iter().flat_map(|it| &it.accepted));
+        for order in &self.orders {
+            for (request, machine) in
+                order.accepted.iter().map(|id| &self.signed[id]).filter(|(it, _)| !it.ends_by(sealed))
+            {
+                let rivals = self.signed.values().filter(|(it, on)| {
+                    on == machine
+                        && it.place() == request.place()
+                        && it.id() != request.id()
+                        && !it.ends_by(sealed)
+                });
+                for (rival, _) in rivals {
+                    let id = rival.id();
+                    assert!(!accepted.contains(&id), "{machine} has succeeded with {id} and its rival");
+                    let has_won = answer(async || node.requests(vec![id]).await).await.unwrap() != [None];
+                    assert!(!has_won || order.has_asked_to_cancel, "{machine} has dropped {}", request.id());
+                }
+            }
         }
     }
 }

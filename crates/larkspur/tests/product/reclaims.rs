@@ -196,3 +196,54 @@ async fn what_is_dust_does_not_depend_on_the_recipient_and_a_low_fee_rate_reclai
     let outcomes = network.run(&["wallet", "reclaim", RECIPIENT, "--fee-rate", "0.1"]).await.unwrap();
     assert!(outcomes[0]["result"] == "sent" && outcomes[1]["result"] == "sent", "{outcomes}");
 }
+
+#[tokio::test]
+async fn a_server_of_another_network_is_refused_and_not_taken_to_show_that_all_is_spent() {
+    let (network, other) = (with_basalt_paused().await, Network::founded().await);
+    ripe_payments(&network, &[COIN]).await;
+    other.basalt().mine(1_100).await.unwrap();
+    let foreign = format!("127.0.0.1:{}", other.basalt_port);
+    let alone = ["--scan", "--without-node", "--fee-rate", "2", "--genesis", "genesis.json"];
+    network.run(&["wallet", "deposit"]).await.unwrap();
+
+    for command in [
+        &["reclaim", RECIPIENT][..],
+        &["redeposit", "--scan"],
+        &[&["reclaim", RECIPIENT], &alone[..]].concat(),
+    ] {
+        let refusal = network.run(&[&["wallet", "--basalt", &foreign], command].concat()).await.unwrap_err();
+        assert!(refusal.message.contains("another network"), "{command:?}: {refusal:?}");
+    }
+}
+
+/// The proxy plays a market in which a forward costs more than any address allows.
+#[tokio::test]
+async fn a_redeposit_leaves_a_payment_whose_forward_would_cost_more_than_the_new_address_allows() {
+    let network = with_basalt_paused().await;
+    let txid = ripe_payments(&network, &[COIN]).await;
+    let raise = |path: &str, _, answer: &mut Value| {
+        if path.contains("deposit-address") {
+            answer["fee"] = json!(answer["max_fee"].as_u64().unwrap() + 1);
+        }
+    };
+    let dear = proxy::start(network.operator_url("device-1"), raise).await;
+
+    let refusal = network.run(&["wallet", "redeposit", "--node", &dear]).await.expect_err("it was moved");
+
+    assert!(refusal.message.contains("the new address allows only"), "{refusal:?}");
+    assert_eq!(network.run(&["wallet", "redeposit"]).await.unwrap()[0]["deposit"], format!("{txid}:0"));
+}
+
+/// The unspecified address reaches this test's own server, and is not loopback.
+#[tokio::test]
+async fn the_wallet_warns_before_plain_http_to_a_basalt_server_leaves_the_machine() {
+    let network = Network::running().await;
+    for (host, is_exposed) in [("127.0.0.1", false), ("0.0.0.0", true)] {
+        let basalt = format!("{host}:{}", network.basalt_port);
+        for command in [&["reclaim", RECIPIENT][..], &["deposit", "--genesis", "genesis.json"]] {
+            let (_, said) =
+                network.output(network.command(&[&["wallet", "--basalt", &basalt], command].concat())).await;
+            assert_eq!(said.contains("on the way to your Basalt server"), is_exposed, "{command:?}: {said}");
+        }
+    }
+}

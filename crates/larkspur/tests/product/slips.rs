@@ -94,6 +94,35 @@ async fn a_strangers_request_is_never_shown_as_the_users() {
     }
 }
 
+#[tokio::test]
+async fn a_number_in_the_queue_does_not_get_a_strangers_receipt() {
+    let network = Network::running().await;
+    network.run(&["wallet", "new", "--key", "other.key"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+
+    let receipt =
+        network.run(&["wallet", "receipt", "0", "--out", "receipt.json", "--key", "other.key"]).await;
+
+    assert!(receipt.expect_err("it wrote one").message.contains("another account's"));
+}
+
+#[tokio::test]
+async fn a_statement_is_refused_if_its_range_runs_backwards_or_ends_before_the_network_began() {
+    let network = Network::running().await;
+    network.until("device-1", "blocks are saved", |status| status.sealed.height.0 > 5).await;
+    let began: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    let began = jiff::Timestamp::from_millisecond(began.start_ms.0 as i64).unwrap().to_string();
+
+    for (range, cause) in [
+        (["--from", "5", "--to", &began], "later than --to"),
+        (["--from", "2200-01-01", "--to", "2"], "later than --to"),
+        (["--from", "2020-01-01", "--to", "2020-01-31"], "before the network began"),
+    ] {
+        let refusal = network.run(&[&["wallet", "statement"], &range[..]].concat()).await.expect_err(cause);
+        assert!(refusal.message.contains(cause), "{range:?}: {refusal:?}");
+    }
+}
+
 /// The proxy holds an answer back, and so needs a thread of its own.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_wallet_reports_a_payment_that_was_saved_before_its_first_look_succeeded() {

@@ -69,8 +69,13 @@ impl Client {
 
     /// A client for a command, once the server has answered. The `url` may lack its scheme.
     pub async fn connect(url: &str) -> Result<Self, Error> {
+        Self::connect_trusting(url, None).await
+    }
+
+    /// The same, with only the certificate authorities in `ca_cert` if that is given.
+    pub async fn connect_trusting(url: &str, ca_cert: Option<std::path::PathBuf>) -> Result<Self, Error> {
         let scheme = if url.contains("://") { "" } else { "http://" };
-        let settings = Settings::one(format!("{scheme}{}", url.trim()), None);
+        let settings = Settings { ca_cert, ..Settings::one(format!("{scheme}{}", url.trim()), None) };
         let client = Self::of(&settings, Network::default(), RETRIES_OF_A_COMMAND)?;
         client.height().await.map(|_| client)
     }

@@ -65,8 +65,11 @@ impl AddressBook {
         Ok(entries)
     }
 
+    /// The last entry is always of the signer set that was shown last, which a wallet without a node goes on with.
     pub(super) fn add(&self, entry: &Entry) -> anyhow::Result<()> {
-        if self.read()?.contains(entry) {
+        let entries = self.read()?;
+        if entries.contains(entry) && entries.last().is_some_and(|last| last.merkle_root == entry.merkle_root)
+        {
             return Ok(());
         }
         // The line break comes first, so that a line which was cut short cannot spoil this one.
@@ -81,6 +84,23 @@ impl AddressBook {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_last_entry_is_of_the_set_that_was_shown_last() {
+        let directory = tempfile::tempdir().unwrap();
+        let book = AddressBook::new(&directory.path().join("wallet.key"));
+        let [present, old] = [1, 2].map(|it| Entry {
+            internal_key: Key([it; 32]),
+            merkle_root: TapNodeHash::hash(&[it]),
+            max_fee: Sats(256),
+            customers: None,
+        });
+
+        [&present, &old, &present, &present].into_iter().for_each(|it| book.add(it).unwrap());
+
+        let entries = book.read().unwrap();
+        assert!(entries.len() == 3 && entries[2] == present);
+    }
 
     #[test]
     fn a_line_that_was_cut_short_is_skipped_and_a_damaged_one_is_named() {

@@ -1,12 +1,14 @@
-//! Reaching the node, and the calls that several commands share.
+//! Reaching the node and the Basalt server, and the calls that several commands share.
 
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
 use api::{Client, ClientError, ErrorCode};
+use node::basalt;
 use primitives::{Height, Millis};
 
+use super::Wallet;
 use super::progress::Progress;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -25,6 +27,18 @@ pub(super) fn connect(url: String, ca_cert: Option<&Path>) -> anyhow::Result<Cli
         );
     }
     Ok(node)
+}
+
+impl Wallet {
+    /// Every command reaches the owner's Basalt server through this.
+    pub(super) async fn connect_to_basalt(&self) -> Result<basalt::Client, basalt::Error> {
+        if Client::new(primitives::text::trim(&self.basalt)).is_exposed() {
+            eprintln!(
+                "warning: anyone on the way to your Basalt server can read its password and alter its answers. Use https://."
+            );
+        }
+        basalt::Client::connect_trusting(&self.basalt, self.ca_cert.clone()).await
+    }
 }
 
 /// Waits out a node that is not ready, or whose rate limit the command has used up.

@@ -10,6 +10,7 @@ use vault::CUSTOMER_FEE_LIMIT;
 
 use super::address_book::{AddressBook, Entry};
 use super::deposit::{not_genuine, usual_limit};
+use super::fate::{Fate, Use, terms_of};
 use super::order::{Options, Order};
 use super::span::{MAX_ADDRESSES, Span};
 use super::{Wallet, names, with_retries};
@@ -65,13 +66,56 @@ impl Wallet {
     pub(super) async fn watch(&self, WatchArgs { of, owner, options }: WatchArgs) -> anyhow::Result<()> {
         let (account, max_fee) = (owner.map_or(self.secret()?.key(), |it| it.0), of.max_fee()?);
         let query = WatchPriceQuery { addresses: of.numbers.count(), epoch: of.epoch.map(Epoch) };
-        let WatchPrice { epoch, fee, .. } = with_retries(async || self.node.watch_price(query).await).await?;
+        let WatchPrice { epoch, mut fee, .. } =
+            with_retries(async || self.node.watch_price(query).await).await?;
+        let mut watch = Watch { epoch, account, max_fee, customers: Some(of.numbers.numbers().into()) };
+        if of.epoch.is_none()
+            && let Some(earlier) = self.watch_before_the_handover(watch, &options).await?
+        {
+            (watch, fee) = earlier;
+        }
         eprintln!(
             "  watching the addresses that `larkspur wallet addresses {} --epoch {}` lists",
-            of.numbers, epoch.0
+            of.numbers, watch.epoch.0
         );
-        let watch = Watch { epoch, account, max_fee, customers: Some(of.numbers.numbers().into()) };
         self.send(Order::plain(Action::Watch { watch, fee }, options)).await
+    }
+
+    /// The watch and the fee of a run that this one repeats, if the vault has moved since, so that `watch` is of a later set.
+    async fn watch_before_the_handover(
+        &self,
+        watch: Watch,
+        options: &Options,
+    ) -> anyhow::Result<Option<(Watch, Sats)>> {
+        let (outbox, key, mut candidates) = (self.outbox().await?, self.secret()?.key(), Vec::new());
+        if let Some(reference) = &options.reference {
+            if let Use::Made(it) | Use::Open(it) =
+                self.use_of(&self.records().await?, reference, options.nonce).await?
+            {
+                candidates.push(it);
+            }
+        } else {
+            for epoch in (0..watch.epoch.0).rev().map(Epoch) {
+                let action = Action::Watch { watch: Watch { epoch, ..watch }, fee: Sats::ZERO };
+                let command = outbox.command(terms_of(&action, key, false), options.nonce);
+                let Some(it) = command.unfinished()?.or(command.last()?.filter(|_| options.nonce.is_some()))
+                else {
+                    continue;
+                };
+                let is_invalid = outbox.is_given_up(it.id())? && self.fate(&it).await? == Fate::Lost;
+                if options.nonce.is_some() || !is_invalid && !outbox.was_closed(it.id(), &self.at_start) {
+                    candidates.push(it);
+                }
+            }
+        }
+        Ok(candidates.into_iter().find_map(|it| match it.action {
+            Action::Watch { watch: old, fee }
+                if old.epoch < watch.epoch && watch == (Watch { epoch: watch.epoch, ..old }) =>
+            {
+                Some((old, fee))
+            }
+            _ => None,
+        }))
     }
 
     /// Prints one line for each customer: CSV for people, or JSON.

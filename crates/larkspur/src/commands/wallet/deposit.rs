@@ -110,11 +110,15 @@ impl Wallet {
         rows.extend(customer.filter(|&it| it != OWN_NUMBER).map(|it| ("customer", it.to_string())));
         let waits = "The fee is above your limit, so a payment waits until the market fee rate falls.";
         rows.extend((to.fee > to.max_fee).then(|| ("", waits.into())));
-        let unwatched =
-            "This node cannot watch the address. After each payment, run `larkspur wallet announce TXID`.";
-        rows.extend((!to.watched).then(|| ("", unwatched.into())));
-        let alone = "Other nodes normally watch the address within minutes. If a payment does not show, run `larkspur wallet announce TXID`.";
-        rows.extend((to.watched && !to.copied).then(|| ("", alone.into())));
+        let whose =
+            customer.filter(|&it| it != OWN_NUMBER).map(|it| format!(" --customer {it}")).unwrap_or_default();
+        let announce = format!("run `larkspur wallet announce TXID{whose}`");
+        let unwatched = format!("This node cannot watch the address. After each payment, {announce}.");
+        rows.extend((!to.watched).then_some(("", unwatched)));
+        let alone = format!(
+            "Other nodes normally watch the address within minutes. If a payment does not show, {announce}."
+        );
+        rows.extend((to.watched && !to.copied).then_some(("", alone)));
         let outputs = amount.map(|amount| output(amount.0, &to.script)).into_iter().collect();
         Ok(Instructions { outputs, json: serde_json::to_value(&to)?, rows })
     }

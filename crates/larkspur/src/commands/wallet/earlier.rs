@@ -71,8 +71,10 @@ impl Wallet {
                 None => None,
             };
             let fresh = Once::Nonce(order.options.nonce.unwrap_or(account.next_nonce));
-            let request = self.sign_order(order, &records, earlier.as_ref(), fresh).await?;
-            let Some(lock) = self.lock_for(&records, &request).await? else { continue };
+            let (request, mut leeway) = self.sign_order(order, &records, earlier.as_ref(), fresh).await?;
+            let Ok(lock) = leeway.lock(self.outbox().await?, std::slice::from_ref(&request))? else {
+                continue;
+            };
             // Another run of this command may have made a request meanwhile.
             if (command.unfinished()?, command.last()?) != (unfinished, last) {
                 continue;

@@ -4,12 +4,14 @@
 //! machines. A signature stays valid whoever has forgotten it, so a request is open until a sealed block has decided it.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
 use api::{Account, ErrorCode, MAX_PAGE, RequestQuery, RequestStatus};
 use chain::{Action, Reference, ReferenceKey, Request};
 use primitives::{Height, Key, RequestId};
 
 use super::outbox::Filed;
+use super::rivals::competes;
 use super::{Wallet, with_retries};
 use crate::output::{advise, explain};
 
@@ -62,6 +64,10 @@ impl Records {
     /// The account's requests in the outbox that are not known to have ended. One may come with several signatures.
     pub(super) fn open(&self) -> impl Iterator<Item = &Request> {
         self.filed.iter().flat_map(|it| &it.requests)
+    }
+
+    pub(super) fn files(&self) -> impl Iterator<Item = &PathBuf> {
+        self.filed.iter().map(|it| &it.file)
     }
 
     fn open_with(&self, reference: &Reference) -> &[Request] {
@@ -136,8 +142,11 @@ impl Wallet {
         Ok(statuses)
     }
 
-    /// This wallet's requests that the node lacks, and that a block may still record. No later command asks about those that have ended.
-    pub(super) async fn lost<'a>(&self, records: &'a Records) -> anyhow::Result<Vec<&'a Request>> {
+    /// This wallet's requests that a block may still record, each once. No later command asks about the others.
+    pub(super) async fn still_open<'a>(
+        &self,
+        records: &'a Records,
+    ) -> anyhow::Result<Vec<(&'a Request, Fate)>> {
         let (outbox, open) = (self.outbox().await?, Vec::from_iter(records.open()));
         let fates = self.fates(records, &open).await?;
         let mut have_ended = fates.iter().map(Fate::has_ended);
@@ -145,8 +154,8 @@ impl Wallet {
             // If this fails, the next command only asks again.
             _ = outbox.prune(filed, &Vec::from_iter(have_ended.by_ref().take(filed.requests.len())));
         }
-        let lost = open.into_iter().zip(fates).filter(|(_, fate)| *fate == Fate::Lost);
-        Ok(BTreeMap::from_iter(lost.map(|(it, _)| (it.id(), it))).into_values().collect())
+        let open = open.into_iter().zip(fates).filter(|(_, fate)| !fate.has_ended());
+        Ok(BTreeMap::from_iter(open.map(|it| (it.0.id(), it))).into_values().collect())
     }
 
     /// The request `id`, if this wallet has signed it by itself, or as an open row of a list.
@@ -160,12 +169,22 @@ impl Wallet {
         Ok(rows.filter(|it| it.id() == id).max_by_key(|it| (it.last_height(), it.action.max_fee())))
     }
 
-    /// Files some rows of a list that are about to be sent. A machine without the key has no outbox.
-    pub(super) async fn keep_batch(&self, requests: &[Request]) -> anyhow::Result<()> {
-        match requests.first() {
-            Some(first) if self.has_key_of(first.account)? => self.outbox().await?.keep_batch(requests),
-            _ => Ok(()),
+    /// The open cancellations that this wallet has signed for `request`. One names only a nonce or a reference, so it may be a rival's.
+    pub(super) async fn own_cancellations_of(&self, request: &Request) -> anyhow::Result<Vec<Request>> {
+        let (outbox, mut found) = (self.outbox().await?, Vec::new());
+        for id in cancellations_of(request).into_iter().filter(|&id| id != request.id()) {
+            if !outbox.is_given_up(id)? {
+                found.extend(outbox.find(id)?);
+            }
         }
+        if !found.is_empty() && !outbox.is_unwanted(request.id())? {
+            for other in outbox.open_requests(request.account)?.into_iter().flat_map(|it| it.requests) {
+                if other.action != Action::Cancel && competes(&other, request) {
+                    found.retain(|it| !cancellations_of(&other).contains(&it.id()));
+                }
+            }
+        }
+        Ok(found)
     }
 
     /// Whether the outbox may give `reference` to a request other than `id`. It calls no node.
@@ -212,18 +231,30 @@ impl Wallet {
         Ok(open.map(|(it, _)| it).max_by_key(weight).cloned().map_or(Use::Unused, Use::Open))
     }
 
-    /// Another request that may be the same payment as `request`, and that the node holds or a block records.
+    /// Another request that may be the same payment as `request`, and that a block records or may yet record.
     ///
-    /// Without a reference, that is the newest one like it under the same nonce or a later one.
+    /// Without a reference, that is one like it under the same nonce or a later one.
     pub(super) async fn twin_of(&self, request: &Request) -> anyhow::Result<Option<Request>> {
-        let twin = if request.reference.is_empty() {
-            let terms = self.terms_of(request).await?;
-            let newest = self.newest_like(request.account, terms, u64::MAX).await?;
-            newest.filter(|it| it.nonce() >= request.nonce())
-        } else {
-            self.request_with(request.account, &request.reference).await?
+        let (Request { account, reference, .. }, terms) = (request, self.terms_of(request).await?);
+        let is_twin = |it: &Request| {
+            let is_like = || it.terms().contains(&terms) && it.nonce() >= request.nonce();
+            it.action != Action::Cancel
+                && it.reference == *reference
+                && (!reference.is_empty() || is_like())
+                && it.id() != request.id()
         };
-        Ok(twin.filter(|it| it.id() != request.id() && it.action != Action::Cancel))
+        let filed = self.outbox().await?.open_requests(*account)?.into_iter().flat_map(|it| it.requests);
+        let mut lost = None;
+        for kept in filed.filter(is_twin) {
+            if matches!(self.fate(&kept).await?, Fate::Lost | Fate::Known(_)) {
+                lost = Some(kept);
+            }
+        }
+        let at_the_node = match reference.is_empty() {
+            true => self.newest_like(*account, terms, u64::MAX).await?,
+            false => self.request_with(*account, reference).await?,
+        };
+        Ok(at_the_node.filter(is_twin).or(lost))
     }
 
     /// What to tell the owner if `error` says that `request` will never be recorded, and the payment may have been made all the same.
@@ -314,7 +345,7 @@ pub(super) fn asks_for(request: &Request, action: &Action) -> bool {
 }
 
 /// The ids of the cancellations that would stop `request`: that of its nonce, and that of its reference.
-pub(super) fn cancellations_of(request: &Request) -> Vec<RequestId> {
+fn cancellations_of(request: &Request) -> Vec<RequestId> {
     let Request { account, reference, .. } = request;
     let of_nonce = request.nonce().map(|nonce| Action::Cancel.id(*account, nonce));
     let of_reference = (!reference.is_empty()).then(|| Action::Cancel.named_id(*account, reference));

@@ -1,11 +1,14 @@
 //! What a command asks for, and how that becomes a signed request.
 
+use std::collections::BTreeSet;
+
 use api::QuoteQuery;
 use bitcoin::Script;
 use chain::{Action, Once, Reference, Request};
 use primitives::Sats;
 
 use super::fate::{Fate, Records};
+use super::leeway::{Leeway, most_spent_by};
 use super::spend::Consent;
 use super::{Wallet, names, with_retries};
 use crate::output::advise;
@@ -75,16 +78,23 @@ impl Wallet {
         records: &Records,
         earlier: Option<&Request>,
         fresh: Once,
-    ) -> anyhow::Result<Request> {
+    ) -> anyhow::Result<(Request, Leeway)> {
         let Some(earlier) = earlier else { return self.sign_new(order, records, fresh).await };
         let action =
             if order.outbids(earlier, records) { order.action.clone() } else { order.repeating(earlier) };
         self.rule_out_displacing(records, earlier).await?;
         self.approve(&action, None, order.options.consent).await?;
-        self.sign(self.renewed(earlier).await?, action, earlier.reference.clone(), order.is_all).await
+        let request =
+            self.sign(self.renewed(earlier).await?, action, earlier.reference.clone(), order.is_all).await?;
+        Ok((request, Leeway::new(records, BTreeSet::new(), Sats::MAX)))
     }
 
-    async fn sign_new(&self, order: &Order, records: &Records, once: Once) -> anyhow::Result<Request> {
+    async fn sign_new(
+        &self,
+        order: &Order,
+        records: &Records,
+        once: Once,
+    ) -> anyhow::Result<(Request, Leeway)> {
         let reference = order.options.reference.clone().unwrap_or_default();
         let is_this = |other: &Reference, nonce: Option<u64>| {
             !reference.is_empty() && *other == reference || nonce.map(Once::Nonce) == Some(once)
@@ -104,7 +114,8 @@ impl Wallet {
             self.rule_out_rivals(records, &request).await?;
         }
         self.approve(&request.action, (!is_made).then_some(funds), order.options.consent).await?;
-        Ok(request)
+        let leeway = Leeway::new(records, BTreeSet::new(), funds.saturating_sub(most_spent_by(&request)));
+        Ok((request, leeway))
     }
 
     pub(super) async fn sign(

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use api::{ClientError, Page};
 
 use super::with_retries;
-use crate::output::advise;
 
 /// A place in a list.
 pub(super) struct Pages {
@@ -44,6 +43,5 @@ impl Pages {
 
 /// The error for a list whose cursor does not advance.
 pub(super) fn repeated() -> api::Error {
-    let advice = "A cache in front of it may be at fault. Name another node with --node.";
-    advise("the node gives the same page of a list again and again", advice)
+    api::Error::repeated_page()
 }

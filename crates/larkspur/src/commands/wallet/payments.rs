@@ -5,8 +5,9 @@ use std::io::{self, Write};
 
 use api::{AccountRequest, ErrorCode, MAX_PAGE, PageQuery, RequestsQuery, WaitingCause};
 
+use super::Wallet;
 use super::list::standing;
-use super::{Wallet, with_retries};
+use super::pages::Pages;
 use crate::output::{name_of, table};
 
 #[derive(clap::Args)]
@@ -46,31 +47,26 @@ impl Wallet {
     /// Newest first.
     async fn own_requests(&self, mut saved: usize) -> anyhow::Result<Vec<AccountRequest>> {
         let (account, query) = (self.owner()?, RequestsQuery { unsaved: Some(saved == 0) });
-        let (mut requests, mut ids, mut from) = (Vec::new(), BTreeSet::new(), None);
-        loop {
-            let page = PageQuery { from, limit: Some(MAX_PAGE) };
-            let page =
-                match with_retries(async || self.node.account_requests(account, query, page).await).await {
-                    Err(error) if error.code() == Some(ErrorCode::NoIndex) => {
-                        eprintln!(
-                            "This node keeps no index, so it lists only the requests that are not saved yet."
-                        );
-                        break;
-                    }
-                    page => page?,
-                };
-            from = page.next;
+        let (mut requests, mut ids, mut pages) = (Vec::new(), BTreeSet::new(), Pages::new());
+        let read = async |from| {
+            self.node.account_requests(account, query, PageQuery { from, limit: Some(MAX_PAGE) }).await
+        };
+        'pages: loop {
+            let page = match pages.next(&read).await {
+                Err(error) if error.code() == Some(ErrorCode::NoIndex) => {
+                    eprintln!(
+                        "This node keeps no index, so it lists only the requests that are not saved yet."
+                    );
+                    None
+                }
+                page => page?,
+            };
+            let Some(page) = page else { break };
             // One that is recorded between two pages comes twice.
-            for request in page.items.into_iter().filter(|it| ids.insert(it.id)) {
-                let Some(left) = saved.checked_sub(request.status.is_saved().into()) else {
-                    from = None;
-                    break;
-                };
+            for request in page.into_iter().filter(|it| ids.insert(it.id)) {
+                let Some(left) = saved.checked_sub(request.status.is_saved().into()) else { break 'pages };
                 saved = left;
                 requests.push(request);
-            }
-            if from.is_none() {
-                break;
             }
         }
         // The node lists those in its mempool in no useful order.

@@ -24,8 +24,10 @@ impl Wallet {
                 None if order.action.is_payment() => Once::Named { last_height: self.last_height().await? },
                 nonce => Once::Nonce(nonce.unwrap_or(records.account.next_nonce)),
             };
-            let request = self.sign_order(order, &records, earlier.as_ref(), fresh).await?;
-            let Some(lock) = self.lock_for(&records, &request).await? else { continue };
+            let (request, mut leeway) = self.sign_order(order, &records, earlier.as_ref(), fresh).await?;
+            let Ok(lock) = leeway.lock(self.outbox().await?, std::slice::from_ref(&request))? else {
+                continue;
+            };
             let request = self.outbox().await?.keep(request)?;
             drop(lock);
             if earlier.is_some() {

@@ -1,7 +1,7 @@
 //! A request's rivals for its nonce, its reference and the account's money. No command pushes one aside, since the command that made it
 //! may have succeeded.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use api::{AccountRequest, ErrorCode, MAX_PAGE, PageQuery, RequestsQuery, State, WaitingCause};
@@ -9,7 +9,6 @@ use chain::{Action, Reference, Request};
 use primitives::{RequestId, Sats};
 
 use super::fate::{Fate, Records, asks_for};
-use super::outbox::Lock;
 use super::pages::Pages;
 use super::{Wallet, with_retries};
 use crate::amount::Amount;
@@ -83,7 +82,7 @@ impl Wallet {
         let outbox = self.outbox().await?;
         for rival in self.rivals_of(records, request).await? {
             let shares_nonce = rival.nonce.is_some() && rival.nonce == request.nonce();
-            if shares_nonce == nonce.is_some() && !rival.is_cancellation && !outbox.is_given_up(rival.id)? {
+            if shares_nonce == nonce.is_some() && !rival.is_cancellation && !outbox.is_unwanted(rival.id)? {
                 return Ok(Some(rival.id));
             }
         }
@@ -113,23 +112,11 @@ impl Wallet {
             return Ok(());
         }
         for rival in rivals.iter().filter(|it| it.place != Place::OnItsWay && !it.is_cancellation) {
-            if !outbox.is_given_up(rival.id)? {
+            if !outbox.is_unwanted(rival.id)? {
                 return Err(refusal(request, rival).into());
             }
         }
         Ok(())
-    }
-
-    /// Keeps other runs from filing a new request. `None` if one has filed a rival of `request` since `records` were read.
-    pub(super) async fn lock_for(
-        &self,
-        records: &Records,
-        request: &Request,
-    ) -> anyhow::Result<Option<Lock>> {
-        let outbox = self.outbox().await?;
-        let (lock, known) = (outbox.lock()?, BTreeSet::from_iter(records.open().map(Request::id)));
-        let mut open = outbox.open_requests(request.account)?.into_iter().flat_map(|it| it.requests);
-        Ok(open.all(|it| !competes(&it, request) || known.contains(&it.id())).then_some(lock))
     }
 
     /// What the account can spend once all its open requests are paid, also those that are held up or lost.
@@ -143,17 +130,33 @@ impl Wallet {
         let cost = |amount: Sats, max_fee: Option<Sats>| {
             amount.saturating_add(max_fee.map_or(prices.transfer_fee, |it| it.min(prices.withdrawal_fee)))
         };
-        let mut costs = Vec::new();
+        let is_held = |it: &api::RequestStatus| {
+            it.waiting.as_ref().is_some_and(|it| it.cause != WaitingCause::Duplicate)
+        };
+        let mut costs = BTreeMap::new();
         for it in self.waiting(records).await? {
             let reference = it.reference.as_deref().unwrap_or_default().parse()?;
-            let is_held = it.status.waiting.is_some_and(|it| it.cause != WaitingCause::Duplicate);
-            if is_held && !is_included(&reference, it.nonce) {
-                costs.push((it.id, cost(it.amount, it.max_fee)));
+            if is_held(&it.status) && it.amount > Sats::ZERO && !is_included(&reference, it.nonce) {
+                costs.insert(it.id, cost(it.amount, it.max_fee));
             }
         }
-        let mut lost = self.lost(records).await?;
-        lost.retain(|it| !is_included(&it.reference, it.nonce()));
-        lost.retain(|it| it.nonce().is_none_or(|nonce| nonce >= records.account.latest.nonce));
+        let (outbox, open, mut lost) = (self.outbox().await?, self.still_open(records).await?, Vec::new());
+        for (it, fate) in
+            open.iter().filter(|(it, _)| it.action.is_payment() && !is_included(&it.reference, it.nonce()))
+        {
+            match fate {
+                // It may have reached the node just after that listed the others.
+                Fate::Known(status) if is_held(status) => {
+                    _ = costs.insert(it.id(), cost(it.action.amount(), it.action.max_fee()))
+                }
+                // No block may ever come to its nonce, and then none records its cancellation either.
+                Fate::Lost if outbox.is_unwanted(it.id())? => {}
+                Fate::Lost if it.nonce().is_none_or(|nonce| nonce >= records.account.latest.nonce) => {
+                    lost.push(it)
+                }
+                _ => {}
+            }
+        }
         for batch in lost.chunks(MAX_PAGE) {
             let references = Vec::from_iter(batch.iter().map(|it| it.reference.clone()));
             let ask = async || self.node.used_references(records.account.key, references.clone()).await;
@@ -161,7 +164,7 @@ impl Wallet {
             let unrivalled = batch.iter().zip(with_retries(ask).await?).filter(|(_, is_used)| !is_used);
             costs.extend(unrivalled.map(|(it, _)| (it.id(), cost(it.action.amount(), it.action.max_fee()))));
         }
-        let total = costs.iter().map(|(_, cost)| *cost).fold(Sats::ZERO, Sats::saturating_add);
+        let total = costs.values().copied().fold(Sats::ZERO, Sats::saturating_add);
         if let Some((id, _)) = costs.iter().max_by_key(|(_, cost)| *cost) {
             let (total, count) = (Amount(total), costs.len());
             eprintln!(
@@ -196,9 +199,12 @@ fn place_of(status: &api::RequestStatus) -> Place {
 }
 
 /// Whether they are two payments, of which a block can record only one.
-fn competes(one: &Request, other: &Request) -> bool {
+pub(super) fn competes(one: &Request, other: &Request) -> bool {
     let is_one_payment = one.reference == other.reference && asks_for(one, &other.action);
+    // A key is advertised once, and may have no money with which to cancel a first try.
+    let are_advertisements = [one, other].iter().all(|it| matches!(it.action, Action::Advertise { .. }));
     !is_one_payment
+        && !are_advertisements
         && (one.nonce().is_some() && one.nonce() == other.nonce()
             || !one.reference.is_empty() && one.reference == other.reference)
 }

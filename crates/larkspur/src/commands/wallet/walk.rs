@@ -11,8 +11,9 @@ use node::basalt;
 use primitives::{BasaltHeight, GenesisHash};
 use serde::{Deserialize, Serialize};
 
+use super::pages::Pages;
 use super::progress::Progress;
-use super::{Wallet, files, with_retries};
+use super::{Wallet, files};
 use crate::commands::audit::read_genesis;
 use crate::output::advise;
 
@@ -50,12 +51,11 @@ impl Wallet {
     }
 
     pub(super) async fn waypoints(&self, after: BasaltHeight) -> anyhow::Result<Vec<BasaltHeight>> {
-        let mut heights = Vec::new();
-        let mut next = Some(u64::from(after.0));
-        while let Some(from) = next {
-            let page = with_retries(async || self.node.waypoints(from).await).await?;
-            next = page.next.filter(|&next| next > from);
-            heights.extend(page.items.iter().map(|it| it.basalt_height));
+        let (mut heights, mut pages) = (Vec::new(), Pages::starting_at(Some(after.0.into())));
+        while let Some(page) =
+            pages.next(async |from| self.node.waypoints(from.unwrap_or_default()).await).await?
+        {
+            heights.extend(page.iter().map(|it| it.basalt_height));
         }
         Ok(heights)
     }
@@ -95,7 +95,7 @@ impl Wallet {
 
     pub(super) async fn own_basalt(&self) -> Result<basalt::Client, api::Error> {
         let advice = "Try again once that server is well, or name another with --basalt.";
-        basalt::Client::connect(&self.basalt).await.map_err(|error| advise(error, advice))
+        self.connect_to_basalt().await.map_err(|error| advise(error, advice))
     }
 }
 
@@ -104,8 +104,24 @@ pub(super) async fn found(genesis: &Genesis, basalt: &basalt::Client) -> anyhow:
     let block = basalt.whole_block(genesis.basalt.height).await.context("reading the vault's first block")?;
     let is_first = block.block_hash() == genesis.basalt.block;
     let start = block.txdata.into_iter().find_map(|tx| Some((Walk::start(genesis, &tx)?, tx)));
-    let problem = "your Basalt server is on another network than genesis";
-    Ok(start.filter(|_| is_first).ok_or_else(|| advise(problem, "Name another with --basalt."))?)
+    Ok(start.filter(|_| is_first).ok_or_else(on_another_network)?)
+}
+
+/// Fails unless the server has the block at which the network began. Another chain's would show every payment as spent.
+pub(super) async fn check_network(genesis: &Genesis, basalt: &basalt::Client) -> anyhow::Result<()> {
+    let (first, tip) = (genesis.basalt.height, basalt.height().await?);
+    if tip < first {
+        let problem = format!("your Basalt server has not reached {first}, at which the network began");
+        return Err(advise(problem, "Let it catch up, or name another with --basalt.").into());
+    }
+    if basalt.block_hash(first).await? != genesis.basalt.block {
+        return Err(on_another_network().into());
+    }
+    Ok(())
+}
+
+fn on_another_network() -> api::Error {
+    advise("your Basalt server is on another network than genesis", "Name another with --basalt.")
 }
 
 impl<'a> Walker<'a> {

@@ -15,6 +15,7 @@ use super::report::report;
 use super::sheet::{self, Row};
 use crate::amount::Amount;
 use crate::commands::wallet::files::{refuse_to_replace, text_of, write_new};
+use crate::commands::wallet::leeway::Leeway;
 use crate::commands::wallet::spend::{Consent, Payee, Spend};
 use crate::commands::wallet::{Wallet, names};
 use crate::output::{advise, table};
@@ -96,7 +97,7 @@ impl Wallet {
             }
         };
         refuse_to_replace(&args.out)?;
-        let planned = self.plan(rows, args.fees).await?;
+        let (planned, _) = self.plan(rows, args.fees).await?;
         let (open, others): (Vec<_>, Vec<_>) = planned.into_iter().partition(Payment::is_open);
         let open = open.into_iter();
         let unsigned = Unsigned {
@@ -159,8 +160,11 @@ impl Wallet {
             return Err(advise(problem, "Nothing was sent.").into());
         }
         let mut payments = Vec::from_iter(requests.into_iter().map(Payment::of));
-        self.survey(&self.records().await?, &mut payments).await?.into_result()?;
-        self.deliver_all(&mut payments, args.wait).await
+        let records = self.records().await?;
+        self.survey(&records, &mut payments).await?.into_result()?;
+        // The funds were checked when the file was prepared.
+        let leeway = Leeway::new(&records, Default::default(), Sats::MAX);
+        self.deliver_all(&mut payments, leeway, args.wait).await
     }
 
     fn write(&self, file: &Path, contents: &impl Serialize, count: usize, next: &str) -> anyhow::Result<()> {

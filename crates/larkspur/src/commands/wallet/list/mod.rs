@@ -52,7 +52,7 @@ pub(super) struct PayArgs {
 impl Wallet {
     pub(super) async fn pay(&self, args: PayArgs) -> anyhow::Result<()> {
         let (rows, secret) = (sheet::read(&text_of(&args.file)?)?, self.secret()?);
-        let mut payments = self.plan(rows, args.fees).await?;
+        let (mut payments, leeway) = self.plan(rows, args.fees).await?;
         if payments.iter().any(Payment::needs_funds) {
             args.assent.ask("Pay them?")?;
         }
@@ -63,6 +63,6 @@ impl Wallet {
             it.signed =
                 Some(Request::sign_as(network, &secret, once, it.action.clone(), it.reference.clone()));
         }
-        self.deliver_all(&mut payments, args.wait).await
+        self.deliver_all(&mut payments, leeway, args.wait).await
     }
 }

@@ -13,6 +13,7 @@ use super::report::tally;
 use super::sheet::Row;
 use crate::amount::Amount;
 use crate::commands::wallet::fate::{Records, Use, asks_for, taken_by};
+use crate::commands::wallet::leeway::Leeway;
 use crate::commands::wallet::progress::Progress;
 use crate::commands::wallet::spend::{Consent, Payee, Spend, check_funds, pays_the_vault};
 use crate::commands::wallet::{Wallet, with_retries};
@@ -29,7 +30,7 @@ pub(super) struct Fees {
 
 impl Wallet {
     /// Finds which rows are paid already, prices the rest, and shows the owner the totals.
-    pub(super) async fn plan(&self, rows: Vec<Row>, fees: Fees) -> anyhow::Result<Vec<Payment>> {
+    pub(super) async fn plan(&self, rows: Vec<Row>, fees: Fees) -> anyhow::Result<(Vec<Payment>, Leeway)> {
         // The balance is read first, or the requests of a second run at the same time would count twice against it.
         let records = self.records().await?;
         let mut payments = Vec::from_iter(rows.into_iter().map(|row| Payment::new(records.account.key, row)));
@@ -48,7 +49,8 @@ impl Wallet {
         eprintln!("to pay     {}, by {} of them", Amount(amount), new.len());
         eprintln!("fees       {} now, and at most {}", Amount(fee), Amount(max_fee));
         eprintln!("available  {}", Amount(funds));
-        Ok(payments)
+        let spare = if new.is_empty() { Sats::MAX } else { funds.saturating_sub(amount.saturating_add(fee)) };
+        Ok((payments, Leeway::new(&records, own, spare)))
     }
 
     /// Learns where each payment stands. Returns the rows whose reference names some other payment, or respells that of the same.

@@ -12,11 +12,13 @@ use vault::{CUSTOMER_FEE_LIMIT, DepositAddresses, Federation, Member, OWN_NUMBER
 use super::Search;
 use super::addresses::{Addresses, Series};
 use super::vaults::Vaults;
+use crate::commands::audit::read_genesis;
 use crate::commands::wallet::address_book::{AddressBook, Entry};
 use crate::commands::wallet::deposit::usual_limit;
 use crate::commands::wallet::pages::Pages;
 use crate::commands::wallet::progress::Progress;
 use crate::commands::wallet::span::Span;
+use crate::commands::wallet::walk::check_network;
 use crate::commands::wallet::{RETRY_AFTER, Wallet, with_retries};
 use crate::output::explain;
 
@@ -45,12 +47,22 @@ pub(super) struct Leads {
 }
 
 impl Wallet {
-    pub(super) async fn leads(&self, account: Key, args: &Search) -> anyhow::Result<Leads> {
+    /// It fails if `basalt` follows another chain, as far as a genesis is at hand to show that.
+    pub(super) async fn leads(
+        &self,
+        account: Key,
+        basalt: &node::basalt::Client,
+        args: &Search,
+    ) -> anyhow::Result<Leads> {
         if args.without_node {
-            self.noted_leads(account, args)
-        } else {
-            self.leads_from_node(account, args).await
+            if let Some(file) = &self.genesis {
+                check_network(&read_genesis(file)?, basalt).await?;
+            }
+            return self.noted_leads(account, args);
         }
+        let genesis = self.node.genesis().await?;
+        check_network(&genesis, basalt).await?;
+        self.leads_from_node(account, &genesis, args).await
     }
 
     async fn becomes_ready(&self) -> bool {
@@ -81,8 +93,7 @@ impl Wallet {
         })
     }
 
-    async fn leads_from_node(&self, account: Key, args: &Search) -> anyhow::Result<Leads> {
-        let genesis = self.node.genesis().await?;
+    async fn leads_from_node(&self, account: Key, genesis: &Genesis, args: &Search) -> anyhow::Result<Leads> {
         // A scan finds the payments itself, so it must work while the devices are down and no node is ready.
         let is_behind = args.scan.is_some() && !self.becomes_ready().await;
         if is_behind {
@@ -116,7 +127,7 @@ impl Wallet {
             ensure!(!sets.is_empty(), "the node knows no signer set of the epochs {epochs}");
             noted.retain(|it| it.vault().is_some_and(|vault| sets.iter().any(|set| set.script == vault)));
         }
-        let sets = derive(&genesis, &sets)?;
+        let sets = derive(genesis, &sets)?;
         let (mut series, skips_noted) = searched(sets.values().copied(), &noted, args);
         series.extend(known.iter().filter_map(|it| {
             Some(Series {

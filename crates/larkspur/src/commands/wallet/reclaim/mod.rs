@@ -15,7 +15,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, ScriptBuf, TxOut, WPubkeyHash};
 use cosign::basalt::Utxo;
 use primitives::{BasaltHeight, FeeRate, Sats, SecretKey, VBytes, text};
-use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
+use vault::{AddressTerms, DepositAddress, RECLAIM_AFTER_BLOCKS};
 
 use self::leads::Leads;
 use self::report::{Attempt, Outcome};
@@ -86,8 +86,8 @@ impl Wallet {
         let (secret, to) = (self.secret()?, address.parse::<api::Recipient>()?);
         check_link(&to, None)?;
         Payee::Address(&to.script).check()?;
-        let sender = Sender::new(secret, &self.basalt, &args).await?;
-        let mut leads = self.leads(sender.secret.key(), &args).await?;
+        let sender = Sender::new(secret, self.connect_to_basalt().await?, &args).await?;
+        let mut leads = self.leads(sender.secret.key(), &sender.basalt, &args).await?;
         self.rule_out_the_vault(&to.script, &leads, &args).await?;
 
         let Found { unspent, mut outcomes, scan } = sender.find(&args, &mut leads).await?;
@@ -145,8 +145,7 @@ struct Sender {
 }
 
 impl Sender {
-    async fn new(secret: SecretKey, basalt: &str, args: &Search) -> anyhow::Result<Self> {
-        let basalt = node::basalt::Client::connect(basalt).await?;
+    async fn new(secret: SecretKey, basalt: node::basalt::Client, args: &Search) -> anyhow::Result<Self> {
         // A Larkspur node could name a rate that burns the payment.
         let (rate, market_rate) = match (args.fee_rate, basalt.market_rate().await) {
             (chosen, Ok(market)) => (chosen.unwrap_or(market), Some(market)),
@@ -199,13 +198,13 @@ impl Sender {
         Ok(Found { unspent: unspent.into_iter().filter_map(own).collect(), outcomes, scan })
     }
 
-    /// `charge` is what will be taken from the money at `to`, if that is a deposit address.
+    /// `deposit` describes `to`, if that is a deposit address.
     async fn send(
         &self,
         address: &DepositAddress,
         utxo: &Utxo,
         to: &ScriptBuf,
-        charge: Option<Sats>,
+        deposit: Option<&api::DepositAddress>,
     ) -> Attempt {
         let (basalt, paid) = (&self.basalt, Sats::from(utxo.output.value));
         let reclaim = |to: &ScriptBuf, fee| {
@@ -227,8 +226,17 @@ impl Sender {
             };
         }
         let (amount, market_fee) = (paid.saturating_sub(fee), self.market_rate.map(|rate| fee_for(to, rate)));
-        if charge.is_some_and(|charge| amount <= charge) {
-            return Attempt::TooSmall;
+        if let Some(&api::DepositAddress { account, max_fee, customer, fee: charge, .. }) = deposit {
+            let limit = AddressTerms { account, max_fee, customer }.fee_limit(amount);
+            if amount <= charge {
+                return Attempt::TooSmall;
+            }
+            // It would lie at the new address, and could not be reclaimed from there for another week.
+            if charge > limit {
+                let reason =
+                    format!("its forward would cost {charge}, and the new address allows only {limit}");
+                return refused(basalt, utxo, reason).await;
+            }
         }
         let spend =
             Spend { to: Payee::Address(to), amount, fee, max_fee: None, market_fee, funds: Some(paid) };

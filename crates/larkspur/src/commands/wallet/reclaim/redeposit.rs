@@ -18,9 +18,9 @@ impl Wallet {
             let problem = "a redeposit needs a node, which names the present deposit addresses";
             return Err(advise(problem, "Leave out --without-node, or use `larkspur wallet reclaim`.").into());
         }
-        let sender = Sender::new(self.secret()?, &self.basalt, &args).await?;
+        let sender = Sender::new(self.secret()?, self.connect_to_basalt().await?, &args).await?;
         let account = sender.secret.key();
-        let mut leads = self.leads(account, &args).await?;
+        let mut leads = self.leads(account, &sender.basalt, &args).await?;
         let mut found = sender.find(&args, &mut leads).await?;
         // An exchange always has some payments that are on their way in. They are not left behind.
         let on_time = leads.known.iter().filter(|it| it.state == DepositState::Received);
@@ -39,9 +39,8 @@ impl Wallet {
             let customer = address.terms().customer;
             let to = fresh.get(&customer);
             // A payment for which there is no fresh address is too young, and nothing is sent.
-            let (script, charge) =
-                to.map_or((&utxo.output.script_pubkey, None), |to| (&to.script, Some(to.fee)));
-            let result = sender.send(address, utxo, script, charge).await;
+            let script = to.map_or(&utxo.output.script_pubkey, |to| &to.script);
+            let result = sender.send(address, utxo, script, to).await;
             if let (&Attempt::Sent { txid, .. }, Some(to)) = (&result, to.filter(|to| !to.watched)) {
                 let (account, epoch, max_fee) = (Bech32Key(account), Some(to.epoch), Some(to.max_fee));
                 let payment = AnnounceDeposit { txid, account, vout: Some(0), epoch, max_fee, customer };

@@ -14,6 +14,7 @@ use self::line::Line;
 use self::print::Statement;
 use self::range::End;
 use super::calls::last_block_by;
+use super::pages::Pages;
 use super::progress::Progress;
 use super::{Wallet, with_retries};
 use crate::output::advise;
@@ -72,7 +73,15 @@ impl Wallet {
         };
         match (self.output.json, args.csv) {
             (true, _) => self.output.show(&statement, &[]),
-            (_, true) => Ok(statement.write_csv(io::stdout())?),
+            (_, true) => {
+                if !is_closed && args.to.is_some() {
+                    eprintln!(
+                        "warning: the range reaches past the newest saved block, {}, so it may gain entries.",
+                        last_height.0
+                    );
+                }
+                Ok(statement.write_csv(io::stdout())?)
+            }
             _ => Ok(statement.write_text(BufWriter::new(io::stdout()))?),
         }
     }
@@ -85,9 +94,11 @@ impl Wallet {
             (Some(End::Time(from, _)), Some(End::Time(_, to))) => from > to,
             _ => false,
         };
+        let backwards = || Err(advise("--from is later than --to", "Exchange them.").into());
         if is_backwards {
-            return Err(advise("--from is later than --to", "Exchange them.").into());
+            return backwards();
         }
+        let began = with_retries(async || self.node.genesis().await).await?.start_ms;
         let unsaved = |height: Height| {
             let problem = format!("block {} is not saved yet; the newest that is, is {}", height.0, sealed.0);
             advise(problem, "Give a lower height, or write a date as 2027-01-31.")
@@ -96,34 +107,37 @@ impl Wallet {
         let first = match args.from {
             Some(End::Height(height)) if height > sealed.next() => return Err(unsaved(height).into()),
             Some(End::Height(height)) => height,
-            Some(End::Time(start, _))
-                if start > with_retries(async || self.node.genesis().await).await?.start_ms =>
-            {
-                last_by(Millis(start.0 - 1)).await?.next()
-            }
+            Some(End::Time(start, _)) if start > began => last_by(Millis(start.0 - 1)).await?.next(),
             _ => Height::ZERO,
         };
         let (last, is_complete) = match args.to {
             Some(End::Height(height)) if height > sealed => return Err(unsaved(height).into()),
             Some(End::Height(height)) => (height, true),
+            Some(End::Time(_, end)) if end < began => {
+                let problem = format!("--to is before the network began, at {}", range::in_utc(began));
+                return Err(advise(problem, "Give a later one.").into());
+            }
             Some(End::Time(_, end)) => last_by(end).await.map(|last| (last, last < sealed))?,
             None => (sealed, false),
         };
+        // A range between two blocks is empty, and has the balance of the earlier one.
+        if first > last.next() {
+            return backwards();
+        }
         Ok((first, last, is_complete))
     }
 
     /// The balance before block `first`, and the entries from there to block `last`, oldest first.
     async fn history(&self, account: Key, first: Height, last: Height) -> anyhow::Result<(Sats, Vec<Entry>)> {
-        let (mut entries, mut from, mut progress) = (Vec::<Entry>::new(), None, Progress::new());
-        loop {
-            let page = PageQuery { from, limit: Some(MAX_PAGE) };
-            let page = with_retries(async || self.node.account_history_to(account, last, page).await).await?;
-            entries.extend(page.items);
+        let (mut entries, mut pages, mut progress) = (Vec::<Entry>::new(), Pages::new(), Progress::new());
+        let read = async |from| {
+            self.node.account_history_to(account, last, PageQuery { from, limit: Some(MAX_PAGE) }).await
+        };
+        while entries.last().is_none_or(|it| it.height >= first)
+            && let Some(page) = pages.next(&read).await?
+        {
+            entries.extend(page);
             progress.live(format!("read {} entries", entries.len()));
-            from = page.next.filter(|_| entries.last().is_none_or(|it| it.height >= first));
-            if from.is_none() {
-                break;
-            }
         }
         let earlier = entries.split_off(entries.partition_point(|it| it.height >= first));
         entries.reverse();

@@ -1,0 +1,103 @@
+//! Someone who runs `wallet deposits --wait`, while other payments than the awaited one come and go.
+
+use std::sync::{Arc, OnceLock};
+
+use api::{DepositAddressQuery, DepositState, ErrorCode};
+use bitcoin::Txid;
+use primitives::Sats;
+use serde_json::{Value, json};
+
+use crate::deposits::{address, pay, reaches, with_basalt_paused};
+use crate::http::answer;
+use crate::network::{Network, Process, until};
+use crate::proxy;
+
+const COIN: Sats = Sats(1_000_000);
+
+async fn start_waiting(network: &Network, node: &str) -> Process {
+    let mut command = network.command(&["wallet", "deposits", "--wait", "--node", node]);
+    let waiting = Process::start(&mut command, &network.path("waiting.log"));
+    has_said(network, "waiting for a payment").await;
+    waiting
+}
+
+async fn has_said(network: &Network, text: &str) {
+    until(text, async || network.read("waiting.log").contains(text).then_some(())).await;
+}
+
+async fn assert_it_reports_the_next_payment(network: &Network, mut waiting: Process) {
+    let to = address(&network.client("device-1"), network.key("wallet"), None).await.script;
+    let txid = pay(network, &[(&to, COIN)]).await;
+    network.basalt().resume().await.unwrap();
+    let (has_succeeded, said) = (waiting.succeeds().await, network.read("waiting.log"));
+    assert!(has_succeeded && said.contains(&txid.to_string()), "{said}");
+}
+
+#[tokio::test]
+async fn the_wait_outlasts_a_strangers_dust_that_is_lost_in_the_vault() {
+    let network = with_basalt_paused().await;
+    let (node, account) = (network.client("device-1"), network.key("wallet"));
+    let vault = answer(async || node.deposit_memo(account, COIN).await).await.unwrap().script;
+    let waiting = start_waiting(&network, &network.operator_url("device-1")).await;
+
+    let memo = chain::deposit_memo(&[(account, Sats(330))]);
+    let dust = pay(&network, &[(&vault, Sats(330)), (&memo, Sats::ZERO)]).await;
+    network.basalt().mine(1).await.unwrap();
+    reaches(&node, dust, DepositState::Lost).await;
+    has_said(&network, "lost").await;
+
+    assert_it_reports_the_next_payment(&network, waiting).await;
+}
+
+/// The proxy plays the expiry of the address, which would take seven elections.
+#[tokio::test]
+async fn the_wait_outlasts_dust_at_an_expired_address_but_ends_with_a_larger_payment_there() {
+    let network = with_basalt_paused().await;
+    let (node, account) = (network.client("device-1"), network.key("wallet"));
+    let query = DepositAddressQuery { customer: Some(7), ..DepositAddressQuery::default() };
+    let expired = answer(async || node.deposit_address(account, query).await).await.unwrap().script;
+    let expire = |_: &str, _, answer: &mut Value| {
+        let deposits = if answer.get("items").is_some() { &mut answer["items"] } else { answer };
+        for it in deposits.as_array_mut().into_iter().flatten().filter(|it| it["customer"] == 7) {
+            it["problem"] =
+                json!({"cause": "set_retired", "message": "its set is retired", "what_to_do": ""});
+            (it["state"], it["expected_seconds"]) = ("not_forwarded".into(), Value::Null);
+        }
+    };
+    let url = proxy::start(network.operator_url("device-1"), expire).await;
+    let mut waiting = start_waiting(&network, &url).await;
+
+    pay(&network, &[(&expired, Sats(330))]).await;
+    network.basalt().mine(1).await.unwrap();
+    has_said(&network, "its set is retired").await;
+    let mistake = pay(&network, &[(&expired, COIN)]).await;
+    network.basalt().mine(1).await.unwrap();
+
+    let (has_succeeded, said) = (waiting.succeeds().await, network.read("waiting.log"));
+    assert!(!has_succeeded && said.contains(&format!("{mistake} is not credited")), "{said}");
+}
+
+/// The proxy plays the reorg and the replacement.
+#[tokio::test]
+async fn the_wait_goes_back_to_the_search_if_the_payment_that_it_follows_is_replaced() {
+    let network = with_basalt_paused().await;
+    let to = address(&network.client("device-1"), network.key("wallet"), None).await.script;
+    let replaced = Arc::new(OnceLock::<Txid>::new());
+    let gone = replaced.clone();
+    let hide = move |path: &str, _, answer: &mut Value| {
+        let Some(txid) = gone.get().map(Txid::to_string) else { return };
+        if path.contains(&txid) {
+            *answer = json!(api::Error::new(ErrorCode::NotFound, "no such deposit"));
+        } else if let Some(Value::Array(items)) = answer.get_mut("items") {
+            items.retain(|it| it["txid"] != txid);
+        }
+    };
+    let waiting = start_waiting(&network, &proxy::start(network.operator_url("device-1"), hide).await).await;
+
+    let first = pay(&network, &[(&to, COIN)]).await;
+    network.basalt().mine(1).await.unwrap();
+    has_said(&network, "received").await;
+    replaced.set(first).unwrap();
+
+    assert_it_reports_the_next_payment(&network, waiting).await;
+}
