@@ -18,4 +18,4 @@ Two or three more calls.
 
 ## Tests
 
-In `product/fates.rs`, `a_request_that_never_arrived_is_neither_cancelled_nor_sent_at_the_cost_of_another_machines` and `cancelling_a_reference_spares_another_payment_that_has_taken_its_nonce` fail with release 0.2.0's programs, and pass now. The case that first showed it now holds, with and without its trigger.
+In `product/fates.rs`, `a_request_that_never_arrived_is_neither_cancelled_nor_sent_at_the_cost_of_another_machines` and `paying_or_cancelling_a_reference_spares_another_payment_that_has_taken_its_nonce` fail with release 0.2.0's programs, and pass now. The case that first showed it now holds, with and without its trigger.

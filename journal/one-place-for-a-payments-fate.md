@@ -41,7 +41,7 @@ Its first version passed with the programs of 0.2.0 too. It blamed the wallet on
 
 ## Checked independently
 
-An independent test of this change found six faults, each on real processes. All are repaired, and each has a test in `product/fates.rs`.
+An independent test of this change found these faults, each on real processes. All are repaired, and all but the last have a test in `product/fates.rs`.
 
 | What happened | The repair |
 |---|---|
@@ -51,5 +51,8 @@ An independent test of this change found six faults, each on real processes. All
 | `pay` took the reference or the money of a payment that was made while it asked for assent. | Every command checks, under the lock, what others have filed since it looked (`wallet/leeway.rs`). A single payment then starts again, and a list fails. |
 | Two commands at once both spent the same money, in 12 of 24 tries. | The same check. |
 | A refused advertisement blocked the corrected one, for a key with no money to cancel it. | Advertisements are no rivals, and one that is refused for its funds is given up. |
+| `pay` displaced a held payment with a row's old nonce, and `submit` spent a held payment's money. | Both make the checks that `withdraw` does. |
+| At a node of release 0.2.0, the new wallet did not find a watch, and bought it again. | It also asks for the watch at the present price. |
 
-The first two and the last were made by this change.
+The first two, the advertisement and the watch were made by this change. The same test ran 2,159 commands from three machines under faults, in which nothing was paid twice, or paid after it was called cancelled. It also upgraded stores and outboxes of both releases.
+It found that one of the restaged tests in `product/reruns.rs` no longer met a cancellation that was not saved yet, which is restored.

@@ -85,11 +85,14 @@ async fn a_request_that_every_node_has_forgotten_keeps_its_reference_also_if_it_
 async fn a_request_that_is_held_up_or_forgotten_keeps_its_money() {
     let mut network = Network::running().await;
     restore_elsewhere(&network).await;
-    withdraw(&network, "6btc", &[&HELD, &["--reference", "first"]]).await.unwrap();
     network.write("list.csv", &format!("reference,address,amount\nsecond,{RECIPIENT},5btc\n"));
+    wallet(&network, &[&["prepare", "list.csv", "--out", "unsigned.json"]]).await.unwrap();
+    wallet(&network, &[&["sign", "unsigned.json", "--out", "signed.json", "--yes"]]).await.unwrap();
+    withdraw(&network, "6btc", &[&HELD, &["--reference", "first"]]).await.unwrap();
     let assert_all_are_refused = async |network: &Network, key: &[&str]| {
         for command in [
             &["pay", "list.csv", "--yes"][..],
+            &["submit", "signed.json"],
             &["withdraw", "5btc", RECIPIENT],
             &["withdraw", "5btc", RECIPIENT, "--nonce", "0"],
             &["withdraw", "5btc", RECIPIENT, "--reference", "second"],
@@ -161,12 +164,14 @@ async fn a_request_whose_cancellation_was_refused_keeps_its_nonce_and_can_be_can
 }
 
 #[tokio::test]
-async fn cancelling_a_reference_spares_another_payment_that_has_taken_its_nonce() {
+async fn paying_or_cancelling_a_reference_spares_another_payment_that_has_taken_its_nonce() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
     lose(&network, &["withdraw", "1btc", RECIPIENT, "--reference", "rent", "--nonce", "0"]).await;
     let other = withdraw(&network, "2btc", &[&HELD, &ELSEWHERE]).await.unwrap();
 
+    network.write("list.csv", &format!("reference,address,amount\nrent,{RECIPIENT},1btc\n"));
+    assert_names(wallet(&network, &[&["pay", "list.csv", "--yes"]]).await, id_of(&other));
     wallet(&network, &[&["cancel", "--reference", "rent", "--wait"]]).await.unwrap();
 
     wallet(&network, &[&["reprice", id_of(&other), "--wait"], &ELSEWHERE]).await.unwrap();
@@ -327,6 +332,8 @@ async fn a_lost_cancellation_is_not_sent_against_another_payment_with_its_nonce(
     .await;
     let other = withdraw(&network, "2btc", &[&HELD, &ELSEWHERE]).await.unwrap();
 
+    let cancellation = Action::Cancel.id(network.key("wallet"), 0).to_string();
+    assert_names(wallet(&network, &[&["resend", &cancellation]]).await, id_of(&other));
     assert_eq!(wallet(&network, &[&["reprice", id_of(&other), "--wait"]]).await.unwrap()["state"], "paid");
 }
 

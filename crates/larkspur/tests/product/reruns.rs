@@ -34,14 +34,19 @@ pub(crate) async fn withdrawals_made(network: &Network) -> u64 {
     network.client("device-1").status().await.unwrap().withdrawals.recorded
 }
 
-/// Has a request of `wallet.key` saved that has only a nonce, as a client of one's own would.
-pub(crate) async fn use_nonce(network: &Network, nonce: u64, action: Action) {
+/// Sends a request of `wallet.key` that has only a nonce, as a client of one's own would.
+async fn send_with_nonce(network: &Network, nonce: u64, action: Action) -> Request {
     let (node, secret) =
         (network.client("device-1"), node::keys::read_one(&network.path("wallet.key")).unwrap());
     let request = Request::sign(node.status().await.unwrap().genesis, &secret, nonce, action);
     answer(async || node.submit(&request).await).await.unwrap();
-    until("it is saved", async || node.request(request.id()).await.ok()?.filter(RequestStatus::is_saved))
-        .await;
+    request
+}
+
+/// The same, and waits until it is saved.
+pub(crate) async fn use_nonce(network: &Network, nonce: u64, action: Action) {
+    let (node, id) = (network.client("device-1"), send_with_nonce(network, nonce, action).await.id());
+    until("it is saved", async || node.request(id).await.ok()?.filter(RequestStatus::is_saved)).await;
 }
 
 /// It counts only those with nonces.
@@ -392,7 +397,7 @@ async fn a_reference_whose_nonce_was_cancelled_is_paid_only_if_the_owner_names_a
         network.run(&[&["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "rent"], how].concat()).await
     };
     withdraw(&["--max-fee", "1sat", "--nonce", "0"]).await.unwrap();
-    use_nonce(&network, 0, Action::Cancel).await;
+    send_with_nonce(&network, 0, Action::Cancel).await;
 
     let refusal = withdraw(&["--wait"]).await.expect_err("it paid what was cancelled");
 

@@ -173,7 +173,13 @@ impl Wallet {
             self.rule_out_all_from_elsewhere(account, terms, last.as_ref()).await?;
             None
         } else {
-            self.newest_like(account, terms, u64::MAX).await?
+            match self.newest_like(account, terms, u64::MAX).await? {
+                // A node of release 0.2.0 finds a watch only at its own price.
+                None if terms != order.action.terms(account) => {
+                    self.newest_like(account, order.action.terms(account), u64::MAX).await?
+                }
+                known => known,
+            }
         };
         let newest = last.into_iter().chain(known).max_by_key(Request::nonce);
         let Some(earlier) = newest.filter(|it| !outbox.was_closed(it.id(), &self.at_start)) else {

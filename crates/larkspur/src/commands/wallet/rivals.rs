@@ -168,7 +168,7 @@ impl Wallet {
         if let Some((id, _)) = costs.iter().max_by_key(|(_, cost)| *cost) {
             let (total, count) = (Amount(total), costs.len());
             eprintln!(
-                "  {total} is set aside for requests that are held up or lost: {count}, of which the largest is {id}"
+                "  {total} is set aside for requests that are held up or lost: {count}, of which the largest is {id}. Cancelling one frees its money"
             );
         }
         Ok(records.account.available.saturating_sub(total))

@@ -1,5 +1,6 @@
 //! Paying from a key that is never online: one wallet prepares a file, another signs it, and anyone submits the result.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -162,8 +163,22 @@ impl Wallet {
         let mut payments = Vec::from_iter(requests.into_iter().map(Payment::of));
         let records = self.records().await?;
         self.survey(&records, &mut payments).await?.into_result()?;
-        // The funds were checked when the file was prepared.
-        let leeway = Leeway::new(&records, Default::default(), Sats::MAX);
+        let own = BTreeSet::from_iter(payments.iter().map(|it| it.reference.key(account)));
+        let funds = self.funds(&records, |it, _| own.contains(&it.key(account))).await?;
+        let new = payments.iter().filter(|it| it.needs_funds()).map(|it| it.action.amount());
+        let amount = new.fold(Sats::ZERO, Sats::saturating_add);
+        // The node itself refuses what the account cannot pay, but it sets nothing aside for requests that are held up or lost.
+        if funds < amount && funds < records.account.available {
+            let problem = format!(
+                "these payments take {}, and other requests leave only {}",
+                Amount(amount),
+                Amount(funds)
+            );
+            let error = advise(problem, "Nothing was sent. Deposit more, or cancel one of those.");
+            return Err(api::Error { code: api::ErrorCode::InsufficientBalance, ..error }.into());
+        }
+        let spare = if amount == Sats::ZERO { Sats::MAX } else { funds.saturating_sub(amount) };
+        let leeway = Leeway::new(&records, own, spare);
         self.deliver_all(&mut payments, leeway, args.wait).await
     }
 

@@ -36,6 +36,10 @@ impl Wallet {
         let mut payments = Vec::from_iter(rows.into_iter().map(|row| Payment::new(records.account.key, row)));
         let problems = self.survey(&records, &mut payments).await?;
         self.rule_out_vaults(&payments, problems).await?;
+        // A row that was signed with a nonce is signed with it again.
+        for numbered in payments.iter().filter(|it| it.is_open()).filter_map(|it| it.signed.as_ref()) {
+            self.rule_out_displacing(&records, numbered).await?;
+        }
         let (fee, max_fee) = self.price_all(&mut payments, fees).await?;
 
         let new = Vec::from_iter(payments.iter().filter(|it| it.needs_funds()));
