@@ -15,8 +15,8 @@ const JOB_PAGES: usize = 64;
 /// The most watches in a job. Each costs the voting thread a few reads and writes.
 const JOB_WATCHES: usize = 512;
 
-/// How many addresses of sets that have stopped forwarding stay watched, for the sake of late payments. The oldest epoch goes first.
-const MAX_EXPIRED: usize = 1 << 22;
+/// At least so many addresses of sets that have stopped forwarding stay watched, for the sake of late payments. They go by whole epochs.
+const KEPT_EXPIRED: usize = 1 << 22;
 
 /// What has yet to be derived, by epoch and then in the order of the chain. A read returns only the value, so it repeats its place.
 const PENDING: Table<(Epoch, u64), (u64, Watch)> = Table::new("deposits/pending-watches");
@@ -147,12 +147,27 @@ impl SealedWatches {
             }
         }
         let expired = Vec::from_iter(self.index.sizes().take_while(|&(epoch, _)| !forwards(epoch)));
-        if let Some(&(oldest, _)) = expired.first()
-            && expired.iter().map(|(_, addresses)| addresses).sum::<usize>() > MAX_EXPIRED
-        {
+        if let Some(oldest) = needless(&expired) {
             self.index.remove(oldest);
             self.progress.oldest = Epoch(oldest.0.saturating_add(1));
         }
         PROGRESS.put(store, &(), &self.progress);
+    }
+}
+
+/// The oldest of these epochs, if the others have enough addresses without it.
+fn needless(expired: &[(Epoch, usize)]) -> Option<Epoch> {
+    let (&(oldest, _), newer) = expired.split_first()?;
+    (newer.iter().map(|(_, addresses)| addresses).sum::<usize>() >= KEPT_EXPIRED).then_some(oldest)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_epoch_is_given_up_only_if_the_newer_ones_hold_four_million_addresses() {
+        let epochs = [0, 1, 2].map(|epoch| (Epoch(epoch), 2_200_000));
+        assert_eq!([0, 1, 2, 3].map(|count| needless(&epochs[..count])), [None, None, None, Some(Epoch(0))]);
     }
 }
