@@ -86,6 +86,13 @@ impl DepositLog {
             && (self.judge.has_judged_all() || !tracker.sightings.has_unjudged(subject))
     }
 
+    /// Whether it has derived the addresses of every sealed watch.
+    pub(crate) fn has_indexed(&self, chain: &Chain, tracker: &Tracker) -> bool {
+        let has_read = self.read >= chain.sealed().height
+            || chain.next_address_records(self.read).is_none_or(|it| it > chain.sealed().height);
+        has_read && tracker.watchlist.sealed.is_done()
+    }
+
     /// Whether it has made all that it can of the sealed blocks.
     pub(crate) fn is_done(&self, chain: &Chain, tracker: &Tracker) -> bool {
         self.read >= chain.sealed().height && self.judge.is_done(tracker)

@@ -280,3 +280,54 @@ async fn a_statement_reads_on_for_a_late_customer_and_is_not_complete_without_on
         assert_eq!((line["customer"] == 7, statement["complete"] == true), (is_sighted, is_sighted));
     }
 }
+
+#[tokio::test]
+async fn a_node_with_an_empty_disk_does_not_deny_an_address_that_it_has_yet_to_derive() {
+    const LAST: u32 = 300_000;
+    let mut network = with_basalt_paused().await;
+    let (node, account) = (network.client("producer-3"), network.key("wallet"));
+    let epoch = address(&node, account, None).await.epoch;
+    let (range, number) = (format!("1-{LAST}"), epoch.0.to_string());
+    network
+        .run(&["wallet", "watch", &range, "--epoch", &number, "--wait", "--allow-high-fee"])
+        .await
+        .unwrap();
+    let query =
+        api::AddressBatchQuery { first: LAST, last: LAST, epoch: Some(epoch), max_fee: None, limit: None };
+    let batch = until("it is watched", async || {
+        node.deposit_addresses(account, query).await.ok().filter(|it| it.watched)
+    });
+    let address = api::address_of(&batch.await.addresses[0].script).unwrap();
+    let url = format!("{}/v1/deposit-addresses/{address}", network.url("producer-3"));
+
+    network.kill("producer-3");
+    std::fs::remove_dir_all(network.path("producer-3")).unwrap();
+    network.start("producer-3");
+
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let status = async || Some(http.get(&url).send().await.ok()?.status().as_u16());
+    assert_eq!(until("it answers", async || status().await.filter(|it| [200, 404].contains(it))).await, 200);
+}
+
+#[tokio::test]
+async fn the_feeds_stream_sends_every_pending_deposit_although_they_fill_several_pages() {
+    let network = with_basalt_paused().await;
+    let (node, account) = (network.client("device-1"), network.key("wallet"));
+    let to = address(&node, account, None).await.script;
+    let txid = pay(&network, &[(&to, Sats(330)); 7]).await;
+    network.basalt().mine(1).await.unwrap();
+    reaches(&node, txid, DepositState::Received).await;
+    let query = FeedQuery { limit: Some(2), ..FeedQuery::default() };
+    let mut stream = answer(async || node.follow_deposit_feed(account, query).await).await.unwrap();
+
+    let mut listed = Vec::new();
+    while listed.len() < 7 {
+        // A list starts over after a pause.
+        match tokio::time::timeout(crate::network::TIMEOUT, stream.next()).await.unwrap() {
+            Ok(page) => listed.extend(page.unwrap().pending.iter().map(|it| it.vout)),
+            Err(_) => listed.clear(),
+        }
+    }
+
+    assert_eq!(listed, [0, 1, 2, 3, 4, 5, 6]);
+}

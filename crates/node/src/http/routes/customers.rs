@@ -39,9 +39,8 @@ pub(super) async fn deposit_addresses(
 /// Whose a deposit address is: the watch of that one address, if this node has one that covers it.
 #[utoipa::path(get, path = "/deposit-addresses/{address}", tag = "deposits", params(("address" = String, Path)), responses((status = OK, body = api::schema::Watch)))]
 pub(super) async fn owner(State(app): State<App>, Path(address): Path<String>) -> Result<Json<Watch>> {
-    let script = api::script_of(&address)?;
-    let unknown = || HttpError::new(ErrorCode::NotFound, "this node watches no such deposit address");
-    app.read(move |view| view.watch_of(&script)).await?.map(Json).ok_or_else(unknown)
+    let address = cosign::Address::of(&api::script_of(&address)?);
+    app.read_deposits(move |view| view.watch_of(address)).await.map(Json)
 }
 
 /// What it costs to have every node watch so many addresses of one signer set.

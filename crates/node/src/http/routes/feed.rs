@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use api::{Deposit, ErrorCode, FeedPage, FeedQuery, SEEN_HEADER};
+use api::{Deposit, ErrorCode, FeedPage, FeedQuery, SEEN_HEADER, Seen};
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::response::sse::{self, KeepAlive, Sse};
 use axum::{Extension, Json};
+use bitcoin::OutPoint;
 use p2p::connection_limiter::{Charge, Connection};
 use primitives::{Bech32Key, Key};
 use tokio::sync::watch;
@@ -36,6 +37,8 @@ pub(super) async fn deposit_feed(
 
 /// The same pages as server-sent events: one at once, and one whenever there are new entries or a pending deposit has changed.
 ///
+/// If a page has a `pending_next`, the next page goes on with that list. Such a long list is sent again at each new seal or Basalt block.
+///
 /// An event's `id` is its page's cursor, and the `Last-Event-ID` header takes the place of `cursor`. An event of the type `paused` holds an
 /// error, and says that the node cannot answer for now. The next page ends that.
 #[utoipa::path(get, path = "/accounts/{key}/deposit-feed/stream", tag = "deposits", params(("key" = String, Path), FeedQuery), responses((status = OK, body = FeedPage, content_type = "text/event-stream")))]
@@ -54,8 +57,17 @@ pub(super) async fn deposit_feed_stream(
     // A node that cannot answer says so in the usual way.
     read(&app, account, FeedQuery { limit: Some(1), ..query }).await?;
     let (statuses, charge) = (app.monitor.subscribe(), connection.charge(0));
-    let reader =
-        Subscriber { app, quota, statuses, account, query, sent: Sent::Nothing, has_more: true, charge };
+    let reader = Subscriber {
+        app,
+        quota,
+        statuses,
+        account,
+        query,
+        sent: Sent::Nothing,
+        has_more: true,
+        rest: None,
+        charge,
+    };
     let stream = futures::stream::unfold(reader, async |mut reader| Some((reader.next().await?, reader)));
     Ok(Sse::new(stream).keep_alive(KeepAlive::default()))
 }
@@ -78,6 +90,8 @@ struct Subscriber {
     query: FeedQuery,
     sent: Sent,
     has_more: bool,
+    /// Where the list of pending deposits goes on, while it is being sent.
+    rest: Option<OutPoint>,
     charge: Charge,
 }
 
@@ -86,7 +100,8 @@ struct Subscriber {
 enum Sent {
     Nothing,
     Paused,
-    Pending(Vec<Deposit>),
+    /// The first page of them and, if there were more, how far the chains had come.
+    Pending(Vec<Deposit>, Option<Seen>),
 }
 
 impl Subscriber {
@@ -94,10 +109,11 @@ impl Subscriber {
         loop {
             if self.sent == Sent::Paused {
                 tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
-            } else if !self.has_more {
+            } else if !self.has_more && self.rest.is_none() {
                 self.statuses.changed().await.ok()?;
             }
-            let (account, query) = (self.account, self.query);
+            let (account, rest) = (self.account, self.rest.take());
+            let query = FeedQuery { pending_from: rest.or(self.query.pending_from), ..self.query };
             let (page, permit) = match self.app.read_stream_page(move |view| view.feed(account, query)).await
             {
                 Ok(read) => read,
@@ -110,14 +126,15 @@ impl Subscriber {
             self.charge.set((page.items.len() + page.pending.len()) * ITEM_BYTES);
             drop(permit);
             self.quota.pay_for(size(&page, self.query)).await;
-            if page.more && self.query.cursor == Some(page.cursor) {
-                tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
-            }
             (self.query.cursor, self.has_more) = (Some(page.cursor), page.more);
-            let before = std::mem::replace(&mut self.sent, Sent::Pending(page.pending.clone()));
-            if !page.items.is_empty() || before != self.sent {
-                let event =
-                    sse::Event::default().comment(format!("{SEEN_HEADER} {}", *self.app.node.seen.borrow()));
+            let (seen, mut is_news) = (*self.app.node.seen.borrow(), true);
+            if rest.is_none() {
+                let first = Sent::Pending(page.pending.clone(), page.pending_next.map(|_| seen));
+                is_news = std::mem::replace(&mut self.sent, first) != self.sent || !page.items.is_empty();
+            }
+            if is_news {
+                self.rest = page.pending_next;
+                let event = sse::Event::default().comment(format!("{SEEN_HEADER} {seen}"));
                 return Some(event.id(page.cursor.to_string()).json_data(page));
             }
         }

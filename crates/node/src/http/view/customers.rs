@@ -1,8 +1,8 @@
 //! The addresses of many customers, and the price of having them watched.
 
-use api::{AddressBatch, AddressBatchQuery, DepositAddressQuery, WatchPrice, WatchPriceQuery};
+use api::{AddressBatch, AddressBatchQuery, DepositAddressQuery, ErrorCode, WatchPrice, WatchPriceQuery};
+use bitcoin::TapNodeHash;
 use bitcoin::hashes::Hash;
-use bitcoin::{Script, TapNodeHash};
 use chain::Watch;
 use cosign::Address;
 use primitives::Key;
@@ -37,8 +37,18 @@ impl View<'_> {
         Ok((vault.deposit_addresses(), batch))
     }
 
-    pub(in crate::http) fn watch_of(&self, script: &Script) -> Option<Watch> {
-        self.custody.deposits().watched(Address::of(script)?).map(|it| Watch::of(it.epoch, it.terms()))
+    /// `address` is `None` if it is not Taproot.
+    pub(in crate::http) fn watch_of(&self, address: Option<Address>) -> Result<Watch> {
+        let deposits = self.custody.deposits();
+        match address.and_then(|address| deposits.watched(address)) {
+            Some(it) => Ok(Watch::of(it.epoch, it.terms())),
+            None if address.is_none() || deposits.has_read_watches(self.chain) => {
+                Err(HttpError::new(ErrorCode::NotFound, "this node watches no such deposit address"))
+            }
+            None => {
+                Err(HttpError::new(ErrorCode::NotReady, "this node is still deriving the watched addresses"))
+            }
+        }
     }
 
     pub(in crate::http) fn watch_price(
