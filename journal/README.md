@@ -382,3 +382,9 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [emergency-recovery-leaves-followers-halted](bug-emergency-recovery-leaves-followers-halted.md): in an emergency, followers stayed halted after every signer had accepted a loss.
 - [dead-pledge-stops-seals](bug-dead-pledge-stops-seals.md): a pledge for a fork that lost stopped all seals.
 - [low-reserve-strands-a-deposit](bug-low-reserve-strands-a-deposit.md): a timely deposit was never forwarded while the reserve was under its floor.
+- [second-credit-in-no-deposit](bug-second-credit-in-no-deposit.md): a second credit was in no entry, and hid a new deposit from the statement.
+- [deposit-stolen-before-its-sweep](bug-deposit-stolen-before-its-sweep.md): a deposit that was stolen before its sweep waited for ever.
+- [late-upgrade-denies-a-reclaim](bug-late-upgrade-denies-a-reclaim.md): a node that was upgraded late denied a final reclaim.
+- [wiped-node-denies-a-copied-address](bug-wiped-node-denies-a-copied-address.md): a wiped node denied an address that it had yet to derive.
+- [newest-expired-addresses-dropped](bug-newest-expired-addresses-dropped.md): far fewer than four million expired addresses stayed watched.
+- [dust-hides-pending-deposits](bug-dust-hides-pending-deposits.md): dust hid pending deposits from the feed's stream.

@@ -15,3 +15,5 @@ A sighting attributes a payment [by its txid alone](whose-deposit.md). That file
 ## Tests
 
 `a_deep_reorg_changes_neither_the_feed_nor_whose_a_deposit_was_even_at_a_node_with_an_empty_disk` is in `crates/cosign/tests/custody/attribution.rs`. `a_node_finds_a_payment_by_its_txid_if_no_sighting_names_its_block` has the same fault with a reorg of one block.
+
+Each failed with the earlier code for deposits. The first case now passes on real processes.

@@ -23,3 +23,5 @@ They are in `crates/cosign/tests/custody/attribution.rs`.
 - `a_coordinator_cannot_give_a_payment_to_another_customer_by_having_false_terms_signed`, which guards the fix itself.
 
 `a_payment_is_provisional_until_its_sighting_is_sealed_and_then_every_node_tells_it_alike` had asserted that a forward clears the flag. It now asserts the opposite.
+
+Each failed with the earlier code for deposits, but for the one that guards the fix. The first case now passes on real processes.

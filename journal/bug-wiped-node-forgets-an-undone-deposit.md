@@ -21,3 +21,5 @@ They are in `crates/cosign/tests/custody/attribution.rs`.
 - `a_deep_reorg_changes_neither_the_feed_nor_whose_a_deposit_was_even_at_a_node_with_an_empty_disk`
 - `a_node_whose_server_lacks_an_undone_payment_is_unsure_whose_it_was_until_a_peer_sends_it`
 - `a_payment_that_is_replaced_before_any_block_has_sighted_it_still_gets_its_customer`
+
+Each failed with the earlier code for deposits. The first case now passes on real processes.

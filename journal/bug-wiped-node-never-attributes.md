@@ -20,3 +20,5 @@ They are in `crates/cosign/tests/custody/attribution.rs`, and the seeded trials 
 
 - `the_migration_mends_a_feed_of_the_last_release_and_keeps_its_cursors`
 - `a_deposit_with_a_memo_stays_in_a_new_nodes_feed_although_it_was_mined_again_at_a_fee_that_took_it_all`
+
+Each failed with the earlier code for deposits. The first case now passes on real processes.

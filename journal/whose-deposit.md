@@ -49,4 +49,4 @@ We first meant to judge every claim as soon as it is sealed. That cannot be done
 ## The test of the kind
 
 `crates/cosign/tests/custody/deposit_faults.rs` plays seeded trials of payments, false and late sightings, crashes, wipes with and without stale blocks, and reorgs of up to 20 blocks with double spends. It asks four nodes five times a second, and holds each feed and final entry against all that any node has said.
-At the end every saved deposit must be listed once with its true customer, and a new node must agree. The simulation now compares all nodes' feeds at the end of each run too.
+At the end every saved deposit must be listed once with its true customer, the feed must add up to the balance, and a new node must agree. All twelve seeds failed with the earlier code. The simulation now compares all nodes' feeds at the end of each run too.

@@ -62,9 +62,9 @@ pub struct FeedEntry {
     pub txid: Txid,
     /// Its output.
     pub vout: u32,
-    /// The number of the address that was paid. It is null for a plain address or a memo, and in an `unattributed` entry.
+    /// The number of the address that was paid. It is null for a plain address or a memo, and unless the entry is `saved`.
     pub customer: Option<u32>,
-    /// What the depositor paid. It is null in an `unattributed` entry.
+    /// What the depositor paid. It is null unless the entry is `saved`.
     pub paid: Option<Sats>,
     /// What was taken from that.
     pub fee: Option<Sats>,
@@ -79,7 +79,7 @@ pub struct FeedEntry {
     pub vault_output: OutPoint,
 }
 
-/// A deposit has at most one entry of each kind, unless Basalt undoes six blocks or more.
+/// A deposit has at most one entry that is `saved`, and one that is `unattributed`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum FeedEntryKind {
@@ -87,6 +87,8 @@ pub enum FeedEntryKind {
     Saved,
     /// The account has the money, but no sealed block said yet which address was paid. A `saved` entry follows once one does.
     Unattributed,
+    /// A deposit that a deep reorg had undone was credited again, and that has added `amount` less `repaid` to the balance. Credit no customer.
+    Repeated,
 }
 
 /// A place in the sealed chain, written `HEIGHT-RECORD-SHARE`.

@@ -59,14 +59,19 @@ impl Chain {
         Block::sign(self.network(), Header { body: body.digest(), ..header }, body, owner)
     }
 
-    /// Whether `credit` was due in a sealed block of release 0.1.0, which had no place for sightings.
-    pub fn predates_sightings(&self, credit: &Credit) -> bool {
+    /// The Basalt height that was buried at the last sealed block of release 0.1.0, if that release founded this network.
+    pub fn buried_before_the_upgrade(&self) -> Option<BasaltHeight> {
         if self.genesis.starts_extended() {
-            return false;
+            return None;
         }
         let last =
             FIRST_EXTENDED.get(&*self.store, &()).map_or(self.sealed().height, |it| it.height.minus(1));
-        self.header_at(last).is_some_and(|header| credit.basalt_height <= header.basalt_height)
+        self.header_at(last).map(|header| header.basalt_height)
+    }
+
+    /// Whether `credit` was due by then. Those blocks had no place for sightings.
+    pub fn predates_sightings(&self, credit: &Credit) -> bool {
+        Some(credit.basalt_height) <= self.buried_before_the_upgrade()
     }
 
     /// The signer set of `epoch`, if its election is sealed. It need never have taken office.

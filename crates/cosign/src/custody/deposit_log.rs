@@ -67,6 +67,7 @@ impl Custody {
         let Some(books) = follower.books() else { return };
         log.follow(cx.chain, books, tracker);
         tracker.offer_undone_payments();
+        tracker.spenders.end_doubts(cx.chain, books, &tracker.records);
         vaults.iter().for_each(|vault| log.judge.sets.add(vault));
         if follower.current(cx.now).is_none() {
             return;

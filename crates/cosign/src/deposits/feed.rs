@@ -106,13 +106,10 @@ impl Feed {
         let mut sighted = BTreeSet::new();
         for (record, &(kind, account, output)) in (0..).zip(&all) {
             let is_news = match kind {
-                Kind::Credit
-                    if has_rewound() && is_earlier(records.shares().credited_in(account, output)) =>
-                {
-                    false
-                }
                 Kind::Credit => {
-                    records.credit(account, output, height);
+                    if !(has_rewound() && is_earlier(records.shares().credited_in(account, output))) {
+                        records.credit(account, output, height);
+                    }
                     true
                 }
                 Kind::Sighting => {

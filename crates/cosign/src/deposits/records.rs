@@ -11,7 +11,7 @@ use bitcoin::{BlockHash, OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Credit, Sighted, Sighting};
 use ledger::basalt::{BasaltBlock, BasaltTx};
-use ledger::books::coins::Coin;
+use ledger::books::coins::{Claim, Coin};
 use ledger::books::ledger::{Books, Entries};
 use ledger::tx::deposit::Deposit;
 use primitives::{BasaltHeight, Height, Key, Sats, codec};
@@ -29,11 +29,15 @@ pub(super) const PAYMENTS: Table<OutputKey, Payment> = Table::new("deposits/paym
 /// By output, account and the transaction that brought it to the vault. After a reorg, another forward may have done that again.
 const ARRIVALS: Table<ArrivalKey, Arrival> = Table::new("deposits/arrivals");
 /// The number of the credit of each vault output and account.
-const CREDIT_NUMBERS: Table<(OutputKey, [u8; 32]), u64> = Table::new("deposits/credit-numbers");
+const CREDIT_NUMBERS: Table<PartKey, u64> = Table::new("deposits/credit-numbers");
+/// The theft of an account's part of a vault output that waited for its sweep, by that and the block.
+const LOST: Table<(PartKey, [u8; 32]), Spending> = Table::new("deposits/lost");
 /// The outputs that have paid each account, at the [`position`] of each block that changed them. A read returns only the value, so it repeats the key.
 const BY_ACCOUNT: Table<AccountKey, AccountKey> = Table::new("deposits/by-account");
 
 pub(super) type OutputKey = ([u8; 32], u64);
+/// An account's part of a vault output.
+type PartKey = (OutputKey, [u8; 32]);
 type ArrivalKey = (OutputKey, ([u8; 32], [u8; 32]));
 type AccountKey = ([u8; 32], (u64, OutputKey));
 
@@ -208,7 +212,18 @@ impl Records {
                 txids.push(arrival.deposit.txid);
             }
         }
+        for &(by, Claim { deposit: output, account, .. }) in &entries.lost {
+            let key = ((output_key(output), account.0), mined.block.to_byte_array());
+            LOST.put(&*self.store, &key, &Spending { by, mined });
+            self.shares().of(account, output).for_each(|it| self.add_to_account(account, mined.height, it));
+        }
         txids
+    }
+
+    /// The transaction of the best chain that has taken the part of `output` which was to be credited to `account`.
+    pub(crate) fn theft_of(&self, books: &Books, output: OutPoint, account: Key) -> Option<Spending> {
+        let mut thefts = LOST.under(&*self.store, (output_key(output), account.0));
+        thefts.find(|it| self.is_on_best_chain(books, it.mined))
     }
 
     /// Records the deposits of an undone `credit` from its transaction, which was `mined` in a stale block.

@@ -8,19 +8,23 @@ use std::collections::BTreeMap;
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Chain;
 use ledger::basalt::{Request, Witnesses};
 use ledger::books::coins::Address;
+use ledger::books::ledger::Books;
 use ledger::timeouts;
 use ledger::timer::Timer;
 use primitives::{BasaltHeight, Key, Millis, codec};
-use store::{SharedStore, Table};
-use vault::DepositAddress;
+use store::{SharedStore, Store, Table};
+use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
 
 use super::records::{OutputKey, Records, Source, Spending, output_key};
 
 /// The blocks whose witnesses have yet to be read, by height.
 const UNREAD: Table<u64, Source> = Table::new("deposits/unread-spends");
 const RECLAIMS: Table<OutputKey, Reclaim> = Table::new("deposits/reclaims");
+/// It is there from a migration until the blocks that release 0.1.0 may have misread are among the unread ones.
+const MISREAD: Table<(), ()> = Table::new("deposits/misread-spends");
 /// The spends that true sightings have shown.
 const SIGHTED: Table<OutputKey, Spending> = Table::new("deposits/sighted-spends");
 
@@ -38,7 +42,14 @@ pub(crate) struct Reclaim {
     pub(crate) spent: Spending,
 }
 
+/// Release 0.1.0 knew no reclaim from a numbered address, and went on reading Basalt after the other nodes were upgraded.
+pub(super) fn doubt_reclaims(store: &dyn Store) {
+    MISREAD.put(store, &(), &());
+}
+
 pub(crate) struct Spenders {
+    /// See [`doubt_reclaims`].
+    has_doubts: bool,
     store: SharedStore,
     unread: BTreeMap<BasaltHeight, Source>,
     /// The block that Basalt has been asked for.
@@ -49,7 +60,13 @@ pub(crate) struct Spenders {
 impl Spenders {
     pub(super) fn open(store: SharedStore) -> Self {
         let unread = UNREAD.scan(&*store, &0, usize::MAX).into_iter().map(|it| (it.height, it)).collect();
-        Self { store, unread, asked: None, retry: Timer::default() }
+        Self {
+            has_doubts: MISREAD.get(&*store, &()).is_some(),
+            store,
+            unread,
+            asked: None,
+            retry: Timer::default(),
+        }
     }
 
     pub(crate) fn reclaim(&self, deposit: OutPoint) -> Option<Reclaim> {
@@ -80,7 +97,19 @@ impl Spenders {
     }
 
     pub(crate) fn oldest_unread(&self) -> Option<BasaltHeight> {
-        self.unread.keys().next().copied()
+        if self.has_doubts { Some(BasaltHeight::ZERO) } else { self.unread.keys().next().copied() }
+    }
+
+    /// After a migration, has every block read again that could hold a reclaim from a numbered address. None was paid before the upgrade.
+    pub(crate) fn end_doubts(&mut self, chain: &Chain, books: &Books, records: &Records) {
+        if !std::mem::take(&mut self.has_doubts) {
+            return;
+        }
+        if let Some(upgrade) = chain.buried_before_the_upgrade() {
+            let heights = (upgrade.plus(RECLAIM_AFTER_BLOCKS.into()).0..=books.height().0).map(BasaltHeight);
+            heights.filter_map(|height| records.source_at(books, height)).for_each(|block| self.add(block));
+        }
+        MISREAD.remove(&*self.store, &());
     }
 
     /// Takes a block that may hold a reclaim.

@@ -72,7 +72,7 @@ pub enum DepositState {
         /// Its height.
         height: BasaltHeight,
     },
-    /// The signers of its address have spent it, in a transaction that credits its account nothing.
+    /// The signers of its address, or of the old one at which it waited for a sweep, have spent it, in a transaction that credits its account nothing.
     Stolen {
         /// That transaction.
         by: Txid,
@@ -383,13 +383,18 @@ impl Reader<'_> {
         // Release 0.1.0 has called its credits final, and none of them had a customer.
         let awaits_sighting =
             deposit != output && !credit.as_ref().is_some_and(|credit| self.chain.predates_sightings(credit));
-        let arrived = |amount| DepositState::Arrived { output, height: mined.height, amount, credit };
+        let waits_for = account.filter(|_| credit.is_none());
+        let theft = waits_for.and_then(|account| self.tracker.records.theft_of(self.books, output, account));
+        let arrived = |amount| match theft {
+            Some(theft) => DepositState::Stolen { by: theft.by, height: theft.mined.height },
+            None => DepositState::Arrived { output, height: mined.height, amount, credit },
+        };
         DepositStatus {
             outpoint: deposit,
             account,
             paid,
             mined_at: (deposit == output).then_some(mined.height),
-            changed_at: mined.height,
+            changed_at: theft.map_or(mined, |it| it.mined).height,
             repaid: repaid.saturating_sub(ahead).min(credited.unwrap_or_default()),
             announcement: None,
             sighted_in: None,

@@ -4,8 +4,10 @@
 //! a deposit is listed in full at the later of the two. Neither Basalt's best chain nor what one node has seen may count, or the feed would
 //! differ from node to node, and from day to day. A node that cannot tell yet ends its page there.
 
+use std::cell::LazyCell;
+
 use bitcoin::OutPoint;
-use chain::BURIED_DEPTH;
+use chain::{BURIED_DEPTH, Credit};
 use primitives::{Height, Key, Sats};
 
 use super::deposits::{Attribution, DepositState, DepositStatus, Reader};
@@ -35,6 +37,8 @@ pub struct FeedItem {
     pub outpoint: OutPoint,
     /// Whether the chain says by now which address was paid. If not, the deposit is listed again once it does.
     pub is_attributed: bool,
+    /// Whether an earlier credit for it was undone, and this one has added to the balance once more. It then names no customer.
+    pub is_repeated: bool,
     /// The customer number of that address.
     pub customer: Option<u32>,
     /// What the depositor paid.
@@ -75,6 +79,9 @@ impl Reader<'_> {
                 Kind::Credit => shares.of(account, row.output).collect(),
                 Kind::Sighting => vec![row.output],
             };
+            let credit = LazyCell::new(|| {
+                self.chain.block_at(row.height)?.body.credits.into_iter().nth(row.record as usize)
+            });
             for (share, deposit) in (0..).zip(deposits).filter(|&(share, _)| place(share) >= from) {
                 if items.len() >= limit || reads >= MOST_READS {
                     let next = unsure_at.unwrap_or(place(share));
@@ -82,7 +89,16 @@ impl Reader<'_> {
                 }
                 reads += 1;
                 // It reads on beyond the end of the page, so that the later payments are traced together with the first.
-                match self.item(&row, deposit, place(share + 1)) {
+                let first = self.tracker.records.credited_in(account, deposit);
+                let item = match (row.kind, first) {
+                    (Kind::Credit, Some(first)) if first < row.height => {
+                        Ok(credit.as_ref().and_then(|it| self.repeat(&row, it, deposit, place(share + 1))))
+                    }
+                    (Kind::Sighting, Some(first)) if first >= row.height => Ok(None),
+                    (_, Some(first)) => self.item(&row, deposit, first, place(share + 1)),
+                    (_, None) => Ok(None),
+                };
+                match item {
                     Ok(item) => items.extend(item.filter(|_| unsure_at.is_none())),
                     Err(Unsure) => unsure_at = unsure_at.or(Some(place(share))),
                 }
@@ -94,14 +110,35 @@ impl Reader<'_> {
         FeedPart { items, next: unsure_at.unwrap_or(from.max(end)), has_more: is_waiting, is_waiting }
     }
 
-    /// What `row` says of a deposit, if anything. A second credit for it only makes up for one that a deep reorg has undone.
-    fn item(&self, row: &Row, outpoint: OutPoint, next: FeedPlace) -> Result<Option<FeedItem>, Unsure> {
-        let records = &self.tracker.records;
-        let Some(credited_in) = records.credited_in(row.account, outpoint) else { return Ok(None) };
-        let is_credit = matches!(row.kind, Kind::Credit);
-        if !is_credit && credited_in >= row.height {
-            return Ok(None);
-        }
+    /// What a second `credit` has brought for a deposit, unless all of that has repaid the advance that the first one left.
+    fn repeat(&self, row: &Row, credit: &Credit, outpoint: OutPoint, next: FeedPlace) -> Option<FeedItem> {
+        let arrivals = self.tracker.records.arrivals(outpoint, row.account);
+        let arrival = arrivals.iter().find(|it| it.output == row.output)?;
+        let amount = if outpoint == row.output { credit.amount } else { arrival.credited.ok()? };
+        let repaid = self.chain.repaid_by(credit).saturating_sub(arrival.ahead);
+        (repaid < amount).then_some(FeedItem {
+            next,
+            outpoint,
+            is_attributed: false,
+            is_repeated: true,
+            customer: None,
+            paid: None,
+            amount,
+            repaid,
+            credited_in: row.height,
+            vault_output: row.output,
+        })
+    }
+
+    /// What `row` says of a deposit, if anything. It is the deposit's first credit, which is in the block `credited_in`, or a later sighting.
+    fn item(
+        &self,
+        row: &Row,
+        outpoint: OutPoint,
+        credited_in: Height,
+        next: FeedPlace,
+    ) -> Result<Option<FeedItem>, Unsure> {
+        let (records, is_credit) = (&self.tracker.records, matches!(row.kind, Kind::Credit));
         // Basalt may have undone the credit, and the rewind be still unsealed.
         let status = self.of_output(outpoint, row.account).ok_or(Unsure)?;
         let (DepositState::Arrived { output, amount, .. } | DepositState::Kept { output, amount, .. }) =
@@ -111,9 +148,6 @@ impl Reader<'_> {
         };
         if records.shares().credited_in(row.account, output) != Some(credited_in) {
             return Err(Unsure);
-        }
-        if is_credit && row.output != output {
-            return Ok(None);
         }
         let (is_attributed, customer, paid) = if output == outpoint {
             if !is_credit {
@@ -137,6 +171,7 @@ impl Reader<'_> {
             next,
             outpoint,
             is_attributed,
+            is_repeated: false,
             customer,
             paid,
             amount,

@@ -4,7 +4,7 @@ use bitcoin::{OutPoint, Transaction};
 use chain::testing::{account, device, producer};
 use chain::{BURIED_DEPTH, Sighting};
 use cosign::{Deposit, DepositState, DepositStatus, FeedItem, FeedPlace, Terms};
-use primitives::{Key, Millis};
+use primitives::{Key, Millis, Sats};
 use store::{MemoryStore, Store};
 use vault::{RECLAIM_AFTER_BLOCKS, SpendPath};
 
@@ -129,7 +129,7 @@ fn a_coordinator_cannot_give_a_payment_to_another_customer_by_having_false_terms
     let deposit = pay_as(&mut bench, 7, 400_000);
     bench.mine(1);
     let truth = most_expensive_forward(&bench, 0, &[deposit], SpendPath::KeyPath);
-    let truth = cosign::ForwardTerms { fee: primitives::Sats(1_500), ..truth };
+    let truth = cosign::ForwardTerms { fee: Sats(1_500), ..truth };
     let lie = cosign::ForwardTerms { deposits: vec![Deposit { customer: Some(666), ..deposit }], ..truth };
     let forward = bench.signed_for(Terms::Forward(truth)).unwrap();
     let proposal =
@@ -149,7 +149,7 @@ fn a_coordinator_cannot_give_a_payment_to_another_customer_by_having_false_terms
 #[test]
 fn a_reclaimed_payment_is_provisional_while_it_shows_what_only_its_node_knows() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
-    let deposit = pay(&mut bench, 0, 1, 400_000, primitives::Sats(256));
+    let deposit = pay(&mut bench, 0, 1, 400_000, Sats(256));
     (0..RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
     bench.ledger.submit(reclaim(&bench, 0, 1, &deposit)).unwrap();
     bench.mine(BURIED_DEPTH);
@@ -265,6 +265,37 @@ fn a_deposit_with_a_memo_stays_in_a_new_nodes_feed_although_it_was_mined_again_a
     wipe_the_shop(&mut bench);
 
     assert_eq!((feed.len(), whole_feed(&mut bench, shop())), (1, feed));
+}
+
+#[test]
+fn the_feed_lists_what_a_second_credit_adds_once_others_have_repaid_the_advance() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let (fork, undone) = (bench.ledger.height(), bench.deposit(0, &account(1), 500_000));
+    let payment = bench.ledger.mempool().entries().next().unwrap().tx.clone();
+    let other = bench.deposit(0, &account(1), 900_000);
+    let repayment = bench.ledger.mempool().entries().find(|it| it.txid == other.txid).unwrap().tx.clone();
+    bench.ledger.clear_mempool();
+    let save = |bench: &mut Bench, tx: &Transaction| {
+        bench.ledger.submit(tx.clone()).unwrap();
+        bench.mine(BURIED_DEPTH);
+        bench.save(&[]);
+    };
+    save(&mut bench, &payment);
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.clear_mempool();
+    bench.mine(1);
+    bench.save(&[]);
+
+    save(&mut bench, &repayment);
+    save(&mut bench, &payment);
+
+    let feed = whole_feed(&mut bench, shop());
+    let listed = Vec::from_iter(feed.iter().map(|it| (it.outpoint, it.is_repeated)));
+    assert_eq!(listed, [(undone, false), (other, false), (undone, true)]);
+    let gained: Sats = feed.iter().map(|it| it.amount.saturating_sub(it.repaid)).sum();
+    assert_eq!(gained, bench.chain.account(account(1).key()).balance);
+    wipe_the_shop(&mut bench);
+    assert_eq!(whole_feed(&mut bench, shop()), feed);
 }
 
 /// Release 0.2.0 had no claims, and a node that had missed a deep reorg wrote no row for a sighting that followed an undone credit.

@@ -399,3 +399,83 @@ fn a_reorg_and_a_lookup_read_few_more_rows_than_their_transactions_have() {
     assert_eq!(bench.nodes[&shop()].basalt().block(), Some(bench.ledger.tip()));
     assert!(scanned(&bench) - before < 1_000, "the reorg read {} rows", scanned(&bench) - before);
 }
+
+#[test]
+fn a_deposit_that_old_keys_take_before_its_sweep_is_called_stolen_until_a_reorg_undoes_that() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.hand_over();
+    finish(&mut bench);
+    bench.unsweepable = Some(Epoch(0));
+    let deposit = bench.deposit(0, &account(1), 400_000);
+    bench.mine(1);
+    let said = |bench: &Bench| {
+        let deposits = bench.nodes[&shop()].deposits();
+        let (listed, _) = deposits.of_account(&bench.chain, account(1).key(), None, 9);
+        let (pending, _) = deposits.pending(&bench.chain, account(1).key(), None, 9);
+        (Vec::from_iter(listed.into_iter().map(|it| it.state)), pending.len())
+    };
+    let waiting = said(&bench);
+    assert!(
+        matches!(waiting, (ref states, 1) if matches!(states[..], [DepositState::Arrived { credit: None, .. }]))
+    );
+
+    let loot = TxOut { value: Sats(300_000).into(), script_pubkey: open_script(0).to_p2wsh() };
+    let by = bench.ledger.submit(spend_as_old_signers(&bench, &[deposit], vec![loot])).unwrap();
+    let height = BasaltHeight(bench.ledger.height() + 1);
+    bench.mine(BURIED_DEPTH);
+    assert_eq!(said(&bench), (vec![DepositState::Stolen { by, height }], 0));
+    wipe_the_shop(&mut bench);
+    assert_eq!(said(&bench), (vec![DepositState::Stolen { by, height }], 0));
+
+    bench.ledger.reorg(BURIED_DEPTH).unwrap();
+    bench.run(Millis(2_000));
+    assert_eq!(said(&bench), waiting);
+}
+
+/// Release 0.1.0 found no reclaim in such a witness, and noted the block as read.
+#[test]
+fn an_upgraded_node_reads_again_the_blocks_that_could_hold_a_reclaim_from_a_numbered_address() {
+    let mut genesis = chain::Genesis { version: chain::OLDEST_CHAIN_VERSION, ..Setup::default().genesis() };
+    let mut basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
+    let (network, disk) = (Network::with(genesis), MemoryStore::shared());
+    let (chain, owner, amount) = (network.chain(), account(1), Sats(60_000));
+    let terms = vault::AddressTerms::numbered(owner.key(), LIMIT, 0);
+    let address = vault::testing::derived(&chain.office().signers).deposit_addresses().of(terms);
+    let payment = transaction(vec![], vec![address.output(amount)]);
+    let outpoint = OutPoint::new(payment.txid, 0);
+    let spend = BasaltTx { may_reclaim: true, ..transaction(vec![outpoint], vec![]) };
+    basalt.mine(vec![payment]);
+    basalt.idle(RECLAIM_AFTER_BLOCKS.into());
+    let block = basalt.mine(vec![spend.clone()]).hash;
+    basalt.idle(4 * BURIED_DEPTH);
+    let witness = address.reclaim(&owner, outpoint, amount, TxOut::NULL).input.remove(0).witness;
+    let open = || Custody::open(network.genesis.clone(), disk.clone(), vec![]);
+    // It gives the node every block's witnesses that it asks for.
+    let run = |node: &mut Custody, witness: &bitcoin::Witness| {
+        let mut events = vec![Event::Tick];
+        while let Some(event) = events.pop() {
+            for action in tell(node, &chain, None, event) {
+                let reply = match action {
+                    cosign::Action::Basalt(cosign::basalt::Request::Witnesses(height)) => {
+                        let asked = basalt.blocks[height.0 as usize].hash;
+                        let input = (outpoint, (spend.txid, witness.clone(), address.script_pubkey().into()));
+                        let of_inputs = (asked == block).then_some(input).into_iter().collect();
+                        Some(Reply::Witnesses(Some(Witnesses { block: asked, of_inputs })))
+                    }
+                    cosign::Action::Basalt(request) => basalt.serve(&request),
+                    _ => None,
+                };
+                events.extend(reply.map(Event::Basalt));
+            }
+        }
+        assert!(node.deposits().has_read_reclaims());
+        node.deposits().of_output(&chain, outpoint, owner.key()).map(|it| it.state)
+    };
+    assert_eq!(run(&mut open(), &bitcoin::Witness::new()), None);
+
+    cosign::migrate_from_0_2_0(&*disk);
+    let mut node = open();
+
+    assert!(!node.deposits().has_read_reclaims());
+    assert!(matches!(run(&mut node, &witness), Some(DepositState::Reclaimed { by, .. }) if by == spend.txid));
+}

@@ -195,7 +195,7 @@ impl Trial {
         Some(Facts { address: it.announcement, paid: it.paid, amount, repaid: it.repaid, output })
     }
 
-    /// After a calm, every saved deposit is listed once with its customer, and a new node lists all as the others do.
+    /// After a calm, every saved deposit is listed once with its customer, the feed adds up to the balance, and a new node lists all as the others do.
     fn finish(mut self) -> usize {
         mine(&mut self.bench, 4 + BURIED_DEPTH);
         self.bench.save(&[]);
@@ -224,6 +224,9 @@ impl Trial {
             assert_eq!(Vec::from_iter(saved.map(|it| it.customer)), [customer], "seed {}", self.seed);
             assert!(self.finals.contains_key(&item.outpoint), "seed {}: {item:?} is not final", self.seed);
         }
+        let once = self.feed.iter().filter(|it| it.is_attributed || it.is_repeated);
+        let gained: Sats = once.map(|it| it.amount.saturating_sub(it.repaid)).sum();
+        assert_eq!(gained, self.bench.chain.account(account(1).key()).balance, "seed {}", self.seed);
         self.heights.keys().filter(|&&(_, is_undone)| is_undone).count()
     }
 }

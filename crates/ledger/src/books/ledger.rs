@@ -106,6 +106,8 @@ pub struct Entries {
     pub named: Vec<Address>,
     /// The spends of the vault's coins that no honest signer makes, each with what it took.
     pub thefts: Vec<(Txid, Sats)>,
+    /// The deposits that such a spend has taken while they waited for a sweep, each with that spend.
+    pub lost: Vec<(Txid, Claim)>,
     /// The payouts that took more from the reserve than this chain allows, each with the excess. A deep reorg can do that to an honest one.
     pub over_budget: Vec<(Txid, Sats)>,
     /// Its payouts by the emergency leaf.
@@ -684,6 +686,12 @@ impl BlockConnector<'_> {
             flow::stolen(tx, &spent, &made, &self.books.addresses, baton.address)
         };
         self.entries.thefts.extend((stolen > Sats::ZERO).then_some((tx.txid, stolen)));
+        if stolen > Sats::ZERO {
+            let name = |claim: &Claim| (claim.deposit, claim.account);
+            let kept = BTreeSet::from_iter(made.iter().flat_map(|coin| &coin.claims).map(name));
+            let lost = spent.iter().flat_map(|coin| &coin.claims).filter(|it| !kept.contains(&name(it)));
+            self.entries.lost.extend(lost.map(|&claim| (tx.txid, claim)));
+        }
         self.entries.batons.extend(is_payout.then_some(baton));
         let is_forward = !is_payout && !spent.is_empty() && tx.outputs.len() > 1;
         self.entries.forwards.extend(is_forward.then_some(tx.txid));

@@ -44,12 +44,16 @@ fn cursor(FeedPlace { height, record, share }: FeedPlace) -> FeedCursor {
     FeedCursor { height, record, share }
 }
 
-fn entry(
-    FeedItem { next, outpoint, is_attributed, customer, paid, amount, repaid, credited_in, vault_output }: FeedItem,
-) -> FeedEntry {
+fn entry(item: FeedItem) -> FeedEntry {
+    let FeedItem { next, outpoint, customer, paid, amount, repaid, credited_in, vault_output, .. } = item;
+    let kind = match item {
+        FeedItem { is_repeated: true, .. } => FeedEntryKind::Repeated,
+        FeedItem { is_attributed: true, .. } => FeedEntryKind::Saved,
+        _ => FeedEntryKind::Unattributed,
+    };
     FeedEntry {
         cursor: cursor(next),
-        kind: if is_attributed { FeedEntryKind::Saved } else { FeedEntryKind::Unattributed },
+        kind,
         txid: outpoint.txid,
         vout: outpoint.vout,
         customer,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use api::{FeedCursor, FeedEntry, FeedEntryKind, FeedQuery, MAX_PAGE};
 use bitcoin::OutPoint;
-use primitives::{Height, Key};
+use primitives::{Height, Key, Sats};
 
 use super::line::Line;
 use crate::commands::wallet::{Wallet, pages, with_retries};
@@ -48,6 +48,7 @@ impl Deposits {
         match entry.kind {
             FeedEntryKind::Unattributed => self.unattributed.insert(output),
             FeedEntryKind::Saved => self.unattributed.remove(&output),
+            FeedEntryKind::Repeated => false,
         };
         self.entries.entry((entry.height, entry.vault_output)).or_default().insert(output, entry);
     }
@@ -57,10 +58,10 @@ impl Deposits {
         self.unattributed.len()
     }
 
-    /// A line for each deposit of a credit. It stays whole if they do not add up to it, as when a deep reorg has had it made again.
+    /// A line for each deposit of a credit, and one for the rest. That is what a deep reorg has had credited again, and has repaid its advance.
     pub(super) fn split(&self, credit: Line) -> Vec<Line> {
         let deposits = credit.output.and_then(|output| self.entries.get(&(credit.height, output)));
-        let lines = Vec::from_iter(deposits.into_iter().flatten().map(|(&output, it)| Line {
+        let mut lines = Vec::from_iter(deposits.into_iter().flatten().map(|(&output, it)| Line {
             output: Some(output),
             customer: it.customer,
             amount: it.paid.unwrap_or(it.amount).0.into(),
@@ -68,7 +69,49 @@ impl Deposits {
             repaid: it.repaid,
             ..credit.clone()
         }));
-        let adds_up = !lines.is_empty() && lines.iter().map(Line::change).sum::<i128>() == credit.change();
-        if adds_up { lines } else { vec![credit] }
+        if lines.is_empty() || lines.iter().map(Line::change).sum::<i128>() != credit.change() {
+            return vec![credit];
+        }
+        let rest = credit.repaid.saturating_sub(lines.iter().map(|it| it.repaid).sum());
+        if rest > Sats::ZERO {
+            lines.push(Line { amount: rest.0.into(), repaid: rest, ..credit });
+        }
+        lines
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use api::EntryKind;
+
+    use super::*;
+
+    #[test]
+    fn a_new_deposit_has_its_own_line_although_it_shares_its_credit_with_one_that_was_mined_again() {
+        let (height, vault_output, own) =
+            (Height(9), OutPoint::null(), OutPoint { vout: 1, ..OutPoint::null() });
+        let mut deposits = Deposits::default();
+        deposits.add(FeedEntry {
+            cursor: FeedCursor::default(),
+            kind: FeedEntryKind::Saved,
+            txid: own.txid,
+            vout: own.vout,
+            customer: Some(2),
+            paid: Some(Sats(310)),
+            fee: Some(Sats(10)),
+            amount: Sats(300),
+            repaid: Sats::ZERO,
+            height,
+            vault_output,
+        });
+        let (time, reference, customer, fee, balance, party, id) = Default::default();
+        let (kind, amount, repaid, output) = (EntryKind::Deposit, 1_300, Sats(1_000), Some(vault_output));
+        let credit =
+            Line { time, height, kind, reference, customer, amount, fee, repaid, balance, party, output, id };
+
+        let lines =
+            deposits.split(credit).into_iter().map(|it| (it.customer, it.output, it.amount, it.change()));
+
+        assert_eq!(Vec::from_iter(lines), [(Some(2), Some(own), 310, 300), (None, output, 1_000, 0)]);
     }
 }
