@@ -26,3 +26,9 @@ A call about both chains that overlaps a failure of the server now gets `not_rea
 ## Tests
 
 `a_node_that_loses_its_server_during_a_call_gives_no_answer_from_a_block_that_the_devices_lack`, in `testing/sim/tests/network/reads.rs`, got the answer without the fix. It also shows that a read of Larkspur alone still succeeds.
+
+The case that first showed it now passes on real processes, with and without its trigger.
+
+## Checked independently
+
+Another tester read the change, ran the case again, and checked 100 s of load under faults. It found nothing, and made no other attack on this.

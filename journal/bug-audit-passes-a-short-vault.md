@@ -34,3 +34,10 @@ An audit can wait some minutes for a seal, and 20 minutes before it gives up. Wh
 ## Tests
 
 `an_audit_does_not_pass_at_a_node_that_repeats_its_old_seals_once_later_blocks_are_buried` and `a_node_that_withholds_sealed_blocks_or_names_false_committees_leaves_an_audit_undecided` are in `crates/larkspur/tests/product/audit.rs`.
+With release 0.2.0 the first got exit code 0, and the second only ever 1. The other three siblings have no test of their own here, though the report's case for `--signers` now passes.
+
+The case that first showed it now passes on real processes, with and without its trigger.
+
+## Checked independently
+
+Another tester read the change and ran the cases again, and the audit passed its runs under faults. It made little other attack. It noted, by reading, that a lying node can hide a late sighting until one more Basalt block is buried.

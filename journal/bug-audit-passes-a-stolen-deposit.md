@@ -24,3 +24,10 @@ An audit reads Basalt twice, and keeps every sighting in memory. A payment of wh
 ## Tests
 
 `an_audit_passes_a_reclaim_and_finds_the_theft_of_a_payment_from_its_deposit_address` is in `crates/larkspur/tests/product/audit.rs`. The tests in `crates/audit/src/deposits.rs` cover an overcharge of one satoshi, another account, and false sightings.
+The first got exit code 0 with release 0.2.0.
+
+The case that first showed it now passes on real processes, with and without its trigger.
+
+## Checked independently
+
+Another tester got the audit to accuse honest signers, but through [a fault of spare connectors](spare-connectors.md#what-we-got-wrong), which is mended. It also found the weakness of the closing check that is described above.

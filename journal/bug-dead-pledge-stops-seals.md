@@ -19,3 +19,5 @@ One payout by the emergency leaf. Seals wait for its six confirmations, and the 
 ## Tests
 
 `seals_resume_although_devices_have_pledged_a_fork_that_lost`, in `testing/sim/tests/network/losing_forks.rs`, saves nothing without the fix.
+
+The case that first showed it now passes on real processes, with and without its trigger.

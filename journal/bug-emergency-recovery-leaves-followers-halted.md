@@ -21,3 +21,5 @@ The reserve pays for one payout by the emergency leaf, or for two.
 ## Tests
 
 `in_an_emergency_the_signers_consent_ends_the_alarm_at_followers_although_nobody_withdraws`, in `testing/sim/tests/network/recovery.rs`, never ends the alarm without the fix.
+
+The case that first showed it now passes on real processes, with and without its trigger.

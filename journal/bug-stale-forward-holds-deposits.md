@@ -19,3 +19,11 @@ A newcomer goes by a spare connector, and a large deposit is put in no forward t
 `crates/cosign/tests/custody/stale_forwards.rs` has both cases, a retired address, the policy's bounds, and seeded rounds of crowds and rises.
 
 `four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_old` needed its payment to stay behind a hostile pin, which it no longer does. Its hostile devices now pin the four spares as well, and its assertions are the same.
+
+We took out the spares, the bound on the fee, the turns and the sweep's exception one at a time, and each time a test there failed. An independent reader found the changed test as strict as before.
+
+The case that first showed it now passes on real processes, with and without its trigger.
+
+## Checked independently
+
+Another tester found four faults, which [the design](spare-connectors.md#what-we-got-wrong) describes. Three are mended, and their cases pass. Spares survived its handovers, reorgs, kills and wipes.

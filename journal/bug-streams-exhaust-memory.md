@@ -30,3 +30,9 @@ The streams of one port get at most 16 pages of deposits for each wait for the d
 `streams_of_deposits_stay_within_the_budget_while_their_pages_wait_for_a_slow_disk`, in `crates/larkspur/tests/product/floods.rs`, has 700 streams and syncs of 2 s. The peak went from 40 to 532 MiB with release 0.2.0, and from 43 to 73 MiB with the fix.
 
 Its first version slowed the disk of a member, and served no stream even before the fix. We took that for the member's own syncs making it unready, and made the node a follower.
+
+The case that first showed it now passes on real processes, with and without its trigger.
+
+## Checked independently
+
+Another tester held 3,000 streams open with slow syncs, and each got every event within 1.6 s. It did not measure the memory.
