@@ -1,7 +1,7 @@
 //! The requests of blocks that were 12 deep and then lost. Their senders may have stopped sending them, so they stay on disk
 //! until a sealed block has used their nonces or, if they are named, has used their references or reached their last heights.
 //!
-//! The mempool owes them nothing special. Whenever it has forgotten one, through a restart, an eviction or a long wait, it is
+//! Whenever the mempool has forgotten one, through a restart, an eviction or a long wait, it is
 //! offered that one again.
 
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! The waiting requests by their places, and the two classes of requests, each with its own capacity.
+//! The waiting requests by their places, and the rooms that they take, each with its own capacity.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -13,11 +13,24 @@ pub const MAX_PENDING_WITHDRAWALS: usize = 20_000;
 /// How many other requests it takes: five full blocks.
 pub const MAX_PENDING_OTHERS: usize = 5_000;
 
-/// Withdrawals have room of their own, so that no flood of cheaper requests can keep them out.
+/// How many requests it takes back from blocks that have lost a reorg: 80 full blocks.
+pub(crate) const MAX_UNDONE: usize = 4 * MAX_PENDING_WITHDRAWALS;
+
+/// A block takes withdrawals first.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Class {
     Withdrawals,
     Others,
+}
+
+/// A request can be evicted only for another of its room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Room {
+    /// No flood of cheaper requests can keep these out.
+    Withdrawals,
+    Others,
+    /// Their senders were told that they are recorded, and may have stopped sending them.
+    Undone,
 }
 
 #[derive(Clone)]
@@ -26,6 +39,7 @@ pub(super) struct Entry {
     /// Another signature of the same request, which offers less and lasts longer. It takes over when `checked` expires.
     pub(super) understudy: Option<Arc<CheckedRequest>>,
     pub(super) place: Place,
+    pub(super) room: Room,
     /// What it was expected to take from its account when it arrived.
     pub(super) cost: Sats,
     /// Whether the fee is above its maximum or, if it is named, the account's earlier requests leave too little for it.
@@ -38,11 +52,20 @@ impl Class {
     pub(super) fn of(request: &Request) -> Self {
         if request.is_withdrawal() { Self::Withdrawals } else { Self::Others }
     }
+}
+
+impl Room {
+    pub(super) const COUNT: usize = 3;
+
+    pub(super) fn of_new(request: &Request) -> Self {
+        if request.is_withdrawal() { Self::Withdrawals } else { Self::Others }
+    }
 
     pub(super) fn capacity(self) -> usize {
         match self {
             Self::Withdrawals => MAX_PENDING_WITHDRAWALS,
             Self::Others => MAX_PENDING_OTHERS,
+            Self::Undone => MAX_UNDONE,
         }
     }
 }

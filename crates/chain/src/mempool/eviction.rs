@@ -8,7 +8,7 @@ use std::collections::BinaryHeap;
 
 use primitives::Sats;
 
-use super::entry::{Class, Entry, MAX_PENDING_WITHDRAWALS};
+use super::entry::{Entry, MAX_PENDING_WITHDRAWALS, Room};
 use crate::rules::Admission;
 use crate::types::{DEFAULT_LIFETIME_BLOCKS, Place, Request};
 
@@ -24,6 +24,9 @@ pub(super) struct Distance {
 }
 
 impl Distance {
+    /// Only a request that is stuck is further than this.
+    pub(super) const FURTHEST_READY: Self = Self { is_stuck: false, follows_others: true, behind: u64::MAX };
+
     /// That of a named request, for which the `behind` requests that came before it leave `available`.
     pub(super) fn of_named(
         request: &Request,
@@ -50,13 +53,13 @@ pub(super) struct EvictionCandidate {
 
 /// The mempool's requests, ranked once for each tip, since a flood could ask at every request.
 pub(super) struct EvictionCandidates {
-    classes: [BinaryHeap<EvictionCandidate>; 2],
+    rooms: [BinaryHeap<EvictionCandidate>; Room::COUNT],
 }
 
 impl EvictionCandidates {
     /// `entries` are in the order of their places.
     pub(super) fn rank(entries: &[&Entry], admission: Admission<'_>) -> Self {
-        let mut candidates = Self { classes: Default::default() };
+        let mut candidates = Self { rooms: Default::default() };
         for queue in entries.chunk_by(|a, b| a.request().account == b.request().account) {
             let account = admission.state.account(&queue[0].request().account);
             let (mut balance, mut follows_others) = (Some(account.balance), false);
@@ -88,19 +91,19 @@ impl EvictionCandidates {
 
     pub(super) fn add(&mut self, entry: &Entry, distance: Distance) {
         let candidate = EvictionCandidate { distance, arrival: entry.arrival, place: entry.place };
-        self.classes[Class::of(entry.request()) as usize].push(candidate);
+        self.rooms[entry.room as usize].push(candidate);
     }
 
     /// The request that is furthest from a block. Those that have left the mempool are forgotten on the way.
     pub(super) fn furthest(
         &mut self,
-        class: Class,
+        room: Room,
         is_waiting: impl Fn(&EvictionCandidate) -> bool,
     ) -> Option<&EvictionCandidate> {
-        let class = &mut self.classes[class as usize];
-        while !is_waiting(class.peek()?) {
-            class.pop();
+        let room = &mut self.rooms[room as usize];
+        while !is_waiting(room.peek()?) {
+            room.pop();
         }
-        class.peek()
+        room.peek()
     }
 }

@@ -2,12 +2,12 @@
 
 use chain::testing::{Network, Setup, account, producer};
 use chain::{
-    Action, Chain, MAX_PENDING_OTHERS, MAX_PENDING_PER_ACCOUNT, MAX_PENDING_WITHDRAWALS, Obstacle, Params,
-    Request, RequestError, Submitted,
+    Action, Chain, MAX_PENDING_OTHERS, MAX_PENDING_PER_ACCOUNT, MAX_PENDING_WITHDRAWALS, Obstacle, Once,
+    Params, Request, RequestError, Submitted,
 };
-use primitives::Sats;
+use primitives::{Height, Sats};
 
-use crate::{fee, last, run};
+use crate::{body, fee, last, run};
 
 #[test]
 fn requests_are_recorded_as_they_came_and_a_gap_holds_up_only_its_own_account() {
@@ -264,4 +264,89 @@ fn a_snapshot_goes_on_showing_a_request_as_it_was_while_blocks_record_it() {
     let shown = [unknown, waiting, recorded]
         .map(|it| (it.request_status(request.id()), it.account(request.account).nonce));
     assert_eq!(shown, [(None, 0), (Some(chain::RequestStatus::Pending), 0), (at_the_tip, 1)]);
+}
+
+/// Has blocks record `requests`, and a longer branch undo them.
+fn undo(net: &Network, chain: &mut Chain, requests: &[Request]) {
+    let (origin, blocks) = (chain.tip_header(), requests.chunks(net.genesis.params.max_block_requests));
+    let longer = net.branch(&origin, run(1, blocks.len() + 1));
+    for requests in blocks {
+        let block = net.block(&chain.tip_header(), 0, body(requests.to_vec()));
+        net.feed(chain, [&block]);
+    }
+    net.feed(chain, &longer);
+    assert_eq!(chain.tip(), last(&longer).id());
+}
+
+fn assert_all_get_recorded(net: &Network, chain: &mut Chain, requests: &[Request]) {
+    while !last(&net.grow(chain, [0])).body.requests.is_empty() {}
+    assert_eq!(requests.iter().filter(|it| chain.request_status(it.id()).is_none()).count(), 0);
+}
+
+#[test]
+fn newcomers_evict_nothing_that_a_reorg_has_undone_and_find_room_beside_it() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let undone = Vec::from_iter((0..MAX_PENDING_OTHERS as u64 + 1).map(|nonce| transfer(&net, 1, nonce)));
+    undo(&net, &mut chain, &undone);
+
+    for nonce in 0..10 {
+        assert_eq!(chain.submit(transfer(&net, 2, nonce)), Ok(Submitted::New));
+    }
+
+    assert_all_get_recorded(&net, &mut chain, &undone);
+}
+
+#[test]
+fn a_full_mempool_keeps_a_named_withdrawal_from_one_undone_block_even_once_it_is_signed_again() {
+    let net = Network::new(&Setup { accounts: 6, ..Setup::default() });
+    let mut chain = net.chain();
+    let named = |once| {
+        let action = net.withdrawal(0, 0, Sats(1_000)).action;
+        Request::sign_as(net.id(), &account(0), once, action, "rent".parse().unwrap())
+    };
+    // It lasts so briefly that it ranks behind all the others.
+    let [undone, again] = [9, 10].map(|last| named(Once::Named { last_height: Height(last) }));
+    for (from, nonce) in
+        (1..5).flat_map(|from| (0..MAX_PENDING_WITHDRAWALS as u64 / 4).map(move |it| (from, it)))
+    {
+        chain.submit(net.withdrawal(from, nonce, Sats(1_000))).unwrap();
+    }
+    undo(&net, &mut chain, std::slice::from_ref(&undone));
+
+    assert_eq!(chain.submit(net.withdrawal(5, 0, Sats(1_000))), Ok(Submitted::New));
+    assert!(chain.is_pending(&undone));
+    chain.submit(again).unwrap();
+    assert_eq!(chain.submit(net.withdrawal(5, 1, Sats(1_000))), Ok(Submitted::New));
+
+    assert!(last(&net.grow(&mut chain, [0])).body.requests.iter().any(|it| it.id() == undone.id()));
+}
+
+#[test]
+fn a_miner_cannot_keep_the_room_for_undone_requests_full_with_some_that_never_pay() {
+    let net = Network::new(&Setup { accounts: 10, ..Setup::default() });
+    let (mut chain, full) = (net.chain(), net.genesis.params.max_block_requests);
+    let pay = |from, nonce, to, btc: u64| {
+        Request::transfer(net.id(), &account(from), nonce, account(to).key(), Sats(btc * 100_000_000))
+    };
+    for from in 2..10 {
+        // The winning branch takes the first nonce, and the money.
+        let origin = chain.tip_header();
+        let requests =
+            Vec::from_iter((0..=MAX_PENDING_WITHDRAWALS as u64 / 2).map(|it| pay(from, it, from, 5)));
+        for requests in requests.chunks(full) {
+            let block = net.block(&chain.tip_header(), 0, body(requests.to_vec()));
+            net.feed(&mut chain, [&block]);
+        }
+        let rival = net.block(&origin, 1, body([pay(from, 0, 0, 9)]));
+        let longer = net.branch(&rival.header, run(1, 11));
+        net.feed(&mut chain, [&rival].into_iter().chain(&longer));
+    }
+    assert_eq!(chain.pending_count(), 4 * MAX_PENDING_WITHDRAWALS);
+
+    let honest = [transfer(&net, 1, 0)];
+    undo(&net, &mut chain, &honest);
+
+    assert_eq!(chain.pending_count(), 4 * MAX_PENDING_WITHDRAWALS);
+    assert_all_get_recorded(&net, &mut chain, &honest);
 }
