@@ -14,7 +14,7 @@ use std::{fs, thread};
 use store::StoreError;
 
 use super::file::EXTENSION;
-use super::folder::{Failure, Folder, checked, disk, with_checksum};
+use super::folder::{Failure, Folder, checked, disk, failed_read, with_checksum};
 use super::layers::{Frozen, Layers, due_for_merge};
 use super::log::Place;
 use super::page::Cache;
@@ -61,19 +61,10 @@ impl Archive {
     /// With no manifest and no segment it takes the store for a new one. The log knows whether that is so.
     pub(super) fn open(directory: &Path) -> Result<Arc<Self>, StoreError> {
         let (folder, cache) = (Folder::open(directory).map_err(disk)?, Arc::new(Cache::new()));
-        let mut bytes = Vec::new();
-        let (saved, listings) = match folder
-            .existing(MANIFEST)
-            .and_then(|mut file| file.read_to_end(&mut bytes))
-        {
-            Ok(_) => checked(&bytes).ok_or_else(|| StoreError::Corrupt("its manifest is damaged".into()))?.0,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                if holds_rows(directory).map_err(disk)? {
-                    return Err(StoreError::Corrupt("its manifest is missing".into()));
-                }
-                Manifest::default()
-            }
-            Err(error) => return Err(disk(error)),
+        let (saved, listings) = match read_manifest(&folder)? {
+            Some(manifest) => manifest,
+            None if holds_rows(directory).map_err(disk)? => return Err(missing_manifest()),
+            None => Manifest::default(),
         };
         let segments: Result<Vec<_>, _> =
             listings.into_iter().map(|it| Segment::open(&folder, it, &cache)).collect();
@@ -81,6 +72,26 @@ impl Archive {
             Mutex::new(State { layers: Layers::of(&segments?, &[]).into(), saved, ..State::default() });
         let (failure, changed, manifest_turn) = Default::default();
         Ok(Arc::new(Self { folder, failure, cache, state, changed, manifest_turn }))
+    }
+
+    /// Reads the manifest again, as the next start would.
+    pub(super) fn check_manifest(&self) -> Result<(), StoreError> {
+        let has_been_written = self.saved() != Place::default();
+        match read_manifest(&self.folder)? {
+            None if has_been_written => Err(missing_manifest()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Opens a segment afresh by its name, as the next start would. `None` if a merge has replaced it.
+    pub(super) fn reopen(&self, listing: Listing) -> Result<Option<Arc<Segment>>, StoreError> {
+        let segment = Segment::open(&self.folder, listing, &self.cache);
+        // A file is removed only after it has left the list.
+        self.lists(listing).then_some(segment).transpose()
+    }
+
+    pub(super) fn lists(&self, listing: Listing) -> bool {
+        self.layers().segments.iter().any(|it| it.listing.id == listing.id)
     }
 
     /// Removes the segments that a crash left outside the manifest. Call it before any work begins.
@@ -214,6 +225,21 @@ impl Archive {
         self.changed.notify_all();
         inputs.segments.iter().try_for_each(|it| self.folder.remove(&it.listing.file_name())).map_err(disk)
     }
+}
+
+fn read_manifest(folder: &Folder) -> Result<Option<Manifest>, StoreError> {
+    let mut bytes = Vec::new();
+    match folder.existing(MANIFEST).and_then(|mut file| file.read_to_end(&mut bytes)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        read => read.map_err(|error| failed_read(MANIFEST, error))?,
+    };
+    let (manifest, _) =
+        checked(&bytes).ok_or_else(|| StoreError::Corrupt("its manifest is damaged".into()))?;
+    Ok(Some(manifest))
+}
+
+fn missing_manifest() -> StoreError {
+    StoreError::Corrupt("its manifest is missing".into())
 }
 
 /// A crash in a store's first checkpoint can leave an empty segment.

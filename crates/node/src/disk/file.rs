@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 
 use store::StoreError;
 
-use super::folder::{Folder, disk};
+use super::folder::{Folder, failed_read};
 use super::page::{Cache, PAGE_BYTES, Page, Pointer};
 use super::sync;
 
@@ -59,7 +59,7 @@ fn failure(id: u64, error: io::Error) -> StoreError {
         io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
             StoreError::Corrupt(format!("{} is missing or was cut short", file_name(id)))
         }
-        _ => disk(error),
+        _ => failed_read(&file_name(id), error),
     }
 }
 

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::fs::{AtFlags, Mode, OFlags};
+use rustix::io::Errno;
 use store::StoreError;
 
 use super::sync;
@@ -78,6 +79,24 @@ impl Failure {
 
 pub(super) fn disk(error: io::Error) -> StoreError {
     StoreError::Disk(error.to_string())
+}
+
+/// Whether a read has failed for what lies on the disk: a bad sector, or the file system's own checksum or structure.
+pub(super) fn is_damage(error: &io::Error) -> bool {
+    #[cfg(target_os = "linux")]
+    if Errno::from_io_error(error) == Some(Errno::UCLEAN) {
+        return true;
+    }
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
+
+/// Peers can replace what cannot be read. A disk that is dead also fails the writes that follow, and that stops the node.
+pub(super) fn failed_read(name: &str, error: io::Error) -> StoreError {
+    if is_damage(&error) {
+        StoreError::Corrupt(format!("{name} cannot be read: {error}"))
+    } else {
+        disk(error)
+    }
 }
 
 pub(super) fn with_checksum(value: &impl BorshSerialize) -> Result<Vec<u8>, StoreError> {

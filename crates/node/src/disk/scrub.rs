@@ -1,4 +1,4 @@
-//! Reading every segment in the background, so that damage comes to light while peers still have what it has spoiled.
+//! Reading the manifest and every segment in the background, so that damage comes to light while peers still have what it has spoiled.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -42,14 +42,14 @@ impl Scrubber {
 }
 
 /// It takes the segments in random order, so that frequent restarts leave none unread. `None` if the store has failed.
-fn round(archive: &Archive, rest: impl Fn() -> bool) -> Option<()> {
-    let mut ids = Vec::from_iter(archive.layers().segments.iter().map(|it| it.listing.id));
-    ids.shuffle(&mut rand::rng());
-    ids.into_iter().try_for_each(|id| {
+pub(super) fn round(archive: &Archive, rest: impl Fn() -> bool) -> Option<()> {
+    archive.failure.attempt(|| archive.check_manifest()).ok()?;
+    let mut listings = Vec::from_iter(archive.layers().segments.iter().map(|it| it.listing));
+    listings.shuffle(&mut rand::rng());
+    listings.into_iter().try_for_each(|listing| {
         // A merge has read all that it replaces, and the room of that should not stay taken.
-        let listed = || archive.layers().segments.iter().find(|it| it.listing.id == id).cloned();
-        let goes_on = || rest() && listed().is_some();
-        archive.failure.attempt(|| listed().map_or(Ok(()), |segment| read(&segment, goes_on))).ok()
+        let goes_on = || rest() && archive.lists(listing);
+        archive.failure.attempt(|| archive.reopen(listing)?.map_or(Ok(()), |it| read(&it, goes_on))).ok()
     })
 }
 

@@ -7,6 +7,8 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::Path;
 
+use super::folder::is_damage;
+
 /// It covers the names and the layout of the files. Never raise it in place: a crash between the two files looks like damage, for which
 /// a build sets the store aside.
 pub const FILES_VERSION: u32 = 5;
@@ -32,10 +34,13 @@ pub(super) fn write(directory: &Path) -> io::Result<()> {
     super::sync::all(&File::open(directory)?)
 }
 
-/// Reads the version in each file, without writing anything. It is `None` if the file is missing or holds no number.
+/// Reads the version in each file, without writing anything. It is `None` if the file is missing or holds no number, or if only it lies on a bad sector.
 pub(super) fn read(store: &Path) -> io::Result<[Option<u32>; 2]> {
-    let [first, copy] = FILES.map(|name| read_one(&store.join(name)));
-    Ok([first?, copy?])
+    match FILES.map(|name| read_one(&store.join(name))) {
+        [Err(error), Ok(copy)] if is_damage(&error) => Ok([None, copy]),
+        [Ok(first), Err(error)] if is_damage(&error) => Ok([first, None]),
+        [first, copy] => Ok([first?, copy?]),
+    }
 }
 
 fn read_one(path: &Path) -> io::Result<Option<u32>> {

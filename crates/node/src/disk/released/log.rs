@@ -6,7 +6,7 @@ use std::{fs, io};
 use borsh::BorshDeserialize;
 use store::StoreError;
 
-use crate::disk::folder::{checked, disk};
+use crate::disk::folder::{checked, failed_read};
 use crate::disk::page::OwnedEntry;
 
 const HEADER_BYTES: usize = 4096;
@@ -25,7 +25,7 @@ pub(super) struct Generation {
 pub(super) fn replay(path: &Path, generation: Generation) -> Result<Vec<OwnedEntry>, StoreError> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        bytes => bytes.map_err(disk)?,
+        bytes => bytes.map_err(|error| failed_read("log", error))?,
     };
     let (newest, durable) = match checked::<(Generation, u64)>(&bytes) {
         Some((header, _)) => header,

@@ -101,7 +101,7 @@ fn guarded<T>(call: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, StoreE
         Io(cause) if matches!(cause.kind(), InvalidData | UnexpectedEof) => {
             StoreError::Corrupt(cause.to_string())
         }
-        Io(cause) => StoreError::Disk(cause.to_string()),
+        Io(cause) => crate::disk::folder::failed_read("tree.redb", cause),
         PreviousIo | ValueTooLarge(_) => StoreError::Disk(error.to_string()),
         Corrupted(_) => StoreError::Corrupt(error.to_string()),
         // One example is a file format that is older than this version of redb.
