@@ -17,6 +17,17 @@ pub(crate) struct Bulletin {
     pub(crate) needs_operator: bool,
     pub(crate) key_operations: BTreeMap<String, u64>,
     pub(crate) key_operation_time: Millis,
+    /// `None` if the signer does not say.
+    pub(crate) deposits: Option<DepositRecords>,
+}
+
+/// What one replica's store holds of deposits. A signer that was given its node's data directory has what the node had.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct DepositRecords {
+    /// Its watches and sightings that no sealed block holds yet.
+    pub(crate) unsealed: usize,
+    /// Whether some of those are watches.
+    pub(crate) has_own_addresses: bool,
 }
 
 /// The status of a node and its signer together, which is ready only if both are. The chains and the queue stay the node's, since

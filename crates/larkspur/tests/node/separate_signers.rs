@@ -48,6 +48,55 @@ async fn a_signer_outlasts_a_hostile_node_and_the_loss_of_either_process_and_obe
     network.still_pays_through(DEVICE).await;
 }
 
+#[tokio::test]
+async fn a_node_whose_store_went_to_its_signer_counts_its_unsealed_addresses_and_denies_none() {
+    let mut network = Network::with_separate_signers().await;
+    let (client, port) = (
+        network.cluster.client(DEVICE).unwrap().clone(),
+        network.cluster.operator_port(DEVICE).unwrap().clone(),
+    );
+    let unsealed = async || {
+        let page = eventually("the metrics are served", async || port.metrics().await.ok()).await;
+        let value = page.lines().find_map(|it| it.strip_prefix("larkspur_unsealed_deposit_records "));
+        value.map(|it| it.parse::<f64>().unwrap())
+    };
+    let account = network.withdrawal().account;
+    let give = async || client.deposit_address(account, Default::default()).await.ok();
+    let memo = async || client.deposit_memo(account, primitives::Sats(100_000)).await.ok();
+    let unwatched = eventually("the vault has an address", memo).await.address;
+    // Without blocks no watch is sealed.
+    let producers = [0, 1].map(NodeId::Producer);
+    producers.into_iter().for_each(|it| network.cluster.kill(it).unwrap());
+    let given = eventually("an address is given out", give).await.address;
+
+    network.cluster.kill(DEVICE).unwrap();
+    let config = network.config(DEVICE);
+    let signers_store = config.signer.unwrap().data_dir.join("store");
+    fs::remove_dir_all(&signers_store).unwrap();
+    fs::rename(config.data_dir.join("store"), signers_store).unwrap();
+    network.cluster.restart(DEVICE).unwrap();
+    shows(&network, SyncState::Ready).await;
+
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let code_of = async |address: &str| {
+        let url = format!("http://{}/v1/deposit-addresses/{address}", config.operator.listen);
+        http.get(url).send().await.unwrap().status().as_u16()
+    };
+    assert_eq!(eventually("the signer is heard", unsealed).await, 1.0);
+    eventually("the node answers", memo).await;
+    assert_eq!(code_of(&given).await, 503);
+
+    producers.into_iter().for_each(|it| network.cluster.restart(it).unwrap());
+    eventually("the watch is sealed", async || unsealed().await.filter(|it| *it == 0.0)).await;
+    for (address, code) in [(&given, 200), (&unwatched, 404)] {
+        eventually("the node can tell", async || (code_of(address).await == code).then_some(())).await;
+    }
+
+    network.cluster.kill_half(DEVICE, Half::Signer).unwrap();
+    shows(&network, SyncState::CutOff).await;
+    eventually("the count is left out", async || unsealed().await.is_none().then_some(())).await;
+}
+
 async fn only_the_signer_takes_the_operators_calls(network: &Network) {
     let port = network.cluster.operator_port(DEVICE).unwrap();
     let node = port.as_operator(&network.config(DEVICE).data_dir).unwrap();

@@ -6,7 +6,7 @@ use primitives::Now;
 use replica::Replica;
 
 use super::view::View;
-use crate::bulletin::Bulletin;
+use crate::bulletin::{Bulletin, DepositRecords};
 use crate::handle::{Handle, Stopped};
 
 impl Bulletin {
@@ -24,11 +24,28 @@ impl Bulletin {
                 .map(|(it, &count)| (it.to_string(), count))
                 .collect(),
             key_operation_time: replica.signers().key_operation_time(),
+            deposits: Some(DepositRecords {
+                unsealed: replica.custody().deposits().unsealed(),
+                has_own_addresses: replica.custody().deposits().has_own_addresses(),
+            }),
         }
     }
 }
 
 impl Handle {
+    /// How many watches and sightings a wipe could lose, in this node's store and in its signer's. `None` while the signer is silent.
+    pub(crate) async fn unsealed_records(&self) -> Result<Option<usize>, Stopped> {
+        let own = self.call(|replica, _| replica.custody().deposits().unsealed()).await?;
+        let Some(gateway) = &self.gateway else { return Ok(Some(own)) };
+        Ok(gateway.bulletin().and_then(|it| it.deposits).map(|it| it.unsealed.saturating_add(own)))
+    }
+
+    /// Whether a separate signer may watch deposit addresses that this node's own replica lacks.
+    pub(crate) fn signer_may_have_own_addresses(&self) -> bool {
+        let Some(gateway) = &self.gateway else { return false };
+        gateway.bulletin().and_then(|it| it.deposits).is_none_or(|it| it.has_own_addresses)
+    }
+
     /// What the replica with the keys says of itself. `None` if that is a separate signer's, which is silent.
     pub(crate) async fn bulletin(&self) -> Result<Option<Arc<Bulletin>>, Stopped> {
         match (&self.gateway, self.clone()) {

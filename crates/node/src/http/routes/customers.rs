@@ -40,7 +40,15 @@ pub(super) async fn deposit_addresses(
 #[utoipa::path(get, path = "/deposit-addresses/{address}", tag = "deposits", params(("address" = String, Path)), responses((status = OK, body = api::schema::Watch)))]
 pub(super) async fn owner(State(app): State<App>, Path(address): Path<String>) -> Result<Json<Watch>> {
     let address = cosign::Address::of(&api::script_of(&address)?);
-    app.read_deposits(move |view| view.watch_of(address)).await.map(Json)
+    // The signer is asked first, so that a watch which it has dropped is sealed by the time of the read.
+    let signer_may_watch = address.is_some() && app.node.signer_may_have_own_addresses();
+    match app.read_deposits(move |view| view.watch_of(address)).await {
+        Err(HttpError(error)) if error.code == ErrorCode::NotFound && signer_may_watch => {
+            let message = "this node's signer may watch that address, and its watches are not all sealed yet";
+            Err(HttpError::new(ErrorCode::NotReady, message))
+        }
+        watch => watch.map(Json),
+    }
 }
 
 /// What it costs to have every node watch so many addresses of one signer set.

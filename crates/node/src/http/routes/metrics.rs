@@ -35,11 +35,13 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
         "1 if this is a cold device that hears too few warm ones to go on without its operator",
         u8::from(bulletin.as_ref().is_some_and(|it| it.needs_operator)),
     );
-    metrics.gauge(
-        "unsealed_deposit_records",
-        "This node's watches and sightings that no sealed block holds yet",
-        app.node.call(|replica, _| replica.custody().deposits().unsealed()).await? as f64,
-    );
+    if let Some(unsealed) = app.node.unsealed_records().await? {
+        metrics.gauge(
+            "unsealed_deposit_records",
+            "The watches and sightings of this node and its signer that no sealed block holds yet",
+            unsealed as f64,
+        );
+    }
     if let Some(bulletin) = bulletin {
         metrics.keys(&bulletin.key_operations, bulletin.key_operation_time);
         metrics.signers(&app.node.roles.name_devices(bulletin.signers.clone()));
