@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::dashboard::shows;
 use crate::deposits;
-use crate::network::{NODES, Network, RECIPIENT, until};
+use crate::network::{EMERGENCY_DELAY, NODES, Network, RECIPIENT, until};
 
 async fn operator_page(network: &Network, node: &str, path: &str) -> String {
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
@@ -284,4 +284,32 @@ async fn a_node_runs_any_released_genesis_says_that_its_peers_have_another_and_n
         until_it_warns(&network, node, "another genesis").await;
         assert!(operator_page(&network, node, "/metrics").await.contains("larkspur_p2p_bans_total 0"));
     }
+}
+
+#[tokio::test]
+async fn in_an_emergency_the_status_says_that_a_deposit_and_a_transfer_are_not_being_saved() {
+    let mut network = Network::running().await;
+    let node = network.client("device-1");
+    ["device-3", "device-4"].into_iter().for_each(|node| network.kill(node));
+    network.basalt().mine(EMERGENCY_DELAY).await.unwrap();
+    let is_calm = |it: &Status| {
+        it.alarms.iter().any(|it| it.name == "emergency") && it.delay.is_none() && it.deposit_delay.is_none()
+    };
+    network.until("device-1", "that nothing waits in the emergency", is_calm).await;
+
+    let memo = deposits::memo_to_the_baton(&node, network.key("wallet"), Sats(100_000_000)).await;
+    deposits::pay(&network, &[(&memo.script, memo.amount), (&memo.memo, Sats::ZERO)]).await;
+    network.until("device-1", "why it waits", |it| blames(&it.deposit_delay, DelayCause::AwaitingSeal)).await;
+    shows(&network, "device-1", "/", &["Deposits are late", "in an emergency"]).await;
+
+    let payee = primitives::Bech32Key(network.key("rig-1")).to_string();
+    let transfer =
+        async || network.run(&["wallet", "transfer", "1btc", &payee, "--reference", "rent"]).await.ok();
+    until("the transfer is taken", transfer).await;
+    network.until("device-1", "why it waits", |it| blames(&it.delay, DelayCause::AwaitingSeal)).await;
+
+    // A withdrawal's payout makes all that came before it final.
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "out"];
+    until("the withdrawal is taken", async || network.run(&withdraw).await.ok()).await;
+    network.until("device-1", "that all is saved", |it| it.withdrawals.saved == 1 && is_calm(it)).await;
 }

@@ -33,6 +33,25 @@ impl View<'_> {
         self.late_seal().filter(|_| !self.is_emergency())
     }
 
+    /// In an emergency without seals, a transfer is saved only by the payout of a withdrawal that comes after it.
+    pub(super) fn unsaved_transfers(&self, counts: Counts) -> Option<Delay> {
+        let fees_up_to = |block| self.chain.header(block).map(|it| it.fees);
+        let has_requests = fees_up_to(self.chain.deep()) > fees_up_to(self.chain.sealed());
+        self.emergency_without_seals().filter(|_| has_requests && counts.recorded == counts.saved)
+    }
+
+    /// The same goes for a credit.
+    pub(super) fn unsaved_credits(&self) -> Option<Delay> {
+        self.emergency_without_seals().filter(|_| self.chain.last_credit() != self.chain.last_sealed_credit())
+    }
+
+    fn emergency_without_seals(&self) -> Option<Delay> {
+        let Delay { cause, message } = self.late_seal().filter(|_| self.is_emergency())?;
+        let outlook =
+            "in an emergency, deposits and transfers are saved only with the payout of a later withdrawal";
+        Some(Delay { cause, message: format!("{message}; {outlook}") })
+    }
+
     pub(super) fn late_seal(&self) -> Option<Delay> {
         let header_at_saved_depth = self.chain.header_at(self.chain.sealed().height.plus(SAVED_DEPTH))?;
         (self.age(&header_at_saved_depth) > timeouts::DELAY_GRACE).then(|| Delay {

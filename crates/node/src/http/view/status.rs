@@ -66,7 +66,10 @@ impl View<'_> {
             None => reason,
         };
         let withdrawals = self.counts();
-        let delay = self.knows_why_it_is_late().then(|| self.delay(withdrawals)).flatten();
+        let delay = self
+            .knows_why_it_is_late()
+            .then(|| self.delay(withdrawals).or_else(|| self.unsaved_transfers(withdrawals)))
+            .flatten();
         Status {
             network: self.genesis.name.clone(),
             genesis: self.chain.network(),
@@ -96,9 +99,8 @@ impl View<'_> {
             delay,
             deposit_delay: self
                 .knows_why_it_is_late()
-                .then(|| self.stalled_forwards().next())
-                .flatten()
-                .map(|it| it.1),
+                .then(|| self.stalled_forwards().next().map(|it| it.1).or_else(|| self.unsaved_credits()))
+                .flatten(),
             bump: self.custody.payouts().bump().map(describe),
             costly_payouts: self.custody.payouts().costly().map(costly).collect(),
             peers: self.replica.peers().count(),
