@@ -5,24 +5,44 @@ import { card, copyable, figures, h, pill, searchLink, table } from "./dom.js";
 import { btc, count, kindName, minute, sentence, short, stateInBrief } from "./format.js";
 
 export const PAGE = 25;
+// The page asks again every second, and must stay within a client's quota.
+const PENDING_PAGES = 3;
 
 /** `find` gives nothing in place of a final error. With `from`, only the history goes on. */
-export async function accountCards(find, account, from) {
+export async function accountCards(find, account, from, { sealed }) {
   const path = `accounts/${account.key}`;
-  const [history, requests, deposits] = await Promise.all([
+  const [history, requests, newest, pending] = await Promise.all([
     find(`${path}/history?limit=${PAGE}${from ? `&from=${from}` : ""}`),
     !from && find(`${path}/requests?unsaved=true&limit=${PAGE}`),
     !from && find(`${path}/deposits`),
+    !from && pendingDeposits(find, path, sealed.height),
   ]);
   const waiting = (requests?.items ?? []).map(({ status, ...it }) => ({ ...it, account: account.key, request: status }));
   const more = waiting.length === PAGE && `the newest ${PAGE}; larkspur wallet payments lists all`;
-  const arriving = (deposits?.items ?? []).filter(({ state }) => state !== "saved");
+  const unsaved = [...(newest?.items ?? []).filter(({ state }) => state !== "saved"), ...(pending?.items ?? [])];
+  const arriving = [...new Map(unsaved.map((it) => [`${it.txid}:${it.vout}`, it])).values()];
+  const others = pending?.hasMore
+    ? "there may be more; the account's deposit feed lists all"
+    : newest?.next > 0 && `all that wait, and those of the newest ${newest.items.length} that ended with no credit`;
   return [
     balance(account, !history),
     waiting.length > 0 && card("full", "Payments that are not saved", more, payments(waiting, account.key)),
-    arriving.length > 0 && depositList("Deposits that are not saved", arriving),
+    (arriving.length > 0 || pending?.hasMore) && depositList("Deposits that are not saved", arriving, others),
     history?.items.length > 0 && card("full", "History", older(account.key, history), payments(history.items, account.key)),
   ].filter(Boolean);
+}
+
+/** The feed lists these apart from the saved ones, however old they are. The cursor skips its entries. */
+async function pendingDeposits(find, path, sealed) {
+  const items = [];
+  let next = null;
+  for (let pages = 0; pages < PENDING_PAGES; pages++) {
+    const page = await find(`${path}/deposit-feed?cursor=${sealed}-0-0${next ? `&pending_from=${next}` : ""}`);
+    items.push(...(page?.pending ?? []));
+    next = page?.pending_next;
+    if (!next) break;
+  }
+  return { items, hasMore: Boolean(next) };
 }
 
 const balance = ({ key, latest, saved, available, next_nonce, advance }, lacksIndex) =>

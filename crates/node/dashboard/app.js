@@ -11,6 +11,7 @@ import { withdrawal } from "./withdrawal.js";
 const REFRESH_MS = 1000;
 const SAMPLES_KEPT = 360;
 const TIMEOUT_MS = 5000;
+const NO_ANSWER = new Error("this node does not answer");
 const SYNC_STATES = {
   ready: ["good", "Live"],
   catching_up: ["warn", "Catching up"],
@@ -18,9 +19,10 @@ const SYNC_STATES = {
   halted: ["bad", "Halted"],
   busy: ["warn", "Busy"],
   unreachable: ["bad", "No answer"],
+  broken: ["bad", "Page error"],
 };
 const PAGES = [
-  [/^#\/search\/([^/]+)(?:\/(\d+))?$/, (context, text, from) => results(context, decodeURIComponent(text), from)],
+  [/^#\/search\/([^/]+)(?:\/(\d+))?$/, (context, text, from) => results(context, decoded(text), from)],
   [/^#\/(?:withdrawal|request)\/([^/]+)(?:\/(\w+))?$/, withdrawal],
   [/^#\/deposit\/([^/]+)(?:\/(\d+))?$/, deposit],
   [/^#\/credit\/(\w+)\/(\d+)\/(\w+:\d+)$/, credit],
@@ -34,12 +36,21 @@ let samples = [];
 let shownAt;
 let round = 0;
 
-/** Fails with the API's own error, if it gave one. */
+/** A link that was typed by hand may have a `%` that escapes nothing. */
+function decoded(text) {
+  try {
+    return decodeURIComponent(text);
+  } catch {
+    return text;
+  }
+}
+
+/** Fails with the API's own error, or else with `NO_ANSWER`. */
 async function get(path) {
-  const response = await fetch(`/v1/${path}`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
-  const body = await response.json();
-  if (!response.ok) throw body;
-  return body;
+  const response = await fetch(`/v1/${path}`, { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => {});
+  const body = await response?.json().catch(() => {});
+  if (response?.ok && body !== undefined) return body;
+  throw body?.what_to_do ? body : NO_ANSWER;
 }
 
 async function history() {
@@ -66,7 +77,8 @@ async function load() {
     const [draw, ...parts] = route();
     return { status, content: await draw({ get, history, status, genesis }, ...parts) };
   } catch (error) {
-    if (!error.what_to_do) return { status: { ...status, sync_state: "unreachable", reason: "this node does not answer" } };
+    if (error === NO_ANSWER) return { status: { ...status, sync_state: "unreachable", reason: error.message } };
+    if (!error.what_to_do) return { status: { ...status, sync_state: "broken", reason: `this page could not be drawn: ${error.message}` } };
     return { status: { ...status, sync_state: error.code === "not_ready" ? "catching_up" : "busy", reason: error.message } };
   }
 }

@@ -27,7 +27,7 @@ export async function overview({ get, history, status, genesis }) {
   ]);
   return [
     money(vault),
-    payments(status, samples.at(-1)),
+    payments(status, samples.at(-1), vault),
     election.void && voidElection(election, status, genesis),
     deviceChange(federation, status),
     prices(status, vault),
@@ -86,7 +86,7 @@ function money({ holdings, owed, secure_reserve: reserve }) {
   );
 }
 
-function payments({ withdrawals: { recorded, saved, accepted, paid }, delay, deposit_delay }, sample) {
+export function payments({ withdrawals: { recorded, saved, accepted, paid }, delay, deposit_delay }, sample, { holdings, owed }) {
   const stages = [
     ["Recorded", recorded - Math.max(saved, accepted), "recorded"],
     ["Saved", saved - accepted, "saved"],
@@ -97,11 +97,15 @@ function payments({ withdrawals: { recorded, saved, accepted, paid }, delay, dep
   const oldest = waited
     ? `The oldest in the queue has waited ${duration(waited)} for Basalt.`
     : "Nothing holds the queue up.";
+  const [tone, outlook] =
+    holdings >= owed ? ["warn", "Nothing is lost."] : ["bad", "The vault is short, so not all that is owed can be paid."];
   const verdict = delay
-    ? answer("warn", "No, they are late", `${sentence(delay.message)} Nothing is lost.`)
+    ? answer(tone, "No, they are late", `${sentence(delay.message)} ${outlook}`)
     : deposit_delay
-      ? answer("warn", "Deposits are late", `${sentence(deposit_delay.message)} Nothing is lost.`)
-      : answer("good", "Yes, in order", oldest);
+      ? answer(tone, "Deposits are late", `${sentence(deposit_delay.message)} ${outlook}`)
+      : holdings >= owed
+        ? answer("good", "Yes, in order", oldest)
+        : answer(tone, "Do not count on it", outlook);
   return card(
     "hero",
     "Are payments flowing?",

@@ -16,7 +16,7 @@ export async function results(context, text, from) {
       if (error.retryable !== false) throw error;
       lacksIndex ||= error.code === "no_index";
       if (error.code === "malformed" || error.code === "non_standard_recipient") typo ??= onMalformed?.(error.message);
-      if (error.cancelled) return { id: hash };
+      if (error.final) return { id: hash };
     });
   const explain = (message) => sentence(message.replace("Invalid URL: ", ""));
 
@@ -41,9 +41,13 @@ export async function results(context, text, from) {
   const deposits = (allDeposits || []).filter((it) => !vout || it.vout === +vout);
   // The transaction's deposits have cards of their own, but a payout to a deposit address has withdrawals too.
   if (!vout && ofTransaction?.items?.some((it) => !deposits.length || it.request)) lists.unshift(ofTransaction);
+  // A credit is named by the output that brought it to the vault, which is no deposit of its own.
+  const isCreditOf = (it) => it.deposit === `${hash.toLowerCase()}:${+vout}`;
+  if (vout && !deposits.length && ofTransaction?.items)
+    lists.unshift({ ...ofTransaction, title: "Credits from this output", items: ofTransaction.items.filter(isCreditOf) });
 
   const cards = [
-    account && (await accountCards(find, account, from)),
+    account && (await accountCards(find, account, from, context.status)),
     owner && (await addressCards(context, address, owner, from)),
     depositCards(deposits, vout),
     lists.map((it) => it?.items?.length > 0 && card("full", it.title, older(text, it), h("p.detail", h("code", text)), payments(it.items))),

@@ -21,6 +21,7 @@ export async function withdrawal({ get, status }, id, account) {
   } catch (error) {
     if (error.retryable !== false) throw error;
     if (error.cancelled) return [back(), verdict("Request", "Cancelled", sentence(error.message))];
+    if (error.final) return [back(), verdict("Request", "It will never be paid", sentence(error.message))];
     const advice =
       error.code === "not_found" ? error.what_to_do : "An id is 64 hex digits; a number is a place in the queue.";
     return [back(), verdict("Withdrawal", "Not found", advice)];
@@ -45,8 +46,8 @@ async function termsOf(get, { id, state, height, withdrawal }, block, account) {
 
 function progress(request, terms) {
   const { state, provisional, withdrawal } = request;
-  const isWithdrawal = terms.kind ? terms.kind === "withdraw" : state === "submitted";
-  const steps = Object.keys(STATES).slice(0, isWithdrawal ? 5 : 3);
+  // Every request takes the first three steps, so those are all that one of an unknown kind shows.
+  const steps = Object.keys(STATES).slice(0, terms.kind === "withdraw" ? 5 : 3);
   const reached = steps.indexOf(state);
   // In an emergency a withdrawal can be paid before it is saved.
   const passed = (step) => steps.indexOf(step) <= reached && !(step === "saved" && provisional);
