@@ -288,11 +288,16 @@ pub fn read_text(path: &Path) -> std::io::Result<String> {
     Ok(primitives::text::decode(&fs::read(path)?)?.into_owned())
 }
 
+/// The first line that holds a secret key. Ask before parsing a file that should hold none, since a parser's error quotes its input.
+pub fn line_of_secret_key(text: &str) -> Option<usize> {
+    text.to_ascii_lowercase().lines().position(|line| line.contains("larksecret1")).map(|index| index + 1)
+}
+
 /// Parses settings that may hold a password. No error quotes a line or a string of theirs, since it ends up in a log.
 pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, ConfigProblem> {
     let line_at = |offset| 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-    if let Some(offset) = text.to_ascii_lowercase().find("larksecret1") {
-        return Err(ConfigProblem::SecretKey(line_at(offset)));
+    if let Some(line) = line_of_secret_key(text) {
+        return Err(ConfigProblem::SecretKey(line));
     }
     toml::from_str(text).map_err(|error| {
         // Serde quotes a string that stands where something else was expected.

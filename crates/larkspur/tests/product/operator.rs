@@ -118,6 +118,21 @@ async fn founders_and_nodes_refuse_a_network_that_could_fork_or_freeze() {
 }
 
 #[tokio::test]
+async fn genesis_names_the_line_of_a_secret_key_in_the_plan_and_never_prints_the_key() {
+    let network = Network::founded().await;
+    let (plan, secret) = (network.read("network.toml"), node::keys::generate().to_bech32());
+    let public = primitives::Bech32Key(network.key("device-1")).to_string();
+    let line = 1 + plan.lines().position(|it| it.contains(&public)).unwrap();
+    network.write("pasted.toml", &plan.replace(&public, &secret));
+
+    let (succeeded, said) =
+        network.output(network.command(&["genesis", "pasted.toml", "--out", "pasted"])).await;
+
+    assert!(!succeeded && !said.contains(secret.as_str()), "{said}");
+    assert!(said.contains(&format!("line {line} holds a secret key")), "{said}");
+}
+
+#[tokio::test]
 async fn genesis_says_when_the_reserve_could_not_evict_a_pin() {
     let network = Network::founded().await;
     let shipped = network.run(&["genesis", "network.toml", "--out", "shipped"]).await.unwrap();

@@ -85,7 +85,15 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn found(Args { plan, out, output }: &Args) -> anyhow::Result<ExitCode> {
-    let build = || toml::from_str::<Plan>(&fs::read_to_string(plan)?)?.build();
+    let build = || {
+        let text = node::config::read_text(plan)?;
+        if let Some(line) = node::config::line_of_secret_key(&text) {
+            bail!(
+                "line {line} holds a secret key; a plan takes only public keys, so replace that key if others have seen the plan"
+            );
+        }
+        toml::from_str::<Plan>(&text)?.build()
+    };
     let (genesis, genesis_outputs) = build().with_context(|| format!("plan {}", plan.display()))?;
     let reserve = describe_reserve(&genesis, &genesis_outputs);
     let basalt = basalt::server::Config {
