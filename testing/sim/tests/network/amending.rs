@@ -208,3 +208,31 @@ fn new_rules_come_node_by_node_with_no_pause_in_payments_and_stragglers_stop_and
     }
     trial.finish().unwrap();
 }
+
+/// To the hosts, clocks that stay ahead are just what a late first start or an outage leaves. Blocks then come at double speed.
+#[test]
+fn approvals_wait_while_the_chains_time_lags_so_that_the_whole_delay_is_public() {
+    let mut trial = busy_network(Topology { epoch_blocks: 10_000, spare_devices: 1, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    for host in cluster.hosts() {
+        cluster.crash(host);
+        cluster.skew_clock(host, 120_000);
+    }
+    cluster.hosts().for_each(|host| cluster.start(host));
+    let signers = Vec::from_iter(cluster.devices().chain(cluster.producers()));
+    crate::run_until(cluster, |cluster| signers.iter().all(|&host| cluster.is_ready(host)));
+    let amendment = of_fees(cluster, |it| it.fee_cap = FeeRate::from_sat_per_vb(3_000));
+    approve(cluster, amendment, signers);
+    assert!(cluster.approve_spare(0, cluster.hosts()));
+    let has_change = |cluster: &Cluster| chain(cluster, observer(cluster)).incoming_device().is_some();
+
+    work_until(&mut trial, |cluster| approved(cluster) == 1 || has_change(cluster));
+
+    let lag = |replica: &mut replica::Replica, now: primitives::Now| {
+        now.wall.since(replica.chain().genesis().start_of(replica.chain().tip_header().slot))
+    };
+    let lag = trial.cluster.call(observer(&trial.cluster), lag).unwrap();
+    assert!(lag <= chain::MAX_CLOCK_SKEW + seconds(1), "the notice is short by {lag}");
+    work_until(&mut trial, |cluster| approved(cluster) == 1 && has_change(cluster));
+    trial.finish().unwrap();
+}
