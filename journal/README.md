@@ -388,3 +388,15 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [wiped-node-denies-a-copied-address](bug-wiped-node-denies-a-copied-address.md): a wiped node denied an address that it had yet to derive.
 - [newest-expired-addresses-dropped](bug-newest-expired-addresses-dropped.md): far fewer than four million expired addresses stayed watched.
 - [dust-hides-pending-deposits](bug-dust-hides-pending-deposits.md): dust hid pending deposits from the feed's stream.
+- [moved-store-looks-sealed](bug-moved-store-looks-sealed.md): a node whose store had gone to its signer counted no unsealed records, and denied its own addresses.
+- [newcomers-evict-undone-requests](bug-newcomers-evict-undone-requests.md): new requests evicted recorded ones that a shallow reorg had undone.
+- [emergency-hides-unsaved-deposits](bug-emergency-hides-unsaved-deposits.md): in an emergency the status reported no delay while deposits and transfers were not being saved.
+- [dashboard-says-nothing-is-lost](bug-dashboard-says-nothing-is-lost.md): the dashboard said that nothing was lost beside a short vault.
+- [dashboard-omits-a-stuck-deposit](bug-dashboard-omits-a-stuck-deposit.md): an account's page dropped a stuck deposit once 100 newer ones existed.
+- [dashboard-denies-what-the-node-knows](bug-dashboard-denies-what-the-node-knows.md): four wrong answers of the dashboard's search.
+- [bad-sector-stops-the-node](bug-bad-sector-stops-the-node.md): a file that the disk could not read stopped the node at every start.
+- [scrub-skips-the-directory](bug-scrub-skips-the-directory.md): the background read missed damage to a segment's directory and to the manifest.
+- [second-damage-stops-the-node](bug-second-damage-stops-the-node.md): a process started over only once, however far apart two faults were.
+- [late-node-raises-baton-lost](bug-late-node-raises-baton-lost.md): a node that was left on 0.1.0 raised a false `baton_lost`.
+- [genesis-prints-a-secret-key](bug-genesis-prints-a-secret-key.md): `larkspur genesis` quoted a secret key that was pasted into the plan.
+- [late-start-halves-the-notice](bug-late-start-halves-the-notice.md): a change that was approved while the chain's time lagged had half its notice.
