@@ -16,3 +16,8 @@ An independent test of the clients gave the reference as the integer 17. `order`
 ## Tests
 
 `the_python_example_keeps_no_faulty_order_and_one_in_its_books_stops_no_other`.
+It fails without the fix. The run that first showed the bug is now right, with and without its trigger.
+
+## The independent attack
+
+An order with no reference at all, which another program had written, stayed open for ever. It now ends as `malformed`.

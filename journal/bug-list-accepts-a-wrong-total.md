@@ -15,8 +15,13 @@ If the amount's cell is empty, the figure is looked for in the rest of the row. 
 
 ## Cost
 
-A total row that sums only another column, such as fees, is refused.
+A total row that sums only another column, such as fees, is refused unless its label says so.
 
 ## Tests
 
 `a_total_must_be_right_wherever_it_stands`, and the seeded test of damaged lists.
+They fail without the fix. The run that first showed the bug is now right, with and without its trigger.
+
+## The independent attack
+
+`Total amount 900000` and `Total: 900000 (2 payments)` still passed, while `Total payments: 2` and `Total in USD: 285000.00` were refused below a right total. All four are now read as meant. A total in the title, above the header, is ignored with the rest of the title.

@@ -20,3 +20,4 @@ A list whose only grouped amount is `12,500` sat is refused, as the command line
 ## Tests
 
 `a_fraction_of_a_satoshi_is_not_taken_for_thousands`, and the seeded `a_damaged_list_is_paid_as_it_was_meant_or_refused`.
+They fail without the fix. The run that first showed the bug is now right, with and without its trigger.

@@ -16,3 +16,4 @@ Faults of the file still come before those that need the node, and faults of fee
 ## Tests
 
 `every_faulty_line_is_named` and `every_row_whose_reference_is_taken_is_named`.
+They fail without the fix. The run that first showed the bug is now right, with and without its trigger.

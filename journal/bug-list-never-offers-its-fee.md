@@ -19,3 +19,4 @@ A second run sends the waiting rows once more.
 ## Tests
 
 `a_second_run_offers_its_higher_fee_for_rows_that_are_not_held_yet`.
+It fails without the fix. The run that first showed the bug is now right, with and without its trigger.

@@ -16,3 +16,4 @@ The seeded test then found two more forms, on a single line: `"012,"Smith, John"
 ## Tests
 
 `a_quotation_mark_that_is_not_closed_swallows_no_row`, and the seeded tests, which also demand that a note of two lines is taken.
+The test of damaged lists and the tests before it fail without the fix. The run that first showed the bug is now right, with and without its trigger.

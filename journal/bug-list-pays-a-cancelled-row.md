@@ -19,3 +19,8 @@ After `007` is cancelled, no list can use `7`.
 ## Tests
 
 `a_row_that_waits_or_was_cancelled_is_not_paid_in_another_spelling` and `a_row_that_the_nodes_have_lost_is_not_paid_in_another_spelling`.
+They fail without the fix. The run that first showed the bug is now right, with and without its trigger.
+
+## The independent attack
+
+Twins that waited, were held or were being cancelled all stopped a list, from a copy of the key with no outbox.

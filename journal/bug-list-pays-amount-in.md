@@ -15,3 +15,4 @@ It drops "in" only between `amount` and a unit. That leaves `amount_in_btc` besi
 ## Tests
 
 `a_column_for_what_came_in_is_not_paid`.
+It fails without the fix. The run that first showed the bug is now right, with and without its trigger.

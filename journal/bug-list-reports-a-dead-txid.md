@@ -19,3 +19,4 @@ One more lookup for each such row, which is up to 50 s for 100,000 at the defaul
 ## Tests
 
 `a_list_reports_where_a_row_is_paid_after_a_reorg_that_came_while_it_waited`.
+It fails without the fix. The run that first showed the bug is now right, with and without its trigger.

@@ -15,3 +15,8 @@ It [reads the account's references](finding-rewritten-references.md) and compare
 ## Tests
 
 `a_few_rewritten_rows_among_many_new_ones_stop_a_list_on_any_machine`.
+It fails without the fix. The run that first showed the bug is now right, with and without its trigger.
+
+## The independent attack
+
+All of 164 old rows over 560 blocks were named, and so was one among 20,000 new rows. In our own run, 100,000 padded rows were each paid once, and three of them stopped a second list of 100,000 in 6 s, at a node whose rate limit did not bind.

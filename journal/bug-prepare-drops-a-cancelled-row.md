@@ -15,3 +15,8 @@ It writes the file, then names each cancelled row and fails, as `pay` does.
 ## Tests
 
 `preparing_a_list_names_its_cancelled_row_and_fails_but_writes_the_others`.
+It fails without the fix. The run that first showed the bug is now right, with and without its trigger.
+
+## The independent attack
+
+It found nothing. A row that is being cancelled is named too.

@@ -15,3 +15,8 @@ It asks `could_rewrite`, which rests on [the same readings](finding-rewritten-re
 ## Tests
 
 `a_reference_stays_text_in_a_spreadsheet`.
+It fails without the fix. The run that first showed the bug is now right, with and without its trigger.
+
+## The independent attack
+
+`SEP-101` was left unmarked, and LibreOffice made a date of it. The readings now cover it.

@@ -38,20 +38,30 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
     let references = BTreeSet::from_iter(payments.iter().map(|(reference, _)| reference.to_string()));
     assert_eq!(references.len(), payments.len());
 
-    // A reference that begins a line could be taken for a comment.
-    let plain = format!("address,reference,amount (sat)\n{}", String::from_iter(payments.iter().map(row)));
-    for again in [plain, text.replace("\r\n", "\n").replace(['\r', '\n'], "\r\n")] {
+    let rows = Vec::from_iter(payments.iter().map(cells));
+    let plain = |order: [usize; 3]| {
+        let header = ["reference", "address", "amount (sat)"].map(String::from);
+        String::from_iter(
+            [&header].into_iter().chain(&rows).map(|it| order.map(|column| &*it[column]).join(",") + "\n"),
+        )
+    };
+    // A line that begins with one of these is taken for a comment.
+    let has_marks =
+        references.iter().any(|it| ["#", "//", "/*", "--", ";", "%"].iter().any(|mark| it.starts_with(mark)));
+    let other_line_ends = text.replace("\r\n", "\n").replace(['\r', '\n'], "\r\n");
+    for again in [plain([1, 0, 2]), other_line_ends].into_iter().chain((!has_marks).then(|| plain([0, 1, 2])))
+    {
         assert_eq!(read_list(&again).map_err(|it| it.message).as_ref(), Ok(&payments), "{again}");
     }
     Outcome::Taken
 }
 
-fn row((reference, action): &(Reference, Action)) -> String {
+fn cells((reference, action): &(Reference, Action)) -> [String; 3] {
     let payee = match action {
         Action::Withdraw { script, .. } => api::address_of(script).expect("it was read from an address"),
         Action::Transfer { to, .. } => Bech32Key(*to).to_string(),
         _ => unreachable!("a list holds only payments"),
     };
     let cell = format!("=\"{reference}\"").replace('"', "\"\"");
-    format!("{payee},\"{cell}\",{}\n", action.amount().0)
+    [format!("\"{cell}\""), payee, action.amount().0.to_string()]
 }

@@ -19,10 +19,10 @@ for terms in faulty:
     raise AssertionError(f"{terms} was taken")
 assert not worker.books.execute("SELECT * FROM orders").fetchall()
 
-for reference, amount in [("order 1", 50_000), ("order-2", 0.29 * 1e8)]:
+for reference, amount in [(None, 50_000), ("order 1", 50_000), ("order-2", 0.29 * 1e8)]:
     terms = (reference, worker.account, script, amount)
     worker.books.execute("INSERT INTO orders (reference, account, script, amount) VALUES (?, ?, ?, ?)", terms)
 worker.order("order-3", script, 50_000)
 while worker.pay():
     time.sleep(0.1)
-assert [state for (state,) in worker.books.execute("SELECT state FROM orders ORDER BY reference")] == ["malformed", "malformed", "paid"]
+assert [state for (state,) in worker.books.execute("SELECT state FROM orders ORDER BY reference")] == ["malformed"] * 3 + ["paid"]

@@ -16,8 +16,8 @@ pub(super) struct Columns {
     currency: Option<usize>,
     /// Up to the last heading that is not empty.
     pub(super) width: usize,
-    /// Whether the heading after the amount's is that of a number, such as `customer id`.
-    pub(super) has_number_after_amount: bool,
+    /// Whether the heading after the amount's is that of an id, such as `customer id`.
+    pub(super) has_id_after_amount: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -88,10 +88,9 @@ impl Columns {
         let currency = find(Heading::Currency, "unit")?.map(|(column, _)| column);
         let width = cells.iter().rposition(|it| !it.is_empty()).map_or(0, |last| last + 1);
         check_direction(cells, &cells[amount])?;
-        let is_number =
-            |it: &String| ["id", "no", "nr", "number", "fee", "count", "year"].contains(&it.as_str());
-        let has_number_after_amount = cells.get(amount + 1).is_some_and(|it| words(it).iter().any(is_number));
-        Ok(Self { reference, address, amount, unit, currency, width, has_number_after_amount })
+        let is_id = |it: &String| ["id", "no", "nr", "number"].contains(&it.as_str());
+        let has_id_after_amount = cells.get(amount + 1).is_some_and(|it| words(it).iter().any(is_id));
+        Ok(Self { reference, address, amount, unit, currency, width, has_id_after_amount })
     }
 
     pub(super) fn is_read(&self, column: usize) -> bool {

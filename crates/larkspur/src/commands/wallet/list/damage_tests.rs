@@ -63,7 +63,9 @@ impl List {
         let mut headings = vec!["reference", "address", "amount"];
         headings.extend(["name", "note"].into_iter().filter(|_| rng.random()));
         if rng.random() {
-            headings.shuffle(rng);
+            // The last column matters most, since a row may leave it out.
+            let last = headings.len() - rng.random_range(0..2);
+            headings[..last].shuffle(rng);
         }
         let amounts = [750_000, 25_000, 125_000_000, 200_000_000, 5_000_000, 812_375, 1_250];
         let mut list = Self {

@@ -252,11 +252,13 @@ pub(super) fn payment(payee: &str, amount: Sats) -> Result<Action, String> {
     Ok(action)
 }
 
-/// Shops number their orders as `#1001`, so that is no comment if every row begins so. Nor is a mark that every reference has, unless it
+/// Shops number their orders as `#1001`, so that is no comment if the whole first column is like that. Nor is a mark that every reference has, unless it
 /// also begins the line.
 fn find_comments(payments: &[&Record], columns: &Columns, problems: &mut Problems) {
     let mark_of = |cell: &str| COMMENT_MARKS.into_iter().find(|it| cell.starts_with(it));
-    let are_numbered = payments.iter().all(|it| it.cell(0).strip_prefix('#').is_some_and(is_digits));
+    let filled = Vec::from_iter(payments.iter().map(|it| it.cell(0)).filter(|it| !it.is_empty()));
+    let are_numbered = 2 * filled.len() >= payments.len()
+        && filled.iter().all(|it| it.strip_prefix('#').is_some_and(is_digits));
     let are_all_marked = payments.iter().all(|it| mark_of(it.cell(columns.reference)).is_some());
     for record in payments {
         let (first, reference) = (record.cell(0), record.cell(columns.reference));

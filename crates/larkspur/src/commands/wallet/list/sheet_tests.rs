@@ -147,9 +147,32 @@ fn a_row_whose_cells_may_have_moved_is_refused() {
         ("reference,address,amount (sat),note", "a,@,25000,rent\nb,@,750,000", "`750` or `750,000`"),
         ("reference,address,amount (BTC),note", "a,@,0.5,rent\nb,@,1,25", "`1` or `1,25`"),
         ("reference,address,amount (sat),id,note", "a,@,25000,17,rent\nb,@,750,250,18", "`750` or `750,250`"),
-        ("reference,address,usd,amount (BTC),note", "a,@,900,0.01\nb,@,1,250,0.02", "`250` or `0.02`"),
+        ("reference,address,usd,amount (BTC),note", "a,@,900,0.01,rent\nb,@,1,250,0.02", "`250` or `0.02`"),
         ("reference,address,name,amount (sat),id", "a,@,Al,25000,7\nb,@,25000,700", "`25000` or `700`"),
         ("address,amount (BTC),name,reference,note", "@,1,Al,a-1\n@,1,Smith,John,a-2", "`John` or `a-2`"),
+        (
+            "address,name,reference,amount (sat),note",
+            "@,Al,1001,25000,rent\n@,Smith,John,1002,25000",
+            "`John` or `1002`",
+        ),
+        (
+            "address,name,reference,amount (sat),id",
+            "@,Al,1001,25000,700\n@,1002,25000,701",
+            "`25000` or `701`",
+        ),
+        ("reference,address,amount (sat),customer id", "a,@,25000,17\nb,@,750,000", "`750` or `750,000`"),
+        ("reference,address,amount (sat),customer id", "a,@,25000,17\nb,@,750,500", "`750` or `750,500`"),
+        (
+            "reference,address,amount (sat),note",
+            "a,@,25000,rent\nb,@,750,000 rent",
+            "`750` or `750,000 rent`",
+        ),
+        ("reference,address,amount (BTC),usd", "a,@,0.5,20000\nb,@,1,25", "`1` or `1,25`"),
+        (
+            "address,amount (BTC),usd,reference,note",
+            "@,0.01,900,1001,rent\n@,0.02,1,800,1002",
+            "`800` or `1002`",
+        ),
         ("address,amount (BTC),name,reference,note", "@,1,Al,a-1,\n@,1,a-2,rent", "`a-2` or `rent`"),
     ] {
         assert_refused(&format!("{header}\n{rows}"), 3, cause);
@@ -169,6 +192,21 @@ fn a_number_beside_the_amount_or_a_comma_at_the_end_is_no_slip() {
         assert_amounts(&format!("reference,address,amount (BTC){rest}\n{rows}"), &[100_000_000, 50_000_000]);
     }
     assert_amounts("reference,address,amount (BTC),customer_id\na,@,1,25", &[100_000_000]);
+    for file in [
+        "address,amount (BTC),reference,name\n@,1,1001,Alice\n@,2,1002,Bob",
+        "reference,address,amount (BTC),customer id\na,@,1,1042\nb,@,2.0,",
+        "reference,address,date,amount (BTC),usd\na,@,2027-01-05,1.0,95000.50\nb,@,2027-01-05,2,",
+        "address;amount (BTC);name;reference;date\n@;1;Al;rent;2027-01-05\n@;2;Bo;wage-jan;2027-01-05",
+    ] {
+        assert_amounts(file, &[100_000_000, 200_000_000]);
+    }
+    for file in [
+        "reference,address,date,amount (sat),fee\na,@,2027-01-05,25000,300\nb,@,2027-01-06,30000,",
+        "address,amount (sat),name,reference,id\n@,25000,Al,3f2a77,17\n@,30000,Bo,104233,18",
+        "address,amount (sat),name,reference,date\n@,25000,Al,a-1,2027-01-05\n@,30000,Bo,rent,2027-01-06",
+    ] {
+        assert_amounts(file, &[25_000, 30_000]);
+    }
     assert_amounts("address,amount (BTC),reference\n@,1,25", &[100_000_000]);
 }
 
@@ -179,6 +217,11 @@ fn a_total_must_be_right_wherever_it_stands() {
         "Grand total,,1.25",
         "Total,,1.25",
         "Total,1.25",
+        "Total,-1.25",
+        "Total amount 9",
+        "Total BTC 9",
+        "Total: 9 (2 payments)",
+        "Total payments: 9",
         ",,Total,1.25",
         "Total: 9 BTC",
         "Total for May: 9",
@@ -194,6 +237,9 @@ fn a_total_must_be_right_wherever_it_stands() {
         "Total: 5125000000 sat",
         "Total,2,51.25",
         "Total: 2 payments",
+        "Total payments: 2",
+        "Total in USD: 285000.00",
+        "Total for week 5",
         "Totals for May 2027",
     ] {
         assert_amounts(&list(right), &[5_000_000_000, 125_000_000]);
@@ -225,6 +271,7 @@ fn a_row_that_is_commented_out_is_not_paid() {
     }
     assert_refused("reference,address,amount (BTC)\n#order-1,@,1", 2, "commented out");
     assert_amounts("reference,address,amount (sat)\n#1001,@,1000\n#1002,@,2000", &[1_000, 2_000]);
+    assert_amounts("order,reference,address,amount (sat)\n#1001,a,@,1000\n,b,@,2000", &[1_000, 2_000]);
     assert_amounts("address,reference,amount (sat)\n@,#a,1000\n@,#b,2000", &[1_000, 2_000]);
 }
 

@@ -1,7 +1,8 @@
 //! Rows whose cells may stand in the wrong columns.
 //!
 //! A row may leave out its last cells. So one with a comma too many, as in `750,000` or `Smith,John`, or with a cell too few, can
-//! still fit under the header. An address shows by its checksum that it is in place, but an amount or a reference does not.
+//! still fit under the header. An address shows by its checksum that it is in place, but an amount or a reference does not. A row that
+//! could have such a slip is taken as it stands only if the other rows show that its cells are like theirs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,76 +10,117 @@ use bitcoin::Denomination;
 
 use super::columns::Columns;
 use super::records::Record;
-use super::spelling::{is_digits, shape};
-use crate::amount::{self, DecimalMark};
+use super::spelling::{could_rewrite, is_digits, shape};
+use crate::amount::{self, DecimalMark, is_in_thousands, is_number};
 use crate::commands::wallet::names;
 
 const QUOTE_IT: &str = "put quotation marks around a cell that has a comma";
 
-/// What the payments of a file show about the columns beside the amount, and about its references.
+/// What the payments of a file show about the columns around the amount and the reference.
 pub(super) struct Layout<'a> {
     columns: &'a Columns,
     delimiter: u8,
-    /// The columns near the amount that have a number in every row.
-    numeric: BTreeSet<usize>,
-    /// How many references have each shape.
-    shapes: BTreeMap<String, usize>,
+    rows: usize,
+    has_short_rows: bool,
+    has_digits_in_references: bool,
+    /// How many cells of a column are numbers, and how many are empty.
+    numbers: BTreeMap<usize, (usize, usize)>,
+    /// How many cells of a column have a shape.
+    shapes: BTreeMap<(usize, String), usize>,
+    /// How the numbers after the amount are [written](form), in the rows whose amount cannot have been cut.
+    forms: BTreeSet<(usize, bool)>,
+}
+
+/// The count of a number's whole digits, and whether it is padded with zeros.
+fn form(number: &str) -> (usize, bool) {
+    let digits = number.bytes().take_while(u8::is_ascii_digit).count();
+    (digits, digits > 1 && number.starts_with('0'))
 }
 
 impl<'a> Layout<'a> {
     pub(super) fn of(payments: &[&Record], columns: &'a Columns, delimiter: u8) -> Self {
-        let is_numeric = |&column: &usize| payments.iter().all(|it| amount::is_number(it.cell(column)));
-        let numeric = (columns.amount.saturating_sub(1)..=columns.amount + 2).filter(is_numeric).collect();
-        let mut layout = Self { columns, delimiter, numeric, shapes: BTreeMap::new() };
-        let after = columns.amount + 1;
-        // Every row may have the same slip, so it takes one that cannot, or a heading, to show that the column is one of numbers.
-        let is_shown = payments.iter().any(|it| !layout.may_be_cut(it))
-            || columns.has_number_after_amount && payments.iter().all(|it| it.cell(after) != "000");
-        if !is_shown {
-            layout.numeric.remove(&after);
-        }
-        for it in payments {
-            *layout.shapes.entry(shape(it.cell(columns.reference))).or_default() += 1;
+        let Columns { amount, reference, width, .. } = *columns;
+        let mut layout = Self {
+            columns,
+            delimiter,
+            rows: payments.len(),
+            has_short_rows: payments.iter().any(|it| it.cells.len() < width),
+            has_digits_in_references: payments.iter().any(|it| shape(it.cell(reference)).contains('9')),
+            numbers: BTreeMap::new(),
+            shapes: BTreeMap::new(),
+            forms: BTreeSet::new(),
+        };
+        for record in payments {
+            for column in amount.saturating_sub(1)..=amount + 2 {
+                let (numbers, empty) = layout.numbers.entry(column).or_default();
+                *numbers += usize::from(is_number(record.cell(column)));
+                *empty += usize::from(record.cell(column).is_empty());
+            }
+            for column in reference.saturating_sub(1)..=reference + 1 {
+                *layout.shapes.entry((column, shape(record.cell(column)))).or_default() += 1;
+            }
+            if is_number(record.cell(amount + 1)) && !layout.may_be_cut(record) {
+                layout.forms.insert(form(record.cell(amount + 1)));
+            }
         }
         layout
     }
 
     pub(super) fn check(&self, record: &Record) -> Result<(), String> {
-        let Columns { amount, reference, width, .. } = *self.columns;
-        let pair = |column| format!("`{:.40}` or `{:.40}`", record.cell(column), record.cell(column + 1));
-        if record.cells.iter().skip(width).any(|it| !it.is_empty()) {
+        if record.cells.iter().skip(self.columns.width).any(|it| !it.is_empty()) {
             return Err(format!("it has more cells than the header; {QUOTE_IT}"));
         }
-        // Had a cell been cut in two, the number of the next column would stand one further on.
-        let has_its_number = self.numeric.contains(&(amount + 1)) && !self.has_moved(record, amount + 2);
-        let has_no_other_reference =
-            reference == amount + 1 && names::reference(record.cell(amount + 2)).is_err();
-        let is_in_place = self.columns.address > amount || has_its_number || has_no_other_reference;
-        if self.may_be_cut(record) && !is_in_place {
-            let (whole, rest) = (record.cell(amount), record.cell(amount + 1));
-            return Err(format!(
-                "the amount could be `{whole}` or `{whole},{rest}`, which would give the row more cells than it should have; put quotation marks around it"
-            ));
+        if self.columns.amount > self.columns.address {
+            self.check_amount(record)?;
         }
-        if self.may_be_pushed(record) && !is_in_place {
-            return Err(format!("the amount could be {}; {QUOTE_IT}", pair(amount)));
-        }
-        let is_short = record.cells.len() < width;
-        if is_short && self.can_shift(amount) && self.has_moved(record, amount - 1) {
-            return Err(format!("a cell is missing, so the amount could be {}", pair(amount - 1)));
-        }
-        if self.can_shift(reference) {
-            if self.is_likelier(record, reference + 1) && record.runs_on(reference - 1, self.delimiter) {
-                return Err(format!("the reference could be {}; {QUOTE_IT}", pair(reference)));
-            }
-            if is_short && self.is_likelier(record, reference - 1) {
-                return Err(format!("a cell is missing, so the reference could be {}", pair(reference - 1)));
-            }
+        if self.follows_an_ignored_column(self.columns.reference) {
+            self.check_reference(record)?;
         }
         Ok(())
     }
 
-    /// Whether the amount and the next cell are one amount that a comma has cut in two.
+    fn check_amount(&self, record: &Record) -> Result<(), String> {
+        let Columns { address, amount, width, .. } = *self.columns;
+        if self.may_be_cut(record) && !self.is_next_cell_in_place(record) {
+            let (head, tail) = (record.cell(amount), record.cell(amount + 1));
+            return Err(format!(
+                "the amount could be `{head}` or `{head},{tail}`, which would give the row more cells than it should have; put quotation marks around it, or write it with a decimal point"
+            ));
+        }
+        let is_stray = |column| is_number(record.cell(column)) && !self.is_numeric(column);
+        if self.may_end_a_number(record, amount) && (is_stray(amount + 1) || is_stray(amount + 2)) {
+            return Err(format!("the amount could be {}; {QUOTE_IT}", either(record, amount)));
+        }
+        let lacks_its_number = self.rows > 1 && self.numbers[&(amount + 1)] == (self.rows - 1, 1);
+        let has_moved = lacks_its_number && record.cell(amount + 1).is_empty()
+            || self.follows_an_ignored_column(amount) && is_stray(amount - 1);
+        let can_lack_a_cell = (address + 1..amount).any(|it| !self.columns.is_read(it));
+        if record.cells.len() < width && can_lack_a_cell && has_moved && is_number(record.cell(amount - 1)) {
+            return Err(format!("a cell is missing, so the amount could be {}", either(record, amount - 1)));
+        }
+        Ok(())
+    }
+
+    fn check_reference(&self, record: &Record) -> Result<(), String> {
+        let Columns { amount, reference, width, .. } = *self.columns;
+        // If the reference has moved into the amount's column, so has the amount into the next.
+        let has_room = !self.columns.is_read(reference + 1)
+            || reference + 1 == amount && is_number(record.cell(amount + 1));
+        let is_likelier = self.is_likelier(record, reference + 1)
+            || self.may_end_a_number(record, reference) && !self.is_usual(record, reference + 1);
+        if has_room && is_likelier && record.runs_on(reference - 1, self.delimiter) {
+            return Err(format!("the reference could be {}; {QUOTE_IT}", either(record, reference)));
+        }
+        if record.cells.len() < width && self.is_likelier(record, reference - 1) {
+            return Err(format!(
+                "a cell is missing, so the reference could be {}",
+                either(record, reference - 1)
+            ));
+        }
+        Ok(())
+    }
+
+    /// Whether the amount and the next cell could be one amount that a comma has cut in two.
     fn may_be_cut(&self, record: &Record) -> bool {
         let column = self.columns.amount;
         let (head, tail) = (record.cell(column), record.cell(column + 1));
@@ -88,38 +130,82 @@ impl<'a> Layout<'a> {
             |mark| read(&format!("{head},{tail}"), mark).is_some_and(|it| Some(it) != read(head, mark));
         self.delimiter == b','
             && tail.starts_with(|it: char| it.is_ascii_digit())
-            && (is_digits(head) && tail == "000" || is_another('.') || is_another(','))
+            && (is_digits(head) && tail.split(' ').next() == Some("000")
+                || is_another('.')
+                || is_another(','))
             && record.runs_on(column, self.delimiter)
     }
 
-    /// Whether the amount is the end of a number in the column before it, and the next cell is the amount.
-    fn may_be_pushed(&self, record: &Record) -> bool {
-        let column = self.columns.amount;
-        self.delimiter == b','
-            && self.can_shift(column)
-            && record.cell(column - 1).ends_with(|it: char| it.is_ascii_digit())
-            && !record.cell(column).starts_with("0.")
-            && amount::is_number(record.cell(column + 1))
-            && record.runs_on(column - 1, self.delimiter)
+    /// Whether the number after the amount belongs to its column. Every row may have the same slip, so a column of numbers is not enough.
+    fn is_next_cell_in_place(&self, record: &Record) -> bool {
+        let column = self.columns.amount + 1;
+        let (beyond, (digits, is_padded)) = (record.cell(column + 1), form(record.cell(column)));
+        let is_reference = column == self.columns.reference;
+        if is_reference && names::reference(beyond).is_err() {
+            return true;
+        }
+        let (numbers, empty) = self.numbers[&column];
+        let is_for_numbers = numbers == self.rows || numbers + empty == self.rows && !self.has_short_rows;
+        // Whole amounts of BTC are common, so less will do for them than for an amount under 1,000 sat.
+        let is_in_btc = self.columns.unit(record) != Ok(Some(Denomination::Satoshi));
+        let is_alike = |&(other, is_other_padded): &(usize, bool)| {
+            other.abs_diff(digits) <= is_in_btc.into() && (is_other_padded || !is_padded)
+        };
+        let is_named = self.columns.has_id_after_amount && !is_padded
+            || is_reference && self.rows > 1 && !shape(beyond).contains('9');
+        // Had the amount been cut, this column's number would stand one further on.
+        let has_moved = is_number(beyond) && !self.is_numeric(column + 1);
+        is_for_numbers && !has_moved && (self.forms.iter().any(is_alike) || is_in_btc && is_named)
     }
 
-    /// Whether the row has a number in a column of text.
-    fn has_moved(&self, record: &Record, column: usize) -> bool {
-        !self.numeric.contains(&column) && amount::is_number(record.cell(column))
+    /// Whether the cell in `column` could be the end of a number that begins in the one before, and the next cell a number too.
+    fn may_end_a_number(&self, record: &Record, column: usize) -> bool {
+        self.delimiter == b',' && self.follows_an_ignored_column(column) && {
+            let (head, tail) = (record.cell(column - 1), record.cell(column));
+            let group = tail.split('.').next().unwrap_or_default();
+            let is_one_number =
+                is_in_thousands([head, group].into_iter()) || is_digits(tail) && tail.len() < 3;
+            is_digits(head)
+                && is_one_number
+                && is_number(record.cell(column + 1))
+                && record.runs_on(column - 1, self.delimiter)
+        }
     }
 
     /// Whether a slip in the cell before `column` would leave the address in place.
-    fn can_shift(&self, column: usize) -> bool {
+    fn follows_an_ignored_column(&self, column: usize) -> bool {
         column > self.columns.address + 1 && !self.columns.is_read(column - 1)
+    }
+
+    fn is_numeric(&self, column: usize) -> bool {
+        self.numbers[&column].0 == self.rows
     }
 
     /// Whether the cell in `column` looks more like a reference of this file than the row's reference does.
     fn is_likelier(&self, record: &Record, column: usize) -> bool {
-        let [own, other] = [self.columns.reference, column].map(|it| shape(record.cell(it)));
-        let count = |shape| self.shapes.get(shape).copied().unwrap_or_default();
-        !self.columns.is_read(column)
-            && names::reference(record.cell(column)).is_ok()
-            && own != other
-            && (!own.contains('9') && other.contains('9') || count(&own) == 1 && count(&other) > 0)
+        let reference = self.columns.reference;
+        let [own, other] = [reference, column].map(|it| shape(record.cell(it)));
+        let is_a_word = own.chars().all(|it| it.is_ascii_alphabetic());
+        let is_likelier = is_a_word && other.contains('9')
+            || self.count(reference, &own) == 1 && 2 * self.count(reference, &other) >= self.rows;
+        // If every row has the same slip, no reference has a digit. Then only a column of dates shows that they have none.
+        let is_in_place = column != self.columns.amount
+            && self.is_usual(record, column)
+            && (self.has_digits_in_references || could_rewrite(record.cell(column)));
+        is_likelier && own != other && !is_in_place && names::reference(record.cell(column)).is_ok()
     }
+
+    /// Whether most of the column's cells have the shape of this row's.
+    fn is_usual(&self, record: &Record, column: usize) -> bool {
+        2 * self.count(column, &shape(record.cell(column))) > self.rows
+    }
+
+    fn count(&self, column: usize, shape: &str) -> usize {
+        self.shapes.get(&(column, shape.into())).copied().unwrap_or_default()
+    }
+}
+
+/// The cell in `column` or the next, for a message.
+fn either(record: &Record, column: usize) -> String {
+    format!("`{:.40}` or `{:.40}`", record.cell(column), record.cell(column + 1))
 }

@@ -24,6 +24,7 @@ const FALSE_AND_TRUE: [&str; 2] =
     ["false falsch faux falso onwaar", "true wahr vrai verdadero vero verdadeiro waar"];
 /// A spreadsheet gives a date without a year the one in which it opens the file.
 const YEARS: std::ops::RangeInclusive<i16> = 2020..=2060;
+const SECOND: u128 = 1_000_000_000;
 /// The day that spreadsheets number 0.
 const DAY_ZERO: Date = date(1899, 12, 30);
 
@@ -35,12 +36,14 @@ enum Value {
     Truth(bool),
     /// The year has two digits, since many formats show no more.
     Date(Date),
+    /// The same with a year such as 450 or 3000, which is more likely a running number.
+    FarDate(Date, u32),
     Day {
         month: i8,
         day: i8,
     },
-    /// Milliseconds from midnight.
-    Time(Option<Date>, u64),
+    /// Nanoseconds from midnight.
+    Time(Option<Date>, u128),
 }
 
 /// `digits` times ten to the `exponent`. The digits neither begin nor end with a zero.
@@ -95,15 +98,20 @@ impl Spellings {
     /// them, its form has come through unharmed, so texts of that form are taken at their word.
     pub(super) fn twins_of(&self, other: &str, is_listed: bool) -> Vec<usize> {
         let Readings { exact, rough } = Readings::of(other);
-        let same = exact.iter().filter_map(|it| self.exact.get(it)).flatten();
-        let near = exact.iter().filter_map(|it| self.rough.get(it));
-        let near = near.chain(rough.iter().filter_map(|it| self.exact.get(it))).flatten();
-        let mut twins = Vec::from_iter(
-            same.chain(near.filter(|it| !is_listed || shape(&self.texts[it]) != shape(other))).copied(),
-        );
+        let pairs = [(&exact, &self.exact, true), (&exact, &self.rough, false), (&rough, &self.exact, false)];
+        let mut twins = Vec::new();
+        for (values, places, is_exact) in pairs {
+            for (value, places) in values.iter().filter_map(|it| places.get_key_value(it)) {
+                let is_a_date = matches!(value, Value::Date(_) | Value::FarDate(..) | Value::Day { .. });
+                twins.extend(places.iter().copied().filter(|place| {
+                    let text = &self.texts[place];
+                    let is_unharmed = !is_exact && is_listed && shape(text) == shape(other);
+                    text != other && !is_unharmed && !(is_a_date && are_other_dates(text, other))
+                }));
+            }
+        }
         twins.sort();
         twins.dedup();
-        twins.retain(|it| self.texts[it] != other && !are_other_dates(&self.texts[it], other));
         twins
     }
 }
@@ -142,6 +150,9 @@ impl Readings {
     fn add_values(&mut self, text: &str) {
         for number in ['.', ','].into_iter().filter_map(|mark| Number::read(text, mark)) {
             self.rough.extend(number.rounded().into_iter().map(Value::Number));
+            // Money and percentages are saved with two decimals.
+            let last = [('$', -2), ('%', -4)].into_iter().find(|it| text.contains(it.0));
+            self.rough.extend(last.and_then(|(_, it)| number.rounded_to(it)).map(Value::Number));
             self.exact.push(Value::Number(number));
         }
         if let Some(truth) = FALSE_AND_TRUE.iter().position(|names| names.split(' ').any(|it| it == text)) {
@@ -167,22 +178,23 @@ impl Readings {
             Value::Day { month, day } => {
                 self.rough.extend(YEARS.filter_map(|year| Date::new(year, month, day).ok()).map(number));
             }
+            Value::FarDate(it, _) => self.rough.push(Value::Date(it)),
             _ => {}
         }
         self.exact.push(value);
     }
 
     fn add_time(&mut self, day: Option<Date>, text: &str) {
-        let Some(time) = milliseconds(text) else { return };
+        let Some(time) = nanoseconds(text) else { return };
         if let Some(day) = day.filter(|_| time == 0) {
             return self.add_date(Value::Date(day));
         }
         self.exact.push(Value::Time(day, time));
-        if time % 1_000 != 0 {
-            // Excel shows only minutes, seconds and tenths of such a time.
-            let shown =
-                [time / 1_000 * 1_000, (time + 500) / 1_000 * 1_000, (time + 50) / 100 * 100 % 3_600_000];
-            self.rough.extend(shown.map(|it| Value::Time(day, it)));
+        // A spreadsheet keeps at most three decimals, and Excel shows only minutes, seconds and tenths of a time that has any.
+        for step in [1, 10, 100, 1_000].map(|it| SECOND / it).into_iter().filter(|step| time % step != 0) {
+            for shown in [time / step * step, time.next_multiple_of(step)] {
+                self.rough.extend([Value::Time(day, shown), Value::Time(None, shown % (3_600 * SECOND))]);
+            }
         }
     }
 }
@@ -213,25 +225,44 @@ impl Number {
         let (mantissa, exponent) = bare.split_once('e').unwrap_or((bare, "0"));
         let (whole, fraction) = mantissa.split_once(mark).unwrap_or((mantissa, ""));
         let digits = whole.replace(['.', ','], "") + fraction;
-        if !is_digits(&digits) || whole.split(['.', ',']).skip(1).any(|group| group.len() != 3) {
+        if !is_digits(&digits)
+            || whole.split(['.', ',']).skip(1).any(|group| group.len() < 3 || mark == ',' && group.len() > 3)
+        {
             return None;
         }
         let exponent = i64::from(exponent.parse::<i32>().ok()?) - fraction.len() as i64;
         Some(Self::new(has('-') || has('('), &digits, exponent - if has('%') { 2 } else { 0 }))
     }
 
-    /// Spreadsheets keep 15 to 17 digits of a number, and show fewer of a long fraction.
+    /// Rounded to a multiple of ten to the `exponent`, unless it is one.
+    fn rounded_to(&self, exponent: i64) -> Option<Self> {
+        let lost = usize::try_from(exponent - self.exponent).ok().filter(|&it| it > 0)?;
+        let (head, tail) = self.digits.split_at_checked(self.digits.len().checked_sub(lost)?)?;
+        let head = format!("0{head}").parse::<u128>().ok()?.checked_add((tail >= "5").into())?;
+        Some(Self::new(self.is_negative, &head.to_string(), exponent))
+    }
+
+    /// Spreadsheets keep 15 to 21 digits of a number, and show fewer of a long fraction.
     fn rounded(&self) -> Vec<Self> {
         let Self { is_negative, digits, exponent } = self;
         let is_long_fraction = *exponent < 0 && digits.len().max(exponent.unsigned_abs() as usize) > 8;
         let mut rounded = Vec::new();
-        for kept in if is_long_fraction { 6 } else { 15 }..digits.len().min(18) {
-            let (head, tail) = digits.split_at(kept);
-            let cut = head.parse::<u64>().unwrap_or_default();
-            let heads = [cut, cut + u64::from(tail >= "5")];
-            rounded.extend(
-                heads.map(|it| Self::new(*is_negative, &it.to_string(), exponent + tail.len() as i64)),
-            );
+        for kept in if is_long_fraction { 6..digits.len().min(22) } else { 15..digits.len().min(18) } {
+            let last = exponent + (digits.len() - kept) as i64;
+            rounded.push(Self::new(*is_negative, &digits[..kept], last));
+            rounded.extend(self.rounded_to(last));
+            // LibreOffice rounds a fraction twice, so a 4 can go up.
+            let twice = self.rounded_to(last - 1).and_then(|it| it.rounded_to(last));
+            rounded.extend(twice.filter(|_| is_long_fraction));
+        }
+        // Gnumeric can keep 64 bits, and writes up to 21 digits without an exponent.
+        let whole = u32::try_from(*exponent)
+            .ok()
+            .and_then(|it| digits.parse::<u128>().ok()?.checked_mul(10u128.checked_pow(it)?));
+        if let Some(whole) = whole.filter(|it| (1 << 64..10u128.pow(21)).contains(it)) {
+            let step = 1 << (whole.ilog2() - 63);
+            let nearest = [whole + step / 2, whole + step / 2 - 1].map(|it| it / step * step);
+            rounded.extend(nearest.map(|it| Self::new(*is_negative, &it.to_string(), 0)));
         }
         if let Ok(float) =
             format!("{}{digits}e{exponent}", if *is_negative { "-" } else { "" }).parse::<f64>()
@@ -239,8 +270,9 @@ impl Number {
             // The shortest spelling of the nearest float, and for a whole number the exact one.
             let spellings =
                 [format!("{float:e}"), format!("{float:.0$}", if *exponent < 0 { 17 } else { 0 })];
-            rounded.extend(spellings.iter().filter_map(|it| Self::read(it, '.')).filter(|it| it != self));
+            rounded.extend(spellings.iter().filter_map(|it| Self::read(it, '.')));
         }
+        rounded.retain(|it| it != self);
         rounded
     }
 }
@@ -262,14 +294,17 @@ fn dates(text: &str) -> Vec<(&'static str, Value)> {
     let fields = fields(text);
     let read = |order: &'static str| {
         let field = |name| order.find(name).map(|place| fields[place]);
-        let small = |it: &str| it.parse::<i8>().ok().filter(|_| is_digits(it) && it.len() <= 2);
+        let small = |it: &str| it.parse::<i8>().ok().filter(|_| is_digits(it));
         let month = field('m').and_then(|it| small(it).or_else(|| month_named(it)))?;
         let day = field('d').map_or(Some(1), small)?;
         let Some(year) = field('y') else {
             return Date::new(2000, month, day).ok().map(|_| (order, Value::Day { month, day }));
         };
-        let year = year.parse::<i16>().ok().filter(|_| is_digits(year) && [1, 2, 4].contains(&year.len()))?;
-        Some((order, Value::Date(Date::new(2000 + year % 100, month, day).ok()?)))
+        let year = year.parse::<u32>().ok().filter(|_| is_digits(year))?;
+        // LibreOffice keeps 16 bits of a year.
+        let date = Date::new(2000 + (year as u16 % 100) as i16, month, day).ok()?;
+        let is_near = year < 100 || (1_900..2_100).contains(&year);
+        Some((order, if is_near { Value::Date(date) } else { Value::FarDate(date, year) }))
     };
     let orders = ["ymd", "dmy", "mdy", "dm", "md", "my", "ym"];
     orders.into_iter().filter(|it| it.len() == fields.len()).filter_map(read).collect()
@@ -289,25 +324,27 @@ fn are_other_dates(one: &str, other: &str) -> bool {
     let values = |order| [&first, &second].map(|it| it.iter().find(|it| it.0 == order).map(|it| &it.1));
     let shared = Vec::from_iter(first.iter().map(|it| values(it.0)).filter(|[_, it]| it.is_some()));
     let has = |test: fn(&&str) -> bool| texts.iter().any(|it| fields(it).iter().any(test));
-    let is_padded_alike = !(has(|it| it.len() == 1) && has(|it| it.starts_with('0')));
-    // No spreadsheet writes a date as two small numbers.
-    let is_short = texts.iter().all(|it| matches!(fields(it)[..], [a, b] if a.len().max(b.len()) <= 2));
-    let [is_number, is_other_number] = [one, other].map(|it| Number::read(it, '.'));
-    shape(one) == shape(other)
-        && !first.is_empty()
-        && !second.is_empty()
-        && (is_number.is_none() || is_number != is_other_number)
-        && shared.iter().all(|[a, b]| a != b)
-        && (is_short || is_padded_alike && !shared.is_empty())
+    let is_padded_alike = !(has(|it| it.len() == 1) && has(|it| it.len() == 2 && it.starts_with('0')));
+    let years = |text| Vec::from_iter(fields(text).into_iter().map(|it| it.len() == 4 && is_digits(it)));
+    let is_written_alike = is_padded_alike && years(one) == years(other);
+    let is_far = first.iter().chain(&second).any(|it| matches!(it.1, Value::FarDate(..)));
+    let numbers =
+        |text| fields(text).into_iter().map(|it| it.parse::<u32>().ok()).collect::<Option<Vec<_>>>();
+    let differ = match (numbers(one), numbers(other)) {
+        // No spreadsheet turns two numbers into two others, so `1900-1` is not `2000-1`, nor `1-13` `13-1`.
+        (Some(one), Some(other)) if one.len() == 2 => one != other,
+        _ => (is_written_alike || is_far) && !shared.is_empty() && shared.iter().all(|[a, b]| a != b),
+    };
+    shape(one) == shape(other) && differ
 }
 
 /// Reads such as `9:30`, `9:30:15.5`, `30:15.5` and `9pm`.
-fn milliseconds(text: &str) -> Option<u64> {
+fn nanoseconds(text: &str) -> Option<u128> {
     let half =
         [("am", 0), ("pm", 12)].into_iter().find_map(|(it, hours)| Some((text.strip_suffix(it)?, hours)));
     let clock = half.map_or(text, |it| it.0);
     let (clock, fraction) = clock.split_once(['.', ',']).map_or((clock, None), |(a, b)| (a, Some(b)));
-    let numbers = clock.split(':').map(|it| it.parse::<u32>().ok().filter(|_| is_digits(it)).map(u64::from));
+    let numbers = clock.split(':').map(|it| it.parse::<u32>().ok().filter(|_| is_digits(it)).map(u128::from));
     let (hours, minutes, seconds) = match (&numbers.collect::<Option<Vec<_>>>()?[..], fraction) {
         (&[hours], None) if half.is_some() => (hours, 0, 0),
         (&[hours, minutes], None) => (hours, minutes, 0),
@@ -316,8 +353,8 @@ fn milliseconds(text: &str) -> Option<u64> {
         _ => return None,
     };
     let hours = half.map_or(hours, |(_, added)| hours % 12 + added);
-    let fraction = format!("{:0<3.3}", fraction.unwrap_or_default()).parse::<u64>().ok()?;
-    Some(((hours * 60 + minutes) * 60 + seconds) * 1_000 + fraction)
+    let fraction = format!("{:0<9.9}", fraction.unwrap_or_default()).parse::<u128>().ok()?;
+    Some(((hours * 60 + minutes) * 60 + seconds) * SECOND + fraction)
 }
 
 #[cfg(test)]
@@ -340,6 +377,21 @@ mod tests {
             ("210000000003139471430009017", "210000000003139000000000000"),
             ("123456789012345678", "123456789012345000 123456789012346000 123456789012345680"),
             ("9007199254740993", "9007199254740992 9007199254740990"),
+            ("55228385180927079125", "55228385180927079124"),
+            ("MAR-450", "03/01/50"),
+            ("DEC-200785", "12/01/77"),
+            ("02.351340109", "2.35134011"),
+            ("01/05/27", "2027/01/05 2027/05/01 1/5/2027"),
+            ("JAN-001", "01/01/1 01/01/01"),
+            ("2027-01-05T09:13:33.217797", "2027-01-05T09:13:33.218 2027-01-05T09:13:33.217 13:33.2"),
+            ("435492248436642121201", "435492248436642121216"),
+            ("721989799.428692489", "721989799.428693"),
+            ("539771053.776899971", "539771053.77689997101"),
+            ("01/05/2027", "05/01/27"),
+            ("1-11-017", "2017/01/11"),
+            ("13,355825", "13355825"),
+            ("$44.017", "$44.02"),
+            ("880.0073%", "880.01%"),
             ("JAN-01", "01/01/01 01/01/27 2027/01/01 Jan/01/2027 Jan-01 01-Jan 46388"),
             ("jan-15", "01/01/15 01/15/27 2028/01/15 15.Jan"),
             ("Jan-2027", "01/01/27 2027/01/01 Jan-27"),
@@ -398,10 +450,15 @@ mod tests {
             "2027-01-02 2027-02-01 2028-01-02 2001-02-27",
             "01/02/2027 02/01/2027 01/02/2028",
             "1-2 2-1 1-13 13-1 1-1",
+            "1001-1 1101-1 1001-2 101-1 1-1 1-101 1901-1 2001-1",
+            "2027-001 2027-002 2027-101 2027-013",
+            "001-002 002-001 101-002",
+            "JAN-001 JAN-101 JAN-002 JAN-123456 JAN-157920",
             "1.1 1.2 1.11 2.1",
             "123456789012345678 123456789012345679",
             "100000000000000000009 100000000000000000010 100000000000000000011",
             "2027-01-05T10:00:00 2027-01-05T10:00:01 2027-01-06T10:00:00",
+            "2027-01-05T09:13:33.217797 2027-01-05T09:13:33.217798",
             "#1001 #1002",
         ] {
             for (one, other) in references.split(' ').flat_map(|a| references.split(' ').map(move |b| (a, b)))

@@ -6,6 +6,10 @@ use super::columns::Columns;
 use super::records::{Record, may_name_a_payee};
 use crate::amount::{Amount, is_number, unit_named};
 
+const COUNTED: [&str; 8] =
+    ["payments", "payouts", "rows", "lines", "items", "count", "recipients", "transactions"];
+const OTHER_MONEY: [&str; 6] = ["fee", "fees", "usd", "eur", "gbp", "chf"];
+
 /// Which rows a sum covers.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Label {
@@ -37,7 +41,9 @@ impl Label {
 pub(super) struct Total {
     label: Label,
     /// What stands in the column for amounts. If that is empty, all else in the row that may be the sum.
-    pub(super) figures: Vec<String>,
+    figures: Vec<String>,
+    /// Whether its label is like `Total payments`, which may be their count.
+    may_count: bool,
 }
 
 impl Total {
@@ -50,34 +56,52 @@ impl Total {
         if has_reference || may_name_a_payee(record.text) {
             return None;
         }
+        let name = rest.split(|it: char| it.is_ascii_digit()).next().unwrap_or_default();
         let figures = match record.cell(columns.amount) {
             amount if column != columns.amount && !amount.is_empty() => vec![amount.into()],
+            _ if has_word(name, &OTHER_MONEY) => Vec::new(),
             _ => {
                 let others =
                     record.cells.iter().enumerate().filter(|it| it.0 != column).map(|it| it.1.as_str());
                 others.chain([rest]).flat_map(figures_in).collect()
             }
         };
-        Some(Self { label, figures })
+        Some(Self { label, figures, may_count: has_word(name, &COUNTED) })
     }
 }
 
-/// The sums in such as `1.25`, `for May: 1.25` and `1.25 BTC in 3 payments`. Dates and counts are none.
+/// The sums in such as `1.25`, `for May: 1.25` and `1.25 BTC in 3 payments`. Dates, counts and the like of `week 5` are none.
 fn figures_in(text: &str) -> Vec<String> {
-    let last = text.rsplit([':', '=', ')']).next().unwrap_or_default().trim().trim_end_matches('.');
-    if is_number(last) {
-        return vec![last.into()];
+    let bare = |it: &str| {
+        it.trim_matches(|it: char| it.is_whitespace() || "():=;-₿".contains(it))
+            .trim_end_matches(['.', ','])
+            .to_owned()
+    };
+    let last = bare(text.rsplit([':', '=']).next().unwrap_or_default());
+    if is_number(&last) {
+        return vec![last];
     }
-    let words =
-        Vec::from_iter(text.split_whitespace().map(|it| it.trim_matches(|it| "():=,.;".contains(it))));
-    let with_unit = words.windows(2).filter(|it| unit_named(it[1]).is_some()).map(|it| it.join(" "));
-    let alone = words.iter().filter(|it| it.contains(['.', ',']) || it.ends_with(char::is_alphabetic));
-    let with_unit = Vec::from_iter(with_unit.filter(|it| is_number(it)));
-    if with_unit.is_empty() {
-        alone.filter(|it| is_number(it)).map(|it| it.to_string()).collect()
-    } else {
-        with_unit
-    }
+    let words = Vec::from_iter(text.split_whitespace());
+    let figure = |(place, word): (usize, &&str)| {
+        let before = place.checked_sub(1).map_or("", |it| words[it]);
+        let after = words.get(place + 1).copied().unwrap_or_default();
+        let is_announced = before.is_empty()
+            || before.ends_with([':', '=', ')'])
+            || unit_named(before).is_some()
+            || ["amount", "sum", "of", "is", "paid", "due", "pay"].contains(&before.to_lowercase().as_str());
+        let number = Some(bare(word)).filter(|it| is_number(it))?;
+        match unit_named(&bare(after)) {
+            Some(_) => Some(format!("{number} {}", bare(after))),
+            None if number.ends_with(char::is_alphabetic) => Some(number),
+            None => (is_announced && !has_word(after, &COUNTED) && !has_word(after, &OTHER_MONEY))
+                .then_some(number),
+        }
+    };
+    words.iter().enumerate().filter_map(figure).collect()
+}
+
+fn has_word(text: &str, words: &[&str]) -> bool {
+    text.split(|it: char| !it.is_alphabetic()).any(|word| words.contains(&word.to_lowercase().as_str()))
 }
 
 /// What the payments so far add up to, for each kind of label.
@@ -86,10 +110,12 @@ pub(super) struct Sums {
     subtotal: Sats,
     total: Sats,
     grand_total: Sats,
+    count: usize,
 }
 
 impl Sums {
     pub(super) fn add(&mut self, amount: Sats) {
+        self.count += 1;
         for sum in [&mut self.subtotal, &mut self.total, &mut self.grand_total] {
             *sum = sum.saturating_add(amount);
         }
@@ -101,6 +127,9 @@ impl Sums {
         total: &Total,
         read: impl Fn(&str) -> Result<Sats, String>,
     ) -> Result<(), String> {
+        if total.may_count && total.figures == [self.count.to_string()] {
+            return Ok(());
+        }
         let subtotal = std::mem::take(&mut self.subtotal);
         let Some(first) = total.figures.first() else { return Ok(()) };
         let sum = match total.label {
