@@ -31,6 +31,10 @@ Two dates that are written alike with other numbers, such as `01/02/2027` and `0
 Our first model, from those texts alone, missed four kinds that an independent test found. We then generated 30,000 random texts and 4,356 dates, had five set-ups of the two programs save them, and compared.
 All 5,217 rewritings of the dates are caught. About 540 of the other 6,786 are not. Those that we looked at were overflowing or negative times, numbers with over 20 digits and a fraction, and mixtures such as `307.506/12`.
 
+So there is a net under the model. If an earlier reference has no word in it, or begins with a mark, and the model has no reading for it, then any number, date or time of another shape counts as its twin, for the same recipient and amount.
+We did not widen that to all references that a spreadsheet could rewrite. It would refuse a salary under `2027-02` after `2027-01`, and with the exception for a shape it would have caught none of the four kinds.
+The net costs a refusal when an account goes over from references such as `12-345-678` to plain numbers, and repeats a payment.
+
 Taking any number for a year put `1001-1` and `1101-1` under one key, which made them twins and made 100,000 such rows take 50 s. A year outside 1900 to 2099 now keeps all its digits, and has the short one only as a rough reading.
 
 A twin stops the list if it was cancelled, or paid the same recipient the same amount. An amount that is the other one rounded counts as the same, since the spreadsheet saves what it shows.
@@ -44,4 +48,4 @@ An honest `8` is refused if `008` paid the same recipient the same amount, or wa
 
 ## What it cannot see
 
-The rare forms above, a formula other than a sum, such as `+A1`, and a format that the user has chosen and that drops information, such as `Jan-27` for `2027-01-15`. Nor does a node know what waits only at other nodes.
+A rewriting that the model lacks, if the reference has another reading or the row was cancelled. A format that the user has chosen and that drops information, such as `Jan-27` for `2027-01-15`, is one. Nor does a node know what waits only at other nodes.

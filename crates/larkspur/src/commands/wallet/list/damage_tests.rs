@@ -234,3 +234,18 @@ fn a_new_row_is_paid_although_an_earlier_one_had_its_recipient_and_amount() {
         assert_eq!(paid, Ok(list.rows.len()), "seed {seed}:\n{}", next.text());
     }
 }
+
+#[test]
+fn a_payment_whose_reference_could_become_anything_is_not_made_again_under_a_number_or_a_time() {
+    let action = Action::Withdraw { script: recipient(1), amount: Sats(5_000), max_fee: Sats::ZERO };
+    let address = api::address_of(&recipient(1)).unwrap();
+    let is_paid = |earlier: &str, reference: &str, amount: u64| {
+        let list = format!("reference,address,amount (sat)\n{reference},{address},{amount}");
+        paid(&list, &[(earlier.parse().unwrap(), action.clone())]).is_ok()
+    };
+    for (earlier, saved) in [("+A1", "0"), ("307.506/12", "307506"), ("12:28-", "-12:28:00")] {
+        assert!(!is_paid(earlier, saved, 5_000), "{earlier}");
+        assert!(is_paid(earlier, saved, 7_777) && is_paid(earlier, "order-2", 5_000), "{earlier}");
+    }
+    assert!(is_paid("2027-13-45", "2027-12-01", 5_000));
+}

@@ -70,6 +70,11 @@ pub(in crate::commands::wallet) fn could_rewrite(text: &str) -> bool {
     !is_plain_number && (is_like_a_number || !Readings::of(text).exact.is_empty())
 }
 
+/// Whether a spreadsheet could rewrite `text` into we do not know what, as with the formula `+A1` or with `12:28-`.
+pub(super) fn is_unpredictable(text: &str) -> bool {
+    could_rewrite(text) && Readings::of(text).exact.iter().all(|it| matches!(it, Value::Text(_)))
+}
+
 /// References, in which to find those that are another spelling of a given one.
 #[derive(Default)]
 pub(super) struct Spellings {
@@ -88,6 +93,10 @@ impl Spellings {
         self.texts.insert(place, text.into());
         exact.into_iter().for_each(|it| self.exact.entry(it).or_default().push(place));
         rough.into_iter().for_each(|it| self.rough.entry(it).or_default().push(place));
+    }
+
+    pub(super) fn has(&self, place: usize) -> bool {
+        self.texts.contains_key(&place)
     }
 
     pub(super) fn is_empty(&self) -> bool {

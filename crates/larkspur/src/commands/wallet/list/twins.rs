@@ -7,7 +7,7 @@ use primitives::Sats;
 use super::history::{Place, Used};
 use super::payment::Payment;
 use super::problems::Problems;
-use super::spelling::Spellings;
+use super::spelling::{Spellings, is_unpredictable, shape};
 use crate::commands::wallet::Wallet;
 use crate::commands::wallet::fate::Records;
 
@@ -33,6 +33,8 @@ pub(super) struct Twins<'a> {
     listed: BTreeSet<String>,
     /// Those of the payments that this run could still make.
     spellings: Spellings,
+    /// Their places, by recipient and amount, and then by the shape of the reference.
+    by_terms: BTreeMap<(String, Sats), BTreeMap<String, Vec<usize>>>,
     /// What is wrong, by the payment's place.
     found: BTreeMap<usize, String>,
 }
@@ -40,15 +42,31 @@ pub(super) struct Twins<'a> {
 impl<'a> Twins<'a> {
     pub(super) fn among(payments: &'a [Payment]) -> Self {
         let mut spellings = Spellings::default();
+        let mut by_terms = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
         for (place, it) in payments.iter().enumerate().filter(|(_, it)| it.is_open() && !it.is_recorded()) {
             spellings.add(place, &it.reference.to_string());
+            if spellings.has(place)
+                && let Some(Used { reference, payment: Some(terms) }) = Used::by(&it.reference, &it.action)
+            {
+                by_terms.entry(terms).or_default().entry(shape(&reference)).or_default().push(place);
+            }
         }
         let listed = payments.iter().map(|it| it.reference.to_string()).collect();
-        Self { payments, listed, spellings, found: BTreeMap::new() }
+        Self { payments, listed, spellings, by_terms, found: BTreeMap::new() }
     }
 
     pub(super) fn compare(&mut self, Used { reference: other, payment: earlier }: &Used, found_in: Place) {
-        for place in self.spellings.twins_of(other, self.listed.contains(other)) {
+        let is_listed = self.listed.contains(other);
+        let mut places = self.spellings.twins_of(other, is_listed);
+        // If we cannot say what becomes of a reference, any value could be it. Only one of its own shape is the next of a series.
+        if let Some(shapes) = earlier.as_ref().and_then(|it| self.by_terms.get_mut(it))
+            && !is_listed
+            && is_unpredictable(other)
+        {
+            let own = shape(other);
+            places.extend(shapes.extract_if(.., |shape, _| *shape != own).flat_map(|(_, places)| places));
+        }
+        for place in places {
             let row = &self.payments[place];
             let Some(Used { reference, payment: Some((to, amount)) }) = Used::by(&row.reference, &row.action)
             else {
