@@ -14,6 +14,8 @@ struct World {
     managers: Vec<PeerManager>,
     /// Nodes reach each other only if they are on the same side.
     side: Vec<u8>,
+    /// The nodes from this one on cannot be dialled.
+    listening: usize,
     now: Instant,
 }
 
@@ -39,7 +41,7 @@ impl World {
         let manager = |node| PeerManager::new(id(node), &config, now, StdRng::seed_from_u64(node as u64));
         let mut managers: Vec<_> = (0..nodes).map(manager).collect();
         managers[..HOSTS].iter_mut().for_each(|host| host.in_federation = true);
-        Self { managers, side: vec![0; nodes], now }
+        Self { managers, side: vec![0; nodes], listening: nodes, now }
     }
 
     fn run(&mut self, seconds: u32) {
@@ -56,7 +58,10 @@ impl World {
         let (now, ip) = (self.now, Ipv4Addr::LOCALHOST.into());
         for action in actions {
             match action {
-                PeerAction::Dial(to) if self.side[node(&to.identity)] == self.side[me] => {
+                PeerAction::Dial(to)
+                    if node(&to.identity) < self.listening
+                        && self.side[node(&to.identity)] == self.side[me] =>
+                {
                     self.managers[node(&to.identity)].connected(id(me), ip, false, now);
                     let hello = self.managers[me].connected(to.identity, ip, true, now);
                     self.apply(me, Vec::from_iter(hello));
@@ -108,6 +113,19 @@ fn a_crowd_that_starts_from_two_addresses_becomes_one_sparse_graph() {
     for node in HOSTS..300 {
         assert!((OUTBOUND..=OUTBOUND + MAX_INBOUND_GOSSIP + 1).contains(&world.peers(node).len()));
     }
+}
+
+#[test]
+#[should_panic(expected = "the first followers keep every place")]
+fn twenty_followers_that_cannot_be_dialled_all_find_a_place_at_five_hosts() {
+    let mut world = World::new(HOSTS + 20);
+    world.listening = HOSTS;
+    world.split(|node| u8::from(node >= HOSTS + 16));
+    world.run(60);
+    world.split(|_| 0);
+    world.run(120);
+
+    assert_eq!(world.reachable_from(0), HOSTS + 20, "the first followers keep every place");
 }
 
 #[test]

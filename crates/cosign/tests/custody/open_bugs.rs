@@ -1,0 +1,72 @@
+//! Bugs that are still open. Each test asserts what is right, and is expected to fail.
+
+use bitcoin::{Amount, TxOut};
+use chain::testing::account;
+use chain::{BURIED_DEPTH, Params};
+use cosign::{BumpCause, Delay};
+use primitives::{Millis, Sats};
+use vault::RECLAIM_AFTER_BLOCKS;
+
+use crate::bench::{Bench, COIN, devices};
+use crate::deposits::credited;
+use crate::forwarding::{LIMIT, mine, pay};
+
+#[test]
+#[should_panic(expected = "the reserve has kept it all")]
+fn a_deposit_that_is_a_fee_short_of_its_memo_is_credited() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    let memo = chain::deposit_memo(&[(account(1).key(), Sats(COIN))]);
+    bench
+        .send(&[bench.vault(0).output(Sats(COIN - 200)), TxOut { value: Amount::ZERO, script_pubkey: memo }]);
+    bench.mine(BURIED_DEPTH + 1);
+
+    assert_eq!(credited(&bench).len(), 1, "the reserve has kept it all");
+}
+
+/// The outage ends while the payment is still a hundred blocks from being reclaimable.
+#[test]
+#[should_panic(expected = "the outage has made it too old")]
+fn a_payment_during_six_days_without_a_quorum_is_credited_afterwards() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.down = devices(0..5);
+    pay(&mut bench, 0, 1, COIN, LIMIT);
+    mine(&mut bench, 1);
+    (100..RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
+    bench.run(Millis(60_000));
+    assert_eq!(bench.witness().basalt().block(), Some(bench.ledger.tip()));
+
+    bench.down.clear();
+    mine(&mut bench, 2 * BURIED_DEPTH);
+    assert_eq!(credited(&bench).len(), 1, "the outage has made it too old");
+}
+
+#[test]
+#[should_panic(expected = "it waits for a top-up")]
+fn a_payment_to_the_last_set_is_credited_however_small_the_reserve_is() {
+    let mut bench = Bench::with(&[COIN], 100_000, Params { reserve_target: Sats(COIN), ..Params::default() });
+    bench.hand_over();
+    assert_eq!(bench.witness().addresses().home(), Some(&bench.vault(1)));
+    pay(&mut bench, 0, 1, COIN, LIMIT);
+    mine(&mut bench, 3 * BURIED_DEPTH);
+
+    assert_eq!(credited(&bench).len(), 1, "it waits for a top-up");
+}
+
+#[test]
+#[should_panic(expected = "a recipient is blamed")]
+fn two_payouts_that_a_reorg_returns_to_the_mempool_are_not_called_a_pin() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    for _ in 0..2 {
+        bench.save(&[50_000]);
+        bench.mine(1);
+    }
+    assert_eq!(bench.paid().len(), 2);
+    bench.ledger.reorg(2).unwrap();
+
+    let is_blamed = (0..100).any(|_| {
+        bench.run(Millis(100));
+        let bump = bench.witness().payouts().bump();
+        bench.delay() == Some(Delay::Pinned) || bump.is_some_and(|it| it.cause == BumpCause::Pin)
+    });
+    assert!(!is_blamed, "a recipient is blamed");
+}
