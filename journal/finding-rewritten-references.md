@@ -46,6 +46,18 @@ The first such list on a machine reads the whole chain. The default rate limit a
 
 An honest `8` is refused if `008` paid the same recipient the same amount, or was cancelled. Nothing could tell it from a rewritten one. It needs another reference.
 
+## Ordinary lists afterwards
+
+These are single runs of a debug build of 9494fbb2, in which lists also file their batches. Nine nodes at 100× speed shared three cores, Basalt mined a block every 0.4 s, and the rate limit did not bind.
+
+| Command | Rows | Time | Result |
+|---|---|---|---|
+| `prepare` | 100,000, with padded numbers for references | 4.7 s | |
+| `pay --wait` | The same | 71 s | Basalt's blocks pay each row once, and exactly. |
+| `pay` | 99,997 new ones, and 3 of those without their zeros | 7.1 s | It is refused. |
+
+Four lists were also saved again in 253 ways. None was misread, and none is refused that 0.2.0 took.
+
 ## What it cannot see
 
 A rewriting that the model lacks, if the reference has another reading or the row was cancelled. A format that the user has chosen and that drops information, such as `Jan-27` for `2027-01-15`, is one. Nor does a node know what waits only at other nodes.
