@@ -400,3 +400,10 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [late-node-raises-baton-lost](bug-late-node-raises-baton-lost.md): a node that was left on 0.1.0 raised a false `baton_lost`.
 - [genesis-prints-a-secret-key](bug-genesis-prints-a-secret-key.md): `larkspur genesis` quoted a secret key that was pasted into the plan.
 - [late-start-halves-the-notice](bug-late-start-halves-the-notice.md): a change that was approved while the chain's time lagged had half its notice.
+- [reboots-past-the-batons-deadline](bug-reboots-past-the-batons-deadline.md): past the deadline of the baton's address, plain reboots stopped all seals.
+- [second-proposal](bug-second-proposal.md): a leader whose machine was replaced signed a second proposal for one round.
+- [keyless-start-erases-a-record](bug-keyless-start-erases-a-record.md): one start without keys deleted the record of a device of 0.1.0.
+- [cut-record](bug-cut-record.md): a record file that was cut short passed for a whole one.
+- [new-device-counted-as-a-witness](bug-new-device-counted-as-a-witness.md): during a change of device, a cold device did not ask for its operator.
+- [swapped-settings](bug-swapped-settings.md): the node's user could swap the signer's settings.
+- [emergency-minority](bug-emergency-minority.md): `genesis` accepted thresholds under which nodes contradict each other.

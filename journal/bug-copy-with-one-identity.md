@@ -30,3 +30,10 @@ A first process that is silent for over 30 s, or from before the copy starts, lo
 
 `a_copy_whose_connections_are_refused_is_noticed_and_gets_no_testimony_when_the_first_process_stalls` and `a_device_that_dials_while_its_dead_connection_lingers_is_no_copy` are in the replica,
 and `it_stays_cold_while_five_devices_say_that_its_key_runs_twice` in the signer. `a_copy_that_has_the_devices_identity_too_raises_the_alarm` runs real processes.
+With the fix taken out, the first and the third failed. The run that first showed it now passes.
+
+## What the independent attack found
+
+- **Our fix accused honest devices.** If an address was still listed under an old identity, every device kept dialling it, and the node there took each dial for a second connection. It raised the alarm against all of them, and was no witness for any.
+  A dialler now gives up as soon as the wrong identity answers, before the listener has a connection. The test is `a_second_process_with_a_peers_identity_is_reported_and_a_dial_for_another_identity_is_not`.
+- **A stall within eight seconds of the copy's start still made it warm,** since only the alarm was remembered for 30 s. One second side by side is now enough for that. The test is `a_copy_gets_no_testimony_although_the_first_process_stalls_before_the_alarm`.

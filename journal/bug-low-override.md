@@ -27,10 +27,19 @@ Refusing whenever a device cannot be asked. The override is for when devices are
 
 ## Cost
 
-An override or a confirmation can take three seconds to answer. A true confirmation is refused while the device lags behind a payout and hears no lock, and must be repeated.
+An override or a confirmation can take three seconds to answer. A true confirmation is refused if the device and all its peers lag behind a payout and have no lock, and must be repeated.
 
 A seal that only an unreachable node holds, and whose payout is not on Basalt, can still be overridden. No device can see it.
 
 ## Tests
 
 `testing/sim/tests/network/overriding.rs`. The stories that use an override to make a liar still call the unchecked one. The operators of the random seeds use the checked one, and force it if it is refused.
+
+With the fix taken out, the tests of the fault failed. The run that first showed it now passes on real processes.
+
+## What the independent attack found
+
+- **A confirmation went unchecked while Basalt's server was still starting,** as it is after a power cut, and the saved withdrawal was denied again. A confirmation now waits in the replica too, until the mempool has been read.
+- **An override with `discard_record` that was refused during its wait had already erased the record.** The record is now discarded only when the override takes effect.
+
+`a_confirmation_that_comes_before_basalt_is_read_is_checked_and_a_refused_override_discards_nothing` shows both.

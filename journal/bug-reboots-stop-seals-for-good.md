@@ -17,7 +17,7 @@ What a cold device needs of a round is that five witnesses will precommit nothin
 1. A witness has passed the rounds in which it would vote nil anyway. Its testimony already showed those.
 2. A device that has waited seven seconds sends `Abstain`. A witness then moves its own frontier on, which is always safe, and records that before it says so.
 3. If five witnesses have passed the rounds with no lock, the open seal was never decided, and nobody can have voted on the next.
-4. If there is a lock, five witnesses must abstain in the next seal too. Each generation of reboots can have been one round further there as well, so the forgotten round of the next seal now follows the frontier's, up to 64. It used to be 0.
+4. If there is a lock, five witnesses must abstain in the next seal too. Each generation of reboots can have been one round further there as well, so the record and the testimony now hold the last forgotten round of the next seal. It used to be 0 always.
 
 A witness that reboots forgets its abstention. That does no harm, since its new frontier covers every polka from before its start, and the asker started earlier.
 
@@ -37,7 +37,7 @@ While five devices still have a frontier, the others get theirs after the upgrad
 ## Cost
 
 When the quorum returns, it first runs through the rounds that were given up, about one for every three to five reboots, in two seals. A hostile device can make that 64 in each after any stall.
-A device that reboots in round r votes nil through round r of the next seal, and not only in round 0. A stall with a lock still leaves devices without a frontier beyond round 64.
+Only a stall with a lock costs rounds in the next seal. After 64 generations of reboots in such a stall, devices are still left without a frontier.
 
 `Abstain` is new in version 6 of the peer protocol. Rule 4 would be unsound beside a device of 0.2.0, which votes nil only in round 0 of the next seal, but that version does not connect.
 
@@ -48,10 +48,17 @@ The model does not follow the next seal. Rules 3 and 4 rest on the argument abov
 
 `every_device_votes_again_after_the_survivors_of_an_emergency_have_rebooted_in_turn` plays 15 devices, and three laps of five with and without a lock. `devices_that_reboot_in_turn_become_warm_while_seals_wait_for_the_members` plays three laps too.
 
-Three tests of the signer changed with the rules. Two on a witness that may be a seal ahead now give it a lock, since rule 3 otherwise ends their wait. One expects nil through round 2 of the next seal, where it expected round 0.
+Two tests of the signer changed with the rules. Both have a witness that may be a seal ahead, and now give it a lock, since rule 3 otherwise ends their wait.
 
 The four stories of `expect_no_second_seal` hold precommits back at stalled devices, which used to make the first seal when they went on. They have now abstained by then. So each story demands either that seal and no other, as before,
 or that they lock on nothing while the others seal.
+
+With the fix taken out, the tests of the fault failed. The run that first showed it now passes on real processes.
+
+## What the independent attack found
+
+To spare a new field, we had first tied the forgotten round of the next seal to the frontier's round, up to 64. But rounds run on during a pause. Two of five devices that rebooted in a pause of a minute then held up the seal after it for 63 s.
+That round is now a field of its own. `a_reboot_in_a_late_round_costs_only_the_first_round_of_the_next_seal` guards it.
 
 ## The simulation's disks
 

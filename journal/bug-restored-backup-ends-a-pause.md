@@ -20,7 +20,7 @@ An old disk could also bring back a pause that had been lifted. And the pause wa
 ## Fix
 
 Each pause has a random id, and the record lists the last 32 that have ended. A start merges the two copies, whether or not either counts otherwise, and writes the result to the disk before it touches the anchor.
-An anchor that cannot vouch is cut down to its pauses instead of being erased.
+An anchor that cannot vouch is cut down to its pauses instead of being erased, and `keygen` does not clear it away.
 
 The signer is told a `BelievedTime`, with the time that both the wall clock and the chain bear out, the time that either shows, and the steady clock. A pause is dated by the second and expires by the first.
 The process that saw the order goes by its steady clock alone, and moves the date on if the clock proves to have been behind. The record also counts down three days of running, which ends a pause that was ordered on a clock far ahead.
@@ -46,3 +46,5 @@ It can still end early if it is ordered while both the clock and the node's whol
 `a_pause_outlasts_a_wrong_clock_before_or_after_the_order_with_or_without_a_restart` is in the simulation.
 
 `a_pause_that_is_not_renewed_ends_by_itself` used to date its order three days back by a false wall clock, which no longer shortens a pause. It now lets the three days pass, and asserts what it did before.
+
+With the fix taken out, the tests of the fault failed. The run that first showed it now passes on real processes.

@@ -19,3 +19,5 @@ None.
 ## Tests
 
 `a_signer_takes_retractions_while_its_node_is_down` is a step of the story in `crates/larkspur/tests/node/separate_signers.rs`.
+
+With the fix taken out, the tests of the fault failed. The run that first showed it now passes on real processes.

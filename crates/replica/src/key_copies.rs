@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use primitives::{Key, Millis};
 use signer::LEASE;
 
-use crate::timeouts::{COPY_MEMORY, REDIAL_MEMORY};
+use crate::timeouts::{COPY_MEMORY, COPY_SUSPECTED_AFTER, REDIAL_MEMORY};
 
 /// Enough for two processes, and for the earlier runs of one that keeps restarting.
 const RUNS_PER_KEY: usize = 8;
@@ -43,7 +43,7 @@ impl KeyCopies {
         if runs.len() < RUNS_PER_KEY || runs.contains_key(&run) {
             runs.entry(run).or_insert(Heard { first: now, last: now }).last = now;
         }
-        if is_copied(runs, now) {
+        if is_copied(runs, COPY_SUSPECTED_AFTER, now) {
             self.noticed_at.insert(device, now);
         }
     }
@@ -54,21 +54,21 @@ impl KeyCopies {
         self.ran_twice(device, now) || refused.is_some_and(|heard| now < heard.last + REDIAL_MEMORY)
     }
 
-    /// Whether the key has lately been among the [copied ones](Self::keys).
+    /// Whether the key has lately been in two processes side by side, even too briefly for [the alarm](Self::keys).
     pub(crate) fn ran_twice(&self, device: Key, now: Millis) -> bool {
         self.noticed_at.get(&device).is_some_and(|&at| now < at + COPY_MEMORY)
     }
 
     /// The keys that two live processes have held side by side for over a lease.
     pub(crate) fn keys(&self, now: Millis) -> impl Iterator<Item = Key> {
-        self.processes.iter().filter(move |(_, runs)| is_copied(runs, now)).map(|(&key, _)| key)
+        self.processes.iter().filter(move |(_, runs)| is_copied(runs, LEASE, now)).map(|(&key, _)| key)
     }
 }
 
-fn is_copied(runs: &BTreeMap<Process, Heard>, now: Millis) -> bool {
+fn is_copied(runs: &BTreeMap<Process, Heard>, for_over: Millis, now: Millis) -> bool {
     let live = || runs.values().filter(|heard| now < heard.last + LEASE);
     let overlap = |a: &Heard, b: &Heard| a.last.min(b.last).since(a.first.max(b.first));
-    live().enumerate().any(|(place, a)| live().take(place).any(|b| overlap(a, b) > LEASE))
+    live().enumerate().any(|(place, a)| live().take(place).any(|b| overlap(a, b) > for_over))
 }
 
 #[cfg(test)]

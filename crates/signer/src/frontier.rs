@@ -8,10 +8,6 @@ use primitives::SealNumber;
 
 use crate::votes::Phase;
 
-/// A device never abstains from more rounds than this of the seal after its frontier's, or from more of one seal for the sake of others.
-/// Each such round costs the quorum a round of nil votes.
-pub(crate) const MOST_ROUNDS: u32 = 64;
-
 /// The last round in which a polka can have formed. If enough devices to include a voter of every polka have gone no further, then
 /// no device has precommitted a statement beyond it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -37,16 +33,13 @@ impl Frontier {
     }
 
     /// The last round of the seal `number` in which the device may have cast a prevote that it has forgotten, and so votes nil. It may
-    /// have been a step ahead of the rest: in the next round, or in the next seal.
-    ///
-    /// Each device that recovers from witnesses like itself may have been one more round ahead, in both seals. So the round in the next seal
-    /// grows with that in this one.
-    pub(crate) fn last_forgotten_round(self, number: SealNumber) -> Option<u32> {
+    /// have been a step ahead of the rest: in the next round, or in the next seal up to the round `ahead`.
+    pub(crate) fn last_forgotten_round(self, number: SealNumber, ahead: u32) -> Option<u32> {
         // Lower numbers come again only after a late seating, which makes all earlier votes void.
         if number == self.number {
             Some(self.round.map_or(0, |round| round.saturating_add(1)))
         } else {
-            self.round.filter(|_| number == self.number.next()).map(|round| round.min(MOST_ROUNDS))
+            (self.round.is_some() && number == self.number.next()).then_some(ahead)
         }
     }
 }

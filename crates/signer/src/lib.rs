@@ -58,6 +58,7 @@ pub use record::MAX_RECORD_BYTES;
 pub use recovery::{Basalt, LEASE};
 pub use rejoining::{Absence, CONFIRM_COMMAND, Lost, Standing, Unconfirmable};
 pub use requests::presence_digest;
+pub use rounds::Awaited;
 pub use sign_state::{Decision, SignState};
 pub use signer::Signer;
 pub use spending::Permitted;

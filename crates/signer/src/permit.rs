@@ -11,11 +11,11 @@ use crate::recovery::{Recovery, State, meets_every_seal};
 /// What a signer may be asked to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Act {
-    /// Propose, vote nil, or sign a transaction that relies only on sealed blocks. None of those can contradict anything forgotten.
+    /// Vote nil, or sign a transaction that relies only on sealed blocks. Neither can contradict anything forgotten.
     TakePart,
     /// Give a word that answers may rest on.
     GiveWord,
-    /// Vote for a statement in this round of this seal.
+    /// Propose or vote for a statement in this round of this seal.
     Vote(SealNumber, u32),
     /// Sign this payout, which relies on an unsealed block.
     Pledge(Txid),
@@ -99,7 +99,7 @@ impl State {
             .passed_in_open_seal
             .filter(|it| it.number == number && (self.is_warm() || self.lacks_no_pledge));
         let frontier = frontier.or(in_open_seal);
-        frontier.is_some_and(|it| it.last_forgotten_round(number) < Some(round))
+        frontier.is_some_and(|it| it.last_forgotten_round(number, self.record.rounds_ahead) < Some(round))
     }
 
     fn why_cold(&self, chain: &Chain, own: Key) -> Wait {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Seal;
-use primitives::{Digest, GenesisHash, Key, Millis};
+use primitives::{Digest, Epoch, GenesisHash, Key, Millis, SealNumber};
 use store::StoreError;
 
 use crate::frontier::Frontier;
@@ -18,7 +18,7 @@ pub const MAX_RECORD_BYTES: usize = 76 * 1024;
 const VERSION: u8 = 2;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Record<P = Pauses> {
+pub(crate) struct Record<P = Pauses, E = Option<Epoch>, A = u32> {
     pub(crate) network: GenesisHash,
     /// `None` unless the record has at some time held all that binds its device. What it holds binds the device either way.
     pub(crate) identity: Option<Identity>,
@@ -32,8 +32,13 @@ pub(crate) struct Record<P = Pauses> {
     pub(crate) marks: Option<Marks>,
     /// The seal that the marks name. If the few nodes that had it lost their stores, nobody could otherwise reach those marks again.
     pub(crate) seal: Option<Seal>,
-    /// Version 1 had a time here, and differs in nothing else.
+    /// Version 1 had a time here.
     pub(crate) pauses: P,
+    /// The newest set whose deadline the device may have stated while that set was in office. Version 1 had nothing here.
+    pub(crate) emergency: E,
+    /// The last round of the seal after its frontier's in which it votes nil. It is above 0 only after reboots in a stall that has left a
+    /// lock. Version 1 had nothing here.
+    pub(crate) rounds_ahead: A,
 }
 
 /// Two records with one identity are two moments of one unbroken history.
@@ -57,12 +62,19 @@ impl Record {
             marks: None,
             seal: None,
             pauses: Pauses::default(),
+            emergency: None,
+            rounds_ahead: 0,
         }
     }
 
     /// A record that keeps nothing of this one but its operator's pauses.
     pub(crate) fn emptied(&self) -> Self {
         Self { pauses: self.pauses.clone(), ..Self::blank(self.network) }
+    }
+
+    /// The last round of the seal `number` in which the device votes nil, if it has a frontier and there is such a round.
+    pub(crate) fn last_forgotten_round(&self, number: SealNumber) -> Option<u32> {
+        self.frontier?.last_forgotten_round(number, self.rounds_ahead)
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
@@ -80,9 +92,21 @@ impl Record {
         })
     }
 
-    fn of_version_1(old: Record<Millis>) -> Self {
-        let Record { network, identity, writes, votes, frontier, pledges, marks, seal, pauses } = old;
-        let pauses = Pauses::expiring_at(pauses);
-        Self { network, identity, writes, votes, frontier, pledges, marks, seal, pauses }
+    fn of_version_1(old: Record<Millis, (), ()>) -> Self {
+        let Record { network, identity, writes, votes, frontier, pledges, marks, seal, pauses, .. } = old;
+        let (pauses, emergency) = (Pauses::expiring_at(pauses), marks.map(|it| it.seal.0));
+        Self {
+            network,
+            identity,
+            writes,
+            votes,
+            frontier,
+            pledges,
+            marks,
+            seal,
+            pauses,
+            emergency,
+            rounds_ahead: 0,
+        }
     }
 }

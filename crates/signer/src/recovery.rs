@@ -154,6 +154,15 @@ impl State {
         if before.is_none_or(|marks| !marks.reach(position)) {
             self.record_mut().marks = Some(before.unwrap_or(position).raised_to(position));
         }
+        if self.basalt.height >= chain.office().signers.deadline() {
+            self.note_emergency(chain);
+        }
+    }
+
+    fn note_emergency(&mut self, chain: &Chain) {
+        if self.record.emergency < Some(chain.office().epoch()) {
+            self.record_mut().emergency = Some(chain.office().epoch());
+        }
     }
 
     /// Its marks, if the node is below any of them.
@@ -168,6 +177,9 @@ impl State {
         let before = progress(self);
         if self.vouched.take_if(|newest| *newest <= chain.last_seal_number()).is_some() {
             self.record_mut().frontier.get_or_insert(Frontier::START);
+            if self.is_past_a_deadline(chain) {
+                self.note_emergency(chain);
+            }
             self.become_warm(own, "its operator has vouched for the newest seal");
         } else if self.is_warm() || !self.is_key_in_use(own) {
             let witnesses = Vec::from_iter(self.witnesses(chain, own).map(|it| it.testimony.clone()));
@@ -175,7 +187,7 @@ impl State {
             if !self.is_warm() {
                 self.advance_while_cold(chain, own);
             } else if self.rounds.passed.is_some() {
-                self.record_mut().frontier = self.rounds.passed;
+                self.take_frontier();
             }
         } else {
             // The other process goes on signing, so nothing that this one has learned still holds.
@@ -183,6 +195,11 @@ impl State {
         }
         let has_moved = before != progress(self);
         self.heard(chain, own).filter(|_| has_moved).filter_map(|(_, it)| it.testimony.lock.clone()).collect()
+    }
+
+    fn take_frontier(&mut self) {
+        (self.record.frontier, self.record.rounds_ahead, self.is_dirty) =
+            (self.rounds.passed, self.rounds.ahead, true);
     }
 
     fn advance_while_cold(&mut self, chain: &Chain, own: Key) {
@@ -201,18 +218,33 @@ impl State {
         }
         // A device pledges only once eight have stated the deadline. One of eight witnesses would then show it, so this one has no pledge.
         // Nor has it once its stamp is final, since every older block is then final or has lost.
-        let has_no_pledge = !self.is_past_a_deadline(chain)
+        let had_no_emergency = self.had_no_emergency(chain, own);
+        let has_no_pledge = had_no_emergency
             || self.stamped_block(chain).is_some_and(|block| block.height <= chain.sealed().height);
         let has_heard_enough = has_no_pledge
             && self.later_witnesses(chain, own).count() >= self.witnesses_for_warmth(federation);
         self.lacks_no_pledge |= has_heard_enough;
-        if has_heard_enough && let Some(frontier) = self.rounds.passed {
-            self.record_mut().frontier = Some(frontier);
+        if has_heard_enough && self.rounds.passed.is_some() {
+            self.take_frontier();
             self.become_warm(own, "enough warm devices have told it what it may have signed");
         } else if self.is_stamp_paid_from(chain) && self.later_witnesses(chain, own).next().is_some() {
-            self.record_mut().frontier = self.rounds.passed;
+            self.take_frontier();
             self.become_warm(own, "Basalt has buried a payout that is younger than this process");
         }
+        if self.is_warm() && !had_no_emergency {
+            self.note_emergency(chain);
+        }
+    }
+
+    /// Whether no roll call has stated the deadline of a set in office, since the baton came to its buried address.
+    ///
+    /// That address's deadline can pass with no emergency, if sets take office while no handover is mined. No payout could then rely on a stamp.
+    fn had_no_emergency(&self, chain: &Chain, own: Key) -> bool {
+        let never_stated =
+            self.later_witnesses(chain, own).filter(|it| it.emergency < self.basalt.buried_office);
+        !self.is_past_a_deadline(chain)
+            || (self.basalt.height < chain.office().signers.deadline()
+                && never_stated.count() >= self.witnesses_for_warmth(chain.federation()))
     }
 
     /// Whether its key is unused, and neither chain shows that any device has signed.
@@ -286,11 +318,13 @@ impl State {
     }
 
     /// A new device is no witness until its handover is buried, because it knows nothing of the payouts from the address before it.
+    pub(crate) fn guards_the_baton(&self, chain: &Chain, device: &Key) -> bool {
+        self.buried_office(chain).is_some_and(|it| it.signers.devices().contains(device))
+    }
+
     pub(crate) fn witnesses<'a>(&'a self, chain: &'a Chain, own: Key) -> impl Iterator<Item = &'a Answer> {
-        let guards_the_baton =
-            |device| self.buried_office(chain).is_some_and(|it| it.signers.devices().contains(device));
         self.heard(chain, own)
-            .filter(move |(device, it)| it.testimony.is_warm && guards_the_baton(device))
+            .filter(move |(device, it)| it.testimony.is_warm && self.guards_the_baton(chain, device))
             .map(|(_, it)| it)
     }
 

@@ -10,8 +10,8 @@ use crate::marks::Marks;
 use crate::meter::Purpose;
 use crate::permit::{Act, Wait};
 use crate::record::Record;
-use crate::recovery::{Basalt, LEASE, Recovery, meets_every_seal};
-use crate::rounds::Rounds;
+use crate::recovery::{Basalt, LEASE, Recovery, State, meets_every_seal};
+use crate::rounds::{Awaited, Rounds};
 use crate::sign_state::next_decision;
 use crate::signer::Signer;
 use crate::testimony::Testimony;
@@ -38,7 +38,7 @@ pub struct Standing {
     /// The block with its stamp, while it waits for that block to be final.
     pub stamped: Option<BlockId>,
     /// The rounds whose end it waits for. Witnesses should be asked to [abstain](Signer::abstain) from them if that takes long.
-    pub awaited: Option<Frontier>,
+    pub awaited: Option<Awaited>,
     /// This step has changed its [votes](Signer::votes).
     pub has_new_votes: bool,
 }
@@ -128,9 +128,9 @@ impl Signer {
         let (state, next @ (_, number)) = (&self.lock().state, next_decision(chain));
         let votes = state.record.votes.as_ref().filter(|votes| votes.decision() == next);
         let voted = votes.and_then(|votes| votes.votes().map(|vote| (vote.round, vote.phase)).max());
-        let frontier = |own: Frontier| Frontier {
+        let frontier = |_| Frontier {
             number,
-            round: voted.map(|(round, _)| round).max(own.last_forgotten_round(number)),
+            round: voted.map(|(round, _)| round).max(state.record.last_forgotten_round(number)),
         };
         Testimony {
             is_warm,
@@ -139,25 +139,25 @@ impl Signer {
             basalt: state.basalt.height,
             voted,
             frontier: state.record.frontier.map(frontier),
-            may_be_a_seal_ahead: state
-                .record
-                .frontier
-                .is_some_and(|own| own.last_forgotten_round(number.next()).is_some()),
+            may_be_a_seal_ahead: state.record.last_forgotten_round(number.next()).is_some(),
+            rounds_ahead: state.record.rounds_ahead,
+            emergency: state.record.emergency,
             lock: votes.and_then(|votes| votes.lock.clone()),
             signed: state.signed.iter().copied().collect(),
         }
     }
 
     /// Has a witness vote nil through the rounds that another device waits for, which its testimony then shows.
-    pub fn abstain(&self, chain: &Chain, awaited: Frontier) {
+    pub fn abstain(&self, chain: &Chain, awaited: Awaited) {
         let Testimony { is_warm, voted, .. } = self.testify(chain);
         self.bind(|state| {
-            if let Some(own) = state.record.frontier
-                && is_warm
-                && awaited.number == next_decision(chain).1
-                && let Some(frontier) = state.abstentions.grant(awaited, own, voted.map(|(round, _)| round))
+            if is_warm
+                && state.record.frontier.is_some()
+                && awaited.open.number == next_decision(chain).1
+                && let Some((frontier, ahead)) = state.abstentions.grant(awaited, &state.record, voted)
             {
-                state.record_mut().frontier = Some(frontier);
+                let record = state.record_mut();
+                (record.frontier, record.rounds_ahead) = (Some(frontier), ahead);
             }
         });
     }
@@ -263,6 +263,7 @@ impl Signer {
         };
         let warm = seats_where(&|device| {
             *device != own
+                && state.guards_the_baton(chain, device)
                 && state
                     .answers
                     .of(device)
@@ -306,19 +307,30 @@ impl Signer {
     }
 }
 
+/// The device whose record a confirmation would make warm.
+fn confirmable(state: &State) -> Result<Key, Unconfirmable> {
+    let own = state.record.identity.ok_or(Unconfirmable::NoRecord)?.device;
+    if !state.is_warm() && state.is_key_in_use(own) {
+        return Err(Unconfirmable::KeyInUse);
+    }
+    Ok(own)
+}
+
 /// What only the operator may ask.
 impl Signer {
     /// The operator confirms that the disk has not been restored or replaced since this device was last warm. If that is false, the
     /// device counts as a liar.
     pub fn confirm_disk(&self) -> Result<(), Unconfirmable> {
         self.bind(|state| {
-            let own = state.record.identity.ok_or(Unconfirmable::NoRecord)?.device;
-            if !state.is_warm() && state.is_key_in_use(own) {
-                return Err(Unconfirmable::KeyInUse);
-            }
-            state.become_warm(own, "its operator has confirmed its disk");
+            state.become_warm(confirmable(state)?, "its operator has confirmed its disk");
             Ok(())
         })
+    }
+
+    /// Fails as [`confirm_disk`](Self::confirm_disk) would, and otherwise says whether that would change anything.
+    pub fn check_confirmation(&self) -> Result<bool, Unconfirmable> {
+        let state = &self.lock().state;
+        confirmable(state).map(|_| !state.is_warm())
     }
 
     /// The override. The device becomes warm as soon as it holds the seal `newest`, whatever it may have forgotten. It then counts as a

@@ -33,13 +33,30 @@ impl Signer {
             && NEW_DISK.get(store, &()) != Some(true);
         let (votes, pledges) = (VOTES.get(store, &()), PLEDGES.get(store, &()).unwrap_or_default());
         store.health()?;
+        // The rows are the only copy, so they wait for a process that has their key.
+        let seat = votes.iter().flat_map(SignState::votes).map(|vote| vote.device).next();
+        if self.keys.0.is_empty() || seat.is_some_and(|seat| self.seat_in(chain.federation()) != Some(seat)) {
+            return Ok(());
+        }
         self.bind(|state| {
+            state.recovery = Recovery::Cold;
+            let position =
+                |votes: &SignState| (votes.decision(), votes.votes().map(|it| (it.round, it.phase)).max());
+            // A backup of the store alone has come back, and the record has gone on from it since.
+            if state.record_mut().votes.as_ref().map(position) > votes.as_ref().map(position) {
+                return;
+            }
             let random = Digest::of("signer/released", &state.entropy);
             let identity =
                 self.device_key(chain).filter(|_| is_whole).map(|device| Identity { device, random });
 
-            *state.record_mut() = Record { identity, votes, pledges, ..state.record.emptied() };
-            state.recovery = Recovery::Cold;
+            *state.record_mut() = Record {
+                identity,
+                votes,
+                pledges,
+                emergency: Some(chain.office().epoch()),
+                ..state.record.emptied()
+            };
         });
         self.commit(chain)?;
         tables.into_iter().for_each(|table| store.put(table, Vec::new(), None));

@@ -145,7 +145,7 @@ impl Signer {
     pub fn hear_words(&self, chain: &Chain, challenge: Digest, words: &[Word]) {
         let (agreed, deadline) = (self.lock().state.agreed_height, chain.office().signers.deadline());
         let (late, needed) = (
-            || words.iter().filter(|word| word.basalt >= deadline),
+            || words.iter().filter(|word| word.basalt >= deadline && word.office == chain.office().epoch()),
             chain.federation().emergency_threshold(),
         );
         let signers = || {

@@ -2,10 +2,25 @@
 //!
 //! Without a quorum no round ends by itself. A witness that abstains from a round has ended it just as well, so a device that waits asks for that.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::SealNumber;
 
-use crate::frontier::{Frontier, MOST_ROUNDS};
+use crate::frontier::Frontier;
+use crate::record::Record;
 use crate::testimony::Testimony;
+use crate::votes::Phase;
+
+/// A witness gives up no more rounds of one seal than this. Each costs the quorum a round of nil votes.
+const MOST_ROUNDS: u32 = 64;
+
+/// The rounds whose end a device waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Awaited {
+    /// Those of the open seal.
+    pub open: Frontier,
+    /// The last one of the next seal, if a polka can have formed there.
+    pub ahead: Option<u32>,
+}
 
 /// The nearest frontiers that witnesses have shown since the start. They stay valid however far the witnesses go on.
 #[derive(Default)]
@@ -13,6 +28,8 @@ pub(crate) struct Rounds {
     nearest: Option<Frontier>,
     /// That one, once it has been passed.
     pub(crate) passed: Option<Frontier>,
+    /// What goes with it into [`Record::rounds_ahead`].
+    pub(crate) ahead: u32,
     nearest_in_open_seal: Option<Frontier>,
     /// That one, once it has been passed. It says nothing of any later seal.
     ///
@@ -43,23 +60,29 @@ impl Rounds {
         self.passed_in_open_seal = in_open_seal.or(self.passed_in_open_seal);
 
         let furthest = sure().map(|(it, bound)| it.frontier_ahead().unwrap_or(bound));
-        let rules_out_the_next_seal = |&open: &Frontier| {
-            let is_level = |it: &Testimony| it.seal.1 == newest;
-            // Every commit has a lock among them. So nobody had decided the open seal, or voted on the next, when this process started.
-            let is_undecided = enough(&|it| is_level(it) && it.has_passed(open) && it.lock.is_none());
-            // They also abstain from every round of the next seal in which a polka can have formed, so none of those ends in a commit.
-            let abstains = |it: &Testimony| {
-                is_level(it) && it.may_be_a_seal_ahead && it.abstains_through() >= open.round.max(Some(1))
-            };
-            open.number > newest && (is_undecided || (open.round <= Some(MOST_ROUNDS) && enough(&abstains)))
+        self.passed = pass(&mut self.nearest, furthest.collect());
+        let Some(open) = in_open_seal.filter(|it| self.passed.is_none() && it.number > newest) else {
+            return;
         };
-        self.passed =
-            pass(&mut self.nearest, furthest.collect()).or(in_open_seal.filter(rules_out_the_next_seal));
+        let has_passed = |it: &Testimony| it.seal.1 == newest && it.has_passed(open);
+        if enough(&|it| has_passed(it) && it.lock.is_none()) {
+            // Every commit has a lock among them. So nobody had decided the open seal, or voted on the next, when this process started.
+            self.passed = Some(open);
+        } else if let Some(next) =
+            self.nearest.filter(|it| open.round.is_some() && it.number == open.number.next())
+            && enough(&|it| has_passed(it) && it.frontier_ahead() >= Some(next))
+        {
+            // They abstain from every round of the next seal in which a polka can have formed, so none of those ends in a commit.
+            (self.passed, self.ahead) = (Some(open), next.round.map_or(0, |round| round.saturating_add(1)));
+        }
     }
 
-    /// The rounds of the open seal whose end it waits for.
-    pub(crate) fn awaited(&self) -> Option<Frontier> {
-        self.nearest_in_open_seal.filter(|_| self.passed.is_none())
+    pub(crate) fn awaited(&self) -> Option<Awaited> {
+        let open = self.nearest_in_open_seal.filter(|_| self.passed.is_none())?;
+        Some(Awaited {
+            open,
+            ahead: self.nearest.filter(|it| it.number > open.number).and_then(|it| it.round),
+        })
     }
 }
 
@@ -71,28 +94,34 @@ pub(crate) struct Abstentions {
 }
 
 impl Abstentions {
-    /// The frontier with which a witness shows that it has passed `awaited`, if it should move its `own` there. `voted` is the round of
-    /// its last vote on that seal.
+    /// The frontier and the rounds ahead with which a witness shows that it has passed `awaited`, if it should put those in its `record`.
+    /// `voted` is its last vote on the open seal.
     ///
     /// A later frontier is always safe. But a hostile device could ask for ever more rounds, and so keep a quorum from deciding the seal.
-    pub(crate) fn grant(&mut self, awaited: Frontier, own: Frontier, voted: Option<u32>) -> Option<Frontier> {
-        let number = awaited.number;
+    pub(crate) fn grant(
+        &mut self,
+        awaited: Awaited,
+        record: &Record,
+        voted: Option<(u32, Phase)>,
+    ) -> Option<(Frontier, u32)> {
+        let number = awaited.open.number;
         if self.number != number {
             *self = Self { number, rounds: 0 };
         }
-        // So late a round is passed only by votes or with no lock, and needs no abstention beyond it.
-        if voted > awaited.round && voted >= Some(MOST_ROUNDS) {
+        let (before, round_voted) = (record.last_forgotten_round(number), voted.map(|(round, _)| round));
+        // A testimony shows an abstention only if that lies beyond the witness's votes.
+        let to_pass = awaited.open.round.max(round_voted.map(|round| round.saturating_add(1)));
+        let to_pass = to_pass.filter(|_| !awaited.open.is_passed_by(number, voted));
+        let ahead_before = record.last_forgotten_round(number.next());
+        if (to_pass <= before && awaited.ahead <= ahead_before) || awaited.ahead > Some(MOST_ROUNDS) {
             return None;
         }
-        let before = own.last_forgotten_round(number);
-        let through =
-            awaited.round.max(before).max(Some(voted.map_or(1, |round| round.saturating_add(1))))?;
-        let rounds = self.rounds.saturating_add(through - before.max(voted).unwrap_or(0));
-        let frontier = Frontier { number, round: Some(through - 1) };
-        if frontier == own || rounds > MOST_ROUNDS {
+        let through = to_pass.max(before).unwrap_or(0).max(1);
+        let rounds = self.rounds.saturating_add(through.saturating_sub(before.max(round_voted).unwrap_or(0)));
+        if rounds > MOST_ROUNDS {
             return None;
         }
         self.rounds = rounds;
-        Some(frontier)
+        Some((Frontier { number, round: Some(through - 1) }, awaited.ahead.max(ahead_before).unwrap_or(0)))
     }
 }

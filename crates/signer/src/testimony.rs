@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Chain, Relation, SealError};
-use primitives::{BasaltHeight, Key, Millis, codec};
+use primitives::{BasaltHeight, Epoch, Key, Millis, codec};
 
-use crate::frontier::{Frontier, MOST_ROUNDS};
+use crate::frontier::Frontier;
 use crate::marks::Marks;
 use crate::sign_state::{Decision, next_decision};
 use crate::votes::{Lock, Phase};
@@ -32,6 +32,10 @@ pub struct Testimony {
     pub frontier: Option<Frontier>,
     /// Whether it may also have seen that seal decided, prevoted on the next one, and forgotten both.
     pub may_be_a_seal_ahead: bool,
+    /// The last round of that next seal in which it may have, and in which it votes nil.
+    pub rounds_ahead: u32,
+    /// The newest set whose deadline it may have stated while that set was in office.
+    pub emergency: Option<Epoch>,
     /// Its lock for that seal.
     pub lock: Option<Arc<Lock>>,
     /// The txids of the last payouts that it has signed for unsealed blocks.
@@ -42,16 +46,13 @@ pub struct Testimony {
 impl Testimony {
     /// How far it may have voted on the seal after that of its frontier, if at all.
     pub(crate) fn frontier_ahead(&self) -> Option<Frontier> {
-        let Frontier { number, round } = self.frontier.filter(|_| self.may_be_a_seal_ahead)?;
-        Some(Frontier {
-            number: number.next(),
-            round: Some(round.unwrap_or(0).saturating_sub(1).min(MOST_ROUNDS)),
-        })
+        let number = self.frontier.filter(|_| self.may_be_a_seal_ahead)?.number.next();
+        Some(Frontier { number, round: Some(self.rounds_ahead) })
     }
 
     /// The last round in which it will vote nil whatever is proposed, if that lies beyond its votes. Only such a round can put its
     /// frontier there.
-    pub(crate) fn abstains_through(&self) -> Option<u32> {
+    fn abstains_through(&self) -> Option<u32> {
         self.frontier?.round.filter(|&round| self.voted.is_none_or(|(voted, _)| voted < round))
     }
 

@@ -6,7 +6,7 @@ use chain::{Chain, Relation};
 use primitives::StatementId;
 
 use crate::meter::Purpose;
-use crate::permit::Act;
+use crate::permit::{Act, Wait};
 use crate::sign_state::{SignState, next_decision};
 use crate::signer::Signer;
 use crate::votes::{Candidate, Lock, Phase, Polka, Proposal, Vote};
@@ -27,7 +27,7 @@ impl Signer {
         self.lock().state.record.votes.clone()
     }
 
-    /// Signs a proposal for the next seal, unless the device has signed anything at or after that point.
+    /// Signs a proposal for the next seal, unless the device has signed anything at or after that point, or may have and has forgotten it.
     pub fn propose(
         &self,
         chain: &Chain,
@@ -35,7 +35,10 @@ impl Signer {
         candidate: Candidate,
         polka: Option<Polka>,
     ) -> Option<Arc<Proposal>> {
-        self.permits(chain, Act::TakePart).ok()?;
+        match self.permits(chain, Act::Vote(next_decision(chain).1, round)) {
+            Ok(()) | Err(Wait::Handover) => {}
+            Err(_) => return None,
+        }
         let device = self.keys.device(chain.federation())?;
         self.change_votes(chain, |votes| {
             votes.may_propose(round).then_some(())?;

@@ -150,6 +150,8 @@ impl Search {
                     is_warm: witness.is_warm,
                     has_record: true,
                     may_be_a_seal_ahead: false,
+                    rounds_ahead: 0,
+                    emergency: None,
                     seal: (Epoch::ZERO, SealNumber::ZERO),
                     basalt: height(chain, witness.has_seen_deadline && heeds_deadline),
                     voted: Some((0, if has_ended_round { Phase::Precommit } else { Phase::Prevote })),

@@ -12,7 +12,7 @@ use chain::Chain;
 use chain::testing::device;
 use primitives::{Epoch, Millis, SealNumber};
 use seal::{Lock, Phase};
-use signer::{Act, Basalt, Choice, Frontier, LEASE, Signer, Storage, Testimony};
+use signer::{Act, Awaited, Basalt, Choice, Frontier, LEASE, Signer, Storage, Testimony};
 use stateright::{Checker, Model, Property};
 
 use crate::fixture::Fixture;
@@ -106,7 +106,12 @@ impl Search {
         let asked = asked.filter(|_| self.without != Some(StallRule::Abstaining));
         self.witnesses.ask((record, asked), |_| {
             let (chain, signer) = (&self.chain(), Signer::from(vec![device(0)]));
-            let abstain = |round| signer.abstain(chain, Frontier { number: SEAL, round: Some(round) });
+            let abstain = |round| {
+                signer.abstain(
+                    chain,
+                    Awaited { open: Frontier { number: SEAL, round: Some(round) }, ahead: Some(0) },
+                )
+            };
             record.frontier.into_iter().for_each(|round| abstain(round + 1));
             if let Some((round, is_precommit)) = record.voted {
                 signer.vote(
@@ -144,7 +149,7 @@ impl Search {
             let basalt = Basalt { buried_office: Some(Epoch::ZERO), ..Basalt::default() };
             let standing = signer.follow(chain, basalt, true, now);
             if standing.is_asking {
-                return Err(standing.awaited.and_then(|it| it.round));
+                return Err(standing.awaited.and_then(|it| it.open.round));
             }
             let is_locked = signer.votes().is_some_and(|votes| votes.lock.is_some());
             Ok(Record { frontier: frontier_of(&signer, chain), voted: None, is_locked })

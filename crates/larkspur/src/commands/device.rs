@@ -92,7 +92,8 @@ pub(crate) async fn run(Args { command, node, output }: Args) -> anyhow::Result<
 
 async fn confirm_disk(node: &Client, cookie: &Cookie, output: Output) -> anyhow::Result<()> {
     let rejoining = cookie.operator(node)?.confirm_disk().await?;
-    let mut rows = vec![("", "The disk is confirmed, and this device is warm.".into())];
+    let outcome = if rejoining.cold { "becomes warm once it has read Basalt" } else { "is warm" };
+    let mut rows = vec![("", format!("The disk is confirmed, and this device {outcome}."))];
     rows.extend(rejoining.reason.clone().map(|reason| ("still waits", reason)));
     output.show(&rejoining, &rows)
 }

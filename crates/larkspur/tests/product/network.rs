@@ -149,7 +149,7 @@ impl Network {
         plan = plan.replace("delay_seconds = 604800", "delay_seconds = 300");
         // Four devices are the fewest that survive a loss, and networks that release 0.1.0 founded have these thresholds.
         plan = plan.replace(r#", "<device-5>""#, "").replace("threshold = 3", "threshold = 2");
-        plan = plan.replace("threshold = 4", "threshold = 3");
+        plan = plan.replace("threshold = 4", "emergency_minority = true\nthreshold = 3");
         let mut keys = BTreeMap::new();
         for name in NODES.into_iter().chain(["rig-1", "rig-2", "rig-3"]) {
             keys.insert(name, self.keygen(&format!("{name}.key"), "key").await);

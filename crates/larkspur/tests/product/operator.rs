@@ -106,6 +106,10 @@ async fn founders_and_nodes_refuse_a_network_that_could_fork_or_freeze() {
         assert!(refusal.message.contains(&format!("`{setting}`")), "{refusal}");
     }
 
+    network.write("unsound.toml", &network.read("network.toml").replace("emergency_minority = true", ""));
+    let refusal = network.run(&["genesis", "unsound.toml", "--out", "unsound"]).await.unwrap_err();
+    assert!(refusal.message.contains("must be a majority"), "{refusal}");
+
     network.write("unsound.toml", &network.read("network.toml").replace("share = 0.", "share = 0.00"));
     let refusal = network.run(&["genesis", "unsound.toml", "--out", "unsound"]).await.unwrap_err();
     assert!(refusal.message.contains("`rigs` must be at least"), "{refusal}");

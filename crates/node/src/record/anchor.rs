@@ -192,6 +192,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "a second process has the key"]
+    fn one_process_holds_it_even_if_its_file_is_deleted() {
+        let (_directory, memory, path) = machine();
+        let _first = Anchor::open(&memory, NETWORK, &[KEY]).unwrap();
+        fs::remove_file(path).unwrap();
+        assert!(read(&memory, &[KEY]).is_err(), "a second process has the key");
+    }
+
+    #[test]
     fn it_does_not_vouch_for_a_key_that_has_joined_the_node_since() {
         let (_directory, memory, _) = machine();
         assert_eq!(read(&memory, &[KEY, Key([2; 32])]).unwrap(), b"");
@@ -224,6 +233,7 @@ mod tests {
             drop(signer);
 
             backdate(&memory.anchor_of(KEY, network.id()), age);
+            memory.mark_unused(Key([3; 32])).unwrap();
             assert!(start_with_an_empty_disk(keys).is_paused());
         }
     }

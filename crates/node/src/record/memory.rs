@@ -11,7 +11,9 @@ use std::path::{Path, PathBuf};
 use primitives::Key;
 use rustix::fs::OFlags;
 use rustix::time::{ClockId, clock_gettime};
+use signer::{Medium, only_pauses};
 
+use super::slots::Slots;
 use crate::{Config, Error};
 
 /// It is the same for every user and every way of starting a node. With two places, a key could find an anchor in one that it had
@@ -62,6 +64,7 @@ impl Memory {
                 && file.metadata().is_ok_and(|it| it.len() > 0)
                 && !is_fresh(&file)
                 && file.try_lock().is_ok()
+                && !(entry.path().extension().is_some_and(|it| it == "anchor") && holds_a_pause(&file))
             {
                 _ = fs::remove_file(entry.path());
             }
@@ -135,6 +138,12 @@ impl FoundingMarks {
             delete(&mark).map_err(|error| Error::FoundingMark(mark, error))
         })
     }
+}
+
+/// A pause lasts longer than an anchor counts.
+fn holds_a_pause(anchor: &File) -> bool {
+    let value = anchor.try_clone().and_then(Slots::in_memory).ok().and_then(|mut it| it.read().ok());
+    !only_pauses(value.as_deref()).is_empty()
 }
 
 /// Deletes a file even if it could not be read. Another user's never counts, and is left alone.

@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 
 use borsh::BorshDeserialize;
 use primitives::Digest;
-use signer::{MAX_RECORD_BYTES, Medium};
+use signer::{MAX_RECORD_BYTES, Medium, only_pauses};
 use store::StoreError;
 
 use crate::disk::sync;
@@ -30,7 +30,7 @@ pub(super) struct Slots {
 impl Slots {
     /// Reads a file on a disk, for which every write then waits. A file with no whole slot holds the empty value.
     pub(super) fn open(file: File) -> io::Result<Self> {
-        let slots = Self { is_on_disk: true, ..Self::in_memory(file)? };
+        let slots = Self::load(file, true)?;
         // What a killed process wrote may not be on the disk yet, and the next write goes over the value before it.
         sync::all(&slots.file)?;
         Ok(slots)
@@ -38,12 +38,25 @@ impl Slots {
 
     /// The same for a file that need not outlast the machine's boot.
     pub(super) fn in_memory(file: File) -> io::Result<Self> {
-        let length = file.metadata()?.len().min(FILE_BYTES as u64);
-        file.write_all_at(&vec![0; FILE_BYTES - length as usize], length)?;
-        let mut bytes = vec![0; FILE_BYTES - HEADER_BYTES];
-        file.read_exact_at(&mut bytes, HEADER_BYTES as u64)?;
-        let (generation, value) = bytes.chunks(SLOT_BYTES).filter_map(decode).max().unwrap_or_default();
-        Ok(Self { file, is_on_disk: false, generation, value })
+        Self::load(file, false)
+    }
+
+    fn load(file: File, is_on_disk: bool) -> io::Result<Self> {
+        let length = file.metadata()?.len().min(FILE_BYTES as u64) as usize;
+        let mut bytes = vec![0; FILE_BYTES];
+        file.read_exact_at(&mut bytes[..length], 0)?;
+        let newest = bytes[HEADER_BYTES..].chunks(SLOT_BYTES).filter_map(decode).max();
+        let (generation, value) = newest.unwrap_or_default();
+        let mut slots = Self { file, is_on_disk, generation, value };
+        // The part that is missing may have held a later value. That must stay known once the file is whole again.
+        let is_cut = length < FILE_BYTES && !slots.value.is_empty();
+        if is_cut {
+            tracing::warn!("a copy of the signing record was cut short, so only its pause counts");
+            slots.replace(&only_pauses([slots.value.as_slice()]))?;
+        }
+        let length = slots.file.metadata()?.len().min(FILE_BYTES as u64);
+        slots.file.write_all_at(&vec![0; FILE_BYTES - length as usize], length)?;
+        Ok(slots)
     }
 
     fn replace(&mut self, value: &[u8]) -> io::Result<()> {
@@ -109,6 +122,15 @@ mod tests {
     #[test]
     fn damage_to_any_one_slot_changes_nothing() {
         (0..4).for_each(|slot| assert_eq!(value_after_damage_to(&[slot]), b"new"));
+    }
+
+    #[test]
+    fn a_file_that_has_lost_its_end_does_not_bring_back_the_value_before() {
+        let file = tempfile::tempfile().unwrap();
+        let open = || Slots::open(file.try_clone().unwrap()).unwrap();
+        [b"1st", b"2nd", b"3rd"].iter().for_each(|value| open().write(*value).unwrap());
+        file.set_len(FILE_BYTES as u64 / 2).unwrap();
+        (0..2).for_each(|_| assert_eq!(open().read().unwrap(), b""));
     }
 
     #[test]

@@ -32,7 +32,8 @@ pub(crate) use self::link::Link;
 use crate::Error;
 use crate::threads::Threads;
 
-/// Fails if a user other than root and this one owns `file` or its directory, or could change or replace it.
+/// Fails if a user other than root and this one owns `file` or anything on the way to it, or could change or replace it. Call it before
+/// reading the file.
 pub fn check_trusted(file: &Path) -> Result<(), Error> {
     check_trusted_by(file, rustix::process::getegid().as_raw())
 }
@@ -40,12 +41,26 @@ pub fn check_trusted(file: &Path) -> Result<(), Error> {
 /// Only the signer's own group may write. The settings' group is as a rule the node's.
 fn check_trusted_by(file: &Path, own_group: u32) -> Result<(), Error> {
     const STICKY: u32 = 0o1000;
-    for path in [file, &file.with_file_name(".")] {
-        let found = fs::metadata(path).map_err(Error::System)?;
+    let file = std::path::absolute(file).map_err(Error::System)?;
+    // From the root down, so that nobody can swap a part once the part above it has passed.
+    for path in Vec::from_iter(file.ancestors()).into_iter().rev() {
+        let failed = |error: io::Error| {
+            Error::System(io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+        };
+        let found = fs::symlink_metadata(path).map_err(failed)?;
         let strangers_write = if found.gid() == own_group { 0o002 } else { 0o022 };
-        let is_open = found.mode() & strangers_write != 0 && !(found.is_dir() && found.mode() & STICKY != 0);
+        let is_guarded = found.is_symlink() || (found.is_dir() && found.mode() & STICKY != 0);
+        let is_open = found.mode() & strangers_write != 0 && !is_guarded;
         if is_open || ![0, rustix::process::geteuid().as_raw()].contains(&found.uid()) {
             return Err(Error::Untrusted(path.into()));
+        }
+        if found.is_symlink() {
+            // This fails on links that go round in a circle.
+            fs::metadata(path).map_err(failed)?;
+            check_trusted_by(
+                &path.with_file_name(".").join(fs::read_link(path).map_err(failed)?),
+                own_group,
+            )?;
         }
     }
     Ok(())
@@ -105,6 +120,21 @@ mod tests {
 
         assert!(is_trusted(0o750, 0o640, group ^ 1) && is_trusted(0o770, 0o660, group));
         assert!(!is_trusted(0o750, 0o660, group ^ 1) && !is_trusted(0o770, 0o640, group ^ 1));
+    }
+
+    #[test]
+    fn a_signer_refuses_settings_below_an_open_directory_even_through_a_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let (above, link) = (directory.path().join("above"), directory.path().join("link.toml"));
+        let file = above.join("settings/node.toml");
+        fs::create_dir_all(above.join("settings")).unwrap();
+        fs::write(&file, "").unwrap();
+        std::os::unix::fs::symlink("above/settings/node.toml", &link).unwrap();
+
+        for (mode, is_trusted) in [(0o755, true), (0o777, false)] {
+            fs::set_permissions(&above, Permissions::from_mode(mode)).unwrap();
+            assert_eq!([&file, &link].map(|it| check_trusted(it).is_ok()), [is_trusted; 2]);
+        }
     }
 
     #[test]

@@ -126,6 +126,32 @@ fn nodes_find_each_other_through_a_third_and_keep_their_messages_in_order() {
 }
 
 #[test]
+fn a_second_process_with_a_peers_identity_is_reported_and_a_dial_for_another_identity_is_not() {
+    let nowhere = |name: &str| PeerAddress {
+        identity: Identity::of(&SecretKey::from_seed(name.as_bytes())),
+        host: std::net::IpAddr::from([127, 0, 0, 1]).into(),
+        port: TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port(),
+    };
+    let mut alice = Node::with(
+        "alice",
+        Config { bootstrap: vec![nowhere("bob"), nowhere("carol")], ..Config::default() },
+    );
+    let misled = PeerAddress { identity: nowhere("retired").identity, ..alice.address.clone() };
+    let bob =
+        Node::with("bob", Config { bootstrap: vec![alice.address.clone(), misled], ..Config::default() });
+    alice.meets(bob.id());
+    // The first dials may cross, so only later ones count.
+    let carol = Node::start("carol", &[&alice]);
+    alice.meets(carol.id());
+    let _copy = Node::start("carol", &[&alice]);
+    let redialled = |peer| move |event: &Event| matches!(event, Event::Redialled(it) if *it == peer);
+    (0..2).for_each(|_| alice.sees(redialled(carol.id())));
+    alice.unread.clear();
+    (0..3).for_each(|_| alice.sees(redialled(carol.id())));
+    assert!(!alice.unread.iter().any(redialled(bob.id())));
+}
+
+#[test]
 fn a_peer_that_lists_a_node_is_its_neighbour_but_is_not_listed_by_it() {
     let mut alice = Node::start("alice", &[]);
     let mut stranger = Node::start("stranger", &[&alice]);

@@ -46,18 +46,20 @@ impl Operator<'_> {
     }
 
     /// Has the device [vouch](Self::vouch_for_seal) for `newest` once it has looked at its peers and at Basalt, unless they contradict that.
-    /// [`Signers::overriding`](super::Signers::overriding) shows what becomes of it. A refusal here leaves the record as it was.
+    /// [`Signers::overriding`](super::Signers::overriding) shows what becomes of it. A refusal leaves the record as it was.
     pub fn order_override(self, newest: SealNumber, discards_record: bool) -> Result<(), Contradiction> {
-        let Self { replica } = self;
-        if discards_record || replica.cx.keys.signer.is_asking() {
-            replica.rejoining.overriding = Override::order(&replica.cx, newest, replica.stepped_at);
-            if let Override::Refused(contradiction) = replica.rejoining.overriding {
-                return Err(contradiction);
-            }
-        }
-        if discards_record {
-            replica.operator().discard_record();
-        }
+        let Replica { cx, rejoining, stepped_at, .. } = self.replica;
+        rejoining.overriding = match discards_record || cx.keys.signer.is_asking() {
+            true => Override::order(cx, newest, discards_record, *stepped_at),
+            false => Override::None,
+        };
+        if let Override::Refused(contradiction) = rejoining.overriding { Err(contradiction) } else { Ok(()) }
+    }
+
+    /// Has the device [confirm its disk](Self::confirm_disk) once it has looked at Basalt, unless a payout there contradicts that.
+    pub fn order_confirmation(self) -> Result<(), Unconfirmable> {
+        let is_cold = self.replica.cx.keys.signer.check_confirmation()?;
+        self.replica.rejoining.overriding = if is_cold { Override::Confirming } else { Override::None };
         Ok(())
     }
 

@@ -7,8 +7,8 @@ use primitives::{BlockId, Key, Millis};
 use signer::{Absence, Expiry, Purpose};
 
 use super::Replica;
+use crate::Override;
 use crate::signing::overriding;
-use crate::{Contradiction, Override};
 
 /// How this node's signers stand.
 #[derive(Clone, Copy)]
@@ -52,11 +52,6 @@ impl<'a> Signers<'a> {
     /// The seats of the other devices that have told this one nothing, and so may hold any seal.
     pub fn unasked(self) -> Vec<u8> {
         overriding::unasked(&self.replica.cx)
-    }
-
-    /// What on Basalt shows that this device's record, and those that it has heard of, lack a seal.
-    pub fn unsealed_payout(self) -> Option<Contradiction> {
-        overriding::unsealed_payout(&self.replica.cx)
     }
 
     /// When the operator's pause expires, while there is one.

@@ -9,6 +9,7 @@ use cosign::Baton;
 use primitives::{Height, Millis, Now, SealNumber};
 use signer::{Act, Wait};
 
+use super::sealing::Sealing;
 use crate::SyncState;
 use crate::context::Context;
 use crate::timeouts::OVERRIDE_WAIT;
@@ -24,7 +25,7 @@ pub enum Contradiction {
     Payout(Height),
 }
 
-/// How the last override stands.
+/// How the last override, or confirmation of the disk, stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Override {
     /// There was none, or it has taken effect.
@@ -34,35 +35,69 @@ pub enum Override {
     Waiting {
         /// The seal that the operator has named.
         newest: SealNumber,
+        /// Whether the record is then to be discarded.
+        discards_record: bool,
         /// The steady time at which it stops waiting for the devices that have not answered.
         patient_until: Millis,
     },
+    /// The disk is confirmed, and the device has yet to look at Basalt.
+    Confirming,
     /// It was dropped.
     Refused(Contradiction),
 }
 
 impl Override {
     /// Refuses at once what is contradicted already.
-    pub(crate) fn order(cx: &Context, newest: SealNumber, now: Now) -> Self {
-        contradiction(cx, newest)
-            .map_or(Self::Waiting { newest, patient_until: now.steady + OVERRIDE_WAIT }, Self::Refused)
+    pub(crate) fn order(cx: &Context, newest: SealNumber, discards_record: bool, now: Now) -> Self {
+        let waiting = Self::Waiting { newest, discards_record, patient_until: now.steady + OVERRIDE_WAIT };
+        contradiction(cx, newest).map_or(waiting, Self::Refused)
     }
 
     /// Passes the order on to the signer, or drops it, once the device has seen all that it can.
-    pub(crate) fn step(&mut self, cx: &Context, is_caught_up: bool, now: Now) {
-        let Self::Waiting { newest, patient_until } = *self else { return };
-        if let Some(contradiction) = contradiction(cx, newest) {
-            tracing::warn!("the override is refused, because {contradiction}");
-            *self = Self::Refused(contradiction);
-        } else if is_caught_up
-            && newest <= cx.chain.last_seal_number()
-            && cx.custody.payouts().newest_baton().is_some()
-            && unsealed_payout(cx).is_none()
-            && !matches!(cx.keys.signer.permits(&cx.chain, Act::GiveWord), Err(Wait::BelowMarks(_)))
-            && (now.steady >= patient_until || unasked(cx).is_empty())
-        {
-            tracing::warn!(%newest, seats_not_asked = ?unasked(cx), "nothing that this device can see contradicts the override");
-            cx.keys.signer.vouch_for_seal(newest);
+    pub(crate) fn step(&mut self, cx: &Context, sealing: &mut Sealing, is_caught_up: bool, now: Now) {
+        let signer = &cx.keys.signer;
+        let has_cleared_basalt =
+            || cx.custody.payouts().newest_baton().is_some() && unsealed_payout(cx).is_none();
+        let found = match *self {
+            Self::Waiting { newest, .. } => contradiction(cx, newest),
+            // A true disk may only be behind its peers.
+            Self::Confirming => unsealed_payout(cx).filter(|_| is_caught_up),
+            Self::None | Self::Refused(_) => return,
+        };
+        match (*self, found) {
+            (_, Some(contradiction)) => {
+                tracing::warn!("the operator's word is refused, because {contradiction}");
+                *self = Self::Refused(contradiction);
+            }
+            (Self::Confirming, _) if has_cleared_basalt() => {
+                if let Err(error) = signer.confirm_disk() {
+                    tracing::warn!("the disk is not confirmed, because {error}");
+                }
+                *self = Self::None;
+            }
+            (Self::Waiting { newest, discards_record, patient_until }, _)
+                if is_caught_up
+                    && newest <= cx.chain.last_seal_number()
+                    && has_cleared_basalt()
+                    && (discards_record
+                        || !matches!(signer.permits(&cx.chain, Act::GiveWord), Err(Wait::BelowMarks(_))))
+                    && (now.steady >= patient_until || unasked(cx).is_empty()) =>
+            {
+                tracing::warn!(%newest, seats_not_asked = ?unasked(cx), "nothing that this device can see contradicts the override");
+                if discards_record {
+                    signer.discard_record();
+                    sealing.reload();
+                }
+                signer.vouch_for_seal(newest);
+                *self = Self::None;
+            }
+            _ => {}
+        }
+    }
+
+    /// Drops an order that a device with nothing left to learn no longer needs.
+    pub(crate) fn drop_if_needless(&mut self) {
+        if matches!(self, Self::Confirming | Self::Waiting { discards_record: false, .. }) {
             *self = Self::None;
         }
     }
@@ -90,7 +125,7 @@ fn contradiction(cx: &Context, newest: SealNumber) -> Option<Contradiction> {
 /// The newest payout whose block this device might help to undo.
 ///
 /// A lock will do for a seal, since a power cut can take the newest seal from every disk, and the devices then decide it again.
-pub(crate) fn unsealed_payout(cx: &Context) -> Option<Contradiction> {
+fn unsealed_payout(cx: &Context) -> Option<Contradiction> {
     let Context { chain, custody, keys, .. } = cx;
     let is_covered = |baton: &Baton| {
         let block = baton.relies_on;

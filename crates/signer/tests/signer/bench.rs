@@ -102,6 +102,8 @@ impl Bench {
             is_warm: true,
             has_record: true,
             may_be_a_seal_ahead: false,
+            rounds_ahead: 0,
+            emergency: None,
             seal: (self.chain.office().epoch(), number),
             basalt: self.basalt.height,
             voted: None,

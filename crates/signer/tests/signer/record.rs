@@ -177,3 +177,25 @@ fn a_released_disk_that_may_lack_a_pledge_cannot_be_confirmed() {
         assert_eq!(bench.signer.confirm_disk(), Err(Unconfirmable::NoRecord));
     }
 }
+
+#[test]
+fn a_process_without_its_key_leaves_a_released_record_where_it_is() {
+    let (bench, store) = (Bench::cold(), released_store("new_disk", &false));
+    for keys in [vec![], vec![device(1)]] {
+        let other =
+            Signer::open(bench.network.id(), keys, Storage::default(), [9; 32], Millis::ZERO).unwrap();
+        other.take_over_released(&store, &bench.chain).unwrap();
+    }
+    bench.signer.take_over_released(&store, &bench.chain).unwrap();
+    bench.signer.confirm_disk().unwrap();
+}
+
+#[test]
+fn a_released_store_that_comes_back_does_not_replace_a_later_record() {
+    let bench = Bench::warm();
+    assert!(prevotes_nil(&bench, 5));
+    bench.signer.take_over_released(&released_store("new_disk", &false), &bench.chain).unwrap();
+    assert!(bench.step().is_cold);
+    bench.signer.confirm_disk().unwrap();
+    assert!(!prevotes_nil(&bench, 5));
+}

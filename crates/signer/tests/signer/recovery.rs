@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use chain::testing::{Network, Setup, device, federation};
 use primitives::{BasaltHeight, Digest, Millis, SealNumber};
-use signer::{Act, Assurance, Choice, Frontier, LEASE, Phase, Signer, Testimony, Unconfirmable, Wait};
+use signer::{
+    Act, Assurance, Awaited, Choice, Frontier, LEASE, Phase, Signer, Testimony, Unconfirmable, Wait,
+};
 
 use crate::bench::{Bench, CHALLENGE, PAYOUT, pledge};
 
@@ -97,10 +99,32 @@ fn it_waits_for_the_end_of_the_open_round_and_takes_on_its_lock() {
     let prevote = |round| bench.signer.vote(&bench.chain, round, Choice::Prevote(id)).unwrap().statement;
     assert_eq!([3, 4].map(prevote), [None, Some(id)]);
     assert_eq!(
-        [2, 3].map(|round| bench.permits(Act::Vote(SealNumber(2), round))),
+        [0, 1].map(|round| bench.permits(Act::Vote(SealNumber(2), round))),
         [Err(Wait::Rounds), Ok(())]
     );
     assert_eq!(bench.permits(Act::Vote(SealNumber(3), 0)), Ok(()));
+}
+
+#[test]
+fn it_proposes_in_no_round_in_which_it_may_have_proposed_before() {
+    let mut bench = Bench::cold();
+    let candidate = bench.lock(0).candidate.clone();
+    let proposes =
+        |bench: &Bench, round| bench.signer.propose(&bench.chain, round, candidate.clone(), None).is_some();
+    assert!(bench.hear(1..=8, &bench.voter(0, Phase::Precommit)).may_have_signed && !proposes(&bench, 0));
+
+    bench.outwait_old_words();
+    bench.hear(1..=8, &bench.voter(0, Phase::Precommit));
+    assert_eq!([0, 1, 2].map(|round| proposes(&bench, round)), [false, false, true]);
+}
+
+#[test]
+fn a_new_device_does_not_count_among_the_warm_ones_that_spare_its_operator() {
+    let mut bench = Bench::cold();
+    bench.network.replace_device(&mut bench.chain, 3, 20);
+    bench.outwait_old_words();
+    bench.hear([1, 2, 20, 4, 5, 6, 7, 8], &bench.witness());
+    assert!(bench.signer.absence(&bench.chain, bench.now).unwrap().needs_operator);
 }
 
 #[test]
@@ -161,6 +185,16 @@ fn five_witnesses_that_have_ended_the_round_with_no_lock_show_that_nobody_was_a_
 }
 
 #[test]
+fn a_reboot_in_a_late_round_costs_only_the_first_round_of_the_next_seal() {
+    for may_be_a_seal_ahead in [false, true] {
+        let mut bench = Bench::cold();
+        bench.outwait_old_words();
+        bench.hear(1..=8, &Testimony { may_be_a_seal_ahead, ..bench.voter(500, Phase::Precommit) });
+        assert_eq!(bench.permits(Act::Vote(SealNumber(2), 1)), Ok(()));
+    }
+}
+
+#[test]
 fn beside_a_lock_it_waits_until_five_witnesses_abstain_in_both_seals() {
     let (mut bench, mut witness) = (Bench::cold(), Bench::warm());
     let lock = bench.lock(0);
@@ -169,6 +203,7 @@ fn beside_a_lock_it_waits_until_five_witnesses_abstain_in_both_seals() {
     let round = |round| Frontier { number: SealNumber(1), round: Some(round) };
     let rebooted = Testimony {
         may_be_a_seal_ahead: true,
+        rounds_ahead: 1,
         frontier: Some(round(2)),
         lock: Some(lock),
         ..bench.witness()
@@ -176,9 +211,10 @@ fn beside_a_lock_it_waits_until_five_witnesses_abstain_in_both_seals() {
     bench.outwait_old_words();
     bench.hear(1..=4, &rebooted);
     let standing = bench.hear(5..=8, &witness.signer.testify(&witness.chain));
-    assert_eq!((standing.is_cold, standing.awaited), (true, Some(round(2))));
+    let awaited = Awaited { open: round(2), ahead: Some(1) };
+    assert_eq!((standing.is_cold, standing.awaited), (true, Some(awaited)));
 
-    witness.signer.abstain(&witness.chain, round(2));
+    witness.signer.abstain(&witness.chain, awaited);
     assert!(witness.signer.must_commit());
     witness.step();
     witness.restart();
@@ -195,7 +231,7 @@ fn beside_a_lock_it_waits_until_five_witnesses_abstain_in_both_seals() {
 fn a_witness_that_lacks_the_last_seal_may_have_voted_on_the_open_one() {
     let mut bench = Bench::cold();
     let frontier = Some(Frontier { number: SealNumber(1), round: Some(3) });
-    let lagging = Testimony { may_be_a_seal_ahead: true, frontier, ..bench.witness() };
+    let lagging = Testimony { may_be_a_seal_ahead: true, rounds_ahead: 2, frontier, ..bench.witness() };
     bench.seal();
     bench.outwait_old_words();
     bench.hear(1..=4, &lagging);
@@ -206,8 +242,12 @@ fn a_witness_that_lacks_the_last_seal_may_have_voted_on_the_open_one() {
 #[test]
 fn a_hostile_device_can_make_a_witness_give_up_only_64_rounds_of_a_seal() {
     let bench = Bench::warm();
-    let ask =
-        |round| bench.signer.abstain(&bench.chain, Frontier { number: SealNumber(1), round: Some(round) });
+    let ask = |round| {
+        bench.signer.abstain(
+            &bench.chain,
+            Awaited { open: Frontier { number: SealNumber(1), round: Some(round) }, ahead: Some(round) },
+        )
+    };
     ask(u32::MAX);
     let has_a_say = |round| {
         ask(round);
@@ -216,6 +256,7 @@ fn a_hostile_device_can_make_a_witness_give_up_only_64_rounds_of_a_seal() {
         has_a_say
     };
     assert_eq!((0..100).position(has_a_say), Some(65));
+    assert_eq!(bench.permits(Act::Vote(SealNumber(2), 65)), Ok(()));
 }
 
 #[test]

@@ -80,3 +80,18 @@ fn an_override_with_the_true_seal_waits_for_it_and_the_withdrawal_stays_saved() 
     expect_another_seal(cluster, &hosts(0..5));
     assert!(is_saved_at(cluster, HostId(0), id));
 }
+
+#[test]
+fn a_confirmation_that_comes_before_basalt_is_read_is_checked_and_a_refused_override_discards_nothing() {
+    let (mut trial, ..) = restored_behind_a_payout();
+    let (cluster, [confirmed, overridden]) = (&mut trial.cluster, [0, 1].map(HostId));
+    let named = newest_of_the_running(cluster);
+    cluster.call(confirmed, |it, _| it.operator().order_confirmation().unwrap());
+    cluster.call(overridden, |it, _| it.operator().order_override(named, true).unwrap());
+    cluster.run_for(seconds(10));
+
+    for host in [confirmed, overridden] {
+        assert!(matches!(standing(cluster, host), (true, Override::Refused(Contradiction::Payout(_)))));
+        assert!(cluster.replica(host).unwrap().signers().absence().unwrap().has_record);
+    }
+}

@@ -164,3 +164,36 @@ fn devices_that_reboot_in_turn_become_warm_while_seals_wait_for_the_members() {
     cluster.producers().for_each(|host| cluster.start(host));
     expect_another_seal(cluster, &devices);
 }
+
+/// Sets take office until the first one's deadline has passed, and Basalt mines no handover.
+fn past_the_batons_deadline(has_an_emergency: bool) -> Trial {
+    let mut trial = Trial::new(
+        Topology { federation: FederationSize::FIVE, emergency_delay_blocks: 40, ..Topology::default() },
+        0,
+    );
+    let cluster = &mut trial.cluster;
+    cluster.keep_back(1.0);
+    run_until(cluster, |it| it.devices().all(|host| is_back(it, host)));
+    let deadline = chain(cluster, HostId(0)).office().signers.deadline();
+    let absent = if has_an_emergency { hosts(3..5) } else { Vec::new() };
+    absent.iter().for_each(|&host| cluster.crash(host));
+    cluster.run_for(seconds(40));
+    run_until(cluster, |it| it.ledger().height() > deadline.0 + 6);
+    absent.iter().for_each(|&host| cluster.start(host));
+    run_until(cluster, |it| chain(it, HostId(0)).office().signers.deadline().0 > it.ledger().height() + 20);
+    trial
+}
+
+#[test]
+fn reboots_stop_no_seals_once_the_batons_address_is_past_its_deadline_unless_there_was_an_emergency() {
+    for has_an_emergency in [false, true] {
+        let (cluster, rebooted) = (&mut past_the_batons_deadline(has_an_emergency).cluster, hosts(0..2));
+        rebooted.iter().for_each(|&host| cluster.reboot(host));
+        rebooted.iter().for_each(|&host| cluster.start(host));
+        let_them_try(cluster, &rebooted);
+        assert_eq!(
+            rebooted.iter().map(|&host| is_cold(cluster, host)).collect::<Vec<_>>(),
+            [has_an_emergency; 2]
+        );
+    }
+}

@@ -53,6 +53,10 @@ struct Devices {
     devices: Vec<Bech32Key>,
     threshold: usize,
     emergency_threshold: usize,
+    /// Lets the emergency threshold be no majority. That only serves to rebuild the files of a network that was founded so. It is off because
+    /// split nodes can then contradict each other. See journal/bug-emergency-minority.md.
+    #[serde(default)]
+    emergency_minority: bool,
 }
 
 #[derive(Deserialize)]
@@ -140,9 +144,14 @@ impl Plan {
         if self.params.reserve_target == Sats::ZERO {
             self.params.reserve_target = self.reserve.0;
         }
-        let Devices { devices, threshold, emergency_threshold } = self.federation;
+        let Devices { devices, threshold, emergency_threshold, emergency_minority } = self.federation;
         let federation =
             Federation::new(devices.iter().map(|device| device.0).collect(), threshold, emergency_threshold)?;
+        ensure!(
+            2 * emergency_threshold > devices.len() || emergency_minority,
+            "`emergency_threshold` must be a majority of the devices, as with 4 and 3 of 5, or the two sides of a split could \
+             give answers that contradict each other"
+        );
         let seat = |producer: &Producer| Some(Member { key: producer.key, weight: producer.weight? });
         let committee: Vec<Member> = self.producers.iter().filter_map(seat).collect();
         let vault = chain::first_vault(&federation, &committee, &self.params, BasaltHeight::ZERO)?;

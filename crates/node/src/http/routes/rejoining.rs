@@ -3,7 +3,7 @@
 use api::{ConfirmDisk, ErrorCode, Rejoining, Vouch};
 use axum::Json;
 use axum::extract::State;
-use replica::{Contradiction, Override, Replica, Unconfirmable};
+use replica::{Override, Replica, Unconfirmable};
 use tokio::time::Instant;
 
 use crate::http::App;
@@ -24,7 +24,10 @@ fn describe(replica: &Replica) -> Rejoining {
         Override::Waiting { newest, .. } => {
             format!("; the override waits for seal {} and for Basalt's mempool", newest.0)
         }
-        Override::Refused(contradiction) => format!("; the override was refused, because {contradiction}"),
+        Override::Confirming => "; its disk is confirmed, which takes effect once it has read Basalt".into(),
+        Override::Refused(contradiction) => {
+            format!("; its operator's word was refused, because {contradiction}")
+        }
     };
     Rejoining {
         waits: true,
@@ -39,26 +42,17 @@ fn describe(replica: &Replica) -> Rejoining {
 /// Confirm that this device's disk has not been restored or replaced since the device was last warm, and so make it warm.
 ///
 /// If that is false, the device counts as a liar. A disk with no record is refused, and so is one that lacks the seal of a payout on
-/// Basalt. It is safe to repeat the call.
+/// Basalt. A device that has yet to read Basalt stays `cold` until it has. It is safe to repeat the call.
 #[utoipa::path(post, path = "/operator/confirm-disk", tag = "operator", request_body = ConfirmDisk, responses((status = OK, body = Rejoining)))]
 pub(super) async fn confirm_disk(State(app): State<App>, _: Json<ConfirmDisk>) -> Result<Json<Rejoining>> {
-    fn contradiction(replica: &Replica) -> Option<Contradiction> {
-        replica.signers().unsealed_payout().filter(|_| replica.signers().is_cold())
-    }
-    look_around(&app, |replica| {
-        let has_read_basalt = replica.custody().payouts().newest_baton().is_some();
-        !replica.signers().is_cold() || (has_read_basalt && contradiction(replica).is_none())
-    })
-    .await?;
-    let confirm = |replica: &mut Replica, _| match contradiction(replica) {
-        Some(contradiction) => Err(HttpError::advise(
+    app.node.call(|replica, _| replica.operator().order_confirmation()).await?.map_err(unconfirmable)?;
+    if let Override::Refused(contradiction) = look_around(&app).await? {
+        return Err(HttpError::advise(
             ErrorCode::InvalidRequest,
             contradiction,
             "If this disk was restored, do not confirm it. Otherwise let the device catch up with one that has that seal, and try again.",
-        )),
-        None => replica.operator().confirm_disk().map_err(unconfirmable),
-    };
-    app.node.call(confirm).await??;
+        ));
+    }
     tracing::warn!("the operator confirmed this device's disk");
     rejoining(State(app)).await
 }
@@ -97,14 +91,10 @@ pub(super) async fn vouch(
         Ok(())
     };
     let outcome = app.node.call(order).await?;
-    look_around(&app, |replica| !matches!(replica.signers().overriding(), Override::Waiting { .. })).await?;
-    let read = |replica: &mut Replica, _| {
-        (
-            replica.signers().overriding(),
-            Rejoining { unheard: replica.signers().unasked(), ..describe(replica) },
-        )
-    };
-    let (overriding, rejoining) = app.node.call(read).await?;
+    let overriding = look_around(&app).await?;
+    let read =
+        |replica: &mut Replica, _| Rejoining { unheard: replica.signers().unasked(), ..describe(replica) };
+    let rejoining = app.node.call(read).await?;
     if let (Err(contradiction), _) | (_, Override::Refused(contradiction)) = (outcome, overriding) {
         return Err(HttpError::advise(
             ErrorCode::InvalidRequest,
@@ -116,11 +106,14 @@ pub(super) async fn vouch(
     Ok(Json(rejoining))
 }
 
-/// Gives a device that has just started a moment to reach its peers and Basalt, unless it `is_done` sooner.
-async fn look_around(app: &App, is_done: fn(&Replica) -> bool) -> Result<()> {
+/// What has become of the last order, once a device that has just started has had a moment to reach its peers and Basalt.
+async fn look_around(app: &App) -> Result<Override> {
     let give_up_at = Instant::now() + timeouts::LOOKING_AROUND;
-    while !app.node.call(move |replica, _| is_done(replica)).await? && Instant::now() < give_up_at {
+    loop {
+        let order = app.node.call(|replica, _| replica.signers().overriding()).await?;
+        if matches!(order, Override::None | Override::Refused(_)) || Instant::now() >= give_up_at {
+            return Ok(order);
+        }
         tokio::time::sleep(timeouts::RECOVERY_POLL_INTERVAL).await;
     }
-    Ok(())
 }

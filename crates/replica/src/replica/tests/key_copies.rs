@@ -54,6 +54,15 @@ fn a_copy_whose_connections_are_refused_is_noticed_and_gets_no_testimony_when_th
 }
 
 #[test]
+fn a_copy_gets_no_testimony_although_the_first_process_stalls_before_the_alarm() {
+    let mut harness = Harness::new(vec![device(0)]);
+    harness.meet_devices([1]);
+    (0..3).for_each(|_| _ = ask(&mut harness, 1, true));
+    harness.now = harness.now + Millis(10_000);
+    (0..15).for_each(|_| assert!(!ask(&mut harness, 2, false).0));
+}
+
+#[test]
 fn a_device_that_dials_while_its_dead_connection_lingers_is_no_copy() {
     let mut harness = Harness::new(vec![device(0)]);
     harness.meet_devices([1]);
