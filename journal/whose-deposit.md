@@ -35,12 +35,12 @@ We first meant to judge every claim as soon as it is sealed. That cannot be done
 - The store has version 6. Each sealed sighting of a payment takes about 190 bytes more, true or false.
 - After the upgrade a node reads all sealed blocks once, as a new node does. Until its feed has reached a cursor, it answers `not_ready` there.
 - A saved deposit becomes final only with its sighting. That is usually sealed 50 minutes before the credit. After a burst of over 15,000 payments, or behind a backlog of old ones, it is later.
-- A signer syncs its store once for each forward with payments that it does not know, and may read one block again. It keeps at most 32 forwards of each coordinator, or 2.6 MB.
+- A signer syncs its store once for each forward with payments that it does not know, and may read one block again. It keeps at most 32 forwards of each coordinator, or 2.6 MB. Each counts as 100 ms of the work that a coordinator may cause, so a hostile one gets about ten syncs a second.
 - After a deep reorg, every node stores the transactions of the undone payments, and reads back to the oldest of them once.
 
 ## What stays open
 
-- A payment whose customer 0.2.0 had already lost stays `unattributed`, and is now provisional, until somebody announces it.
+- A payment whose customer 0.2.0 had already lost stays `unattributed`, and is now provisional, unless its address is watched within 1,008 blocks of the payment. Nothing that survives names that customer.
 - A deposit that release 0.1.0 credited stays final, as that release said. Its `paid` and `epoch` can be null at a new node until its sighting is sealed. It has no customer.
 - A reclaim of a payment that no node knows is final with null fields. A miner that sights the payment later fills them in.
 - A miner can give an undone deposit a false `basalt_height`, by a claim that is true in all else.

@@ -147,6 +147,29 @@ fn a_coordinator_cannot_give_a_payment_to_another_customer_by_having_false_terms
 }
 
 #[test]
+fn a_coordinator_that_makes_up_payments_has_a_signer_write_only_about_ten_forwards_a_second() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let (terms, member) = (vault::AddressTerms::plain(account(1).key(), Sats(30_000)), producer(0).key());
+    for vout in 0..400 {
+        let deposit = Deposit::new(OutPoint { vout, ..OutPoint::null() }, Sats(400_000), terms);
+        let forward = most_expensive_forward(&bench, 0, &[deposit], crate::burning::BY_SCRIPT);
+        let size =
+            |terms| cosign::testing::draft(bench.witness(), &bench.chain, Terms::Forward(terms)).unwrap();
+        let fee = cosign::testing::MARKET_RATE.fee_for(size(forward.clone()).load.size);
+        let proposal = size(cosign::ForwardTerms { fee, ..forward }).proposal;
+        bench.post(device(0).key(), &[member], &cosign::Message::Proposal(proposal));
+        if vout % 4 == 3 {
+            bench.run(Millis(50));
+        }
+    }
+
+    let rows = bench.stores[&member].rows();
+    let (_, newest, _) = rows.iter().rfind(|(table, ..)| *table == "deposits/signed").unwrap();
+    let written = u64::from_be_bytes(*newest.last_chunk().unwrap());
+    assert!((20..80).contains(&written), "it wrote {written} in five seconds");
+}
+
+#[test]
 fn a_reclaimed_payment_is_provisional_while_it_shows_what_only_its_node_knows() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let deposit = pay(&mut bench, 0, 1, 400_000, Sats(256));
