@@ -19,3 +19,5 @@ A node may keep one more epoch, at 8 bytes of memory for each address. The upgra
 ## Tests
 
 `an_epoch_is_given_up_only_if_the_newer_ones_hold_four_million_addresses` is in `crates/cosign/src/deposits/watches.rs`. It tests a function that the fix added, so we did not run it on the earlier code.
+
+The first case now passes on real processes.
