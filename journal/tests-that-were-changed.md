@@ -320,3 +320,9 @@ These changes followed from [the last run of every fault scenario](final-checks.
 | The tests of compact blocks | They are stricter, and cover all three ways of falling back to a whole block. |
 | `gossip_buffers`, and the adversary that rigs elections | Both attacks are as strong. Every message can still be asked for, and filled blocks are withheld too. |
 | The promise check waits for deposits in the mempool (6c59197d) | It is as strict, and the diagnosis is right: the signers had 0.75 s between that payment's block and the 864th after it. Promises 40 and 125 do not state that limit, so their first verdict stands. A depositor that never ran made three acts wait a minute each, which cccac04b corrects. |
+
+## A story of recovery took the wrong payout for its own
+
+`during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotten` waited until two devices had a pending payout, and took the first block that they had pledged. After changes elsewhere had moved its timing, that held at once, for a block from before its fork. The members then had no rival to go over to, and the staging never ended.
+
+It now waits for a pledge that the other fork lacks, and asserts that the recovery is still on. Its seed and its other assertions are unchanged.

@@ -1927,8 +1927,16 @@ fn during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotte
     undo_the_credit(&mut trial, fork);
     let cluster = &mut trial.cluster;
     accept_the_loss(cluster);
-    run_until(cluster, |cluster| [other, forgetful].iter().all(|&host| has_pending_payout(cluster, host)));
-    let block = cluster.replica(other).unwrap().custody().finality().must_agree(chain(cluster, other))[0];
+    // They may have signed an earlier payout too, for a block from before the fork.
+    let pledged = |cluster: &Cluster, host| {
+        let blocks = cluster.replica(host).unwrap().custody().finality().must_agree(chain(cluster, host));
+        blocks.into_iter().find(|&block| !chain(cluster, loner).on_best_chain(block))
+    };
+    let has_signed =
+        |cluster: &Cluster, host| has_pending_payout(cluster, host) && pledged(cluster, host).is_some();
+    run_until(cluster, |cluster| [other, forgetful].iter().all(|&host| has_signed(cluster, host)));
+    let block = pledged(cluster, other).unwrap();
+    assert!(cluster.replica(other).unwrap().custody().recovery().is_some());
 
     cluster.crash(other);
     loss.strike(cluster, forgetful, &before);
