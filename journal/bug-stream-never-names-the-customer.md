@@ -21,3 +21,5 @@ A stream keeps such a deposit in memory for longer.
 `a_stream_calls_no_deposit_final_before_it_names_the_customer_although_the_node_that_knew_it_is_lost` is in `crates/larkspur/tests/product/customers.rs`. The promise check now also holds a final entry's customer, payment and address against later answers.
 
 The test fails with the programs of 0.2.0. The first case now passes on real processes.
+
+As first written, the test opened its stream and left it unread while it made 4,000 payments. On a loaded machine the connection was reset, most likely because a node drops a reader that falls behind. The test now opens the stream when it starts to read, and connects again as a client must.

@@ -204,7 +204,6 @@ async fn a_stream_calls_no_deposit_final_before_it_names_the_customer_although_t
     let mut network = with_basalt_paused().await;
     let (shop, account) = (api::Client::new(network.operator_url("producer-3")), network.key("wallet"));
     let node = network.client("device-1");
-    let mut stream = answer(async || node.events_with_deposits(None, account).await).await.unwrap();
     let script = async |customer| {
         let query = api::DepositAddressQuery { epoch: None, max_fee: None, customer: Some(customer) };
         answer(async || shop.deposit_address(account, query).await).await.unwrap().script
@@ -221,9 +220,16 @@ async fn a_stream_calls_no_deposit_final_before_it_names_the_customer_although_t
     .await;
     network.kill("producer-3");
 
+    // A node drops a reader that falls behind, and a new stream starts over.
+    let connect = async || answer(async || node.events_with_deposits(None, account).await).await.unwrap();
+    let (mut stream, give_up_at) =
+        (connect().await, tokio::time::Instant::now() + 2 * crate::network::TIMEOUT);
     while !awaited.is_empty() {
-        let event = tokio::time::timeout(crate::network::TIMEOUT, stream.next()).await.unwrap();
-        if let Some(api::Event::Deposit(it)) = event.unwrap() {
+        let Ok(Some(event)) = tokio::time::timeout_at(give_up_at, stream.next()).await.unwrap() else {
+            stream = connect().await;
+            continue;
+        };
+        if let api::Event::Deposit(it) = event {
             assert!(
                 it.provisional || (it.customer, it.paid) == (Some(it.vout + 1), Some(Sats(100_000))),
                 "{it:?}"
