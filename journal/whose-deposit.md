@@ -40,9 +40,10 @@ We first meant to judge every claim as soon as it is sealed. That cannot be done
 
 ## What stays open
 
-- A payment whose customer 0.2.0 had already lost stays `unattributed`, and is now provisional, unless its address is watched within 1,008 blocks of the payment. Nothing that survives names that customer.
+- A payment whose customer 0.2.0 had already lost stays `unattributed`, and is now provisional, until its owner announces it with the right number. Nothing that survives names that customer.
 - A deposit that release 0.1.0 credited stays final, as that release said. Its `paid` and `epoch` can be null at a new node until its sighting is sealed. It has no customer.
 - A reclaim of a payment that no node knows is final with null fields. A miner that sights the payment later fills them in.
+- Release 0.2.0 kept no transactions of undone payments. If no Basalt server has those stale blocks any more, a new node answers `not_ready` for that account's feed from that entry on. Nodes that have kept their disks answer.
 - A miner can give an undone deposit a false `basalt_height`, by a claim that is true in all else.
 - A client whose cursor lay between an `unattributed` entry and its `saved` one during the upgrade can miss the customer, if a reorg had moved that payment. The mended feed names the customer in the first entry, and has no second. The changelog gives the step.
 
@@ -50,3 +51,14 @@ We first meant to judge every claim as soon as it is sealed. That cannot be done
 
 `crates/cosign/tests/custody/deposit_faults.rs` plays seeded trials of payments, false and late sightings, crashes, wipes with and without stale blocks, and reorgs of up to 20 blocks with double spends. It asks four nodes five times a second, and holds each feed and final entry against all that any node has said.
 At the end every saved deposit must be listed once with its true customer, the feed must add up to the balance, and a new node must agree. All twelve seeds failed with the earlier code. The simulation now compares all nodes' feeds at the end of each run too.
+
+The other 228 seeds are an ignored test, which passed once.
+
+## Checked independently
+
+A tester attacked the change on real processes, and found three faults. Each has its file: [an announcement mended no old payment](bug-announcement-mends-no-forwarded-payment.md), [the wallet's wait ended on an old deposit](bug-wait-ends-on-a-provisional-deposit.md),
+and [a deposit with a memo lost what it had paid](bug-memo-deposit-loses-what-it-paid.md).
+
+Three runs of random payments, reorgs, kills and wipes on nine nodes showed no other fault. Nor did a burst with a wipe and a deep reorg, after which a new node had to get the payments from its peers. The tester did not see a wrong feed of 0.2.0 mended on real processes.
+
+The tester also noted that the promise check judged only final entries, so that saved provisional ones had slipped out of it. It now judges both.

@@ -82,7 +82,7 @@ def deposit_answers(record):
     newest = {(credit.txid, credit.account): credit.amount for credit in credits}
     ever = {(credit.txid, credit.account, credit.amount) for credit in credits}
     for call in record.replies("/deposits.*"):
-        for entry in (entry for entry in call.reply if entry["final"]):
+        for entry in (entry for entry in call.reply if entry["final"] or entry["state"] == "saved"):
             key = (entry.get("spent_by", entry["txid"]), key_of(entry["account"]) if "account" in entry else None)
             amount = entry.get("amount", 0)
             # A forward adds up an account's payments in one credit.
@@ -106,12 +106,14 @@ def _later_answers(record, is_claim):
 
 
 def stays_final(record):
-    """Once any node has called a deposit final, no call that begins later is told anything else."""
-    for call, entry, claim, said in _later_answers(record, lambda entry: entry["final"]):
-        if said < call.t0:
-            fields = ("state", "final", "account", "amount", "customer", "paid", "epoch", "max_fee")
-            ok = entry and all(entry.get(field) == claim.get(field) for field in fields)
-            yield ok, ok or f"{call.node} said {entry} {call.t0 - said:.2f} s after {claim} was said, {record.when(call.t0)}"
+    """Once any node has called a deposit saved, it stays so. Once it is final, no call that begins later is told anything else."""
+    saved = ("state", "account", "amount", "repaid", "spent_by")
+    final = (*saved, "final", "customer", "paid", "epoch", "max_fee")
+    for is_claim, fields in ((lambda entry: entry["state"] == "saved", saved), (lambda entry: entry["final"], final)):
+        for call, entry, claim, said in _later_answers(record, is_claim):
+            if said < call.t0:
+                ok = entry and all(entry.get(field) == claim.get(field) for field in fields)
+                yield ok, ok or f"{call.node} said {entry} {call.t0 - said:.2f} s after {claim} was said, {record.when(call.t0)}"
 
 
 def knows_payments(record):

@@ -1,11 +1,13 @@
 //! How deposits become known: from clients, from peers, and from the watches and sightings in blocks. None is taken on trust.
 
-use bitcoin::{BlockHash, Transaction};
+use bitcoin::{BlockHash, OutPoint, Transaction};
 use chain::{Chain, Extension, Peg};
-use ledger::books::coins::Address;
+use ledger::books::coins::{Address, FORWARDING_SETS};
 use ledger::priority::Priority;
 use ledger::sender::Sender;
-use vault::{AddressTerms, Vault};
+use ledger::tx::deposit::Deposit;
+use primitives::{Epoch, Sats};
+use vault::{AddressTerms, SignerSet, Vault};
 
 use super::Custody;
 use crate::deposits::announcement::Announcement;
@@ -31,6 +33,32 @@ impl Custody {
         self.tracker.track(books, payment);
         self.pool.add_own([announcement]);
         true
+    }
+
+    /// Looks for a forwarded payment that this node does not know, and takes it on if its address has one of these `terms`, which are all
+    /// of one account. It tries the set of `epoch`, or else the last ones before the forward. Returns false if it has no room just now.
+    pub fn trace(
+        &mut self,
+        chain: &Chain,
+        outpoint: OutPoint,
+        epoch: Option<Epoch>,
+        terms: &[AddressTerms],
+    ) -> bool {
+        let forward = self.follower.books().zip(terms.first());
+        let forward = forward.and_then(|(books, it)| self.tracker.forward_of(books, outpoint, it.account));
+        let Some(forward) = forward.map(|it| it.mined) else { return true };
+        let last_deadline = forward.height.plus(self.genesis.params.emergency_delay_blocks);
+        let is_meant =
+            |set: &&SignerSet| epoch.map_or(set.deadline() <= last_deadline, |it| it == set.epoch());
+        // Some of them may never have taken office, and so not count among those that forward.
+        let sets = Vec::from_iter(chain.elected_from(0).rev().filter(is_meant).take(2 * FORWARDING_SETS));
+        // The last guess is tried first.
+        sets.into_iter().rev().all(|set| {
+            terms.iter().all(|&terms| {
+                let deposit = Deposit::new(outpoint, Sats::ZERO, terms);
+                self.log.judge.traces.add_guess(Announcement { epoch: set.epoch(), deposit }, forward)
+            })
+        })
     }
 
     /// Takes a transaction from a peer, if it is [wanted](super::Deposits::wanted_transactions).

@@ -246,7 +246,10 @@ impl Records {
     }
 
     fn add_arrival(&self, arrival: &Arrival, may_be_credited: bool) {
-        ARRIVALS.put(&*self.store, &arrival.key(), arrival);
+        // A deposit with a memo that is mined again before its address is named comes without its transaction.
+        let known = || ARRIVALS.get(&*self.store, &arrival.key())?.paid;
+        let paid = if arrival.deposit == arrival.output { arrival.paid.or_else(known) } else { None };
+        ARRIVALS.put(&*self.store, &arrival.key(), &Arrival { paid, ..*arrival });
         note_share(&*self.store, arrival, may_be_credited);
         if let Some(account) = arrival.account {
             self.add_to_account(account, arrival.mined.height, arrival.deposit);

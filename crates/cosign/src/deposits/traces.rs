@@ -11,7 +11,7 @@ use bitcoin::{BlockHash, OutPoint, TxOut};
 use chain::Sighting;
 use ledger::basalt::BasaltBlock;
 use ledger::books::ledger::Books;
-use primitives::{BasaltHeight, Key};
+use primitives::{BasaltHeight, Key, Sats};
 use store::SharedStore;
 
 use super::announcement::{Announcement, MAX_POOLED};
@@ -24,8 +24,11 @@ use super::tracker::Tracker;
 /// Votes wait while addresses are derived, and this many take about 20 ms.
 const CHECKS_PER_STEP: usize = 512;
 
+/// More than the addresses that one announcement can mean.
+const MOST_LEADS: usize = 1_024;
+
 struct Trace {
-    /// What has been said of the payment besides its claims.
+    /// What has been said of the payment's address besides its claims. Their amounts do not count.
     leads: Vec<Sighting>,
     progress: Progress,
 }
@@ -79,9 +82,19 @@ impl Traces {
         }
     }
 
+    /// Has a payment that the best chain has forwarded checked against an address that a client names. Returns false if it has no room.
+    pub(crate) fn add_guess(&mut self, announcement: Announcement, forward: Source) -> bool {
+        let lead = Payment { announcement, mined: forward, spent: None }.sighting();
+        let has_room = self.open.len() < MAX_POOLED || self.open.contains_key(&lead.outpoint);
+        if has_room {
+            self.add(lead.outpoint, Some(lead), Progress::Searching { forward, next: forward.height });
+        }
+        has_room
+    }
+
     fn add(&mut self, outpoint: OutPoint, lead: Option<Sighting>, progress: Progress) {
         let leads = &mut self.open.entry(outpoint).or_insert(Trace { leads: Vec::new(), progress }).leads;
-        leads.extend(lead.filter(|it| !leads.contains(it)));
+        leads.extend(lead.filter(|it| leads.len() < MOST_LEADS && !leads.contains(it)));
     }
 
     /// Does a bounded part of the work, and returns the height of the block that it must [search](Self::search) next.
@@ -183,7 +196,9 @@ impl Trace {
         loop {
             *checks = checks.checked_sub(1)?;
             let claim = tracker.records.claims().about(outpoint).next();
-            let Some(said) = claim.map(|it| it.sighting).or(self.leads.last().copied()) else {
+            let amount = output.as_ref().map_or(Sats::ZERO, |it| it.value.into());
+            let lead = self.leads.last().map(|&it| Sighting { amount, ..it });
+            let Some(said) = claim.map(|it| it.sighting).or(lead) else {
                 return Some(());
             };
             let set = sets.get(said.epoch)?;

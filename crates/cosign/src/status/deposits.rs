@@ -308,7 +308,11 @@ impl Reader<'_> {
             ..self.of_arrival(arrival)
         };
         if has_memo {
-            return Some(DepositStatus { mined_at: Some(credit.basalt_height), ..kept });
+            return Some(DepositStatus {
+                mined_at: Some(credit.basalt_height),
+                is_unsure: kept.paid.is_none(),
+                ..kept
+            });
         }
         let as_in = |sighting: Sighting, kept| DepositStatus {
             paid: Some(sighting.amount),

@@ -153,6 +153,9 @@ impl Reader<'_> {
             if !is_credit {
                 return Ok(None);
             }
+            if status.is_unsure {
+                return Err(Unsure);
+            }
             (true, None, status.paid)
         } else {
             match self.attribution(outpoint, row.account) {

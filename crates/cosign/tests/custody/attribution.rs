@@ -170,6 +170,57 @@ fn a_coordinator_that_makes_up_payments_has_a_signer_write_only_about_ten_forwar
 }
 
 #[test]
+fn a_client_can_name_the_customer_of_an_old_forwarded_payment_that_every_node_has_forgotten() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay_as(&mut bench, 7, 400_000);
+    mine(&mut bench, 2 + BURIED_DEPTH);
+    bench.save(&[]);
+    bench.restart_all(|_| MemoryStore::shared());
+    (0..=RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
+    bench.run(Millis(2_000));
+
+    for (customer, listed) in [(666, &[(false, None)][..]), (7, &[(false, None), (true, Some(7))])] {
+        let terms = Deposit { customer: Some(customer), ..deposit }.terms();
+        assert!(bench.nodes.get_mut(&shop()).unwrap().trace(&bench.chain, deposit.outpoint, None, &[terms]));
+        bench.run(Millis(1_000));
+        seal_offers(&mut bench, shop());
+        assert_eq!(customers(&mut bench, peer()), listed);
+    }
+    assert!(!statuses(&bench, &deposit)[0].is_provisional);
+}
+
+/// The books then find it among the coins of the new address, and do not have its transaction.
+#[test]
+fn a_deposit_with_a_memo_keeps_what_it_paid_if_it_is_mined_again_before_the_handover_to_its_address() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let fork = bench.ledger.height();
+    bench.hand_over();
+    let deposit = bench.deposit(1, &account(1), 500_000);
+    let payment = bench.ledger.mempool().entries().find(|it| it.txid == deposit.txid).unwrap().tx.clone();
+    bench.mine(BURIED_DEPTH);
+    bench.save(&[]);
+    let feed = whole_feed(&mut bench, shop());
+    assert_eq!(feed[0].paid, Some(Sats(500_000)));
+
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.mine_privately([(*payment).clone()]);
+    bench.run(Millis(1_000));
+    bench.save(&[]);
+    bench.mine_slowly(2);
+
+    assert!(matches!(
+        entry(&bench, shop(), deposit).unwrap().state,
+        DepositState::Kept { height: Some(_), .. }
+    ));
+    assert_eq!(whole_feed(&mut bench, shop()), feed);
+    bench.keeps_stale_blocks = false;
+    wipe_the_shop(&mut bench);
+    assert_eq!(feed_so_far(&bench, shop()), (vec![], false));
+    send_undone_transactions(&mut bench, peer(), shop());
+    assert_eq!(whole_feed(&mut bench, shop()), feed);
+}
+
+#[test]
 fn a_reclaimed_payment_is_provisional_while_it_shows_what_only_its_node_knows() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let deposit = pay(&mut bench, 0, 1, 400_000, Sats(256));

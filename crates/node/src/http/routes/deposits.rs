@@ -22,6 +22,8 @@ use crate::timeouts;
 const ADDRESS_COST: usize = 200;
 /// A question to Basalt is charged like a page of this many items.
 const LOOKUP_COST: usize = 40;
+/// The most forwarded outputs that one announcement has traced. Each may take hundreds of derivations.
+const MOST_TRACED: usize = 16;
 /// How often an announcement looks at Basalt before it gives up on this node reaching the same tip.
 const TRACK_ATTEMPTS: usize = 10;
 
@@ -106,7 +108,7 @@ pub(super) async fn deposits(
 /// Announce a payment to a deposit address, so that this node has it forwarded.
 ///
 /// It is needed only if no node watches the address. The payment may be mined or in the mempool. Its entry is provisional until a sighting of it
-/// is sealed.
+/// is sealed. If it has been forwarded and its entry lacks the address, the node looks for it on Basalt, and fills that in later.
 #[utoipa::path(post, path = "/deposits", tag = "deposits", request_body = AnnounceDeposit, responses((status = OK, body = Vec<Deposit>)))]
 pub(super) async fn announce(
     State(app): State<App>,
@@ -115,7 +117,10 @@ pub(super) async fn announce(
 ) -> Result<Json<Vec<Deposit>>> {
     check_account(asked.account.0)?;
     quota.spend_on(MAX_PAGE)?;
-    let vaults = app.read(move |view| view.forwarding_payments(asked.epoch)).await??;
+    let is_forwarded = trace_forwarded(&app, asked).await?;
+    // The set of a forwarded payment may have retired since.
+    let vaults = app.read(move |view| view.forwarding_payments(asked.epoch)).await?;
+    let vaults = if is_forwarded { vaults.unwrap_or_default() } else { vaults? };
     let outputs = app.node.basalt.outputs(asked.txid, asked.vout).await?;
     let needs_vout = outputs.is_empty() && asked.vout.is_none();
     // Basalt has then been asked for every output that the transaction could have.
@@ -152,6 +157,39 @@ pub(super) async fn announce(
     Ok(Json(deposits))
 }
 
+/// Has the node look for the announced outputs that are forwarded, and whose addresses it does not know. Returns whether there are any.
+async fn trace_forwarded(app: &App, asked: AnnounceDeposit) -> Result<bool> {
+    let is_meant =
+        |it: &&Deposit| it.account == Some(asked.account) && asked.vout.is_none_or(|vout| vout == it.vout);
+    let lacks_address = |it: &&Deposit| it.epoch.is_none() && it.amount.is_some() && it.spent_by.is_some();
+    let known = app.read_deposits(move |view| view.deposits()?.mined(asked.txid)).await?;
+    let outpoints =
+        known.iter().filter(is_meant).filter(lacks_address).map(|it| OutPoint::new(it.txid, it.vout));
+    // More are a burst whose sightings are on their way, or else their owner can name each.
+    let outpoints = Vec::from_iter(outpoints.take(MOST_TRACED));
+    if outpoints.is_empty() {
+        return Ok(false);
+    }
+    let terms = terms_meant_by(asked);
+    let has_room = app
+        .mutate(move |replica, _| outpoints.iter().all(|&it| replica.trace_deposit(it, asked.epoch, &terms)));
+    if has_room.await? {
+        Ok(true)
+    } else {
+        Err(HttpError::new(ErrorCode::Busy, "this node is looking for too many payments"))
+    }
+}
+
+fn terms_meant_by(
+    AnnounceDeposit { account: Bech32Key(account), max_fee, customer, .. }: AnnounceDeposit,
+) -> Vec<AddressTerms> {
+    let limits = max_fee.map_or_else(|| api::usual_fee_limits().collect(), |limit| vec![limit]);
+    let customers = customer.map_or(vec![None, Some(OWN_NUMBER)], |it| vec![Some(it)]);
+    let with_limit =
+        |max_fee| customers.iter().map(move |&customer| AddressTerms { account, max_fee, customer });
+    limits.into_iter().flat_map(with_limit).collect()
+}
+
 /// What each address of `payments` is derived from.
 fn addresses_of(payments: &[(Vault, Announcement)]) -> BTreeMap<(Epoch, AddressTerms), &Vault> {
     payments.iter().map(|(vault, it)| ((it.epoch, it.deposit.terms()), vault)).collect()
@@ -165,13 +203,11 @@ pub(super) fn check_account(account: Key) -> Result<()> {
 fn payments_among(
     outputs: Vec<(OutPoint, TxOut)>,
     vaults: &[Vault],
-    AnnounceDeposit { account: Bech32Key(account), max_fee, customer, .. }: AnnounceDeposit,
+    asked: AnnounceDeposit,
 ) -> Vec<(Vault, Announcement)> {
-    let limits = max_fee.map_or_else(|| api::usual_fee_limits().collect(), |limit| vec![limit]);
-    let customers = customer.map_or(vec![None, Some(OWN_NUMBER)], |it| vec![Some(it)]);
-    let mut addresses = BTreeMap::new();
-    for (vault, &max_fee) in vaults.iter().flat_map(|vault| limits.iter().map(move |limit| (vault, limit))) {
-        for terms in customers.iter().map(|&customer| AddressTerms { account, max_fee, customer }) {
+    let (mut addresses, meant) = (BTreeMap::new(), terms_meant_by(asked));
+    for vault in vaults {
+        for &terms in &meant {
             addresses.insert(vault.deposit_addresses().of(terms).script_pubkey().to_owned(), (vault, terms));
         }
     }
