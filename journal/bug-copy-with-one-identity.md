@@ -37,3 +37,5 @@ With the fix taken out, the first and the third failed. The run that first showe
 - **Our fix accused honest devices.** If an address was still listed under an old identity, every device kept dialling it, and the node there took each dial for a second connection. It raised the alarm against all of them, and was no witness for any.
   A dialler now gives up as soon as the wrong identity answers, before the listener has a connection. The test is `a_second_process_with_a_peers_identity_is_reported_and_a_dial_for_another_identity_is_not`.
 - **A stall within eight seconds of the copy's start still made it warm,** since only the alarm was remembered for 30 s. One second side by side is now enough for that. The test is `a_copy_gets_no_testimony_although_the_first_process_stalls_before_the_alarm`.
+
+Both tests failed with their fixes taken out, and both of the attack's runs now pass.

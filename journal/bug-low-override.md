@@ -42,4 +42,4 @@ With the fix taken out, the tests of the fault failed. The run that first showed
 - **A confirmation went unchecked while Basalt's server was still starting,** as it is after a power cut, and the saved withdrawal was denied again. A confirmation now waits in the replica too, until the mempool has been read.
 - **An override with `discard_record` that was refused during its wait had already erased the record.** The record is now discarded only when the override takes effect.
 
-`a_confirmation_that_comes_before_basalt_is_read_is_checked_and_a_refused_override_discards_nothing` shows both.
+`a_confirmation_that_comes_before_basalt_is_read_is_checked_and_a_refused_override_discards_nothing` covers both, and failed with the first fix taken out. Both of the attack's runs now pass.

@@ -62,6 +62,6 @@ That round is now a field of its own. `a_reboot_in_a_late_round_costs_only_the_f
 
 ## The simulation's disks
 
-An independent review found that the simulation kept the record in the chain's store, so that every vote synced the store. No story could fail if the record got ahead of the blocks that it names. Each host now has a second store for its record, and `scripts/removals/record.patch` takes that rule out.
+An independent review found that the simulation kept the record in the chain's store, so that every vote synced the store. No story could fail if the record got ahead of the blocks that it names. Each host now has a second store for its record, and `scripts/removals/record.patch` takes that rule out. With it applied, two stories of `lost_disks` on power cuts and two of `clocks` failed.
 
 That moved the schedule of `new_rules_come_node_by_node_…`, which then accused a payment that was on time. It compared Basalt's own height with what the nodes had read, in the very millisecond of the block that paid. It now reads both from Basalt.
