@@ -410,3 +410,6 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [announcement-mends-no-forwarded-payment](bug-announcement-mends-no-forwarded-payment.md): a deposit whose customer 0.2.0 had lost stayed provisional, although it was announced.
 - [wait-ends-on-a-provisional-deposit](bug-wait-ends-on-a-provisional-deposit.md): `wallet deposits --wait` ended on an old deposit that lacked its sighting.
 - [memo-deposit-loses-what-it-paid](bug-memo-deposit-loses-what-it-paid.md): a deposit with a memo lost its `paid` when it was mined again before a handover.
+- [gift-in-a-spike](bug-gift-in-a-spike.md): a gift to a set that had left made a whole vault short.
+- [one-failure-moves-to-a-slow-server](bug-one-failure-moves-to-a-slow-server.md): one failed call moved a node to a server that it knew to be slow.
+- [two-failures-unready-a-node](bug-two-failures-unready-a-node.md): two dropped calls made a healthy node fail `/readyz`.

@@ -35,3 +35,8 @@ These are in `crates/cosign/tests/custody/queue_first.rs`. We saw the first thre
 - `a_strangers_late_deposits_neither_use_up_the_reserve_nor_hold_up_a_withdrawals_sweeps` guards the bounds.
 
 The tester's case now passes on real processes, as does its control.
+
+## Checked independently
+
+In one run on real processes, under the floor, with two signers down and a rising market, all 18 late deposits that were mined were saved, and the audit passed.
+The tester left a lead from reading: a deposit that is forwarded just before its address loses its connector gets no fee output below the floor.

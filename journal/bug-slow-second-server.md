@@ -20,3 +20,7 @@ A server that hangs can be chosen, or asked in another's place, for the ten seco
 ## Tests
 
 We saw `a_slow_server_is_used_if_the_quick_one_has_failed_or_stalled` fail without the fix. The tester's case now passes on real processes, as does its control.
+
+## Checked independently
+
+An attack on real processes found that ranking a slow server like a failed one was [a new bug](bug-one-failure-moves-to-a-slow-server.md).

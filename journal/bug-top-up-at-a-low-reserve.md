@@ -26,3 +26,7 @@ If those signers have only the script and no withdrawal waits, the top-up can li
 
 We saw `an_overtaken_top_up_arrives_however_low_the_reserve_is` and `it_arrives_by_the_script_once_a_withdrawal_needs_it` fail without the fix. `a_gift_whose_signers_are_gone_does_not_make_a_vault_short_that_can_still_pay` guards the limit, and passed before too.
 They are in `crates/cosign/tests/custody/queue_first.rs`. The tester's case now passes on real processes, with and without the race.
+
+## Checked independently
+
+An attack on real processes showed that a spike in fees makes a sound reserve look spent. That was [a new bug](bug-gift-in-a-spike.md). The audit passed a history with fetches.

@@ -64,7 +64,7 @@ impl Reserve<'_> {
     /// The highest market fee rate at which the reserve could evict any pin, if the market is above that.
     pub fn outgrown_rescue_rate(self, chain: &Chain) -> Option<FeeRate> {
         let params = chain.params_at(chain.sealed().height);
-        let covered = budget::highest_rescue_rate(self.balance(chain)?.reserve, &params);
+        let covered = budget::highest_rescue_rate(self.secure(chain)?, &params);
         (self.custody.basalt().market_rate()? > covered).then_some(covered)
     }
 

@@ -6,7 +6,7 @@ use cosign::Delay;
 use itertools::iproduct;
 use primitives::{Epoch, Sats};
 
-use crate::bench::{Bench, COIN, devices};
+use crate::bench::{Bench, COIN, devices, members};
 use crate::deposits::credited;
 use crate::forwarding::{LIMIT, mine, pay};
 
@@ -310,4 +310,27 @@ fn a_strangers_late_deposits_neither_use_up_the_reserve_nor_hold_up_a_withdrawal
         bench.mine_slowly(1);
     }
     assert_eq!(bench.paid(), bench.requested);
+}
+
+/// The first set's heaviest member mines no block, so it has no seat in the second set, and leaves.
+#[test]
+fn a_gift_to_a_set_that_has_left_is_not_fetched_during_a_spike() {
+    for amounts in [&[][..], &[100_000]] {
+        let params = Params { reserve_target: Sats(COIN), ..Params::default() };
+        let mut bench = Bench::with_committee(&[10, 10, 10, 10, 60], &[COIN], 200_000, params);
+        bench.hand_over();
+        assert_eq!(bench.witness().addresses().home(), Some(&bench.vault(1)));
+        bench.down = members([4]);
+        bench.set_market(400);
+        bench.send(&[bench.vault(0).output(Sats(COIN))]);
+        bench.mine_slowly(3);
+        bench.save(amounts);
+        bench.mine_slowly(2 * BURIED_DEPTH);
+        assert!(bench.witness().reserve().outgrown_rescue_rate(&bench.chain).is_some());
+
+        bench.set_market(5);
+        bench.save(&[100_000]);
+        bench.mine_slowly(2);
+        assert_eq!(bench.paid(), bench.requested, "{:?}", bench.delay());
+    }
 }

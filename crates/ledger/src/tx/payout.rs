@@ -67,6 +67,8 @@ pub struct Payout<'a> {
     /// The next withdrawal after its payments.
     pub paid: Seq,
     pub fee_outputs: usize,
+    /// What its fee outputs hold, if they are at the expense of top-ups that have yet to arrive.
+    pub for_fetching: Option<Sats>,
     /// Whether all that it does is to settle its block.
     pub only_settles: bool,
     /// Why it does not pay the next withdrawal too, if one is due.
@@ -105,7 +107,7 @@ impl<'a> Payout<'a> {
             posted: commitment.prices.rate,
             taken: 0,
         };
-        let Choice { draft, fee_outputs, delay, fee_budget } = builder.choose(planner, &queue)?;
+        let Choice { draft, fee_outputs, delay, fee_budget, is_fetch } = builder.choose(planner, &queue)?;
         let does_something = draft.payments > 0
             || !fee_outputs.is_empty()
             || (delay == Some(Delay::Gathering) && draft.inputs > 1)
@@ -137,6 +139,7 @@ impl<'a> Payout<'a> {
             most_fee: (least_fee + from_baton).min(fee_budget + draft.user_fees),
             paid,
             fee_outputs: fee_outputs.len(),
+            for_fetching: is_fetch.then_some(draft.in_fee_outputs),
             only_settles: !does_something,
             delay,
         })

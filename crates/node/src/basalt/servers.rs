@@ -85,9 +85,11 @@ pub(super) struct Server {
 enum Fault {
     /// It failed a call without which no payout is made.
     Grave,
+    /// It did that again soon afterwards.
+    Repeated,
     /// It failed another call.
     Lesser,
-    /// A survey found it stalled, without an estimate or with a flaw.
+    /// A survey found it stalled, slow, without an estimate or with a flaw.
     Unwell,
 }
 
@@ -97,6 +99,7 @@ struct Standing {
     tip: Tip,
     lacks_estimate: bool,
     has_flaw: bool,
+    is_slow: bool,
 }
 
 impl Servers {
@@ -188,22 +191,11 @@ impl Servers {
             (if place == in_use { before } else { newest }).is_none_or(|tip| it.tip.has_reached(tip))
         };
         for (place, it) in usable.clone() {
-            if it.tip.height < expected || it.lacks_estimate || it.has_flaw {
+            if it.tip.height < expected || it.lacks_estimate || it.has_flaw || it.is_slow {
                 self.all[place].note_fault(Fault::Unwell);
             }
         }
-        let faults = |&(place, it): &(usize, &Standing)| {
-            let had = |fault| self.all[place].has_lately_had(fault);
-            let has_stalled = it.tip.height < expected;
-            (
-                has_stalled,
-                had(Fault::Grave),
-                it.lacks_estimate,
-                had(Fault::Lesser),
-                it.has_flaw,
-                had(Fault::Unwell),
-            )
-        };
+        let faults = |&(place, it): &(usize, &Standing)| self.all[place].faults(it, expected);
         if let Some((best, _)) = usable.clone().filter(has_kept_up).min_by_key(faults)
             && self.chosen.send_if_modified(|chosen| std::mem::replace(chosen, best) != best)
         {
@@ -216,7 +208,7 @@ impl Servers {
         usable.map(|(_, it)| it.tip.height).max().unwrap_or_default()
     }
 
-    /// How the server in `place` stands. A slow one is judged by its last answer, and goes after all that are quick and keep up.
+    /// How the server in `place` stands. A slow one is judged by its last answer, and goes after all that keep up and do not keep failing.
     async fn standing(self: &Arc<Self>, place: usize) -> Option<Standing> {
         let (server, began) = (&self.all[place], Instant::now());
         let too_slow = || Error::Unreachable("it is too slow".into());
@@ -227,7 +219,10 @@ impl Servers {
                 let (server, _turn) = (&servers.all[place], turn);
                 let standing = server.examine(&servers.network).await;
                 let slow = (began.elapsed() >= timeouts::BASALT_SURVEY_REPLY).then(too_slow);
-                server.note(Need::Standby, standing.as_ref().err().or(slow.as_ref()));
+                match &standing {
+                    Ok(_) => server.health.note(Need::Standby, slow),
+                    Err(error) => server.note(Need::Standby, Some(error)),
+                }
                 *lock(&server.standing) = standing.ok();
             });
             task.await
@@ -235,9 +230,9 @@ impl Servers {
         let is_late = timeout(timeouts::BASALT_SURVEY_REPLY, examination).await.is_err();
         let standing = *lock(&server.standing);
         if is_late && standing.is_some() {
-            server.note(Need::Standby, Some(&too_slow()));
+            server.health.note(Need::Standby, Some(too_slow()));
         }
-        standing
+        standing.map(|it| Standing { is_slow: is_late, ..it })
     }
 }
 
@@ -247,8 +242,27 @@ impl Server {
         self.health.note(need, error);
         if error.is_some() {
             let is_grave = matches!(need, Need::Blocks | Need::Mempool | Need::Standby);
+            if is_grave && self.has_lately_had(Fault::Grave) {
+                self.note_fault(Fault::Repeated);
+            }
             self.note_fault(if is_grave { Fault::Grave } else { Fault::Lesser });
         }
+    }
+
+    /// What speaks against it, the worst first, while the others have reached the height `expected`.
+    fn faults(&self, standing: &Standing, expected: BasaltHeight) -> [bool; 8] {
+        let (&Standing { tip, lacks_estimate, has_flaw, is_slow }, had) =
+            (standing, |fault| self.has_lately_had(fault));
+        [
+            tip.height < expected,
+            had(Fault::Repeated),
+            is_slow,
+            had(Fault::Grave),
+            lacks_estimate,
+            had(Fault::Lesser),
+            has_flaw,
+            had(Fault::Unwell),
+        ]
     }
 
     fn note_fault(&self, fault: Fault) {
@@ -298,7 +312,7 @@ impl Server {
         );
         let (flaw, (), tip) = (flaw?, chain?, tip?);
         self.health.note(Need::Settings, flaw.as_ref());
-        Ok(Standing { tip, lacks_estimate: estimate.is_err(), has_flaw: flaw.is_some() })
+        Ok(Standing { tip, lacks_estimate: estimate.is_err(), has_flaw: flaw.is_some(), is_slow: false })
     }
 
     async fn check_chain(&self, network: &Network) -> Result<(), Error> {
@@ -322,4 +336,28 @@ impl Server {
 
 fn lock<T>(value: &Mutex<T>) -> MutexGuard<'_, T> {
     value.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_server_goes_after_one_that_has_failed_once_and_before_one_that_keeps_failing() {
+        let [slow, quick] = [(); 2].map(|()| {
+            Servers::new(&Settings::one("http://127.0.0.1:1", None), Network::default(), 0).unwrap()
+        });
+        let tip = serde_json::from_value(json!({"hash": "11".repeat(32), "height": 0})).unwrap();
+        let faults = |servers: &Servers, is_slow| {
+            servers.in_use().faults(
+                &Standing { tip, lacks_estimate: false, has_flaw: false, is_slow },
+                BasaltHeight::ZERO,
+            )
+        };
+        let prefers_the_quick_one = [1, 2].map(|_| {
+            quick.in_use().note(Need::Mempool, Some(&Error::Busy));
+            faults(&quick, false) < faults(&slow, true)
+        });
+        assert_eq!(prefers_the_quick_one, [true, false]);
+    }
 }

@@ -32,6 +32,7 @@ pub(super) struct Choice {
     pub(super) delay: Option<Delay>,
     /// What its fee may be, beyond what its users have paid.
     pub(super) fee_budget: Sats,
+    pub(super) is_fetch: bool,
 }
 
 impl Builder<'_> {
@@ -48,12 +49,20 @@ impl Builder<'_> {
     fn is_reserve_spent(&self, planner: Planner, choice: &Result<Choice, Refusal>) -> bool {
         match choice {
             Ok(it) if it.draft.payments > 0 || !it.fee_outputs.is_empty() => false,
+            // A coordinator may decline the fetch, which must not hold up anything else.
+            Ok(_) if self.has_other_business() => false,
             Ok(Choice { delay: None, .. }) => half(self.reserve()) < planner.by_key_path(1),
             Ok(Choice { delay: Some(delay), .. }) => {
                 matches!(delay, Delay::ReserveEmpty | Delay::AwaitingSweeps)
             }
             Err(refusal) => *refusal == Refusal::Delayed(Delay::ReserveEmpty) && self.may_go_now(),
         }
+    }
+
+    /// Whether it hands the baton over, makes a connector or settles a block.
+    fn has_other_business(&self) -> bool {
+        let is_unsealed = self.terms.relies_on.height > self.view.chain.sealed().height;
+        self.terms.to != self.from.epoch() || !self.connectors.is_empty() || is_unsealed
     }
 
     /// A payout that pays nobody, and funds the sweep of the [top-ups](top_ups) at their own expense.
@@ -64,7 +73,13 @@ impl Builder<'_> {
         require(!fee_outputs.is_empty(), Refusal::Delayed(Delay::AwaitingSweeps))?;
         let draft =
             Self { budget, ..self.clone() }.add(self.bare(), &fee_outputs).map_err(Refusal::Delayed)?;
-        Ok(Choice { draft, fee_outputs, delay: Some(Delay::AwaitingSweeps), fee_budget: budget.fee })
+        Ok(Choice {
+            draft,
+            fee_outputs,
+            delay: Some(Delay::AwaitingSweeps),
+            fee_budget: budget.fee,
+            is_fetch: true,
+        })
     }
 
     fn choose_within_reserve(&self, planner: Planner, queue: &[Withdrawal]) -> Result<Choice, Refusal> {
@@ -111,6 +126,7 @@ impl Builder<'_> {
             fee_outputs,
             delay,
             fee_budget: self.budget.fee,
+            is_fetch: false,
         })
     }
 

@@ -11,10 +11,14 @@ use crate::basalt::error::Error;
 use crate::basalt::health::Need;
 use crate::timeouts;
 
+/// Fewer failures in a row can be chance, however far apart they are.
+const FAILURES_THAT_COUNT: u32 = 5;
+
 /// A run of calls for one need that have all failed.
 pub(super) struct Unmet {
     first: Instant,
     last: Instant,
+    calls: u32,
     error: String,
 }
 
@@ -58,9 +62,13 @@ impl Servers {
 
     fn note_outcome(&self, need: Need, error: Option<&Error>) {
         let (mut unmet, now) = (lock(&self.unmet), Instant::now());
-        let first = unmet.remove(&need).filter(|it| !it.has_lapsed()).map_or(now, |it| it.first);
+        let (first, calls) =
+            unmet.remove(&need).filter(|it| !it.has_lapsed()).map_or((now, 0), |it| (it.first, it.calls));
         if let Some(error) = error.filter(|error| is_fault(need, error)) {
-            unmet.insert(need, Unmet { first, last: now, error: error.to_string() });
+            unmet.insert(
+                need,
+                Unmet { first, last: now, calls: calls.saturating_add(1), error: error.to_string() },
+            );
         }
     }
 
@@ -73,7 +81,11 @@ impl Servers {
 
     /// A need that no server has met for some time. One call that failed is nothing for an operator to mend.
     pub(in crate::basalt) fn lasting_failure(&self) -> Option<String> {
-        let lasts = |it: &Unmet| it.last - it.first >= timeouts::BASALT_FAILURE_COUNTS && !it.has_lapsed();
+        let lasts = |it: &Unmet| {
+            it.calls >= FAILURES_THAT_COUNT
+                && it.last - it.first >= timeouts::BASALT_FAILURE_COUNTS
+                && !it.has_lapsed()
+        };
         let unmet = lock(&self.unmet);
         let (need, Unmet { error, .. }) = unmet.iter().find(|(_, it)| lasts(it))?;
         Some(format!("this node {}: {error}", need.words().0))

@@ -261,3 +261,14 @@ async fn a_call_is_made_again_if_the_server_closes_its_connection_without_an_ans
         assert_eq!(client.height().await.unwrap(), BasaltHeight(7));
     }
 }
+
+#[tokio::test]
+async fn two_calls_that_fail_far_apart_are_no_lasting_failure() {
+    let directory = tempfile::tempdir().unwrap();
+    let (controls, client, coins) = start(&directory).await;
+    controls.play(without("gettxout")).await.unwrap();
+    client.unspent(&coins).await.unwrap_err();
+    tokio::time::sleep(crate::timeouts::BASALT_FAILURE_COUNTS).await;
+    client.unspent(&coins).await.unwrap_err();
+    assert_eq!(client.lasting_failure(), None);
+}
