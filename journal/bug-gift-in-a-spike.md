@@ -19,7 +19,7 @@ The tester suggested fetching only while a withdrawal waits. The stranger can ma
 ## Cost
 
 The chains do not show who is online, so signers do not enforce this. A hostile device with such a gift can still cause that fetch while the reserve is spent, and so can old signers who are online and then refuse to sweep.
-The vault then needs a top-up, which `reserve_low` asks for.
+The vault then needs a top-up, which `reserve_low` asks for. `signers_refuse_to_fetch_a_gift_from_a_set_that_has_left` is expected to fail.
 
 ## Tests
 

@@ -3,11 +3,11 @@
 use bitcoin::{Amount, TxOut};
 use chain::testing::account;
 use chain::{BURIED_DEPTH, Params};
-use cosign::{BumpCause, Delay};
+use cosign::{BumpCause, Delay, Terms};
 use primitives::{Millis, Sats};
 use vault::RECLAIM_AFTER_BLOCKS;
 
-use crate::bench::{Bench, COIN, devices};
+use crate::bench::{Bench, COIN, devices, members};
 use crate::deposits::credited;
 use crate::forwarding::{LIMIT, mine, pay};
 
@@ -69,4 +69,21 @@ fn two_payouts_that_a_reorg_returns_to_the_mempool_are_not_called_a_pin() {
         bench.delay() == Some(Delay::Pinned) || bump.is_some_and(|it| it.cause == BumpCause::Pin)
     });
     assert!(!is_blamed, "a recipient is blamed");
+}
+
+/// Honest coordinators would not ask for this payout, and a hostile one does. The old set's heaviest member has left.
+#[test]
+#[should_panic(expected = "users' money is spent on a gift that cannot arrive")]
+fn signers_refuse_to_fetch_a_gift_from_a_set_that_has_left() {
+    let params = Params { reserve_target: Sats(COIN), ..Params::default() };
+    let mut bench = Bench::with_committee(&[10, 10, 10, 10, 60], &[COIN], 200_000, params);
+    bench.hand_over();
+    bench.down = members([4]);
+    bench.set_market(400);
+    bench.send(&[bench.vault(0).output(Sats(COIN))]);
+    bench.mine_slowly(2 * BURIED_DEPTH);
+    assert_eq!(bench.witness().reserve().deficit(&bench.chain), Sats::ZERO);
+
+    let fetch = bench.signed_for(Terms::Payout(bench.payout_terms()));
+    assert!(fetch.is_err(), "users' money is spent on a gift that cannot arrive");
 }
