@@ -355,3 +355,58 @@ async fn a_good_block_that_comes_before_its_parent_is_not_called_invalid() {
     node.submit_block(&blocks[0]).await.unwrap();
     node.submit_block(&blocks[1]).await.unwrap();
 }
+
+#[tokio::test]
+#[should_panic(expected = "its client keeps the first block")]
+async fn a_payment_that_basalt_mines_again_while_its_stream_is_closed_is_told_again() {
+    let network = Network::running().await;
+    let (node, basalt) = (network.client("device-1"), network.basalt());
+    let request = signer(&network).await(0, recipient(), 1_000);
+    let mut stream = answer(async || node.events(None).await).await.unwrap();
+    basalt.pause().await.unwrap();
+    answer(async || node.submit(&request).await).await.unwrap();
+    network.until("device-1", "it is pending", |status| status.withdrawals.accepted == 1).await;
+    basalt.mine(1).await.unwrap();
+    read(&mut stream, &mut Default::default(), 1).await;
+    let cursor = stream.cursor();
+    drop(stream);
+
+    basalt.reorg(1).await.unwrap();
+    basalt.mine(chain::BURIED_DEPTH).await.unwrap();
+    network.until("device-1", "it is confirmed", |status| status.withdrawals.confirmed == 1).await;
+
+    let mut stream = answer(async || node.events(cursor).await).await.unwrap();
+    loop {
+        match stream.next().await.unwrap().unwrap() {
+            Event::Status(_) => {}
+            event => return assert!(matches!(event, Event::Paid(_)), "its client keeps the first block"),
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is no error of the API")]
+async fn headers_that_are_too_long_are_refused_in_the_one_format() {
+    let network = lone_node().await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let long = || http.get(network.url("device-1") + "/v1/status").header("cookie", "a".repeat(20_000));
+
+    let body = until("it answers", async || long().send().await.ok()?.text().await.ok()).await;
+
+    assert!(serde_json::from_str::<api::Error>(&body).is_ok(), "it is no error of the API");
+}
+
+#[tokio::test]
+#[should_panic(expected = "no alert can fire")]
+async fn a_node_that_hears_no_devices_still_serves_the_metrics_of_the_vault_and_its_deadline() {
+    let network = lone_node().await;
+    network.until("device-1", "it has read Basalt", |status| status.basalt_height.is_some()).await;
+
+    let (_, metrics) = call(Method::GET, network.operator_url("device-1") + "/metrics", "").await;
+
+    let is_served = |name| metrics.lines().any(|line| line.starts_with(name));
+    assert!(
+        ["larkspur_vault_sats", "larkspur_address_deadline_blocks"].into_iter().all(is_served),
+        "no alert can fire"
+    );
+}
