@@ -50,6 +50,9 @@ An independent attack on real processes then found three faults in what we had l
 The same attack noted that the devices' thrift saw no progress while the set's own connector was held, so that one stall might let every later forward overpay. We wrote a repair and took it out again, since we could not stage the stall: the device still refused after two blocks.
 We think that this is because its pool is empty for a moment after each block, which ends the count.
 
+A second independent attack found that the turns had a hole. The coordinator still took the larger of its two ways of charging, and at 400 sat/vB only the smaller group held a deposit of 10 BTC. It waited 25 blocks while 690 younger payments passed, which 0.2.0 did not do.
+The same comparison had hidden the fallback above, and we had mended its input rather than the comparison. Now the group with the oldest deposit wins, and size only breaks a tie. `nor_does_a_crowd_in_every_block_starve_a_large_deposit_in_a_dear_market` shows it. Nobody has attacked this last change.
+
 ## What is left
 
 A spare takes a payout. None is made while signers are paused, the reserve is empty or the market is over `fee_cap`, and the attack showed the old wait during a pause.

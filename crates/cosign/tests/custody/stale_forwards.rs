@@ -92,6 +92,22 @@ fn a_large_deposit_in_every_block_starves_no_crowd_of_small_ones() {
     assert_eq!(all.iter().filter(|it| bench.ledger.coin(&it.outpoint).is_some()).count(), 0);
 }
 
+/// The large one must pay more than its address states, and the others need not.
+#[test]
+fn nor_does_a_crowd_in_every_block_starve_a_large_deposit_in_a_dear_market() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.set_market(400);
+    let large = pay_as_customer(&mut bench, 10 * COIN);
+    let mut first_crowd = None;
+    for _ in 0..6 {
+        first_crowd.get_or_insert(pay_many(&mut bench, 30, Sats(1_000_000), Sats(65_536)));
+        mine_slowly(&mut bench, 1);
+    }
+
+    assert!(has_arrived(&bench, &large));
+    assert!(first_crowd.unwrap().iter().all(|it| bench.ledger.coin(&it.outpoint).is_none()));
+}
+
 #[test]
 fn deposits_of_equal_limits_still_fill_one_forward() {
     let mut bench = Bench::with_connector(&[COIN; 5]);

@@ -539,7 +539,8 @@ async fn nor_does_it_pay_a_reference_that_was_cancelled_meanwhile() {
     let has_succeeded = overtake(&network, &withdraw, cancel_another_run).await;
 
     assert!(!has_succeeded && requests_made(&network).await == 1, "the slow run paid what was cancelled");
-    assert!(network.read("slow.log").contains("was cancelled"), "it failed for another reason");
+    let log = network.read("slow.log");
+    assert!(log.contains("was cancelled"), "it failed for another reason: {log}");
     assert!(network.run(&withdraw).await.expect_err("a later run paid it").cancelled);
 }
 
