@@ -41,3 +41,8 @@ The case that first showed it now passes on real processes, with and without its
 ## Checked independently
 
 Another tester read the change and ran the cases again, and the audit passed its runs under faults. It made little other attack. It noted, by reading, that a lying node can hide a late sighting until one more Basalt block is buried.
+
+## A test that the rule outdated
+
+`an_audit_passes_two_honest_changes_of_device_whose_handovers_a_deep_reorg_has_undone` then failed once, on a loaded machine. We first blamed the load, but the nodes' logs showed that seals wait until an undone handover is buried again.
+The test has two endings, and the rare one expected a pass during that wait, which the audit no longer gives. It now demands that the audit accuses nobody during the wait, and demands the old verdict once the handovers are buried. Nobody else has checked that change yet.

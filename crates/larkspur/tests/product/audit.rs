@@ -218,6 +218,12 @@ async fn an_audit_passes_two_honest_changes_of_device_whose_handovers_a_deep_reo
     network.until("device-1", "it has the reorg", |it| it.basalt_height.is_some_and(|it| it.0 == tip)).await;
     hand_over_to(last).await;
 
+    // Seals wait until the handovers are buried again, so the audit may have to say that it cannot see the present.
+    let (code, text) = audit(&network).await;
+    let cannot_tell = text.contains("more than one new device") || text.contains("seals have stopped");
+    assert_eq!(code, if cannot_tell { UNDECIDED } else { 0 }, "every signer was honest: {text}");
+    basalt.mine(chain::BURIED_DEPTH).await.unwrap();
+
     let (code, text) = audit(&network).await;
     // Basalt mines both handovers again in one block, unless the signers replace them first by one that the audit cannot judge.
     let expected = if text.contains("more than one new device") { UNDECIDED } else { 0 };
