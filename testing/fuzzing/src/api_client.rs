@@ -62,8 +62,10 @@ const CALLS: &[(&str, &str, Call)] = &[
     ("Quote", "@", call!(quote(&query(json!({"amount": 1}))))),
     ("DepositAddress", "@", call!(deposit_address(KEY, query(json!({}))))),
     ("DepositMemo", "@", call!(deposit_memo(KEY, Sats(1)))),
-    ("Page_Deposit", "@", call!(account_deposits(KEY, 2))),
-    ("Page_Deposit", r#"{"items":[],"next":7}"#, call!(account_deposits(KEY, 2))),
+    ("Page_Deposit", "@", call!(deposits_page(KEY, PAGE))),
+    ("Page_Deposit", r#"{"items":[],"next":7}"#, |client| {
+        client.account_deposits(KEY, 2).map(|it| matches!(it, Err(ClientError::Api(_)))).boxed_local()
+    }),
     ("WatchPrice", "@", call!(watch_price(query(json!({"addresses": 1}))))),
     ("AddressBatch", "@", call!(deposit_addresses(KEY, query(json!({"first": 1, "last": 2}))))),
     ("FeedPage", "@", call!(deposit_feed(KEY, query(json!({}))))),
