@@ -17,3 +17,5 @@ The reverse is left. If the deposit was first mined before its address was named
 ## Tests
 
 `a_deposit_with_a_memo_keeps_what_it_paid_if_it_is_mined_again_before_the_handover_to_its_address` is in `crates/cosign/tests/custody/attribution.rs`.
+
+It fails if the row does not keep what it knew. The first case now passes on real processes.

@@ -20,6 +20,9 @@ A stream keeps such a deposit in memory for longer.
 
 `a_stream_calls_no_deposit_final_before_it_names_the_customer_although_the_node_that_knew_it_is_lost` is in `crates/larkspur/tests/product/customers.rs`. The promise check now also holds a final entry's customer, payment and address against later answers.
 
-The test fails with the programs of 0.2.0. The first case now passes on real processes.
+The first case now passes on real processes.
 
-As first written, the test opened its stream and left it unread while it made 4,000 payments. On a loaded machine the connection was reset, most likely because a node drops a reader that falls behind. The test now opens the stream when it starts to read, and connects again as a client must.
+As first written, the test opened its stream and left it unread while it made 4,000 payments. On a loaded machine the connection was reset, most likely because a node drops a reader that falls behind. The test now reads all the while, and connects again as a client must.
+
+**It does not always fail without the fix.** It needs a forward that outruns the sightings. Its first version failed with the programs of 0.2.0 on a loaded machine, and the present one passed with them on a quieter one.
+That a saved deposit stays provisional until its sighting is shown without timing by `the_signers_of_a_forward_name_its_customers_after_a_power_cut_and_the_loss_of_the_disk_that_knew_them`. No such test covers the stream itself.

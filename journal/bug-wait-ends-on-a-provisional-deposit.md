@@ -15,3 +15,5 @@ Both places now go by the state. It costs nothing.
 ## Tests
 
 `the_wallet_does_not_take_an_old_deposit_for_the_awaited_one_because_it_lacks_its_sighting` is in `crates/larkspur/tests/product/deposits.rs`.
+
+It fails without the fix. Our first version did not, because dust hid the old deposit from the wallet. The first case now passes on real processes.

@@ -1,5 +1,7 @@
 //! One account that takes deposits for many customers.
 
+use std::collections::BTreeSet;
+
 use api::{DepositAddress, DepositCause, DepositState, FeedEntryKind, FeedQuery};
 use futures::StreamExt;
 use primitives::{Sats, SecretKey};
@@ -211,35 +213,35 @@ async fn a_stream_calls_no_deposit_final_before_it_names_the_customer_although_t
     let scripts: Vec<_> = futures::stream::iter(1..=CUSTOMERS).map(script).buffered(32).collect().await;
     let outputs = Vec::from_iter(scripts.iter().map(|it| (it, Sats(100_000))));
     let txids = [pay(&network, &outputs).await, pay(&network, &outputs).await];
-    network.basalt().resume().await.unwrap();
-    let mut awaited = until("some are forwarded", async || {
-        let all = [shop.deposits(txids[0]).await.ok()?, shop.deposits(txids[1]).await.ok()?].concat();
-        let forwarded = all.iter().filter(|it| it.spent_by.is_some()).map(|it| (it.txid, it.vout));
-        Some(std::collections::BTreeSet::from_iter(forwarded)).filter(|it| !it.is_empty())
-    })
-    .await;
-    network.kill("producer-3");
-
     // A node drops a reader that falls behind, and a new stream starts over.
     let connect = async || answer(async || node.events_with_deposits(None, account).await).await.unwrap();
-    let (mut stream, give_up_at) =
-        (connect().await, tokio::time::Instant::now() + 2 * crate::network::TIMEOUT);
-    while !awaited.is_empty() {
-        let Ok(Some(event)) = tokio::time::timeout_at(give_up_at, stream.next()).await.unwrap() else {
-            stream = connect().await;
-            continue;
-        };
-        if let api::Event::Deposit(it) = event {
-            assert!(
-                it.provisional || (it.customer, it.paid) == (Some(it.vout + 1), Some(Sats(100_000))),
-                "{it:?}"
-            );
-            assert!(!(it.provisional && it.is_final), "{it:?}");
-            if it.is_final {
-                awaited.remove(&(it.txid, it.vout));
+    let (mut stream, awaited) = (connect().await, std::cell::OnceCell::<BTreeSet<_>>::new());
+
+    let lose_the_shop = async {
+        network.basalt().resume().await.unwrap();
+        let forwarded = until("some are forwarded", async || {
+            let all = [shop.deposits(txids[0]).await.ok()?, shop.deposits(txids[1]).await.ok()?].concat();
+            let forwarded = all.iter().filter(|it| it.spent_by.is_some()).map(|it| (it.txid, it.vout));
+            Some(BTreeSet::from_iter(forwarded)).filter(|it| !it.is_empty())
+        });
+        awaited.set(forwarded.await).unwrap();
+        network.kill("producer-3");
+    };
+    let read = async {
+        let mut finals = BTreeSet::new();
+        while !awaited.get().is_some_and(|it| it.is_subset(&finals)) {
+            match stream.next().await {
+                Ok(Some(api::Event::Deposit(it))) => {
+                    let is_named = (it.customer, it.paid) == (Some(it.vout + 1), Some(Sats(100_000)));
+                    assert!(if it.provisional { !it.is_final } else { is_named }, "{it:?}");
+                    finals.extend(it.is_final.then_some((it.txid, it.vout)));
+                }
+                Ok(Some(_)) => {}
+                Ok(None) | Err(_) => stream = connect().await,
             }
         }
-    }
+    };
+    tokio::join!(lose_the_shop, tokio::time::timeout(2 * crate::network::TIMEOUT, read)).1.unwrap();
 }
 
 /// The proxy plays a node whose sighting comes a page after the credit, beyond the statement's range, or has yet to come.
