@@ -326,3 +326,9 @@ These changes followed from [the last run of every fault scenario](final-checks.
 `during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotten` waited until two devices had a pending payout, and took the first block that they had pledged. After changes elsewhere had moved its timing, that held at once, for a block from before its fork. The members then had no rival to go over to, and the staging never ended.
 
 It now waits for a pledge that the other fork lacks, and asserts that the recovery is still on. Its seed and its other assertions are unchanged.
+
+## An overtaken run gave up on its first call
+
+`nor_does_it_pay_a_reference_that_was_cancelled_meanwhile` failed once on a loaded machine. It held the slow run's first call open while another run was saved, and the wallet gives up on a call after ten seconds. A pause of eleven seconds gave the same failure. Starving 14 copies on one core had shown nothing, since those timed out elsewhere.
+
+The gate now answers `not_ready`, which the wallet waits out. The other test that uses it passed even when the slow run had given up, so it now demands that this run succeeds. Nobody else has checked this change yet.

@@ -7,7 +7,9 @@ use api::{Client, ErrorCode, RequestStatus, State, WaitingCause};
 use chain::{Action, Request};
 use primitives::Sats;
 use serde_json::{Value, from_value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use crate::backup::restore;
 use crate::http::{answer, recipient};
@@ -495,23 +497,37 @@ async fn a_wallet_that_was_used_on_another_network_can_withdraw_on_this_one() {
     assert_eq!(old.run(&["wallet", "resend", id_of(&there)]).await.unwrap()["id"], there["id"]);
 }
 
-/// Starts a command whose first call hangs until `meanwhile` is done. Returns whether it then succeeds.
+/// Answers a call with `not_ready`. The wallet would give up on one that only hung.
+async fn put_off(caller: TcpStream) {
+    let mut lines = BufReader::new(caller).lines();
+    while lines.next_line().await.unwrap().is_some_and(|it| !it.is_empty()) {}
+    let body = json!(api::Error::new(ErrorCode::NotReady, "the gate is shut"));
+    let answer = format!("HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n\r\n{body}");
+    lines.get_mut().write_all(answer.as_bytes()).await.unwrap();
+}
+
+/// Starts a command whose first call is put off until `meanwhile` is done. Returns whether it then succeeds.
 async fn overtake(network: &Network, command: &[&str], meanwhile: impl Future<Output = ()>) -> bool {
     let gate = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut slow = network.command(command);
     slow.env("LARKSPUR_NODE", format!("http://{}", gate.local_addr().unwrap()));
     let mut slow = Process::start(&mut slow, &network.path("slow.log"));
     let mut caller = gate.accept().await.unwrap().0;
-    meanwhile.await;
 
-    let node = network.url("device-1").replace("http://", "");
+    let (node, (open, is_open)) = (network.url("device-1").replace("http://", ""), watch::channel(false));
     tokio::spawn(async move {
         loop {
-            let mut node = TcpStream::connect(&node).await.unwrap();
-            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut node).await });
+            if *is_open.borrow() {
+                let mut node = TcpStream::connect(&node).await.unwrap();
+                tokio::spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut node).await });
+            } else {
+                put_off(caller).await;
+            }
             caller = gate.accept().await.unwrap().0;
         }
     });
+    meanwhile.await;
+    open.send(true).unwrap();
     slow.succeeds().await
 }
 
@@ -521,9 +537,11 @@ async fn a_run_that_is_overtaken_by_another_does_not_pay_again() {
     let network = Network::running().await;
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--wait"];
 
-    overtake(&network, &withdraw, async { _ = network.run(&withdraw).await.unwrap() }).await;
+    let has_succeeded =
+        overtake(&network, &withdraw, async { _ = network.run(&withdraw).await.unwrap() }).await;
 
     assert_eq!(requests_made(&network).await, 1, "the slow run made a second withdrawal");
+    assert!(has_succeeded, "{}", network.read("slow.log"));
 }
 
 /// No node can tell the slow run of the first request, since the cancellation of a nonce does not name the reference.
