@@ -45,6 +45,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [deposits](deposits.md): a log that Basalt alone determines.
 - [memo](memo.md): why a deposit's memo names amounts, and is backed by one output.
 - [forwards](forwards.md): an address for each account, and a connector that ends every withheld forward.
+- [aged-deposits](aged-deposits.md): forwarding a payment that its owner can reclaim, at no risk to the others.
 - [spare-connectors](spare-connectors.md): a way round a forward that the market has left behind.
 - [deposits-in-the-log](deposits-in-the-log.md): watches and sightings in blocks, in place of a second replication protocol.
 - [whose-deposit](whose-deposit.md): why a customer follows from the sealed blocks and a txid alone.
@@ -381,6 +382,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [wiped-node-forgets-an-undone-deposit](bug-wiped-node-forgets-an-undone-deposit.md): a wiped node forgot whose an undone deposit was.
 - [emergency-recovery-leaves-followers-halted](bug-emergency-recovery-leaves-followers-halted.md): in an emergency, followers stayed halted after every signer had accepted a loss.
 - [dead-pledge-stops-seals](bug-dead-pledge-stops-seals.md): a pledge for a fork that lost stopped all seals.
+- [outage-ages-a-deposit](bug-outage-ages-a-deposit.md): an address was called good while no quorum signed, and its payment was never credited.
 - [low-reserve-strands-a-deposit](bug-low-reserve-strands-a-deposit.md): a timely deposit was never forwarded while the reserve was under its floor.
 - [second-credit-in-no-deposit](bug-second-credit-in-no-deposit.md): a second credit was in no entry, and hid a new deposit from the statement.
 - [deposit-stolen-before-its-sweep](bug-deposit-stolen-before-its-sweep.md): a deposit that was stolen before its sweep waited for ever.

@@ -33,7 +33,7 @@ pub struct AddressBatch {
     pub epoch: Epoch,
     /// The fee limit that they state.
     pub max_fee: Sats,
-    /// For about this long, at least, payments are forwarded. A later one can only be reclaimed.
+    /// For about this long, at least, payments are forwarded. A later one may have to be reclaimed. It is 0 once seals have stopped for an hour.
     pub good_for_seconds: u64,
     /// Whether sealed watches cover every number from `first` to `last`, and this node has derived those addresses. Give them out only then.
     pub watched: bool,

@@ -51,7 +51,7 @@ pub struct DepositAddress {
     pub customer: Option<u32>,
     /// The least amount that can pay any fee up to `max_fee`. A smaller deposit may have to wait for a lower fee.
     pub minimum: Sats,
-    /// For about this long, at least, payments are forwarded. A later one can only be reclaimed.
+    /// For about this long, at least, payments are forwarded. A later one may have to be reclaimed. It is 0 once seals have stopped for an hour.
     pub good_for_seconds: u64,
     /// Whether this node looks for payments to it. If not, announce each one with `POST /deposits`.
     pub watched: bool,

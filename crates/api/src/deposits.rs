@@ -94,7 +94,7 @@ pub enum DepositState {
     Credited,
     /// The block that credited it is sealed.
     Saved,
-    /// It stays at its deposit address until the account reclaims it.
+    /// It was not forwarded in time, and the account can reclaim it. A forward may still come first.
     NotForwarded,
     /// The account has taken it back.
     Reclaimed,
@@ -121,7 +121,7 @@ pub enum DepositCause {
     FeeAboveLimit,
     /// It does not exceed its fee. Wait for the market fee rate to fall, or reclaim it. One with a memo is lost.
     TooSmall,
-    /// It is too near its reclaim to be forwarded. Reclaim it.
+    /// It has waited for over 864 blocks. Reclaim it, unless `what_to_do` says that it will still be forwarded.
     TooOld,
     /// The signer set of its address no longer forwards. Reclaim it.
     SetRetired,

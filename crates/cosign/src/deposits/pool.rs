@@ -19,8 +19,9 @@ use super::announcement::{Announcement, MAX_POOLED, by_priority};
 use super::unchecked::Unchecked;
 use crate::timeouts;
 
-/// A deposit with more confirmations is not forwarded, because its owner could soon reclaim it and so spoil everyone's forward.
-pub const FORWARD_UNTIL_BLOCKS: u32 = RECLAIM_AFTER_BLOCKS as u32 - 144;
+/// A deposit with more confirmations is aged. Its owner could soon reclaim it, and so void its forward, which it therefore shares with no
+/// younger one. It is forwarded only if it could pay for a forward of its own.
+pub const AGED_AFTER_BLOCKS: u32 = RECLAIM_AFTER_BLOCKS as u32 - 144;
 
 /// The most outputs in one question to Basalt.
 const MAX_ASKED: usize = 512;
@@ -102,7 +103,6 @@ impl Pool {
             let Announcement { epoch, deposit } = announcement;
             if let Some(utxo) = unspent.get(&deposit.outpoint)
                 && !self.checked.contains_key(&deposit.outpoint)
-                && utxo.confirmations <= FORWARD_UNTIL_BLOCKS
                 && let Some(vault) = view.and_then(|view| view.vault_of(epoch).filter(|it| view.forwards(it)))
                 && utxo.output == deposit.address(vault).output(deposit.amount)
             {

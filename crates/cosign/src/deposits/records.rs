@@ -400,6 +400,12 @@ pub(super) fn note_all_shares(store: &dyn Store) {
     }
 }
 
+/// The payments that no block of the stored chain has spent.
+pub(super) fn unspent_payments(store: &dyn Store) -> impl Iterator<Item = Payment> {
+    let is_stale = move |it: Source| HASHES.get(store, &it.height.0.into()) != Some(it.block.to_byte_array());
+    PAYMENTS.under(store, ()).filter(move |payment| payment.spent.is_none_or(|it| is_stale(it.mined)))
+}
+
 /// The greatest key below this one.
 fn place_before((position, (mut txid, vout)): (u64, OutputKey)) -> Option<(u64, OutputKey)> {
     if vout > 0 {

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{OutPoint, Txid};
 use chain::BURIED_DEPTH;
 use ledger::books::ledger::Books;
-use primitives::Epoch;
-use store::{SharedStore, Table};
+use primitives::{BasaltHeight, Epoch};
+use store::{SharedStore, Store, Table};
 
 use super::announcement::{Announcement, MAX_POOLED, by_priority};
-use super::pool::FORWARD_UNTIL_BLOCKS;
-use super::records::{OutputKey, Payment, Records, output_key};
+use super::pool::AGED_AFTER_BLOCKS;
+use super::records::{self, OutputKey, Payment, Records, output_key};
 
 /// The most that stay in memory after a block. The last [`by_priority`] wait on disk, and return in turn.
 ///
@@ -24,11 +24,21 @@ pub(super) struct Waiting {
     loaded: BTreeMap<OutPoint, Payment>,
     /// Whose turn it is to return, once some have been left on disk.
     next_to_load: Option<OutputKey>,
+    /// The height at which this node first saw that each set of its payments had stopped forwarding. A reorg can undo that.
+    stopped: BTreeMap<Epoch, BasaltHeight>,
+}
+
+/// Earlier releases closed every aged payment. Those whose sets have stopped forwarding are soon closed again.
+pub(super) fn reopen_unspent(store: &dyn Store) {
+    for Payment { announcement, .. } in records::unspent_payments(store) {
+        OPEN.put(store, &output_key(announcement.deposit.outpoint), &announcement);
+    }
 }
 
 impl Waiting {
     pub(super) fn open(store: SharedStore, records: &Records) -> Self {
-        let mut waiting = Self { store, loaded: BTreeMap::new(), next_to_load: None };
+        let mut waiting =
+            Self { store, loaded: BTreeMap::new(), next_to_load: None, stopped: BTreeMap::new() };
         waiting.next_to_load = waiting.load(OutputKey::default(), MAX_LOADED, records);
         waiting
     }
@@ -59,7 +69,7 @@ impl Waiting {
 
     /// The same between blocks.
     pub(super) fn add_late(&mut self, payment: Payment, books: &Books, records: &Records) {
-        if !is_done(&payment, books, records) {
+        if !is_done(&payment, books, records, &self.stopped) {
             self.add(payment);
             if self.loaded.len() >= 2 * MAX_LOADED {
                 self.trim(|_| true);
@@ -76,7 +86,12 @@ impl Waiting {
         if let Some(from) = self.next_to_load {
             self.next_to_load = Some(self.load(from, MAX_POOLED, records).unwrap_or_default());
         }
-        for (outpoint, _) in self.loaded.extract_if(.., |_, payment| is_done(payment, books, records)) {
+        let sets = BTreeSet::from_iter(self.iter().map(|it| it.announcement.epoch));
+        for epoch in sets {
+            self.stopped.entry(epoch).or_insert(books.height());
+        }
+        self.stopped.retain(|&epoch, _| !forwards(epoch));
+        for (outpoint, _) in self.loaded.extract_if(.., |_, it| is_done(it, books, records, &self.stopped)) {
             OPEN.remove(&*self.store, &output_key(outpoint));
         }
         if self.loaded.len() > MAX_LOADED {
@@ -97,8 +112,15 @@ impl Waiting {
 }
 
 /// One that is not on the best chain is not done. It may be mined again, or lie in a block that a restarted node has yet to reach.
-fn is_done(payment: &Payment, books: &Books, records: &Records) -> bool {
+fn is_done(
+    payment: &Payment,
+    books: &Books,
+    records: &Records,
+    stopped: &BTreeMap<Epoch, BasaltHeight>,
+) -> bool {
     let spent = payment.spent.filter(|it| records.is_on_best_chain(books, it.mined));
-    spent.is_some_and(|it| books.confirmations(it.mined.height) >= BURIED_DEPTH)
-        || books.confirmations(payment.mined.height) > FORWARD_UNTIL_BLOCKS
+    let is_buried = |height| books.confirmations(height) >= BURIED_DEPTH;
+    let is_aged = books.confirmations(payment.mined.height) > AGED_AFTER_BLOCKS;
+    spent.is_some_and(|it| is_buried(it.mined.height))
+        || (is_aged && stopped.get(&payment.announcement.epoch).copied().is_some_and(is_buried))
 }

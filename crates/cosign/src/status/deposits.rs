@@ -13,7 +13,6 @@ use vault::RECLAIM_AFTER_BLOCKS;
 use crate::deposits::announcement::Announcement;
 use crate::deposits::claims::Claim;
 use crate::deposits::log::DepositLog;
-use crate::deposits::pool::FORWARD_UNTIL_BLOCKS;
 use crate::deposits::records::{self, Arrival, Listed, Payment, Source, Uncredited};
 use crate::deposits::spenders::Reclaim;
 use crate::deposits::tracker::Tracker;
@@ -60,7 +59,7 @@ pub enum DepositState {
         /// The first block that could hold its reclaim.
         reclaim_from: BasaltHeight,
     },
-    /// It is at its deposit address, and will stay there: it is too old, or its set has stopped forwarding.
+    /// It is at its deposit address, and its set has stopped forwarding, or has yet to forward it although it can be reclaimed.
     NotForwarded {
         /// The first block that can hold its reclaim.
         reclaim_from: BasaltHeight,
@@ -345,7 +344,7 @@ impl Reader<'_> {
     fn of_payment(&self, payment: &Payment) -> DepositStatus {
         let Payment { announcement, mined, .. } = *payment;
         let reclaim_from = mined.height.plus(RECLAIM_AFTER_BLOCKS.into());
-        let is_young = self.books.confirmations(mined.height) <= FORWARD_UNTIL_BLOCKS;
+        let is_young = self.books.confirmations(mined.height) < RECLAIM_AFTER_BLOCKS.into();
         let spent = self.tracker.spending(self.books, payment);
         let is_reclaim = |it| self.tracker.spenders.is_reclaim(announcement.deposit.outpoint, it);
         let state = match spent.and_then(|it| Some((it, is_reclaim(it)?))) {

@@ -5,9 +5,8 @@ use chain::testing::account;
 use chain::{BURIED_DEPTH, Params};
 use cosign::{BumpCause, Delay, Terms};
 use primitives::{Millis, Sats};
-use vault::RECLAIM_AFTER_BLOCKS;
 
-use crate::bench::{Bench, COIN, devices, members};
+use crate::bench::{Bench, COIN, members};
 use crate::deposits::credited;
 use crate::forwarding::{LIMIT, mine, pay};
 
@@ -21,23 +20,6 @@ fn a_deposit_that_is_a_fee_short_of_its_memo_is_credited() {
     bench.mine(BURIED_DEPTH + 1);
 
     assert_eq!(credited(&bench).len(), 1, "the reserve has kept it all");
-}
-
-/// The outage ends while the payment is still a hundred blocks from being reclaimable.
-#[test]
-#[should_panic(expected = "the outage has made it too old")]
-fn a_payment_during_six_days_without_a_quorum_is_credited_afterwards() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    bench.down = devices(0..5);
-    pay(&mut bench, 0, 1, COIN, LIMIT);
-    mine(&mut bench, 1);
-    (100..RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
-    bench.run(Millis(60_000));
-    assert_eq!(bench.witness().basalt().block(), Some(bench.ledger.tip()));
-
-    bench.down.clear();
-    mine(&mut bench, 2 * BURIED_DEPTH);
-    assert_eq!(credited(&bench).len(), 1, "the outage has made it too old");
 }
 
 #[test]

@@ -24,8 +24,8 @@ const ATTEMPTS: u32 = 5;
 const CALLS_AT_ONCE: usize = 16;
 /// A forward is usually mined in the block after its deposits. A client that has waited this many announces its payment.
 const ANNOUNCE_EVERY_BLOCKS: u32 = 3;
-/// A payment that is older is not forwarded.
-const FORWARD_UNTIL_BLOCKS: u32 = RECLAIM_AFTER_BLOCKS as u32 - 144;
+/// A payment that is older is forwarded only if it could pay for a forward of its own.
+const AGED_AFTER_BLOCKS: u32 = RECLAIM_AFTER_BLOCKS as u32 - 144;
 /// No deposit adds less to a forward: an input by the key path, and its entry in the memo.
 const LEAST_SHARE: VBytes = VBytes(97);
 
@@ -112,7 +112,7 @@ impl AddressDeposits {
         let last_forward = payments.iter().filter_map(|it| scan.spent.get(&it.outpoint)).max().copied();
         let exists = |txid| mempool.contains(&txid) || scan.mined.contains_key(&txid);
         let waiting =
-            payments.iter().filter(|it| exists(it.outpoint.txid) && it.may_be_forwarded(&scan, least));
+            payments.iter().filter(|it| exists(it.outpoint.txid) && it.may_be_forwarded(&scan, least, most));
         let due = waiting.clone().filter(|it| it.sats > most).count();
         Ok(Waiting { due, small: waiting.count() - due, last_forward })
     }
@@ -138,7 +138,7 @@ impl AddressDeposits {
     }
 
     async fn take_overdue(&self) -> anyhow::Result<Vec<Payment>> {
-        let (least, _) = self.charges().await?;
+        let (least, most) = self.charges().await?;
         let mut scan = self.scan.lock().await;
         scan.catch_up(&self.network).await?;
         let mut payments = self.payments();
@@ -146,12 +146,11 @@ impl AddressDeposits {
         self.forwarded.fetch_max(forwarded, Ordering::Relaxed);
         let overdue = payments.iter_mut().filter_map(|payment| {
             let since = payment.announced.unwrap_or_default().max(*scan.mined.get(&payment.outpoint.txid)?);
-            (scan.height >= since.plus(ANNOUNCE_EVERY_BLOCKS) && payment.may_be_forwarded(&scan, least)).then(
-                || {
+            (scan.height >= since.plus(ANNOUNCE_EVERY_BLOCKS) && payment.may_be_forwarded(&scan, least, most))
+                .then(|| {
                     payment.announced = Some(scan.height);
                     payment.clone()
-                },
-            )
+                })
         });
         Ok(overdue.collect())
     }
@@ -199,11 +198,10 @@ impl AddressDeposits {
 }
 
 impl Payment {
-    fn may_be_forwarded(&self, scan: &Scan, least_charge: Sats) -> bool {
+    fn may_be_forwarded(&self, scan: &Scan, least_charge: Sats, lone_charge: Sats) -> bool {
         let is_young =
-            scan.mined.get(&self.outpoint.txid).is_none_or(|it| scan.height < it.plus(FORWARD_UNTIL_BLOCKS));
-        is_young
-            && self.sats > least_charge
+            scan.mined.get(&self.outpoint.txid).is_none_or(|it| scan.height < it.plus(AGED_AFTER_BLOCKS));
+        self.sats > (if is_young { least_charge } else { lone_charge })
             && !scan.spent.contains_key(&self.outpoint)
             && scan.forwards(&self.set)
     }

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{Transaction, TxOut, Txid};
 use oracle::{CONNECTOR, Commitment};
 use primitives::{Epoch, Sats};
-use vault::RECLAIM_AFTER_BLOCKS;
 
 use super::{Checker, Violation};
 use crate::cluster::{Signed, is_forward};
@@ -15,7 +14,6 @@ use crate::{Cluster, Users};
 /// A forward of one deposit by the script of a simulated set, with room for an estimate that is too high.
 const LONE_FORWARD_VBYTES: u64 = 1_200;
 const FORWARDING_SETS: usize = 7;
-const FORWARD_UNTIL_BLOCKS: u32 = RECLAIM_AFTER_BLOCKS as u32 - 144;
 
 impl Checker {
     /// Signers take a coordinator's word for a deposit, so a wrong forward may be signed. It must then be one that Basalt rejects.
@@ -46,7 +44,7 @@ impl Checker {
         let forwarding = self.forwarding_sets(cluster);
         let charge = lone_charge(cluster);
         let is_due = |payment: &&Payment| {
-            payment.confirmations(cluster).is_some_and(|depth| depth <= FORWARD_UNTIL_BLOCKS)
+            payment.confirmations(cluster).is_some()
                 && can_pay(payment, charge)
                 && forwarding.contains(&payment.vault.epoch())
         };

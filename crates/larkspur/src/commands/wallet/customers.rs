@@ -175,10 +175,11 @@ impl Wallet {
         if set.vault() != Some(self.vault_of(query.epoch.unwrap_or(epoch)).await?) {
             return Err(not_genuine().into());
         }
-        eprintln!(
-            "These addresses belong to {epoch}, and are good for the next {}.",
-            roughly(good_for_seconds as f64)
-        );
+        let good_for = match good_for_seconds {
+            0 => super::deposit::NOT_GOOD_NOW.into(),
+            seconds => format!("the next {}", roughly(seconds as f64)),
+        };
+        eprintln!("These addresses belong to {epoch}, and are good for {good_for}.");
         if !watched {
             eprintln!(
                 "warning: the node does not watch them all yet. Unless you have done so, run `larkspur wallet watch {numbers} --epoch {} --max-fee {}sat`.",

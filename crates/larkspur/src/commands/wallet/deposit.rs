@@ -15,6 +15,10 @@ use super::{Wallet, with_retries};
 use crate::amount::Amount;
 use crate::output::{advise, roughly};
 
+/// What an address is good for if its `good_for_seconds` is 0.
+pub(super) const NOT_GOOD_NOW: &str =
+    "no time that the node can promise, so a payment may have to be reclaimed";
+
 #[derive(clap::Args)]
 pub(super) struct Args {
     /// What you will pay, such as 0.05btc or 5000000sat. It goes into the link and the QR code.
@@ -103,7 +107,10 @@ impl Wallet {
             ("least amount", Amount(to.minimum).to_string()),
             (
                 "good for",
-                format!("any number of payments in the next {}", roughly(to.good_for_seconds as f64)),
+                match to.good_for_seconds {
+                    0 => NOT_GOOD_NOW.into(),
+                    seconds => format!("any number of payments in the next {}", roughly(seconds as f64)),
+                },
             ),
         ];
         rows.extend(self.genesis.is_some().then(|| ("checked", "against your Basalt server".into())));

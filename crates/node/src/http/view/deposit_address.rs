@@ -13,6 +13,8 @@ use crate::http::error::{HttpError, Result};
 
 /// How much of an address's time is not promised. Blocks can come quickly by luck, and a payment must still be mined and forwarded.
 const SPARE_EPOCHS: usize = 1;
+/// Seals that are this many blocks late, which is an hour, have stopped for more than a restart.
+const OUTAGE_BLOCKS: u64 = 120;
 
 impl View<'_> {
     /// The vaults of the offices that forward or have yet to, or only that of `epoch`.
@@ -98,7 +100,13 @@ impl View<'_> {
     /// last one may still wait for their seal.
     ///
     /// The time counts from the tip's slot. After an outage that lies far back, and miners can still draw the tickets since then.
+    ///
+    /// While seals have stopped it promises nothing, since the signers that must forward a payment may never return.
     pub(super) fn forwards_for_seconds(&self, epoch: Epoch) -> u64 {
+        let unsealed = self.chain.deep().height.since(self.chain.sealed().height);
+        if unsealed > OUTAGE_BLOCKS && self.late_seal().is_some() {
+            return 0;
+        }
         let seated = self.chain.offices().iter().rev().take_while(|office| office.epoch() > epoch).count();
         let waiting = usize::from(self.chain.voters().epoch() > self.chain.office().epoch());
         let epochs = (FORWARDING_SETS - 1).saturating_sub(seated + waiting + SPARE_EPOCHS);

@@ -1,0 +1,63 @@
+//! Which deposits may share a forward, going by their confirmations.
+//!
+//! The owner of an [aged](AGED_AFTER_BLOCKS) deposit can soon reclaim it, and that voids the whole forward. So aged deposits go apart
+//! from the others, and the two kinds take turns at the connector. The turns follow Basalt's height, on which all coordinators agree.
+
+use std::collections::BTreeMap;
+
+use bitcoin::OutPoint;
+use ledger::basalt::PendingSweep;
+use ledger::tx::deposit::Deposit;
+use ledger::tx::forward::COSTLY_SCRIPT_AFTER_BLOCKS;
+use primitives::{BasaltHeight, FeeRate};
+
+use crate::deposits::pool::{AGED_AFTER_BLOCKS, Pool};
+
+/// The confirmations of some deposits.
+#[derive(Clone)]
+pub(super) struct Ages(BTreeMap<OutPoint, u32>);
+
+impl Ages {
+    pub(super) fn new(pool: &Pool, deposits: &[Deposit]) -> Self {
+        Self(deposits.iter().map(|it| (it.outpoint, pool.confirmations(&it.outpoint))).collect())
+    }
+
+    fn of(&self, deposit: &OutPoint) -> u32 {
+        self.0.get(deposit).copied().unwrap_or(0)
+    }
+
+    pub(super) fn may_pay_for_the_script(&self, deposit: &Deposit) -> bool {
+        self.of(&deposit.outpoint) >= COSTLY_SCRIPT_AFTER_BLOCKS.into()
+    }
+
+    pub(super) fn is_aged(&self, deposit: &OutPoint) -> bool {
+        self.of(deposit) > AGED_AFTER_BLOCKS
+    }
+
+    pub(super) fn can_be_reclaimed(&self, deposit: &Deposit) -> bool {
+        self.of(&deposit.outpoint) >= vault::RECLAIM_AFTER_BLOCKS.into()
+    }
+
+    /// The groups of `deposits` from which to make a forward, in the order in which to try them.
+    ///
+    /// Aged deposits go first at even heights. At every second of those the largest goes by itself, where no other's reclaim can stop it.
+    pub(super) fn turns(
+        &self,
+        height: BasaltHeight,
+        deposits: &[Deposit],
+        rivals: &[PendingSweep],
+        market: FeeRate,
+    ) -> Vec<Vec<Deposit>> {
+        let has_its_turn = |it: &OutPoint| self.is_aged(it) == height.0.is_multiple_of(2);
+        let (first, second): (Vec<_>, Vec<_>) = deposits.iter().partition(|it| has_its_turn(&it.outpoint));
+        let mut on_their_way = rivals.iter().filter(|it| it.chunk_rate >= market).flat_map(|it| &it.coins);
+        let is_turn_taken = on_their_way.any(|it| self.0.contains_key(it) && has_its_turn(it));
+        let largest = first.iter().copied().max_by_key(|it: &Deposit| it.amount);
+        match largest.filter(|_| height.0.is_multiple_of(4)) {
+            Some(_) if is_turn_taken => Vec::new(),
+            Some(largest) if rivals.is_empty() => vec![vec![largest], first, second],
+            _ if is_turn_taken => vec![first],
+            _ => vec![first, second],
+        }
+    }
+}
