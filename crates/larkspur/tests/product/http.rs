@@ -8,6 +8,8 @@ use chain::Request;
 use primitives::Sats;
 use reqwest::Method;
 use serde_json::Value;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::network::{NODES, Network, RECIPIENT, until};
 
@@ -385,15 +387,34 @@ async fn a_payment_that_basalt_mines_again_while_its_stream_is_closed_is_told_ag
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is no error of the API")]
-async fn headers_that_are_too_long_are_refused_in_the_one_format() {
+async fn a_call_that_cannot_be_parsed_is_refused_in_the_one_format_also_after_a_sound_one() {
     let network = lone_node().await;
-    let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let long = || http.get(network.url("device-1") + "/v1/status").header("cookie", "a".repeat(20_000));
+    network.until("device-1", "it answers", |_| true).await;
+    let with_headers = |headers: String| format!("GET /v1/nothing HTTP/1.1\r\n{headers}\r\n");
+    for (call, code) in [
+        (with_headers(format!("cookie: {}\r\n", "a".repeat(20_000))), ErrorCode::TooLarge),
+        (with_headers(format!("cookie: {}\r\n", "a".repeat(900_000))), ErrorCode::TooLarge),
+        (with_headers("a: b\r\n".repeat(101)), ErrorCode::TooLarge),
+        (format!("GET /{} HTTP/1.1\r\n\r\n", "a".repeat(20_000)), ErrorCode::TooLarge),
+        ("GET /v1/search?q=a b HTTP/1.1\r\n\r\n".into(), ErrorCode::Malformed),
+        (with_headers("content-length: some\r\n".into()), ErrorCode::Malformed),
+    ] {
+        for sound_ones in 0..3 {
+            let mut socket = TcpStream::connect(&network.url("device-1")["http://".len()..]).await.unwrap();
+            socket
+                .write_all((with_headers(String::new()).repeat(sound_ones) + &call).as_bytes())
+                .await
+                .unwrap();
+            let mut answers = String::new();
+            socket.read_to_string(&mut answers).await.unwrap();
 
-    let body = until("it answers", async || long().send().await.ok()?.text().await.ok()).await;
-
-    assert!(serde_json::from_str::<api::Error>(&body).is_ok(), "it is no error of the API");
+            let last = serde_json::from_str::<api::Error>(answers.rsplit("\r\n").next().unwrap());
+            assert_eq!(last.ok().map(|it| it.code), Some(code), "{answers}");
+            for part in ["HTTP/1.1 4", "larkspur-seen", "what_to_do"] {
+                assert_eq!(answers.matches(part).count(), sound_ones + 1, "{answers}");
+            }
+        }
+    }
 }
 
 #[tokio::test]

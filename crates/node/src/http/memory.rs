@@ -44,6 +44,10 @@ pub(super) async fn charge<F: Future<Output = Result<Response>>>(
     let connection: Connection =
         request.extensions().get().cloned().expect("the listener names the connection");
     connection.touch();
+    // It stands in for a call that the listener could not parse.
+    if let Some(refusal) = request.extensions().get::<api::Error>() {
+        return Err(refusal.clone().into());
+    }
     let (head, mut body) = request.into_parts();
     let mut charge = connection.upload_charge();
     if !body.is_end_stream() {

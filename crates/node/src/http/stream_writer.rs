@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 
+use axum::body::{HttpBody, to_bytes};
 use axum::http::Version;
 use axum::response::Response;
 use futures::StreamExt;
@@ -9,6 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use super::limits::MAX_BODY_BYTES;
 use crate::timeouts;
 
 /// An empty comment, which keeps a proxy from closing a quiet stream.
@@ -16,6 +18,9 @@ const KEEP_ALIVE: &[u8] = b":\n\n";
 
 /// Returns when the stream ends, or when the client hangs up or sends anything more.
 pub(super) async fn write(socket: &mut TcpStream, version: Version, stream: Response) -> io::Result<()> {
+    if stream.body().size_hint().exact().is_some() {
+        return Box::pin(write_last(socket, stream)).await;
+    }
     let is_chunked = version != Version::HTTP_10;
     send(socket, &head(&stream, is_chunked)?).await?;
     let (mut events, mut input) = (stream.into_body().into_data_stream(), [0]);
@@ -31,6 +36,16 @@ pub(super) async fn write(socket: &mut TcpStream, version: Version, stream: Resp
             send(socket, &bytes).await?;
         }
     }
+}
+
+/// Ends the connection with an ordinary answer. Closing it with input unread would reset it, and the client could lose the answer.
+async fn write_last(socket: &mut TcpStream, answer: Response) -> io::Result<()> {
+    let head = head(&answer, false)?;
+    let body = to_bytes(answer.into_body(), usize::MAX).await.map_err(io::Error::other)?;
+    send(socket, &[&head[..], &body].concat()).await?;
+    socket.shutdown().await?;
+    let mut rest = socket.take(MAX_BODY_BYTES as u64);
+    timeout(timeouts::HTTP_CLIENT, tokio::io::copy(&mut rest, &mut tokio::io::sink())).await?.map(drop)
 }
 
 fn head(stream: &Response, is_chunked: bool) -> io::Result<Vec<u8>> {

@@ -1,5 +1,7 @@
 //! Accepts HTTP/1.1 connections, and ends those that stall or that the limiter evicts.
 
+mod unreadable;
+
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
@@ -9,7 +11,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::task::Poll;
 
 use axum::Router;
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
 use axum::http::{Request, Version};
 use axum::response::Response;
 use hyper::body::Incoming;
@@ -23,6 +25,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_io_timeout::TimeoutWriter;
 
+use self::unreadable::{Muting, Phase, Turn};
 use super::limits::{MAX_HEAD_BYTES, SEGMENT_BYTES, SOCKET_BUFFER_BYTES, STREAM_SOCKET_BUFFER_BYTES};
 use super::stream_writer;
 use crate::timeouts;
@@ -91,7 +94,8 @@ async fn unless_evicted<T>(slot: &Slot, task: impl Future<Output = T>) -> Result
     }
 }
 
-/// Goes on until the connection ends, or until an answer is an event stream. It then returns that, unsent.
+/// Goes on until the connection ends, or until an answer is an event stream or refuses a call that hyper cannot parse.
+/// It then returns that, unsent.
 async fn answer_calls(
     socket: &mut TcpStream,
     client: SocketAddr,
@@ -99,13 +103,19 @@ async fn answer_calls(
     router: Router,
 ) -> Result<Option<(Version, Response)>, Abandoned> {
     let (router, found) = (TowerToHyperService::new(router), &Mutex::new(None));
-    let service = service_fn(|mut request: Request<Incoming>| {
+    let turn = &Turn::default();
+    let route = |mut request: Request<Body>| {
         request.extensions_mut().insert(client);
         request.extensions_mut().insert(connection.clone());
-        let (version, answer) = (request.version(), router.call(request));
+        router.call(request)
+    };
+    let service = service_fn(|request: Request<Incoming>| {
+        turn.enter(Phase::Called);
+        let (version, answer) = (request.version(), route(request.map(Body::new)));
         async move {
             let answer = answer.await?;
             if answer.body().size_hint().exact().is_some() {
+                turn.enter(Phase::Answered);
                 return Ok::<_, Infallible>(answer);
             }
             *found.lock().unwrap_or_else(PoisonError::into_inner) = Some((version, answer));
@@ -118,19 +128,29 @@ async fn answer_calls(
         .header_read_timeout(timeouts::HTTP_CLIENT)
         .max_buf_size(MAX_HEAD_BYTES)
         .writev(true);
-    let mut stream = TimeoutWriter::new(socket);
+    let mut stream = TimeoutWriter::new(Muting { socket, turn });
     stream.set_timeout(Some(timeouts::HTTP_CLIENT));
     let stream = pin!(stream);
     let mut calls = pin!(http.serve_connection(TokioIo::new(stream), service));
-    poll_fn(|context| match calls.as_mut().poll(context) {
-        Poll::Ready(Err(error)) if is_stalled_write(&error) => Poll::Ready(Err(Abandoned)),
-        Poll::Ready(_) => Poll::Ready(Ok(None)),
+    let ending = poll_fn(|context| match calls.as_mut().poll(context) {
+        Poll::Ready(outcome) => Poll::Ready(outcome.map(|()| None)),
         Poll::Pending => {
             let stream = found.lock().unwrap_or_else(PoisonError::into_inner).take();
             if stream.is_some() { Poll::Ready(Ok(stream)) } else { Poll::Pending }
         }
-    })
-    .await
+    });
+    match ending.await {
+        Ok(stream) => Ok(stream),
+        Err(error) if is_stalled_write(&error) => Err(Abandoned),
+        // It goes through the router, which counts it against the client's rate and adds the usual headers.
+        Err(error) if turn.phase() == Phase::Muted => {
+            let mut stand_in = Request::new(Body::empty());
+            stand_in.extensions_mut().insert(unreadable::refusal(&error));
+            let Ok(answer) = route(stand_in).await;
+            Ok(Some((Version::HTTP_11, answer)))
+        }
+        Err(_) => Ok(None),
+    }
 }
 
 fn is_stalled_write(error: &hyper::Error) -> bool {
