@@ -1,5 +1,7 @@
 //! Someone whose node forgets a request or never gets it, and who then makes, repeats or cancels another.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use api::{ErrorCode, SyncState};
 use chain::Action;
 use primitives::Sats;
@@ -38,6 +40,13 @@ async fn lose(network: &Network, command: &[&str]) -> String {
         Some(said.split_once("wallet cancel ")?.1[..64].to_owned())
     })
     .await
+}
+
+/// Writes a list of one row, and a signed file for it.
+async fn sign_rent(network: &Network) {
+    network.write("list.csv", &format!("reference,address,amount\nrent,{RECIPIENT},1btc\n"));
+    wallet(network, &[&["prepare", "list.csv", "--out", "unsigned.json"]]).await.unwrap();
+    wallet(network, &[&["sign", "unsigned.json", "--out", "signed.json", "--yes"]]).await.unwrap();
 }
 
 #[track_caller]
@@ -167,11 +176,12 @@ async fn a_request_whose_cancellation_was_refused_keeps_its_nonce_and_can_be_can
 async fn paying_or_cancelling_a_reference_spares_another_payment_that_has_taken_its_nonce() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
+    sign_rent(&network).await;
     lose(&network, &["withdraw", "1btc", RECIPIENT, "--reference", "rent", "--nonce", "0"]).await;
     let other = withdraw(&network, "2btc", &[&HELD, &ELSEWHERE]).await.unwrap();
 
-    network.write("list.csv", &format!("reference,address,amount\nrent,{RECIPIENT},1btc\n"));
     assert_names(wallet(&network, &[&["pay", "list.csv", "--yes"]]).await, id_of(&other));
+    assert_names(wallet(&network, &[&["submit", "signed.json"]]).await, id_of(&other));
     wallet(&network, &[&["cancel", "--reference", "rent", "--wait"]]).await.unwrap();
 
     wallet(&network, &[&["reprice", id_of(&other), "--wait"], &ELSEWHERE]).await.unwrap();
@@ -333,8 +343,68 @@ async fn a_lost_cancellation_is_not_sent_against_another_payment_with_its_nonce(
     let other = withdraw(&network, "2btc", &[&HELD, &ELSEWHERE]).await.unwrap();
 
     let cancellation = Action::Cancel.id(network.key("wallet"), 0).to_string();
-    assert_names(wallet(&network, &[&["resend", &cancellation]]).await, id_of(&other));
+    for command in [&["resend", &cancellation][..], &["resend", &lost], &["withdraw", "1btc", RECIPIENT]] {
+        assert_names(wallet(&network, &[command]).await, id_of(&other));
+    }
+    // The node would refuse the lost payment in place of one that is ready for a block, but not its cancellation.
+    let no_obstacles = proxy::start(network.operator_url("device-1"), |_, _, answer| {
+        for item in answer.get_mut("items").and_then(|it| it.as_array_mut()).into_iter().flatten() {
+            item["status"]["waiting"] = serde_json::Value::Null;
+        }
+    })
+    .await;
+    assert_names(wallet(&network, &[&["resend", &lost, "--node", &no_obstacles]]).await, id_of(&other));
     assert_eq!(wallet(&network, &[&["reprice", id_of(&other), "--wait"]]).await.unwrap()["state"], "paid");
+}
+
+#[tokio::test]
+async fn a_signed_file_is_refused_if_only_its_fees_would_take_a_held_payments_money() {
+    let network = Network::running().await;
+    let rows = String::from_iter((0..20).map(|row| format!("row-{row},{RECIPIENT},10000sat\n")));
+    network.write("list.csv", &format!("reference,address,amount\n{rows}"));
+    wallet(&network, &[&["prepare", "list.csv", "--out", "unsigned.json", "--allow-high-fee"]])
+        .await
+        .unwrap();
+    let sign = ["sign", "unsigned.json", "--out", "signed.json", "--yes", "--allow-high-fee"];
+    wallet(&network, &[&sign]).await.unwrap();
+    let node = network.client("device-1");
+    let account = until("it answers", async || node.account(network.key("wallet")).await.ok()).await;
+    let all_but_the_rows = format!("{}sat", account.available.0 - 201_000);
+    withdraw(&network, &all_but_the_rows, &[&HELD, &["--reference", "held"]]).await.unwrap();
+
+    let refusal = wallet(&network, &[&["submit", "signed.json"]]).await.expect_err("it spent that money");
+
+    assert_eq!(refusal.code, ErrorCode::InsufficientBalance, "{refusal:?}");
+}
+
+#[tokio::test]
+async fn a_signed_file_that_cannot_raise_the_fee_of_its_held_row_says_so() {
+    let network = Network::running().await;
+    sign_rent(&network).await;
+    let held = withdraw(&network, "1btc", &[&HELD, &["--reference", "rent", "--nonce", "0"]]).await.unwrap();
+
+    assert_names(wallet(&network, &[&["submit", "signed.json"]]).await, id_of(&held));
+}
+
+#[tokio::test]
+async fn a_request_that_was_filed_but_not_yet_sent_when_the_balance_was_read_keeps_its_money() {
+    let network = Network::running().await;
+    withdraw(&network, "4btc", &[&HELD, &["--reference", "held"]]).await.unwrap();
+    let (node, key) = (network.client("device-1"), network.key("wallet"));
+    let before = until("it answers", async || node.account(key).await.ok()).await.available;
+    withdraw(&network, "4btc", &[&["--reference", "first"]]).await.unwrap();
+    let has_listed = AtomicBool::new(false);
+    let early = proxy::start(network.operator_url("device-1"), move |_, _, answer| {
+        has_listed.fetch_or(answer.get("items").is_some(), Ordering::Relaxed);
+        if let Some(available) = answer.get_mut("available").filter(|_| !has_listed.load(Ordering::Relaxed)) {
+            *available = before.0.into();
+        }
+    })
+    .await;
+
+    let second = withdraw(&network, "4btc", &[&["--reference", "second", "--node", &early]]).await;
+
+    assert_eq!(second.expect_err("it spent that money").code, ErrorCode::InsufficientBalance);
 }
 
 #[tokio::test]

@@ -96,8 +96,10 @@ async fn the_audit_trusts_the_same_authorities_as_the_wallet() {
         ["audit", "--genesis", "genesis.json", "--node", &authority.proxy(&network, "127.0.0.1", 4000).await];
 
     assert!(network.run(&audit).await.unwrap_err().what_to_do.contains("--ca-cert"));
-    let verdict = network.run(&[&audit[..], &["--ca-cert", "ca.pem"]].concat()).await.unwrap();
-    assert_eq!(verdict["passed"], true);
+    let basalt = authority.proxy_to(&format!("127.0.0.1:{}", network.basalt_port), "127.0.0.1", 4000).await;
+    for options in [&["--ca-cert", "ca.pem"][..], &["--ca-cert", "ca.pem", "--basalt", &basalt]] {
+        assert_eq!(network.run(&[&audit[..], options].concat()).await.unwrap()["passed"], true);
+    }
 }
 
 #[tokio::test]

@@ -171,7 +171,12 @@ impl Wallet {
                 "  {total} is set aside for requests that are held up or lost: {count}, of which the largest is {id}. Cancelling one frees its money"
             );
         }
-        Ok(records.account.available.saturating_sub(total))
+        // A request is filed before it is sent, so the node may have heard of it only after it gave the balance.
+        let mut available = records.account.available;
+        if records.open().any(|it| it.action.is_payment() && !is_included(&it.reference, it.nonce())) {
+            available = available.min(self.own_account().await?.available);
+        }
+        Ok(available.saturating_sub(total))
     }
 
     /// The account's requests in the node's mempool.

@@ -165,12 +165,11 @@ impl Wallet {
         self.survey(&records, &mut payments).await?.into_result()?;
         let own = BTreeSet::from_iter(payments.iter().map(|it| it.reference.key(account)));
         let funds = self.funds(&records, |it, _| own.contains(&it.key(account))).await?;
-        let new = payments.iter().filter(|it| it.needs_funds()).map(|it| it.action.amount());
-        let amount = new.fold(Sats::ZERO, Sats::saturating_add);
+        let amount = self.cost_of(&payments).await?;
         // The node itself refuses what the account cannot pay, but it sets nothing aside for requests that are held up or lost.
         if funds < amount && funds < records.account.available {
             let problem = format!(
-                "these payments take {}, and other requests leave only {}",
+                "these payments take {} with their fees, and other requests leave only {}",
                 Amount(amount),
                 Amount(funds)
             );

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use api::MAX_PAGE;
 use chain::Action;
-use primitives::Sats;
+use primitives::{Key, Sats};
 
 use super::payment::Payment;
 use super::problems::Problems;
@@ -17,6 +17,9 @@ use crate::commands::wallet::leeway::Leeway;
 use crate::commands::wallet::progress::Progress;
 use crate::commands::wallet::spend::{Consent, Payee, Spend, check_funds, pays_the_vault};
 use crate::commands::wallet::{Wallet, with_retries};
+
+/// The chain's fee and the market's. They depend only on the length of the script, or on whether the account exists.
+type Prices = BTreeMap<(usize, Option<Key>), (Sats, Option<Sats>)>;
 
 /// What the owner will pay in fees.
 #[derive(Clone, Copy, clap::Args)]
@@ -36,10 +39,6 @@ impl Wallet {
         let mut payments = Vec::from_iter(rows.into_iter().map(|row| Payment::new(records.account.key, row)));
         let problems = self.survey(&records, &mut payments).await?;
         self.rule_out_vaults(&payments, problems).await?;
-        // A row that was signed with a nonce is signed with it again.
-        for numbered in payments.iter().filter(|it| it.is_open()).filter_map(|it| it.signed.as_ref()) {
-            self.rule_out_displacing(&records, numbered).await?;
-        }
         let (fee, max_fee) = self.price_all(&mut payments, fees).await?;
 
         let new = Vec::from_iter(payments.iter().filter(|it| it.needs_funds()));
@@ -88,6 +87,18 @@ impl Wallet {
             }
         }
         drop(progress);
+        // A row that was signed with a nonce is sent with it again.
+        for payment in payments.iter().filter(|it| it.is_open()) {
+            let Some(numbered) = payment.signed.as_ref().filter(|it| it.nonce().is_some()) else { continue };
+            self.rule_out_displacing(records, numbered).await?;
+            if payment.is_held_up() && numbered.action.max_fee() < payment.action.max_fee() {
+                let Payment { reference, id, .. } = payment;
+                let why = format!(
+                    "{reference} waits with a nonce and a lower fee, which only `larkspur wallet reprice {id}` can raise"
+                );
+                problems.add(payment.line, why);
+            }
+        }
         self.find_twins(records, payments, &mut problems).await?;
         Ok(problems)
     }
@@ -149,27 +160,18 @@ impl Wallet {
 
     /// Sets each open withdrawal's maximum fee. Returns what those that need funds cost now, and the most that they can.
     async fn price_all(&self, payments: &mut [Payment], fees: Fees) -> anyhow::Result<(Sats, Sats)> {
-        let (mut prices, mut problems) = (BTreeMap::new(), Problems::default());
+        let (mut prices, mut offers, mut problems) = (Prices::new(), BTreeMap::new(), Problems::default());
         let (mut now, mut at_most) = (Sats::ZERO, Sats::ZERO);
         for payment in payments.iter_mut().filter(|it| it.is_open()) {
-            // A fee depends only on the length of the script, or on whether the account exists.
-            let kind = match Payee::of(&payment.action) {
-                Payee::Address(script) => (script.len(), None),
-                Payee::Account(key) => (0, Some(key)),
-                Payee::Reserve | Payee::Nobody => (0, None),
-            };
-            let (fee, market_fee, offer) = match prices.entry(kind) {
-                Entry::Occupied(known) => *known.get(),
-                Entry::Vacant(unknown) => {
-                    let Spend { fee, market_fee, .. } = self.price(&payment.action).await?;
-                    let offer = match &payment.action {
-                        Action::Withdraw { script, amount, .. } => {
-                            self.max_fee(fees.max_fee, *amount, script).await?
-                        }
-                        _ => fee,
-                    };
-                    *unknown.insert((fee, market_fee, offer))
-                }
+            let (fee, market_fee) = self.price_once(&mut prices, &payment.action).await?;
+            let offer = match &payment.action {
+                Action::Withdraw { script, amount, .. } => match offers.entry(script.len()) {
+                    Entry::Occupied(known) => *known.get(),
+                    Entry::Vacant(unknown) => {
+                        *unknown.insert(self.max_fee(fees.max_fee, *amount, script).await?)
+                    }
+                },
+                _ => fee,
             };
             if let Action::Withdraw { max_fee, .. } = &mut payment.action {
                 *max_fee = offer;
@@ -185,5 +187,31 @@ impl Wallet {
         }
         problems.into_result()?;
         Ok((now, at_most))
+    }
+
+    /// What the signed payments that need funds take from the account at the present prices.
+    pub(super) async fn cost_of(&self, payments: &[Payment]) -> anyhow::Result<Sats> {
+        let (mut prices, mut cost) = (Prices::new(), Sats::ZERO);
+        for Payment { action, .. } in payments.iter().filter(|it| it.needs_funds()) {
+            let (fee, _) = self.price_once(&mut prices, action).await?;
+            cost =
+                cost.saturating_add(action.amount()).saturating_add(fee.min(action.max_fee().unwrap_or(fee)));
+        }
+        Ok(cost)
+    }
+
+    async fn price_once(&self, prices: &mut Prices, action: &Action) -> anyhow::Result<(Sats, Option<Sats>)> {
+        let kind = match Payee::of(action) {
+            Payee::Address(script) => (script.len(), None),
+            Payee::Account(key) => (0, Some(key)),
+            Payee::Reserve | Payee::Nobody => (0, None),
+        };
+        Ok(match prices.entry(kind) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(unknown) => {
+                let Spend { fee, market_fee, .. } = self.price(action).await?;
+                *unknown.insert((fee, market_fee))
+            }
+        })
     }
 }

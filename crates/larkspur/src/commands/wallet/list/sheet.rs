@@ -121,6 +121,11 @@ fn kind_of(record: &Record, columns: &Columns, delimiter: u8) -> Result<Kind, St
     if let Some(total) = Total::stated_by(record, columns) {
         return Ok(Kind::Total(total));
     }
+    if record.cell(0).starts_with("/*") && !record.text.contains("*/") {
+        return Err(
+            "it begins with /*, so the rows after it may be commented out; delete them or the mark".into()
+        );
+    }
     Ok(if is_note(record) { Kind::Ignored } else { Kind::Payment })
 }
 
@@ -185,6 +190,7 @@ impl Reader<'_> {
         match kind {
             Kind::Ignored => Ok(()),
             Kind::Total(total) => {
+                self.layout.check_total(record)?;
                 let unit = columns.unit(record)?.or(self.unit);
                 // A total may name a unit of its own.
                 self.sums.check(&total, |it| amount_in(it, None, mark).or_else(|_| amount_in(it, unit, mark)))

@@ -281,3 +281,26 @@ fn every_faulty_line_is_named() {
     let refusal = paid(&format!("reference,address,amount (sat)\n{rows}")).unwrap_err();
     assert!((2..32).all(|line| refusal.contains(&format!("line {line}: 5 sat is too little"))), "{refusal}");
 }
+
+#[test]
+fn a_comma_too_many_is_noticed_although_it_pushes_only_an_empty_cell_beyond_the_header() {
+    assert_refused("reference,address,amount (BTC),tx id\na,@,0.5,\nb,@,2,25,\nc,@,0.7,", 3, "more cells");
+    assert_refused("reference,address,amount (BTC),tx id\na,@,1,5,", 2, "more cells");
+    assert_refused("reference,address,amount (sat),customer\na,@,5000,234\nb,@,750,500,", 3, "more cells");
+    assert_refused(
+        "address,name,reference,amount (sat),id\n@,x1,a1,5000,\n@,x,y1,7000,6000,",
+        3,
+        "more cells",
+    );
+    assert_amounts("reference,address,amount (sat),customer\na,@,5000,234,\nb,@,7000,,", &[5_000, 7_000]);
+}
+
+#[test]
+fn a_total_that_a_comma_has_cut_and_a_comment_over_several_rows_are_refused() {
+    assert_refused("reference,address,amount (BTC)\na,@,1\nb,@,2\nTotal,,3,5", 4, "more cells");
+    assert_refused(
+        "reference,address,amount (BTC)\na,@,1\n/* on hold\nb,@,2\nuntil Monday */",
+        3,
+        "commented out",
+    );
+}

@@ -22,6 +22,8 @@ pub(super) struct Layout<'a> {
     delimiter: u8,
     rows: usize,
     has_short_rows: bool,
+    /// The length of the shortest row whose amount cannot have been cut.
+    fewest_uncut_cells: Option<usize>,
     has_digits_in_references: bool,
     /// How many cells of a column are numbers, and how many are empty.
     numbers: BTreeMap<usize, (usize, usize)>,
@@ -45,6 +47,7 @@ impl<'a> Layout<'a> {
             delimiter,
             rows: payments.len(),
             has_short_rows: payments.iter().any(|it| it.cells.len() < width),
+            fewest_uncut_cells: None,
             has_digits_in_references: payments.iter().any(|it| shape(it.cell(reference)).contains('9')),
             numbers: BTreeMap::new(),
             shapes: BTreeMap::new(),
@@ -63,18 +66,36 @@ impl<'a> Layout<'a> {
                 layout.forms.insert(form(record.cell(amount + 1)));
             }
         }
+        layout.fewest_uncut_cells =
+            payments.iter().filter(|it| !layout.may_be_cut(it)).map(|it| it.cells.len()).min();
         layout
     }
 
     pub(super) fn check(&self, record: &Record) -> Result<(), String> {
-        if record.cells.iter().skip(self.columns.width).any(|it| !it.is_empty()) {
-            return Err(format!("it has more cells than the header; {QUOTE_IT}"));
-        }
+        self.check_length(record)?;
         if self.columns.amount > self.columns.address {
             self.check_amount(record)?;
         }
         if self.follows_an_ignored_column(self.columns.reference) {
             self.check_reference(record)?;
+        }
+        Ok(())
+    }
+
+    /// A total may have a remark beyond the last column, but not the rest of its amount.
+    pub(super) fn check_total(&self, record: &Record) -> Result<(), String> {
+        if self.may_be_cut(record) { self.check_length(record) } else { Ok(()) }
+    }
+
+    /// An empty cell beyond the header does no harm, unless a stray comma before it may have cut or moved what is read.
+    fn check_length(&self, record: &Record) -> Result<(), String> {
+        let Columns { amount, reference, width, .. } = *self.columns;
+        let may_have_moved = [amount, reference].into_iter().any(|it| self.follows_an_ignored_column(it));
+        if record.cells.iter().skip(width).any(|it| !it.is_empty())
+            || record.cells.len() > width.max(self.fewest_uncut_cells.unwrap_or_default())
+                && (may_have_moved || self.may_be_cut(record))
+        {
+            return Err(format!("it has more cells than the header; {QUOTE_IT}"));
         }
         Ok(())
     }
