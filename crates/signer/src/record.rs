@@ -72,6 +72,10 @@ impl Record {
         Self { pauses: self.pauses.clone(), ..Self::blank(self.network) }
     }
 
+    pub(crate) fn has_only_pauses(&self) -> bool {
+        self.encode() == self.emptied().encode()
+    }
+
     /// The last round of the seal `number` in which the device votes nil, if it has a frontier and there is such a round.
     pub(crate) fn last_forgotten_round(&self, number: SealNumber) -> Option<u32> {
         self.frontier?.last_forgotten_round(number, self.rounds_ahead)

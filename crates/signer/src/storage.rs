@@ -45,7 +45,8 @@ impl Storage {
         let anchored = Record::decode(&self.anchor.read()?).ok().filter(|it| it.network == network);
         let mut pauses = Pauses::default();
         on_disk.iter().chain(&anchored).for_each(|copy| pauses.merge(&copy.pauses));
-        let is_disk_empty = !on_disk.as_ref().is_some_and(|it| it.identity.is_none() || is_of(it, keys));
+        let binds_a_key = |it: &Record| !it.has_only_pauses() && (it.identity.is_none() || is_of(it, keys));
+        let is_disk_empty = !on_disk.as_ref().is_some_and(binds_a_key);
         let found = on_disk.unwrap_or(Record::blank(network));
         let lacks_an_order = found.pauses != pauses;
         let on_disk = Record { pauses: pauses.clone(), ..found };

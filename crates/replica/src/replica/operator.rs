@@ -59,7 +59,8 @@ impl Operator<'_> {
     /// Has the device [confirm its disk](Self::confirm_disk) once it has looked at Basalt, unless a payout there contradicts that.
     pub fn order_confirmation(self) -> Result<(), Unconfirmable> {
         let is_cold = self.replica.cx.keys.signer.check_confirmation()?;
-        self.replica.rejoining.overriding = if is_cold { Override::Confirming } else { Override::None };
+        self.replica.rejoining.overriding =
+            if is_cold { Override::confirmation(self.replica.stepped_at) } else { Override::None };
         Ok(())
     }
 

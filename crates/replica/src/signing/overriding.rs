@@ -41,7 +41,10 @@ pub enum Override {
         patient_until: Millis,
     },
     /// The disk is confirmed, and the device has yet to look at Basalt.
-    Confirming,
+    Confirming {
+        /// The steady time at which it stops waiting for a peer with the seal of a payout there.
+        patient_until: Millis,
+    },
     /// It was dropped.
     Refused(Contradiction),
 }
@@ -53,6 +56,10 @@ impl Override {
         contradiction(cx, newest).map_or(waiting, Self::Refused)
     }
 
+    pub(crate) fn confirmation(now: Now) -> Self {
+        Self::Confirming { patient_until: now.steady + OVERRIDE_WAIT }
+    }
+
     /// Passes the order on to the signer, or drops it, once the device has seen all that it can.
     pub(crate) fn step(&mut self, cx: &Context, sealing: &mut Sealing, is_caught_up: bool, now: Now) {
         let signer = &cx.keys.signer;
@@ -61,7 +68,9 @@ impl Override {
         let found = match *self {
             Self::Waiting { newest, .. } => contradiction(cx, newest),
             // A true disk may only be behind its peers.
-            Self::Confirming => unsealed_payout(cx).filter(|_| is_caught_up),
+            Self::Confirming { patient_until } => unsealed_payout(cx).filter(|_| {
+                is_caught_up || now.steady >= patient_until && newest_shown(cx) == cx.chain.last_seal_number()
+            }),
             Self::None | Self::Refused(_) => return,
         };
         match (*self, found) {
@@ -69,7 +78,7 @@ impl Override {
                 tracing::warn!("the operator's word is refused, because {contradiction}");
                 *self = Self::Refused(contradiction);
             }
-            (Self::Confirming, _) if has_cleared_basalt() => {
+            (Self::Confirming { .. }, _) if has_cleared_basalt() => {
                 if let Err(error) = signer.confirm_disk() {
                     tracing::warn!("the disk is not confirmed, because {error}");
                 }
@@ -97,7 +106,7 @@ impl Override {
 
     /// Drops an order that a device with nothing left to learn no longer needs.
     pub(crate) fn drop_if_needless(&mut self) {
-        if matches!(self, Self::Confirming | Self::Waiting { discards_record: false, .. }) {
+        if matches!(self, Self::Confirming { .. } | Self::Waiting { discards_record: false, .. }) {
             *self = Self::None;
         }
     }
@@ -112,14 +121,18 @@ fn contradiction(cx: &Context, newest: SealNumber) -> Option<Contradiction> {
     if BTreeSet::from_iter(at_work).len() > federation.devices().len() - federation.threshold() {
         return None;
     }
-    // A stranger's claim counts only once its seal has been downloaded, or anyone could block the override.
-    let known = cx.peers.values().filter(|peer| peer.device.is_some() || peer.is_listed);
-    let shown = known.filter_map(|peer| peer.status).map(|status| status.seal).fold(own, Ord::max);
+    let shown = newest_shown(cx);
     if shown > newest {
         return Some(Contradiction::Seal(shown));
     }
     // The seal that it still lacks may be that payout's.
     unsealed_payout(cx).filter(|_| own == newest)
+}
+
+/// A stranger's claim counts only once its seal has been downloaded, or anyone could block the override.
+fn newest_shown(cx: &Context) -> SealNumber {
+    let known = cx.peers.values().filter(|peer| peer.device.is_some() || peer.is_listed);
+    known.filter_map(|peer| peer.status).map(|status| status.seal).fold(cx.chain.last_seal_number(), Ord::max)
 }
 
 /// The newest payout whose block this device might help to undo.

@@ -2,8 +2,8 @@
 
 use chain::testing::device;
 use primitives::{BasaltHeight, Epoch, GenesisHash, Height, Millis, SealNumber};
-use signer::{Act, Assurance, Choice, Phase, Signer, Storage, Unconfirmable, Wait};
-use store::{MemoryStore, Store};
+use signer::{Act, Assurance, Choice, Medium, Phase, Signer, Storage, Unconfirmable, Wait, only_pauses};
+use store::{MemoryStore, SharedStore, Store};
 
 use crate::bench::Bench;
 
@@ -26,6 +26,20 @@ fn the_anchor_overrules_an_old_disk_and_an_empty_one() {
     assert!(bench.reboot().is_cold);
     bench.signer.confirm_disk().unwrap();
     assert!(!prevotes_nil(&bench, 3) && prevotes_nil(&bench, 4));
+}
+
+#[test]
+fn the_anchor_overrules_a_disk_of_which_only_an_old_pause_is_left() {
+    let mut bench = Bench::warm();
+    bench.signer.pause(&bench.chain);
+    bench.signer.unpause();
+    assert!(prevotes_nil(&bench, 3));
+
+    let left = only_pauses([Medium::read(&mut (bench.disk.clone() as SharedStore)).unwrap().as_slice()]);
+    assert!(!left.is_empty());
+    Medium::write(&mut (bench.disk.clone() as SharedStore), &left).unwrap();
+
+    assert!(!bench.restart().is_cold && !prevotes_nil(&bench, 3));
 }
 
 #[test]

@@ -95,3 +95,23 @@ fn a_confirmation_that_comes_before_basalt_is_read_is_checked_and_a_refused_over
         assert!(cluster.replica(host).unwrap().signers().absence().unwrap().has_record);
     }
 }
+
+#[test]
+fn a_confirmation_that_a_mined_payout_contradicts_is_refused_although_the_device_never_catches_up() {
+    let (mut trial, ..) = restored_behind_a_payout();
+    let cluster = &mut trial.cluster;
+    cluster.fill_unseen(None);
+    run_until(cluster, |it| {
+        let replica = it.replica(HostId(0)).unwrap();
+        replica
+            .custody()
+            .basalt()
+            .baton()
+            .is_some_and(|it| it.relies_on.height > replica.chain().sealed().height)
+    });
+
+    cluster.call(HostId(0), |it, _| it.operator().order_confirmation().unwrap());
+    cluster.run_for(seconds(10));
+
+    assert!(matches!(standing(cluster, HostId(0)), (true, Override::Refused(Contradiction::Payout(_)))));
+}

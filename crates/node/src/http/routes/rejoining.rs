@@ -18,16 +18,22 @@ pub(super) async fn rejoining(State(app): State<App>) -> Result<Json<Rejoining>>
 
 fn describe(replica: &Replica) -> Rejoining {
     let (signers, cold) = (replica.signers(), replica.signers().is_cold());
-    let Some(absence) = signers.absence() else { return Rejoining { cold, ..Rejoining::default() } };
     let overriding = match signers.overriding() {
         Override::None => String::new(),
         Override::Waiting { newest, .. } => {
             format!("; the override waits for seal {} and for Basalt's mempool", newest.0)
         }
-        Override::Confirming => "; its disk is confirmed, which takes effect once it has read Basalt".into(),
+        Override::Confirming { .. } => {
+            "; its disk is confirmed, which takes effect once it has read Basalt".into()
+        }
         Override::Refused(contradiction) => {
             format!("; its operator's word was refused, because {contradiction}")
         }
+    };
+    let Some(absence) = signers.absence() else {
+        let reason =
+            (!overriding.is_empty()).then(|| format!("this node waits for no other device{overriding}"));
+        return Rejoining { cold, reason, ..Rejoining::default() };
     };
     Rejoining {
         waits: true,
