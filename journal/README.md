@@ -415,3 +415,13 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [gift-in-a-spike](bug-gift-in-a-spike.md): a gift to a set that had left made a whole vault short.
 - [one-failure-moves-to-a-slow-server](bug-one-failure-moves-to-a-slow-server.md): one failed call moved a node to a server that it knew to be slow.
 - [two-failures-unready-a-node](bug-two-failures-unready-a-node.md): two dropped calls made a healthy node fail `/readyz`.
+- [accepted-signature-is-dropped](bug-accepted-signature-is-dropped.md): a node accepted a third signature of a request, or one of a recorded request, and threw it away.
+- [restart-forgets-a-cancellation](bug-restart-forgets-a-cancellation.md): after a restart, a cancelled request was `not_found`.
+- [unparsed-call-gets-no-api-error](bug-unparsed-call-gets-no-api-error.md): a call that the HTTP library refused got no error in the API's format.
+- [resent-cancellation-kills-a-payment](bug-resent-cancellation-kills-a-payment.md): a lost cancellation of a nonce was sent again against another machine's payment.
+- [submit-skips-two-checks](bug-submit-skips-two-checks.md): `wallet submit` left out the fees, and could displace a held payment.
+- [filed-request-is-not-counted](bug-filed-request-is-not-counted.md): two commands in one wallet could both spend the same money.
+- [row-with-a-cell-too-many](bug-row-with-a-cell-too-many.md): a list paid 750 sat for `750,500` if the row's last cell was empty.
+- [audit-ignores-ca-cert-for-basalt](bug-audit-ignores-ca-cert-for-basalt.md): the audit used `--ca-cert` for its node only.
+- [cut-record-erases-the-anchor](bug-cut-record-erases-the-anchor.md): a cut record made a device that had once been paused erase its good anchor.
+- [mined-payout-refuses-no-confirmation](bug-mined-payout-refuses-no-confirmation.md): `confirm-disk` stayed armed on a restored disk, although a mined payout contradicted it.

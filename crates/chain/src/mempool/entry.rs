@@ -36,8 +36,6 @@ pub(super) enum Room {
 #[derive(Clone)]
 pub(super) struct Entry {
     pub(super) checked: Arc<CheckedRequest>,
-    /// Another signature of the same request, which offers less and lasts longer. It takes over when `checked` expires.
-    pub(super) understudy: Option<Arc<CheckedRequest>>,
     pub(super) place: Place,
     pub(super) room: Room,
     /// What it was expected to take from its account when it arrived.
@@ -46,6 +44,8 @@ pub(super) struct Entry {
     pub(super) is_held: bool,
     pub(super) arrival: u64,
     pub(super) arrived_at: Height,
+    /// If it is a cancellation, the request that has made way for it.
+    pub(super) displaced: Option<Arc<CheckedRequest>>,
 }
 
 impl Class {
@@ -73,19 +73,6 @@ impl Room {
 impl Entry {
     pub(super) fn request(&self) -> &Request {
         self.checked.request()
-    }
-
-    pub(super) fn signatures(&self) -> impl Iterator<Item = &Arc<CheckedRequest>> {
-        std::iter::once(&self.checked).chain(&self.understudy)
-    }
-
-    /// Keeps `other` if it is the same request, and lasts longer than any signature here.
-    pub(super) fn add_understudy(&mut self, other: Arc<CheckedRequest>) {
-        let lasts_longer = other.request().last_height() > self.request().last_height()
-            && self.understudy.as_ref().is_none_or(|it| other.request().outlasts(it.request()));
-        if other.id() == self.checked.id() && lasts_longer {
-            self.understudy = Some(other);
-        }
     }
 }
 

@@ -172,6 +172,11 @@ pub enum RequestError {
     /// This node has no room for more of the account's named requests.
     #[error("too many of this account's requests are waiting: try again once some are recorded")]
     AccountFull,
+    /// This node has no room for another signature of a request that waits there.
+    #[error(
+        "this request waits with too many signatures: sign it with their highest fee and their latest last height"
+    )]
+    TooManySignatures,
 }
 
 impl RequestError {

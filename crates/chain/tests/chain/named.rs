@@ -6,6 +6,7 @@ use chain::{
     Once, Params, Request, RequestError, RequestStatus, Submitted,
 };
 use primitives::{Height, Sats};
+use store::MemoryStore;
 
 use crate::references::{NAMED, assert_invalid, mine, seal_tip, sign, transfer, withdraw};
 use crate::{body, fee, run};
@@ -19,6 +20,11 @@ fn until(last_height: u64) -> Once {
 
 fn underpriced(sats: u64) -> Action {
     Action::Withdraw { script: recipient(0), amount: Sats(sats), max_fee: Sats(1) }
+}
+
+fn offering(net: &Network, max_fee: u64, last_height: u64) -> Request {
+    let action = Action::Withdraw { script: recipient(0), amount: Sats(50_000), max_fee: Sats(max_fee) };
+    sign(net, until(last_height), "rent", action)
 }
 
 fn numbered(net: &Network, from: usize, once: Once, number: usize, action: Action) -> Request {
@@ -312,4 +318,90 @@ fn an_account_says_which_nonce_holds_it_up_also_if_that_is_missing() {
 
     chain.submit(net.withdrawal(0, 0, Sats(9_000))).unwrap();
     assert_eq!(chain.hold_on(key), None);
+}
+
+#[test]
+fn the_highest_offer_that_has_not_expired_is_the_one_that_waits_in_whatever_order_they_came() {
+    let net = Network::default();
+    let offers = [(4, 2), (3, 4), (2, 6), (1, 8)].map(|(max_fee, last)| offering(&net, max_fee, last));
+    for order in [[0, 1, 2, 3], [3, 2, 1, 0], [3, 0, 1, 2], [1, 3, 0, 2]] {
+        let mut chain = net.chain();
+        order.into_iter().for_each(|it| _ = chain.submit(offers[it].clone()).unwrap());
+
+        for offer in &offers {
+            assert_eq!(Vec::from_iter(chain.pending()), [offer]);
+            net.grow(&mut chain, run(0, 2));
+        }
+        assert_eq!(chain.pending_count(), 0);
+    }
+}
+
+#[test]
+fn a_signature_for_which_there_is_no_room_is_refused_but_not_one_that_beats_them_all() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    (0..16).for_each(|step| _ = chain.submit(offering(&net, 50 - step, 100 + step)).unwrap());
+
+    assert_eq!(chain.submit(offering(&net, 1, 200)), Err(RequestError::TooManySignatures));
+    assert_eq!(chain.submit(offering(&net, 51, 99)), Err(RequestError::TooManySignatures));
+    chain.submit(offering(&net, 40, 110)).unwrap();
+    chain.submit(offering(&net, 50, 115)).unwrap();
+    chain.submit(offering(&net, 1, 200)).unwrap();
+}
+
+#[test]
+fn a_renewal_from_before_or_after_its_block_takes_over_when_a_reorg_undoes_an_expired_signature() {
+    let net = Network::default();
+    let (short, renewal) = (offering(&net, 1_000, 1), offering(&net, 999, 100));
+    for is_renewed_first in [true, false] {
+        let mut chain = net.chain();
+        chain.submit(short.clone()).unwrap();
+        if is_renewed_first {
+            chain.submit(renewal.clone()).unwrap();
+        }
+        assert_eq!(mine(&net, &mut chain), std::slice::from_ref(&short));
+        if !is_renewed_first {
+            chain.submit(renewal.clone()).unwrap();
+        }
+
+        net.feed(&mut chain, &net.branch(&net.genesis.header(), run(1, 2)));
+
+        assert_eq!(mine(&net, &mut chain), std::slice::from_ref(&renewal));
+    }
+}
+
+#[test]
+fn a_cancelled_request_is_still_called_cancelled_after_a_restart() {
+    let net = Network::default();
+    for (once, reference, ending) in
+        [(NAMED, "rent", Ending::ReferenceCancelled), (Once::Nonce(0), "", Ending::NonceCancelled)]
+    {
+        let store = MemoryStore::shared();
+        let mut chain = net.open(store.clone());
+        let [held, cancellation] =
+            [underpriced(9_000), Action::Cancel].map(|it| sign(&net, once, reference, it));
+        for request in [&held, &cancellation] {
+            chain.submit(request.clone()).unwrap();
+        }
+        mine(&net, &mut chain);
+        assert_eq!(chain.ending(held.id()), None);
+        seal_tip(&net, &mut chain);
+
+        assert_eq!(net.open(store).ending(held.id()), Some(ending));
+    }
+}
+
+#[test]
+fn a_recorded_request_that_loses_a_reorg_to_its_cancellation_is_called_cancelled() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let [payment, cancellation] = [withdraw(9_000), Action::Cancel].map(|it| sign(&net, NAMED, "rent", it));
+    chain.submit(payment.clone()).unwrap();
+    mine(&net, &mut chain);
+
+    let rival = net.block(&net.genesis.header(), 1, body([cancellation]));
+    net.feed(&mut chain, [&rival, &net.block(&rival.header, 1, body([]))]);
+    seal_tip(&net, &mut chain);
+
+    assert_eq!(chain.ending(payment.id()), Some(Ending::ReferenceCancelled));
 }

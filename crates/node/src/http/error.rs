@@ -67,7 +67,9 @@ impl From<RequestError> for HttpError {
             RequestError::ReferenceUsed => ErrorCode::ReferenceUsed,
             RequestError::Expiring(_) => ErrorCode::Expiring,
             RequestError::Expired(_) => ErrorCode::Expired,
-            RequestError::MempoolFull | RequestError::AccountFull => ErrorCode::Busy,
+            RequestError::MempoolFull | RequestError::AccountFull | RequestError::TooManySignatures => {
+                ErrorCode::Busy
+            }
             RequestError::NothingToTransfer
             | RequestError::RecipientIsNoKey
             | RequestError::CannotBeNamed

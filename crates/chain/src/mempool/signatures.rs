@@ -1,0 +1,102 @@
+//! The signatures of requests that were signed more than once.
+//!
+//! Each has its own maximum fee and last height. One that offers less than another is still needed if it lasts longer, and
+//! all are needed until the request is sealed, since a reorg may leave the recorded one too cheap or too old.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use primitives::{Height, RequestId};
+
+use super::entry::{MAX_PENDING_OTHERS, MAX_PENDING_WITHDRAWALS};
+use crate::types::{CheckedRequest, Request, RequestError};
+
+/// How many signatures of one request are kept, of which none both offers as much and lasts as long as another.
+const MAX_PER_REQUEST: usize = 16;
+
+/// How many are kept in all. Requests that are already recorded can add to only the first half.
+const MAX_SIGNATURES: usize = 3 * (MAX_PENDING_WITHDRAWALS + MAX_PENDING_OTHERS);
+
+#[derive(Default)]
+pub(super) struct Signatures {
+    by_request: BTreeMap<RequestId, Signed>,
+    count: usize,
+}
+
+#[derive(Default)]
+struct Signed {
+    all: Vec<Arc<CheckedRequest>>,
+    /// The height of an unsealed block that has recorded the request.
+    recorded_at: Option<Height>,
+}
+
+impl Signatures {
+    /// Keeps `new` beside the signature that the mempool has, unless one of them makes the other needless.
+    pub(super) fn add(
+        &mut self,
+        new: &Arc<CheckedRequest>,
+        waiting: Option<&Arc<CheckedRequest>>,
+    ) -> Result<(), RequestError> {
+        let mut all = self.by_request.get(&new.id()).map(|it| it.all.clone()).unwrap_or_default();
+        let before = all.len();
+        for signature in waiting.into_iter().chain([new]) {
+            if !all.iter().any(|it| covers(it.request(), signature.request())) {
+                all.retain(|it| !covers(signature.request(), it.request()));
+                all.push(signature.clone());
+            }
+        }
+        if before == 0 && all.len() == 1 && waiting.is_some() {
+            return Ok(());
+        }
+        let count = self.count + all.len() - before;
+        if all.len() > MAX_PER_REQUEST {
+            return Err(RequestError::TooManySignatures);
+        }
+        if count > MAX_SIGNATURES {
+            return Err(RequestError::MempoolFull);
+        }
+        self.count = count;
+        self.by_request.entry(new.id()).or_default().all = all;
+        Ok(())
+    }
+
+    /// Keeps a signature of a request that an unsealed block records, if there is room.
+    pub(super) fn add_recorded(&mut self, new: CheckedRequest, height: Height) {
+        let id = new.id();
+        if self.count < MAX_SIGNATURES / 2 && self.add(&new.into(), None).is_ok() {
+            self.recorded(id, height);
+        }
+    }
+
+    pub(super) fn recorded(&mut self, id: RequestId, height: Height) {
+        if let Some(signed) = self.by_request.get_mut(&id) {
+            signed.recorded_at = Some(height);
+        }
+    }
+
+    /// The highest offer that a block at `height` may record.
+    pub(super) fn best(&self, id: RequestId, height: Height) -> Option<Arc<CheckedRequest>> {
+        let valid = self.by_request.get(&id)?.all.iter().filter(|it| !it.request().ends_by(height.minus(1)));
+        valid.max_by_key(|it| it.request().action.max_fee()).cloned()
+    }
+
+    pub(super) fn sealed(&mut self, height: Height) {
+        for signed in self.by_request.values_mut().filter(|it| it.recorded_at <= Some(height)) {
+            signed.recorded_at = None;
+        }
+    }
+
+    /// Forgets those that ended by the height `tip`, and those whose requests neither wait nor can return.
+    pub(super) fn prune(&mut self, tip: Height, is_waiting: impl Fn(RequestId) -> bool) {
+        self.by_request.retain(|&id, signed| {
+            signed.all.retain(|it| !it.request().ends_by(tip));
+            !signed.all.is_empty() && (signed.recorded_at.is_some() || is_waiting(id))
+        });
+        self.count = self.by_request.values().map(|it| it.all.len()).sum();
+    }
+}
+
+/// Whether any block that could record `other` could record `one`.
+fn covers(one: &Request, other: &Request) -> bool {
+    !other.outbids(one) && !other.outlasts(one)
+}
