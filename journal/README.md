@@ -425,3 +425,6 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [audit-ignores-ca-cert-for-basalt](bug-audit-ignores-ca-cert-for-basalt.md): the audit used `--ca-cert` for its node only.
 - [cut-record-erases-the-anchor](bug-cut-record-erases-the-anchor.md): a cut record made a device that had once been paused erase its good anchor.
 - [mined-payout-refuses-no-confirmation](bug-mined-payout-refuses-no-confirmation.md): `confirm-disk` stayed armed on a restored disk, although a mined payout contradicted it.
+- [second-rules](second-rules.md): how new and running networks come under version 2 of the rules, and how the books learn of it.
+- [short-memo-deposit](bug-short-memo-deposit.md): a deposit that paid less than its memo named was lost whole.
+- [mined-withdrawal-to-the-vault](bug-mined-withdrawal-to-the-vault.md): a withdrawal to the vault that came by gossip or in a block was lost.

@@ -37,6 +37,8 @@ class Amendments:
         self.params, self.next_number = params, 1
         # The fee settings, by the height of the block that brought them into force.
         self.in_force: dict[int, Fees] = {}
+        # The height of the block that brought version 2 of the rules into force.
+        self.second_rules_from: int | None = None
         # A complete amendment, with the least height and slot of a block that brings it into force.
         self.waiting: tuple[Amendment, int, int] | None = None
 
@@ -50,6 +52,8 @@ class Amendments:
             if height >= due_height and slot >= due_slot:
                 if isinstance(amendment.change, Fees):
                     self.in_force[height] = amendment.change
+                elif self.second_rules_from is None:
+                    self.second_rules_from = height
                 self.next_number, self.waiting = self.next_number + 1, None
             return
         self.approvals.update(approvals)
@@ -65,6 +69,15 @@ class Amendments:
         """The settings for a payout that relies on that block."""
         amended = [fees for since, fees in self.in_force.items() if since <= height]
         return {**self.params, **amended[-1]._asdict()} if amended else self.params
+
+    def misposted_rules(self, commitments: Iterable[Commitment]) -> Iterator[Commitment]:
+        """Of the mined payouts, in order, only the first under an amendment to version 2 of the rules posts that, and it must."""
+        is_posted = self.second_rules_from == 0
+        for commitment in commitments:
+            is_due = not is_posted and self.second_rules_from is not None and self.second_rules_from <= commitment.height
+            if commitment.posts_second_rules != is_due:
+                yield commitment
+            is_posted |= is_due
 
     def kept_limits(self, commitments: Iterable[Commitment]) -> Iterator[KeptLimit]:
         """One for each mined payout, in order. The limit follows from Larkspur's blocks, so a payout gains nothing by posting another."""
@@ -86,6 +99,8 @@ class Amendments:
 def amendments_in(genesis: dict[str, Any], blocks: list[dict[str, Any]]) -> Amendments:
     """`blocks` start at height 1."""
     amendments = Amendments(genesis["params"])
+    if genesis["version"] >= 5:
+        amendments.second_rules_from = 0
     approvals = [
         [(key_bytes(each["account"]).hex(), Amendment.from_api(each["amends"])) for each in block["others"] if "amends" in each]
         for block in blocks

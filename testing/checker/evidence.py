@@ -157,6 +157,11 @@ class Evidence:
         commitments = {payout.tx.txid: commitment for payout in self.mined_payouts if (commitment := Commitment.of(payout.tx))}
         return dict(zip(commitments, self.amendments.kept_limits(commitments.values())))
 
+    @cached_property
+    def rules_posted_at(self) -> list[int]:
+        """The Basalt heights of the payouts that post version 2 of the rules."""
+        return [self.mined_at[each.tx.txid] for each in self.mined_payouts if (said := Commitment.of(each.tx)) and said.posts_second_rules]
+
     def fee_cap(self, payout: Transaction) -> int:
         """In sat/kvB, the one in force at the block on which a payout relies."""
         commitment = Commitment.of(payout)

@@ -4,7 +4,7 @@ from collections import Counter
 
 from reader.addresses import SignerSet
 from reader.encoding import account_name
-from reader.op_returns import read_memo
+from reader.op_returns import read_memo, read_wrapped_memo
 
 SAVED_DEPTH = 12
 
@@ -38,12 +38,18 @@ def memo_entries(script):
     return [(account_name(key), sats) for key, sats in read_memo(script)]
 
 
-def deposits_in(tx, signer_sets):
-    """Yields the output that backs the transaction's memo, with each account and all that is named for it."""
+def deposits_in(tx, signer_sets, has_second_rules):
+    """Yields each output that is a deposit, with each account and its share. `has_second_rules` says that of the output's signer set."""
     named = Counter()
     for account, sats in (entry for output in tx.outputs for entry in memo_entries(output.script)):
         named[account] += sats
-    to_vault = ((output.sats, signer_sets[output.script].epoch, vout) for vout, output in enumerate(tx.outputs) if output.script in signer_sets)
-    backing, _, vout = max(to_vault, default=(-1, None, None))
-    if named.total() <= backing:
-        yield from ((vout, account, sats) for account, sats in named.items())
+    to_vault = [(output.sats, signer_sets[output.script].epoch, vout) for vout, output in enumerate(tx.outputs) if output.script in signer_sets]
+    looks_forwarded = len(tx.outputs) == 3 and (tx.outputs[1].script, tx.outputs[1].sats) == (tx.outputs[0].script, 330)
+    for value, _, vout in to_vault:
+        shares, is_lenient = named.copy(), not looks_forwarded and has_second_rules(signer_sets[tx.outputs[vout].script])
+        for key, sats in (entry for output in tx.outputs if is_lenient for entry in read_wrapped_memo(output.script)):
+            shares[account_name(key)] += sats
+        if is_lenient and len(shares) == 1:
+            yield vout, *shares, value
+        elif vout == max(to_vault)[2] and shares.total() <= value:
+            yield from ((vout, account, sats) for account, sats in shares.items())

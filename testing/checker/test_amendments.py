@@ -5,20 +5,22 @@ import re
 import tempfile
 import unittest
 from pathlib import Path
+from types import SimpleNamespace
 
 from coincurve import PrivateKey
 
 from amendments import amendments_in
 from check import judge
 from evidence import Evidence
-from formats import elect
+from formats import deposits_in, elect
 from promises.costs import fees_stay_within_the_limit, posted_prices_are_fair
 from promises.layers import judge_destination
 from reader.amendments import Amendment, Fees
 from reader.basalt import Block, Input, Outpoint, Output, Transaction
 from reader.encoding import Reader, account_name, le
-from reader.op_returns import Commitment
+from reader.op_returns import Commitment, memo_script
 from reader.requests import Request
+from reader.script import RETURN, push
 
 GOLDEN = Path(__file__).parents[1] / "golden/data"
 KEYS = [PrivateKey.from_int(secret).public_key_xonly.format() for secret in range(1, 9)]
@@ -63,6 +65,12 @@ class GoldenBytes(unittest.TestCase):
         self.assertEqual(Commitment.parse(posting), Commitment.parse(plain)._replace(daily_fee_limit=800))
         self.assertEqual(Commitment.parse(posting).script(), posting)
 
+    def test_a_commitment_that_posts_the_second_rules(self):
+        [plain] = golden("basalt.hex", "commitment that names a skipped address")
+        [posting] = golden("basalt.hex", "commitment that also posts the second rules")
+        self.assertEqual(Commitment.parse(posting), Commitment.parse(plain)._replace(posts_second_rules=True))
+        self.assertEqual(Commitment.parse(posting).script(), posting)
+
 
 class MadeUpRun(unittest.TestCase):
     """Blocks are ten slots apart, and the members of every epoch weigh 5, 3 and 2."""
@@ -73,6 +81,7 @@ class MadeUpRun(unittest.TestCase):
         params |= dict(fee_cap=100_000, daily_fee_limit=LIMIT, reserve_target=10**8, account_fee=1_000)
         params |= dict(opening_price=5_000, opening_deposit_fee=1_000, max_tx_size=100_000, max_cluster_size=4_000)
         self.genesis = {
+            "version": 4,
             "params": params,
             "federation": {"devices": [key.hex() for key in DEVICES], "threshold": 3, "emergency_threshold": 2},
             "committee": [{"key": key.hex(), "weight": weight} for key, weight in zip(MEMBERS, (5, 3, 2), strict=True)],
@@ -89,6 +98,23 @@ class MadeUpRun(unittest.TestCase):
 
     def in_force(self):
         return list(amendments_in(self.genesis, self.blocks).in_force)
+
+
+class SecondRules(MadeUpRun):
+    def test_the_first_payout_under_them_posts_them_and_no_other_does(self):
+        self.approve(2, change={"rules": 2})
+        amendments = amendments_in(self.genesis, self.blocks)
+        for posting, wrong in ({12}, []), (set(), [12]), ({11, 12}, [11]), ({12, 13}, [13]):
+            payouts = [Commitment(0, height, "", 0, 0, 0, posts_second_rules=height in posting) for height in (11, 12, 13)]
+            self.assertEqual([each.height for each in amendments.misposted_rules(payouts)], wrong)
+
+    def test_they_give_a_sole_account_every_output_even_if_its_memo_is_wrapped(self):
+        vault, memo, owner = b"vault", memo_script([(STRANGER, 9_000)]), account_name(STRANGER)
+        for script in memo, RETURN + push(memo):
+            outputs = [SimpleNamespace(sats=sats, script=to) for sats, to in [(8_000, vault), (2_000, vault), (0, script)]]
+            tx, sets = SimpleNamespace(outputs=outputs), {vault: SimpleNamespace(epoch=0)}
+            self.assertEqual(list(deposits_in(tx, sets, lambda _: False)), [])
+            self.assertEqual(list(deposits_in(tx, sets, lambda _: True)), [(0, owner, 8_000), (1, owner, 2_000)])
 
 
 class ComingIntoForce(MadeUpRun):

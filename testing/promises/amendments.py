@@ -8,12 +8,12 @@ from reader.blocks import Block
 
 
 class DailyLimits:
-    def __init__(self, params: SimpleNamespace) -> None:
+    def __init__(self, params: SimpleNamespace, rules: int = 1) -> None:
         self.params, self.amendments, self.voters_epoch = params, 0, 0
         self.since = {0: params.daily_fee_limit}
         self.amended: dict[int, Fees] = {}
         # The version of the rules, and each recorded approval's height and signer with whether it was valid.
-        self.rules = 1
+        self.rules = rules
         self.recorded: list[tuple[int, str, bool]] = []
         self.approvals: dict[str, Amendment] = {}
         # An amendment that waits to come into force, with the block in which it became complete.

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from amendments import DailyLimits
 from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, needed, weight_of
 from encoding import key_of, unhex
-from reader.op_returns import read_memo
+from reader.op_returns import read_memo, read_wrapped_memo
 from reader.watches import price_of_addresses
 
 COMMITTEE_SIZE, CONNECTORS = 20, 7
@@ -95,7 +95,7 @@ class Elections:
         self.turnouts = {}
         # A change of device that waits for its election, with the slot in which it became complete.
         self.complete = None
-        self.limits = DailyLimits(params)
+        self.limits = DailyLimits(params, rules=2 if genesis["version"] >= 5 else 1)
         self.seat(first, slot=0)
         for block in blocks:
             self.count_requests(block)
@@ -188,11 +188,12 @@ class Vault:
         tx.coins = [self.txs[txid].outs[vout] if txid in self.txs else (0, "") for txid, vout in tx.ins]
         self.spender.update(dict.fromkeys(tx.ins, tx))
         spent = [self.utxos.pop(outpoint, None) for outpoint in tx.ins]
-        tx.from_vault, tx.memo = any(spent), []
+        tx.from_vault, tx.memo, tx.wrapped_memo = any(spent), [], []
         for vout, (value, script) in enumerate(tx.outs):
             if script in self.epoch_of:
                 self.utxos[tx.txid, vout] = (value, script)
             tx.memo += [(account.hex(), amount) for account, amount in read_memo(unhex(script))]
+            tx.wrapped_memo += [(account.hex(), amount) for account, amount in read_wrapped_memo(unhex(script))]
             if tx.from_vault:
                 self.paid_to[script].append(value)
         if not tx.from_vault:

@@ -46,7 +46,7 @@ def record_of(payouts, limit=2 * LIMIT, approvers=None):
     for block in blocks:
         block.withdrawals = block.fees_due = 0
         block.requests = [approval(key, limit) for key in approvers.get(block.height, [])]
-    genesis = {"committee": [{"key": MEMBER, "weight": 10}], "federation": {"devices": DEVICES}}
+    genesis = {"version": 4, "committee": [{"key": MEMBER, "weight": 10}], "federation": {"devices": DEVICES}}
     txs = [SimpleNamespace(txid="0", ins=[], outs=[(10**10, VAULT)])]
     for height, fee, posted in payouts:
         commitment = Commitment(0, height, "00" * 32, 0, 5_000, 1_000, daily_fee_limit=posted)

@@ -9,7 +9,7 @@ from .requests import Request
 from .watches import Sighting, Watch, within_quotas
 
 # By the `version` in genesis, whether the first block must have the extension.
-STARTS_EXTENDED = {3: False, 4: True}
+STARTS_EXTENDED = {3: False, 4: True, 5: True}
 # The flags in the byte after a body's orphans.
 HAS_REWIND, HAS_EXTENSION = 1, 2
 

@@ -1,5 +1,6 @@
 """The two things that the vault reads in an `OP_RETURN`: a payout's commitment and a deposit's memo."""
 
+import re
 import struct
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -10,6 +11,7 @@ from .taproot import pay_to
 
 COMMITMENT_TAG, COMMITMENT = b"LKB", struct.Struct("<3sQQ32sQII")
 LIMIT_TAG, LIMIT = b"LKL", struct.Struct("<3sQ")
+SECOND_RULES_PREFIX = b"LK2"
 MEMO_TAG, MEMO_ENTRY = b"LKSD", struct.Struct("<32sQ")
 
 
@@ -24,18 +26,20 @@ class Commitment(NamedTuple):
     deposit_fee: int
     handover: bytes = b""
     daily_fee_limit: int | None = None
+    posts_second_rules: bool = False
 
     @staticmethod
     def parse(script: bytes) -> "Commitment | None":
         data, limit = data_in(script), None
         if script != RETURN + push(data):
             return None
+        posts_rules, data = data.startswith(SECOND_RULES_PREFIX), data.removeprefix(SECOND_RULES_PREFIX)
         if data.startswith(LIMIT_TAG) and len(data) > LIMIT.size:
             data, limit = COMMITMENT_TAG + data[LIMIT.size :], LIMIT.unpack_from(data)[1]
         if len(data) < COMMITMENT.size or not data.startswith(COMMITMENT_TAG):
             return None
         _, paid, height, block, fees, price, deposit_fee = COMMITMENT.unpack_from(data)
-        return Commitment(paid, height, block.hex(), fees, price, deposit_fee, data[COMMITMENT.size :], limit)
+        return Commitment(paid, height, block.hex(), fees, price, deposit_fee, data[COMMITMENT.size :], limit, posts_rules)
 
     @staticmethod
     def of(tx: Transaction) -> "Commitment | None":
@@ -49,6 +53,7 @@ class Commitment(NamedTuple):
     def script(self) -> bytes:
         fields = self.paid, self.height, bytes.fromhex(self.hash), self.fees, self.price, self.deposit_fee
         tag = COMMITMENT_TAG if self.daily_fee_limit is None else LIMIT.pack(LIMIT_TAG, self.daily_fee_limit)
+        tag = SECOND_RULES_PREFIX + tag if self.posts_second_rules else tag
         return RETURN + push(tag + COMMITMENT.pack(COMMITMENT_TAG, *fields)[len(COMMITMENT_TAG) :] + self.handover)
 
 
@@ -58,6 +63,15 @@ def read_memo(script: bytes) -> list[tuple[bytes, int]]:
     if not data.startswith(MEMO_TAG) or len(data) % MEMO_ENTRY.size != len(MEMO_TAG):
         return []
     return list(MEMO_ENTRY.iter_unpack(data[len(MEMO_TAG) :]))
+
+
+def read_wrapped_memo(script: bytes) -> list[tuple[bytes, int]]:
+    """The same for an `OP_RETURN` whose data is the whole script of a memo, or spells that or its data in hex."""
+    data = data_in(script)
+    if not re.fullmatch(rb"([0-9a-fA-F]{2})+", data):
+        return read_memo(data)
+    data = bytes.fromhex(data.decode())
+    return read_memo(data) or read_memo(RETURN + push(data))
 
 
 def memo_script(entries: Iterable[tuple[bytes, int]]) -> bytes:

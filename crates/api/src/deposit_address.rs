@@ -86,7 +86,7 @@ pub struct DepositMemo {
     pub address: String,
     /// The same, as an output script.
     pub script: ScriptBuf,
-    /// What the memo names. Pay exactly this: a smaller payment is lost whole, and so is the excess of a larger one.
+    /// What the memo names. Pay exactly this: under version 1 of the rules, or beside another account's memo, a smaller payment is lost whole, and so is the excess of a larger one.
     pub amount: Sats,
     /// The whole script of the `OP_RETURN` output that names the account and the amount. Without that output, the payment is lost.
     /// Use it only where a wallet asks for a raw script.

@@ -31,7 +31,15 @@ fn first_output(tx: &Transaction) -> OutPoint {
 
 fn commitment(paid: u64, relies_on: BlockId) -> Commitment {
     let prices = Prices { rate: FeeRate::from_sat_per_kvb(1_000), deposit_fee: Sats::ZERO };
-    Commitment { paid: Seq(paid), relies_on, fees: Sats::ZERO, prices, handover: None, daily_fee_limit: None }
+    Commitment {
+        paid: Seq(paid),
+        relies_on,
+        fees: Sats::ZERO,
+        prices,
+        handover: None,
+        daily_fee_limit: None,
+        posts_second_rules: false,
+    }
 }
 
 /// Two chains. Larkspur's first block records withdrawal 0, and its second records a duplicate between withdrawals 1 and 2.

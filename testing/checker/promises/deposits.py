@@ -4,6 +4,7 @@ import math
 from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 from formats import deposits_in, memo_entries
 from reader.basalt import Outpoint
@@ -25,13 +26,23 @@ class Credit:
     stops: list = field(default_factory=list)  # Each script that its money came to on the way, after the height at which it did.
 
 
-def deposit_fee(run, signers, height):
-    """The fee in the newest commitment below a deposit's block, or below the payout that names its address."""
+def read_at(run, signers, height):
+    """The height of a deposit's block, or of the payout that names its address if that is later."""
     if signers.epoch > 0:
         moves = ((payout.tx, run.owner(Outpoint(payout.tx.txid, 0)), Commitment.of(payout.tx)) for payout in run.mined_payouts)
         naming = (tx for tx, to, said in moves if (to and to.epoch >= signers.epoch) or (said and signers.script in dict(said.skipped())))
         height = max(height, next((run.mined_at[tx.txid] for tx in naming), len(run.basalt)))
-    return run.commitments[max(height - 1, 0)].deposit_fee
+    return height
+
+
+def deposit_fee(run, signers, height):
+    """The fee in the newest commitment below that height."""
+    return run.commitments[max(read_at(run, signers, height) - 1, 0)].deposit_fee
+
+
+def has_second_rules(run, height, signers):
+    """Whether genesis has version 2 of the rules, or a payout below that height has posted it."""
+    return run.genesis["version"] >= 5 or any(posted < read_at(run, signers, height) for posted in run.rules_posted_at)
 
 
 def follow_deposits(run):
@@ -48,7 +59,7 @@ def follow_deposits(run):
             waiting[tx.txid, 0] = tx.outputs[0].script, carried
             for credit in carried:
                 credit.stops.append((height, tx.outputs[0].script))
-        for vout, account, sats in deposits_in(tx, run.signer_sets):
+        for vout, account, sats in deposits_in(tx, run.signer_sets, partial(has_second_rules, run, height)):
             script = tx.outputs[vout].script
             fee = 0 if any(run.owner(each.spends) for each in tx.inputs) else deposit_fee(run, run.signer_sets[script], height)
             credits.append(Credit(account, max(0, sats - fee), script != home, (tx.txid, vout), stops=[(height, script)]))

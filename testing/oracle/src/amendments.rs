@@ -1,4 +1,4 @@
-//! The amendments of the fee settings, by the rules in `docs/formats.md` and without the nodes' code for them.
+//! The amendments, by the rules in `docs/formats.md` and without the nodes' code for them.
 
 use std::collections::BTreeMap;
 
@@ -9,20 +9,21 @@ use vault::Member;
 
 use crate::Election;
 
-/// The settings, by the height from which they are in force. `devices` are those of each of `elections`.
-pub(crate) fn fee_settings(
+/// The fee settings and the versions of the rules, each by the height from which it is in force. `devices` are those of each of `elections`.
+pub(crate) fn in_force(
     genesis: &Genesis,
     blocks: &[BlockSummary],
     committees: &[Vec<Member>],
     elections: &[Election],
     devices: &[Vec<Key>],
-) -> BTreeMap<u64, FeeSettings> {
+) -> (BTreeMap<u64, FeeSettings>, BTreeMap<u64, u32>) {
     let (params, threshold) = (&genesis.params, genesis.federation.threshold());
     let (mut seated, mut voters) = (genesis.federation.devices(), genesis.committee.clone());
     let mut approvals = BTreeMap::<Key, Amendment>::new();
     let (mut next, mut complete) = (1, None::<(Amendment, &BlockSummary)>);
 
     let mut settings = BTreeMap::from([(0, params.into())]);
+    let mut rules = BTreeMap::from([(0, if genesis.version >= 5 { 2 } else { 1 })]);
     for (epoch, chain) in blocks.chunks(params.epoch_blocks as usize).enumerate() {
         for block in chain {
             approvals.extend(block.requests.iter().filter_map(|it| Some((it.account, it.amends?))));
@@ -41,7 +42,7 @@ pub(crate) fn fee_settings(
             };
             let has_waited = block.height.0 >= at.height.0 + params.epoch_blocks;
             match amendment.change {
-                AmendedPart::Rules(_) if has_waited => {}
+                AmendedPart::Rules(version) if has_waited => _ = rules.insert(block.height.0, version),
                 AmendedPart::Fees(fees)
                     if has_waited && block.slot.0 >= at.slot.0 + params.device_change_delay_seconds =>
                 {
@@ -58,5 +59,5 @@ pub(crate) fn fee_settings(
             }
         }
     }
-    settings
+    (settings, rules)
 }

@@ -19,6 +19,9 @@ pub struct Commitment {
     /// The daily fee limit that it posts, if any.
     #[borsh(skip)]
     pub daily_fee_limit: Option<Sats>,
+    /// Whether it posts version 2 of the rules.
+    #[borsh(skip)]
+    pub posts_second_rules: bool,
 }
 
 /// The bytes after the tag that come before a handover's skipped addresses.
@@ -27,13 +30,17 @@ const BEFORE_SKIPPED: usize = 64 + 8;
 impl Commitment {
     /// The commitment in the second output, if there is one.
     pub fn of(payout: &Transaction) -> Option<Self> {
-        let (daily_fee_limit, mut data) = data(payout)?;
-        Some(Self { daily_fee_limit, ..borsh::BorshDeserialize::deserialize(&mut data).ok()? })
+        let (posts_second_rules, daily_fee_limit, mut data) = data(payout)?;
+        Some(Self {
+            daily_fee_limit,
+            posts_second_rules,
+            ..borsh::BorshDeserialize::deserialize(&mut data).ok()?
+        })
     }
 
     /// The output keys of the addresses that it lists as skipped, each with whether it says that the set has lapsed.
     pub(crate) fn skipped(payout: &Transaction) -> Vec<([u8; 32], bool)> {
-        let entries = data(payout).and_then(|(_, data)| data.get(BEFORE_SKIPPED..)).unwrap_or_default();
+        let entries = data(payout).and_then(|(.., data)| data.get(BEFORE_SKIPPED..)).unwrap_or_default();
         entries
             .chunks(32 + 1)
             .filter_map(|entry| Some((*entry.first_chunk()?, entry.get(32) == Some(&1))))
@@ -41,12 +48,14 @@ impl Commitment {
     }
 }
 
-/// The limit that it posts, and the bytes after that.
-fn data(payout: &Transaction) -> Option<(Option<Sats>, &[u8])> {
+/// Whether it posts the second rules, the limit that it posts, and the bytes after that.
+fn data(payout: &Transaction) -> Option<(bool, Option<Sats>, &[u8])> {
     let push = payout.output.get(1)?.script_pubkey.instructions().nth(1)?.ok()?;
     let bitcoin::script::Instruction::PushBytes(data) = push else { return None };
-    let Some(rest) = data.as_bytes().strip_prefix(b"LKL") else {
-        return Some((None, data.as_bytes().strip_prefix(b"LKB")?));
+    let (rules, data) =
+        data.as_bytes().strip_prefix(b"LK2").map_or((false, data.as_bytes()), |it| (true, it));
+    let Some(rest) = data.strip_prefix(b"LKL") else {
+        return Some((rules, None, data.strip_prefix(b"LKB")?));
     };
-    rest.split_first_chunk().map(|(limit, rest)| (Some(Sats(u64::from_le_bytes(*limit))), rest))
+    rest.split_first_chunk().map(|(limit, rest)| (rules, Some(Sats(u64::from_le_bytes(*limit))), rest))
 }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use bitcoin::{Block, OutPoint, Script, Transaction, TxIn, TxOut, Txid};
+use bitcoin::script::PushBytesBuf;
+use bitcoin::{Block, OutPoint, Script, ScriptBuf, Transaction, TxIn, TxOut, Txid};
 use chain::Params;
 use primitives::{BasaltHeight, Epoch, Key, Sats, VBytes};
 use vault::Vault;
@@ -26,7 +27,7 @@ pub struct Coin {
     pub index: usize,
     /// The transaction that spent it, by its place in [`VaultHistory::spends`].
     pub spent_by: Option<usize>,
-    /// What its transaction's memo names for each account, if this is the output that backs it.
+    /// Each account's share of it by its transaction's memo, before the deposit fee.
     pub deposits: BTreeMap<Key, Sats>,
     /// Where the baton stood when it was made.
     pub baton_then: Epoch,
@@ -124,23 +125,41 @@ pub struct VaultHistory {
     pub baton: OutPoint,
     /// Its address.
     pub home: Epoch,
-    epochs: BTreeMap<bitcoin::ScriptBuf, Epoch>,
+    epochs: BTreeMap<ScriptBuf, Epoch>,
     /// The unspent Taproot outputs outside the vault. Any of them may be at a deposit address.
     outside: BTreeMap<OutPoint, (TxOut, BasaltHeight)>,
 }
 
 impl VaultHistory {
-    pub(crate) fn follow(blocks: &[Block], vaults: BTreeMap<Epoch, Vault>, baton: OutPoint) -> Self {
+    pub(crate) fn follow(
+        blocks: &[Block],
+        vaults: BTreeMap<Epoch, Vault>,
+        baton: OutPoint,
+        starts_under_second_rules: bool,
+    ) -> Self {
         let epochs = vaults.iter().map(|(&epoch, vault)| (vault.script_pubkey().into(), epoch)).collect();
         let (coins, spends, payments, forwarded, outside) = Default::default();
         let mut history =
             Self { vaults, coins, spends, payments, forwarded, baton, home: Epoch::ZERO, epochs, outside };
+        let mut payments = Vec::new();
         for (height, block) in (0..).map(BasaltHeight).zip(blocks) {
             for (index, transaction) in block.txdata.iter().enumerate() {
+                let pays_the_vault =
+                    transaction.output.iter().any(|it| history.epoch_of(&it.script_pubkey).is_some());
+                if pays_the_vault && !history.is_next_payout(transaction) {
+                    payments.push(transaction);
+                }
                 history.connect(height, index, transaction);
             }
         }
+        payments
+            .into_iter()
+            .for_each(|it| history.attribute(it, it.compute_txid(), starts_under_second_rules));
         history
+    }
+
+    fn is_next_payout(&self, transaction: &Transaction) -> bool {
+        transaction.input.first().is_some_and(|input| input.previous_output == self.baton)
     }
 
     /// The coins that the vault holds at the end.
@@ -180,17 +199,21 @@ impl VaultHistory {
         if coin.is_from_signers {
             return Sats::ZERO;
         }
+        self.commitment_below(self.read_at(coin))
+            .map_or(params.opening_deposit_fee, |commitment| Sats(commitment.deposit_fee.into()))
+    }
+
+    /// The height of a coin's block, or of the payout that names its address if that is later.
+    fn read_at(&self, coin: &Coin) -> BasaltHeight {
         let script = self.vaults.get(&coin.epoch).map_or(&[][..], |vault| vault.script_pubkey().as_bytes());
         let lists = |spend: &Spend| {
             spend.baton_to.is_some() && spend.skipped.iter().any(|it| script.ends_with(&it.0))
         };
         let named = || self.spends.iter().find(|spend| spend.baton_to >= Some(coin.epoch) || lists(spend));
-        let height = match coin.epoch > coin.baton_then {
+        match coin.epoch > coin.baton_then {
             true => named().map_or(BasaltHeight(u32::MAX), |payout| payout.height.max(coin.made)),
             false => coin.made,
-        };
-        self.commitment_below(height)
-            .map_or(params.opening_deposit_fee, |commitment| Sats(commitment.deposit_fee.into()))
+        }
     }
 
     fn commitment_below(&self, height: BasaltHeight) -> Option<Commitment> {
@@ -202,13 +225,33 @@ impl VaultHistory {
         self.epochs.get(script).copied()
     }
 
-    /// The largest output to the vault, if it covers all that the memo names.
-    fn backing(&self, transaction: &Transaction) -> Option<usize> {
-        let rank = |(vout, output): (usize, &TxOut)| {
-            Some((output.value, self.epoch_of(&output.script_pubkey)?, vout))
-        };
-        let (value, _, vout) = transaction.output.iter().enumerate().filter_map(rank).max()?;
-        (chain::memo_amounts(&transaction.output).values().sum::<Sats>() <= value.into()).then_some(vout)
+    /// Notes whose the coins are that `transaction` has made. The rules may be those of a later block, so the whole history must be known.
+    fn attribute(&mut self, transaction: &Transaction, txid: Txid, starts_under_second_rules: bool) {
+        let made = Vec::from_iter(self.coins.range(OutPoint::new(txid, 0)..=OutPoint::new(txid, u32::MAX)));
+        let largest =
+            made.iter().max_by_key(|(_, coin)| (coin.value, coin.epoch)).map(|&(&outpoint, _)| outpoint);
+        let looks_forwarded = matches!(&transaction.output[..], [first, second, _]
+            if first.script_pubkey == second.script_pubkey && Sats::from(second.value) == CONNECTOR);
+        let deposits = Vec::from_iter(made.into_iter().map(|(&outpoint, coin)| {
+            let posts = |(payout, it): (&Spend, Commitment)| {
+                it.posts_second_rules && payout.height < self.read_at(coin)
+            };
+            let is_lenient = !coin.is_from_signers
+                && !looks_forwarded
+                && (starts_under_second_rules || self.commitments().any(posts));
+            let mut outputs = transaction.output.clone();
+            outputs.extend(transaction.output.iter().filter(|_| is_lenient).filter_map(unwrapped));
+            let mut named = chain::memo_amounts(&outputs);
+            if is_lenient && named.len() == 1 {
+                named.values_mut().for_each(|amount| *amount = coin.value);
+            } else if Some(outpoint) != largest || named.values().sum::<Sats>() > coin.value {
+                named.clear();
+            }
+            (outpoint, named)
+        }));
+        for (outpoint, named) in deposits {
+            self.coins.entry(outpoint).and_modify(|coin| coin.deposits = named);
+        }
     }
 
     /// Notes what a transaction spends from outside the vault, and returns the amounts that it forwards with the connector of `into`.
@@ -229,7 +272,7 @@ impl VaultHistory {
 
     fn connect(&mut self, height: BasaltHeight, index: usize, transaction: &Transaction) {
         let txid = transaction.compute_txid();
-        let is_payout = transaction.input.first().is_some_and(|input| input.previous_output == self.baton);
+        let is_payout = self.is_next_payout(transaction);
         let (mut taken, mut fee_outputs_spent) = (None, Sats::ZERO);
         for input in &transaction.input {
             if let Some(coin) = self.coins.get_mut(&input.previous_output) {
@@ -241,7 +284,6 @@ impl VaultHistory {
         let (mut kept, mut fee_outputs_made) = (Sats::ZERO, Sats::ZERO);
         let from = transaction.input.iter().find_map(|input| self.coins.get(&input.previous_output));
         let forwarded = self.spend_outside(transaction, from.map(|coin| coin.epoch).filter(|_| !is_payout));
-        let backing = self.backing(transaction).filter(|_| !is_payout);
         for (vout, output) in transaction.output.iter().enumerate() {
             let Some(epoch) = self.epoch_of(&output.script_pubkey) else {
                 if output.script_pubkey.is_p2tr() {
@@ -249,7 +291,6 @@ impl VaultHistory {
                 }
                 continue;
             };
-            let memo = (backing == Some(vout)).then(|| chain::memo_amounts(&transaction.output));
             let is_fee_output = is_payout && vout > 0 && Sats::from(output.value) != CONNECTOR;
             let (value, baton_then) = (output.value.into(), self.home);
             let coin = Coin {
@@ -258,7 +299,7 @@ impl VaultHistory {
                 made: height,
                 index,
                 spent_by: None,
-                deposits: memo.unwrap_or_default(),
+                deposits: BTreeMap::new(),
                 baton_then,
                 is_fee_output,
                 is_from_signers: taken.is_some(),
@@ -301,4 +342,17 @@ impl VaultHistory {
             deposits: forwarded.len(),
         });
     }
+}
+
+/// The output that was meant, if the data of this `OP_RETURN` is a script, or spells a script or data in hex.
+fn unwrapped(output: &TxOut) -> Option<TxOut> {
+    let push =
+        output.script_pubkey.instructions().nth(1).filter(|_| output.script_pubkey.is_op_return())?.ok()?;
+    let data = push.push_bytes()?.as_bytes();
+    let script_pubkey = match ScriptBuf::from_hex(&String::from_utf8_lossy(data)) {
+        Ok(script) if script.is_op_return() => script,
+        Ok(data) => ScriptBuf::new_op_return(PushBytesBuf::try_from(data.into_bytes()).ok()?),
+        Err(_) => data.to_vec().into(),
+    };
+    Some(TxOut { value: output.value, script_pubkey })
 }

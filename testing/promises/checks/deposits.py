@@ -4,6 +4,7 @@ import bisect
 import math
 from collections import Counter
 
+from basalt_format import CONNECTOR_SATS, commitment_of
 from encoding import key_of, unhex
 from reader.addresses import deposit_script, reclaim_leaf
 from reader.taproot import output_script
@@ -13,14 +14,21 @@ from stage import STRANGER
 def _credits_due(record):
     vault, due = record.vault, Counter()
     payout_heights = [payout.height for payout in vault.payouts]
-    for tx in (tx for tx in vault.txs.values() if tx.memo):
-        backing, script = max((out for out in tx.outs if out[1] in record.epoch_of), default=(0, ""))
-        earlier = bisect.bisect_left(payout_heights, max(tx.height, vault.named.get(script, 0)))
-        posted = vault.payouts[earlier - 1].deposit_fee if earlier else record.params.opening_deposit_fee
-        fee, amounts = 0 if tx.from_vault else posted, Counter()
-        for account, amount in tx.memo:
-            amounts[account] += amount
-        if amounts.total() <= backing:
+    posting = [payout.height for payout in vault.payouts if commitment_of(payout).posts_second_rules]
+    second_rules_after = -1 if record.genesis["version"] >= 5 else min(posting, default=math.inf)
+    for tx in (tx for tx in vault.txs.values() if tx.memo or tx.wrapped_memo):
+        is_exact = tx.from_vault or (len(tx.outs) == 3 and tuple(tx.outs[1]) == (CONNECTOR_SATS, tx.outs[0][1]))
+        for rank, (value, script) in enumerate(sorted((out for out in tx.outs if out[1] in record.epoch_of), reverse=True)):
+            height = max(tx.height, vault.named.get(script, 0))
+            earlier = bisect.bisect_left(payout_heights, height)
+            posted = vault.payouts[earlier - 1].deposit_fee if earlier else record.params.opening_deposit_fee
+            fee, amounts, is_lenient = 0 if tx.from_vault else posted, Counter(), height > second_rules_after and not is_exact
+            for account, amount in tx.memo + (tx.wrapped_memo if is_lenient else []):
+                amounts[account] += amount
+            if is_lenient and len(amounts) == 1:
+                amounts = dict.fromkeys(amounts, value)
+            elif rank > 0 or amounts.total() > value:
+                continue
             due.update((tx.txid, account, amount - fee) for account, amount in amounts.items() if amount > fee)
     return due
 

@@ -58,6 +58,11 @@ impl Chain {
         self.tip_state.rules()
     }
 
+    /// The version for a payout that relies on the best chain's block at `height`, and for the block after that one.
+    pub fn rules_at(&self, height: Height) -> u32 {
+        self.tip_state.rules_at(height)
+    }
+
     /// The newest version of the rules that this node can follow.
     pub fn newest_rules(&self) -> u32 {
         self.newest_rules

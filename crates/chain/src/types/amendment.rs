@@ -7,11 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use super::params::Params;
 
-/// The version of the rules under which every network starts.
+/// The version of the rules under which the networks of releases 0.1.0 and 0.2.0 started.
 pub const FIRST_RULES: u32 = 1;
 
+/// The version under which a new network starts. `docs/formats.md` lists what it changes.
+pub const SECOND_RULES: u32 = 2;
+
 /// The newest version that this build knows.
-pub const NEWEST_RULES: u32 = 1;
+pub const NEWEST_RULES: u32 = SECOND_RULES;
 
 /// What both layers are asked to approve.
 #[derive(

@@ -8,6 +8,7 @@ mod device_change;
 mod extension;
 mod genesis;
 mod invalid_block;
+mod memo;
 mod params;
 mod reference;
 mod request;
@@ -22,18 +23,19 @@ mod turnout;
 mod watch;
 
 pub use action::{Action, Replaced, duplicate_id};
-pub use amendment::{Amended, Amendment, ApprovedAmendment, FIRST_RULES, FeeSettings, NEWEST_RULES};
+pub use amendment::{
+    Amended, Amendment, ApprovedAmendment, FIRST_RULES, FeeSettings, NEWEST_RULES, SECOND_RULES,
+};
 pub use block::{
     Block, Body, Header, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, MAX_BLOCK_REQUESTS,
     SignedHeader,
 };
-pub use credit::{
-    Credit, MAX_UNDONE_CREDITS, Peg, Rewind, deposit_memo, deposit_memo_len, memo_amounts, memo_entries,
-};
+pub use credit::{Credit, MAX_UNDONE_CREDITS, Peg, Rewind};
 pub use device_change::{ApprovedChange, DeviceChange, DeviceProposal};
 pub use extension::{Extension, MAX_BLOCK_SIGHTINGS, MAX_BLOCK_WATCHES, MAX_BURIED_HEIGHTS};
 pub use genesis::{BasaltStart, CHAIN_VERSION, Genesis, GenesisError, OLDEST_CHAIN_VERSION, first_vault};
 pub use invalid_block::InvalidBlock;
+pub use memo::{Memo, deposit_memo, deposit_memo_len, memo_amounts, memo_entries};
 pub use params::{BURIED_DEPTH, DAY_SLOTS, Params, SAVED_DEPTH};
 pub use reference::{BadReference, Reference, ReferenceKey};
 pub use request::{

@@ -18,6 +18,9 @@ pub enum RequestError {
     /// The money could never be spent.
     #[error("nobody can own the recipient's account: its key is not a point on the curve")]
     RecipientIsNoKey,
+    /// Its owner would lose the money to the reserve.
+    #[error("the recipient is the vault itself")]
+    RecipientIsVault,
     /// Basalt would not relay the payment.
     #[error("the recipient must be a P2PKH, P2SH, P2WPKH, P2WSH or P2TR address")]
     NonStandardRecipient,

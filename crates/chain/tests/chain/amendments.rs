@@ -22,14 +22,14 @@ const OF_FEES: Amendment = Amendment {
     weight_percent: 50,
     change: Amended::Fees(FEES),
 };
-const OF_RULES: Amendment =
+pub(crate) const OF_RULES: Amendment =
     Amendment { devices: 13, weight_percent: 85, change: Amended::Rules(TEST_RULES), ..OF_FEES };
 
-fn everyone() -> Vec<SecretKey> {
+pub(crate) fn everyone() -> Vec<SecretKey> {
     signers(15, &[0, 1, 2, 3])
 }
 
-fn approve(
+pub(crate) fn approve(
     net: &Network,
     chain: &mut Chain,
     amendment: Amendment,
@@ -167,7 +167,7 @@ fn a_build_that_lacks_new_rules_stops_at_their_first_block_and_goes_on_once_it_i
     let (mut new, mut old) = (net.chain(), net.open(store.clone()));
     new.know_test_rules();
     let stamp = Request::sign(net.id(), &account(0), 0, Action::Stamp { run: 7 });
-    let unknown = UnknownRules { version: TEST_RULES, known: 1, after: Height(21) };
+    let unknown = UnknownRules { version: TEST_RULES, known: chain::NEWEST_RULES, after: Height(21) };
 
     net.feed(&mut old, &approve(&net, &mut new, OF_RULES, &everyone()));
     net.feed(&mut old, &net.grow(&mut new, run(0, 19)));
@@ -203,7 +203,7 @@ fn a_build_that_lacks_the_rules_in_force_stops_whatever_was_amended_after_them()
 
     // Its operator has gone back to the old build.
     let mut old = net.open(store);
-    let unknown = UnknownRules { version: TEST_RULES, known: 1, after: Height(21) };
+    let unknown = UnknownRules { version: TEST_RULES, known: chain::NEWEST_RULES, after: Height(21) };
     assert_eq!(old.unknown_rules(), Some(unknown));
     let next = net.block(&old.tip_header(), 0, body([]));
     assert_eq!(offer(&net, &mut old, &next), Err(BlockError::UnknownRules(unknown)));

@@ -2,22 +2,10 @@
 
 use chain::testing::{Network, account};
 use chain::{Action, Request};
-use primitives::{Epoch, Sats};
+use primitives::Epoch;
 
+use crate::run;
 use crate::watches::watch;
-use crate::{body, offer, run};
-
-#[test]
-#[should_panic(expected = "its owner loses it to the reserve")]
-fn a_block_cannot_record_a_withdrawal_to_the_vault() {
-    let net = Network::default();
-    let mut chain = net.chain();
-    let vault = net.genesis.first_vault().unwrap().script_pubkey().to_owned();
-    let request = Request::withdraw(net.id(), &account(0), 0, vault, Sats(50_000));
-    let block = net.block(&net.genesis.header(), 0, body([request]));
-
-    assert!(offer(&net, &mut chain, &block).is_err(), "its owner loses it to the reserve");
-}
 
 #[test]
 #[should_panic(expected = "the outbid watch holds up its account")]

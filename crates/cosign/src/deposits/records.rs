@@ -9,10 +9,11 @@ use std::collections::BTreeMap;
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Credit, Sighted, Sighting};
+use chain::{Credit, Memo, NEWEST_RULES, Sighted, Sighting};
 use ledger::basalt::{BasaltBlock, BasaltTx};
 use ledger::books::coins::{Claim, Coin};
 use ledger::books::ledger::{Books, Entries};
+use ledger::books::stored::deposit_rules_at;
 use ledger::tx::deposit::Deposit;
 use primitives::{BasaltHeight, Height, Key, Sats, codec};
 use store::{SharedStore, Store, Table};
@@ -201,7 +202,7 @@ impl Records {
                     let credited = coins.iter().filter(|coin| !coin.claims.is_empty());
                     credited.flat_map(|coin| forwarded(coin.outpoint, forward, mined)).collect()
                 }
-                None => paid_directly(coins, tx, mined),
+                None => paid_directly(coins, tx, mined, entries.rules),
             };
             for of_output in arrivals.chunk_by(|a, b| a.output == b.output) {
                 let shares = of_output.iter().filter_map(|it| Some((it.credited_account()?, it.deposit)));
@@ -229,9 +230,11 @@ impl Records {
     /// Records the deposits of an undone `credit` from its transaction, which was `mined` in a stale block.
     pub(super) fn add_undone(&self, credit: &Credit, tx: &BasaltTx, mined: Source) {
         let (output, account) = (credit.deposit, Some(credit.account));
-        let paid = chain::memo_amounts(&tx.outputs).get(&credit.account).copied();
-        // Only a forward is credited all that its memo names. A depositor's own transaction pays the deposit fee.
-        let arrivals = if paid == Some(credit.amount) {
+        let value = tx.outputs.get(output.vout as usize).map_or(Sats::ZERO, |it| it.value.into());
+        let share = |rules| Memo::of(&tx.outputs, rules).shares(value, true).get(&credit.account).copied();
+        let paid = share(deposit_rules_at(&*self.store, mined.height));
+        // Only a forward is credited its whole share. A depositor's own transaction pays the deposit fee.
+        let arrivals = if share(NEWEST_RULES) == Some(credit.amount) {
             forwarded(output, tx, mined)
         } else {
             let (credited, ahead) = (Ok(credit.amount), Sats::ZERO);
@@ -432,12 +435,18 @@ fn forwarded(output: OutPoint, forward: &BasaltTx, mined: Source) -> Vec<Arrival
 }
 
 /// `coins` are all that `tx` pays to the vault. It is absent if it was mined before the baton named their address.
-pub(crate) fn paid_directly(coins: &[Coin], tx: Option<&BasaltTx>, mined: Source) -> Vec<Arrival> {
-    let backs_memo = coins.iter().max_by_key(|coin| (coin.amount, !coin.claims.is_empty()));
-    coins.iter().flat_map(|coin| of_coin(coin, backs_memo == Some(coin), tx, mined)).collect()
+pub(crate) fn paid_directly(
+    coins: &[Coin],
+    tx: Option<&BasaltTx>,
+    mined: Source,
+    rules: u32,
+) -> Vec<Arrival> {
+    let largest = coins.iter().max_by_key(|coin| (coin.amount, !coin.claims.is_empty()));
+    let memo = tx.map(|tx| Memo::of(&tx.outputs, rules));
+    coins.iter().flat_map(|coin| of_coin(coin, largest == Some(coin), memo.as_ref(), mined)).collect()
 }
 
-fn of_coin(coin: &Coin, backs_memo: bool, tx: Option<&BasaltTx>, mined: Source) -> Vec<Arrival> {
+fn of_coin(coin: &Coin, is_largest: bool, memo: Option<&Memo>, mined: Source) -> Vec<Arrival> {
     let arrival = |account, paid, credited| Arrival {
         deposit: coin.outpoint,
         output: coin.outpoint,
@@ -447,10 +456,10 @@ fn of_coin(coin: &Coin, backs_memo: bool, tx: Option<&BasaltTx>, mined: Source) 
         ahead: Sats::ZERO,
         mined,
     };
-    let Some(tx) = tx else {
+    let Some(memo) = memo else {
         return coin.claims.iter().map(|it| arrival(Some(it.account), None, Ok(it.amount))).collect();
     };
-    let named = if backs_memo { chain::memo_amounts(&tx.outputs) } else { Default::default() };
+    let named = memo.shares(coin.amount, is_largest);
     if named.is_empty() {
         return vec![arrival(None, Some(coin.amount), Err(Uncredited::NoMemo))];
     }

@@ -124,18 +124,20 @@ pub(crate) fn unconfirmed(
     });
     let tip = Source { height: books.height(), block: books.block() };
     let to_vault =
-        records::paid_directly(&books.paid_by(tx), Some(tx), tip).into_iter().map(|it| DepositStatus {
-            outpoint: it.deposit,
-            account: it.account,
-            paid: it.paid,
-            mined_at: None,
-            changed_at: books.height(),
-            repaid: Sats::ZERO,
-            announcement: None,
-            sighted_in: None,
-            is_provisional: true,
-            is_unsure: false,
-            state: DepositState::Unconfirmed { uncredited: it.credited.err(), set_retired: false },
+        records::paid_directly(&books.paid_by(tx), Some(tx), tip, books.rules()).into_iter().map(|it| {
+            DepositStatus {
+                outpoint: it.deposit,
+                account: it.account,
+                paid: it.paid,
+                mined_at: None,
+                changed_at: books.height(),
+                repaid: Sats::ZERO,
+                announcement: None,
+                sighted_in: None,
+                is_provisional: true,
+                is_unsure: false,
+                state: DepositState::Unconfirmed { uncredited: it.credited.err(), set_retired: false },
+            }
         });
     to_address.chain(to_vault).collect()
 }

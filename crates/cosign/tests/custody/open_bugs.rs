@@ -1,7 +1,5 @@
 //! Bugs that are still open. Each test asserts what is right, and is expected to fail.
 
-use bitcoin::{Amount, TxOut};
-use chain::testing::account;
 use chain::{BURIED_DEPTH, Params};
 use cosign::{BumpCause, Delay, Terms};
 use primitives::{Millis, Sats};
@@ -9,18 +7,6 @@ use primitives::{Millis, Sats};
 use crate::bench::{Bench, COIN, members};
 use crate::deposits::credited;
 use crate::forwarding::{LIMIT, mine, pay};
-
-#[test]
-#[should_panic(expected = "the reserve has kept it all")]
-fn a_deposit_that_is_a_fee_short_of_its_memo_is_credited() {
-    let mut bench = Bench::new(&[COIN; 5]);
-    let memo = chain::deposit_memo(&[(account(1).key(), Sats(COIN))]);
-    bench
-        .send(&[bench.vault(0).output(Sats(COIN - 200)), TxOut { value: Amount::ZERO, script_pubkey: memo }]);
-    bench.mine(BURIED_DEPTH + 1);
-
-    assert_eq!(credited(&bench).len(), 1, "the reserve has kept it all");
-}
 
 #[test]
 #[should_panic(expected = "it waits for a top-up")]

@@ -23,15 +23,15 @@ pub(crate) struct Ahead {
 
 impl Ahead {
     /// It reads nothing until it is [extended](Self::extend).
-    pub(crate) fn new(genesis: &Genesis, vaults: &[&Vault]) -> Self {
+    pub(crate) fn new(genesis: &Genesis, vaults: &[&Vault], rules: u32) -> Self {
         let mut rescan =
-            Rescan::ahead(genesis, vaults, (BasaltHeight::ZERO, bitcoin::hashes::Hash::all_zeros()));
+            Rescan::ahead(genesis, vaults, rules, (BasaltHeight::ZERO, bitcoin::hashes::Hash::all_zeros()));
         rescan.end.0 = BasaltHeight(rescan.next.0.saturating_sub(1));
         Self { addresses: vaults.iter().copied().map(Address::from).collect(), rescan, claims: Vec::new() }
     }
 
-    pub(crate) fn is_for(&self, addresses: &[Address]) -> bool {
-        self.addresses == addresses
+    pub(crate) fn is_for(&self, addresses: &[Address], rules: u32) -> bool {
+        self.addresses == addresses && self.rescan.rules == rules
     }
 
     pub(crate) fn wanted(&self) -> Option<BasaltHeight> {

@@ -13,6 +13,8 @@ use crate::basalt::BasaltTx;
 const TAG: [u8; 3] = *b"LKB";
 /// That of a commitment which posts a daily fee limit. The limit follows it.
 const TAG_WITH_LIMIT: [u8; 3] = *b"LKL";
+/// It comes before either of those in the commitment that posts the second rules.
+const SECOND_RULES_PREFIX: [u8; 3] = *b"LK2";
 
 /// A payout's second output.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,6 +27,8 @@ pub struct Commitment {
     pub handover: Option<Handover>,
     /// An amended limit, if the books still have another. It holds from this payout on.
     pub daily_fee_limit: Option<Sats>,
+    /// Whether it tells the books that an amendment has brought the [second rules](chain::SECOND_RULES). They hold from the next Basalt block on.
+    pub posts_second_rules: bool,
 }
 
 /// The prices in one baton.
@@ -68,10 +72,11 @@ impl Skipped {
 
 impl Commitment {
     pub fn output(&self) -> TxOut {
-        let mut data = match self.daily_fee_limit {
-            Some(limit) => [&TAG_WITH_LIMIT[..], &limit.0.to_le_bytes()].concat(),
-            None => TAG.to_vec(),
-        };
+        let mut data = if self.posts_second_rules { SECOND_RULES_PREFIX.to_vec() } else { Vec::new() };
+        match self.daily_fee_limit {
+            Some(limit) => data.extend(TAG_WITH_LIMIT.into_iter().chain(limit.0.to_le_bytes())),
+            None => data.extend(TAG),
+        }
         data.extend(self.paid.0.to_le_bytes());
         data.extend(self.relies_on.height.0.to_le_bytes());
         data.extend(self.relies_on.hash.0);
@@ -103,7 +108,8 @@ impl Commitment {
         else {
             return None;
         };
-        let (&tag, mut data) = data.as_bytes().split_first_chunk()?;
+        let after_prefix = data.as_bytes().strip_prefix(&SECOND_RULES_PREFIX);
+        let (&tag, mut data) = after_prefix.unwrap_or(data.as_bytes()).split_first_chunk()?;
         let daily_fee_limit = match tag {
             TAG => None,
             TAG_WITH_LIMIT => Some(Sats::deserialize(&mut data).ok()?),
@@ -113,7 +119,15 @@ impl Commitment {
         let [rate, deposit_fee] = <[u32; 2]>::deserialize(&mut data).ok()?.map(u64::from);
         let prices = Prices { rate: FeeRate::from_sat_per_kvb(rate), deposit_fee: Sats(deposit_fee) };
         let handover = if data.is_empty() { None } else { Some(Handover::read(data)?) };
-        Some(Self { paid, relies_on, fees, prices, handover, daily_fee_limit })
+        Some(Self {
+            paid,
+            relies_on,
+            fees,
+            prices,
+            handover,
+            daily_fee_limit,
+            posts_second_rules: after_prefix.is_some(),
+        })
     }
 }
 

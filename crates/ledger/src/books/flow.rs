@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{FIRST_RULES, Memo};
 use primitives::Sats;
 
 use super::baton::SMALLEST_COIN;
@@ -84,12 +85,14 @@ pub(crate) fn coins_made(
     spent: &[Coin],
     addresses: &Addresses,
     deposit_fee: Sats,
+    rules: u32,
 ) -> Vec<Coin> {
     match swept(tx, spent, addresses) {
         Some(coin) => vec![coin],
         // Only signers can spend a coin of the vault. Their forward has taken its fee, within limits that today's fee may be above.
-        None if !spent.is_empty() => paid(tx, addresses, Sats::ZERO),
-        None => paid(tx, addresses, deposit_fee),
+        // Its memo is exact under any rules.
+        None if !spent.is_empty() => paid(tx, addresses, Sats::ZERO, FIRST_RULES),
+        None => paid(tx, addresses, deposit_fee, rules),
     }
 }
 
@@ -144,9 +147,9 @@ pub(crate) fn stolen(
 /// Deposits and plain payments to `addresses`. Outputs too small to be relayed are left out: only a miner can make
 /// them, and they would let it fill every node's memory for nothing.
 ///
-/// The memo is backed by the largest of them alone, so the amounts that it names travel with one coin, and the order of
+/// A shared memo is backed by the largest of them alone, so the amounts that it names travel with one coin, and the order of
 /// the outputs does not matter. If that coin cannot cover them all, nobody is credited.
-fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats) -> Vec<Coin> {
+fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats, rules: u32) -> Vec<Coin> {
     let outputs = (0..).map(|index| OutPoint::new(tx.txid, index)).zip(&tx.outputs);
     let coins = outputs.filter_map(|(outpoint, output)| {
         let address = Address::of(&output.script_pubkey).filter(|&address| addresses.contains(address))?;
@@ -154,18 +157,20 @@ fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats) -> Vec<Coin> {
         Some(Coin { surplus: amount, ..Coin::new(outpoint, address, amount) })
     });
     let mut coins: Vec<Coin> = coins.collect();
-    if let Some(largest) = coins.iter_mut().max_by_key(|coin| (coin.amount, addresses.place(coin.address)))
-        && let amounts = chain::memo_amounts(&tx.outputs)
-        && amounts.values().sum::<Sats>() <= largest.amount
-    {
-        let deposit = largest.outpoint;
-        let claim = |(account, named): (_, Sats)| Claim {
-            deposit,
-            account,
-            amount: named.saturating_sub(deposit_fee),
-        };
-        largest.claims = amounts.into_iter().map(claim).filter(|claim| claim.amount > Sats::ZERO).collect();
-        largest.surplus = largest.unclaimed();
+    let largest = coins.iter().max_by_key(|coin| (coin.amount, addresses.place(coin.address)));
+    let Some(largest) = largest.map(|coin| coin.outpoint) else { return coins };
+    let memo = Memo::of(&tx.outputs, rules);
+    for coin in &mut coins {
+        let (deposit, shares) = (coin.outpoint, memo.shares(coin.amount, coin.outpoint == largest));
+        if shares.values().sum::<Sats>() <= coin.amount {
+            let claim = |(account, share): (_, Sats)| Claim {
+                deposit,
+                account,
+                amount: share.saturating_sub(deposit_fee),
+            };
+            coin.claims = shares.into_iter().map(claim).filter(|claim| claim.amount > Sats::ZERO).collect();
+            coin.surplus = coin.unclaimed();
+        }
     }
     coins
 }

@@ -229,7 +229,8 @@ impl Follower {
     /// Keeps track of the buried deposits to `vaults`, oldest first, which must be those that the buried baton has yet to reach.
     pub fn look_ahead(&mut self, vaults: &[&Vault]) {
         let addresses = Vec::from_iter(vaults.iter().copied().map(Address::from));
-        if self.ahead.take_if(|ahead| !ahead.is_for(&addresses)).is_some() {
+        let rules = self.books().map_or(self.genesis.first_rules(), Books::rules);
+        if self.ahead.take_if(|ahead| !ahead.is_for(&addresses, rules)).is_some() {
             self.loss.set(None);
         }
         let (Some(_), Some(buried), Some(books)) = (vaults.first(), self.buried(), &self.books) else {
@@ -238,7 +239,7 @@ impl Follower {
         if self.extended_at.replace(books.block()) == Some(books.block()) && self.ahead.is_some() {
             return;
         }
-        let ahead = self.ahead.get_or_insert_with(|| Ahead::new(&self.genesis, vaults));
+        let ahead = self.ahead.get_or_insert_with(|| Ahead::new(&self.genesis, vaults, rules));
         if ahead.extend(&*self.store, buried).is_err() {
             self.ahead = None;
         }
@@ -441,5 +442,9 @@ impl Peg for Follower {
 
     fn holder(&self, height: BasaltHeight) -> Option<Epoch> {
         self.posted(height).map(|(_, holder)| holder)
+    }
+
+    fn is_vault(&self, script: &bitcoin::Script, sets: usize) -> Option<bool> {
+        Address::of(script).map_or(Some(false), |address| self.books()?.is_among_first(sets, address))
     }
 }

@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{BURIED_DEPTH, Chain, Credit, Genesis};
+use chain::{BURIED_DEPTH, Chain, Credit, FIRST_RULES, Genesis, SECOND_RULES};
 use itertools::Itertools;
 use primitives::{BasaltHeight, Digest, Sats, codec};
 
@@ -58,6 +58,9 @@ pub struct Books {
     fetches: Vec<(u32, BasaltHeight)>,
     /// Oldest first.
     undo: VecDeque<Undo>,
+    /// The block of genesis, or of the payout that posted them, after which the second rules hold. It is [stored](super::stored) by itself.
+    #[borsh(skip)]
+    pub(super) second_rules_after: Option<BasaltHeight>,
 }
 
 /// The part of the books that is small enough to copy for each block.
@@ -92,6 +95,8 @@ pub struct SweptGifts {
 /// What one block added to the two logs, and the deposits that it brought.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Entries {
+    /// The version of the rules by which its deposits were read.
+    pub rules: u32,
     /// Deposits that Larkspur may credit once the block is buried.
     pub credits: Vec<Credit>,
     /// Payouts that paid at least one withdrawal.
@@ -150,7 +155,13 @@ impl Books {
         let mut addresses = Addresses::default();
         addresses.extend([baton.address]);
         let (stopped_forwarding, fetches, undo) = Default::default();
-        Ok(Self { summary, coins, addresses, stopped_forwarding, fetches, undo })
+        let second_rules_after = (genesis.first_rules() >= SECOND_RULES).then_some(start.height);
+        Ok(Self { summary, coins, addresses, stopped_forwarding, fetches, undo, second_rules_after })
+    }
+
+    /// The version of the rules by which the next block's deposits are read.
+    pub fn rules(&self) -> u32 {
+        rules_at(self.second_rules_after, self.summary.height.plus(1))
     }
 
     /// Says which earlier blocks must be read again before `block` can be connected.
@@ -169,6 +180,7 @@ impl Books {
             addresses,
             coins: Coins::default(),
             deposit_fee,
+            rules: self.rules(),
             start,
             next,
             end,
@@ -196,11 +208,11 @@ impl Books {
     /// wants nothing more. An error changes nothing.
     pub fn connect_block(&mut self, block: &BasaltBlock, rescan: &Rescan) -> Result<Entries, Alarm> {
         debug_assert!(rescan.wanted().is_none() && rescan.end.1 == self.summary.block);
-        let undo = Undo::before(self);
+        let (undo, entries) = (Undo::before(self), Entries { rules: self.rules(), ..Entries::default() });
         self.summary.height = self.summary.height.plus(1);
         self.summary.block = block.hash;
         let (reserve_before, deficit_before) = (self.secure_reserve(Sats::ZERO), self.deficit(Sats::ZERO));
-        let (entries, outlay) = Default::default();
+        let outlay = Outlay::default();
         let mut connector = BlockConnector { books: self, undo, entries, outlay, change: Sats::ZERO };
         connector.adopt(rescan);
         let outcome = block.transactions.iter().try_for_each(|tx| connector.connect_tx(tx));
@@ -227,6 +239,7 @@ impl Books {
         self.addresses.truncate(undo.addresses);
         self.stopped_forwarding.retain(|&(_, height)| height <= undo.summary.height);
         self.fetches.retain(|&(_, height)| height <= undo.summary.height);
+        self.second_rules_after = self.second_rules_after.filter(|&height| height <= undo.summary.height);
         self.summary = undo.summary;
         true
     }
@@ -517,7 +530,7 @@ impl Books {
     }
 
     /// How many those are.
-    pub(crate) fn named(&self) -> usize {
+    pub fn named(&self) -> usize {
         self.addresses.len() as usize
     }
 
@@ -604,12 +617,17 @@ impl Books {
         if tx.inputs.iter().any(|input| *input == baton.outpoint || self.coins.contains(input)) {
             return Vec::new();
         }
-        flow::coins_made(tx, &[], &self.addresses, baton.prices.deposit_fee)
+        flow::coins_made(tx, &[], &self.addresses, baton.prices.deposit_fee, self.rules())
     }
 
     /// Whether `coin` is unspent at one of the vault's addresses.
     pub fn holds(&self, coin: &OutPoint) -> bool {
         self.coins.contains(coin)
+    }
+
+    /// See [`chain::Peg::is_vault`].
+    pub fn is_among_first(&self, sets: usize, address: Address) -> Option<bool> {
+        (self.named() >= sets).then(|| (self.addresses.place(address) as usize) < sets)
     }
 
     pub fn holdings(&self) -> impl Iterator<Item = (Address, &Holding)> {
@@ -619,6 +637,10 @@ impl Books {
     pub fn at(&self, address: Address) -> &Holding {
         self.coins.at(address)
     }
+}
+
+pub(super) fn rules_at(second_rules_after: Option<BasaltHeight>, height: BasaltHeight) -> u32 {
+    if second_rules_after.is_some_and(|after| after < height) { SECOND_RULES } else { FIRST_RULES }
 }
 
 fn outputs_of(tx: &BasaltTx) -> impl Iterator<Item = (OutPoint, &bitcoin::TxOut)> {
@@ -673,7 +695,7 @@ impl BlockConnector<'_> {
             reserve.map_or(Ok(usize::MAX), |reserve| self.connect_payout(tx, &spent, reserve))?;
         // The fee is the one that stood before this block, so that a miner cannot choose it by the order of transactions.
         let deposit_fee = self.undo.summary.baton.prices.deposit_fee;
-        let made = flow::coins_made(tx, &spent, &self.books.addresses, deposit_fee);
+        let made = flow::coins_made(tx, &spent, &self.books.addresses, deposit_fee, self.entries.rules);
 
         let Summary { baton, height, .. } = self.books.summary;
         let moves_dust = is_payout && self.books.summary.dust.connect_payout(height, baton.address != from);
@@ -748,7 +770,11 @@ impl BlockConnector<'_> {
         let parent = summary.baton;
         summary.baton = parent.pass(tx).ok_or(Alarm::BatonLost(tx.txid))?;
         summary.baton_height = summary.height;
-        if let Some(posted) = Commitment::of(tx).and_then(|it| it.daily_fee_limit) {
+        let commitment = Commitment::of(tx);
+        if commitment.as_ref().is_some_and(|it| it.posts_second_rules) {
+            self.books.second_rules_after.get_or_insert(summary.height);
+        }
+        if let Some(posted) = commitment.and_then(|it| it.daily_fee_limit) {
             summary.limit = summary.limit.under(posted);
         }
         let Baton { paid, address, .. } = summary.baton;

@@ -17,5 +17,5 @@ mod packed;
 pub mod records;
 pub mod rescan;
 pub mod settlement;
-mod stored;
+pub mod stored;
 pub mod waypoints;

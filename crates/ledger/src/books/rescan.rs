@@ -30,6 +30,8 @@ pub struct Rescan {
     /// What they hold after the blocks read so far.
     pub coins: Coins,
     pub deposit_fee: Sats,
+    /// Like the fee, they are those of the block that names the addresses.
+    pub(crate) rules: u32,
     /// The first block to read, unless no address is new.
     pub start: Option<BasaltHeight>,
     pub next: BasaltHeight,
@@ -46,7 +48,7 @@ pub struct Reorganized;
 
 impl Rescan {
     /// For the deposits to `vaults`, oldest first, up to the block `end`. It reads the same blocks as their handover's own rescan will.
-    pub fn ahead(genesis: &Genesis, vaults: &[&Vault], end: (BasaltHeight, BlockHash)) -> Self {
+    pub fn ahead(genesis: &Genesis, vaults: &[&Vault], rules: u32, end: (BasaltHeight, BlockHash)) -> Self {
         let next = vaults.first().map_or(end.0.plus(1), |first| {
             let elected_at =
                 first.signers().deadline().0.saturating_sub(genesis.params.emergency_delay_blocks);
@@ -55,7 +57,7 @@ impl Rescan {
         let mut addresses = Addresses::default();
         addresses.extend(vaults.iter().copied().map(Address::from));
         let (coins, deposit_fee) = (Coins::default(), Sats::ZERO);
-        Self { addresses, coins, deposit_fee, start: None, next, end, last_read: None, theft: None }
+        Self { addresses, coins, deposit_fee, rules, start: None, next, end, last_read: None, theft: None }
     }
 
     /// The deposits in the blocks read so far.
@@ -95,7 +97,7 @@ impl Rescan {
             let spent: Vec<_> = spent.collect();
             let taken: Sats = spent.iter().map(|coin| coin.amount).sum();
             self.theft = self.theft.or((taken > Sats::ZERO).then_some((tx.txid, taken)));
-            for coin in flow::coins_made(tx, &spent, &self.addresses, self.deposit_fee) {
+            for coin in flow::coins_made(tx, &spent, &self.addresses, self.deposit_fee, self.rules) {
                 self.coins.insert(coin);
             }
         }

@@ -3,16 +3,24 @@
 //! The snapshot is written again once the changes outgrow it. Writing therefore costs in proportion to what changes, and a start reads
 //! about twice the books at most.
 
-use store::{Paged, SharedStore, Table};
+use primitives::BasaltHeight;
+use store::{Paged, SharedStore, Store, Table};
 
-use super::ledger::{Books, Redo};
+use super::ledger::{self, Books, Redo};
 
 const SNAPSHOT: Paged<Books> = Paged::new("books");
 /// By height. It has every block from the snapshot's next to the books' newest, and no other.
 const LATER: Table<u64, Redo> = Table::new("books/later");
+/// The block after which the second rules hold, if they do. The rows above have no place for it in the released formats.
+const SECOND_RULES_AFTER: Table<(), BasaltHeight> = Table::new("books/second-rules");
 
 /// A block that changes no coin takes about as much room as this many changes.
 const EMPTY_BLOCK: usize = 16;
+
+/// The version of the rules by which the stored books have read the deposits of the block at `height`.
+pub fn deposit_rules_at(store: &dyn Store, height: BasaltHeight) -> u32 {
+    ledger::rules_at(SECOND_RULES_AFTER.get(store, &()), height)
+}
 
 pub(super) struct StoredBooks {
     store: SharedStore,
@@ -29,18 +37,23 @@ impl StoredBooks {
             later.push((height(books) + 1, EMPTY_BLOCK + redo.changes()));
             redo.apply(books);
         }
+        if let Some(books) = &mut books {
+            books.second_rules_after = SECOND_RULES_AFTER.get(&*store, &());
+        }
         (Self { store, later }, books)
     }
 
     pub(super) fn connected(&mut self, books: &Books) {
         let has_room = self.later.iter().map(|&(_, size)| size).sum::<usize>() < books.size(EMPTY_BLOCK);
         let Some(redo) = Redo::of(books).filter(|_| has_room) else { return self.replace(Some(books)) };
+        self.save_rules(Some(books));
         LATER.put(&*self.store, &height(books), &redo);
         self.later.push((height(books), EMPTY_BLOCK + redo.changes()));
     }
 
     /// There are no `books` if the reorg was too deep for them.
     pub(super) fn disconnected(&mut self, books: Option<&Books>) {
+        self.save_rules(books);
         match self.later.pop_if(|_| books.is_some()) {
             Some((height, _)) => LATER.remove(&*self.store, &height),
             None => self.replace(books),
@@ -48,10 +61,19 @@ impl StoredBooks {
     }
 
     pub(super) fn replace(&mut self, books: Option<&Books>) {
+        self.save_rules(books);
         self.later.drain(..).for_each(|(height, _)| LATER.remove(&*self.store, &height));
         match books {
             Some(books) => SNAPSHOT.put(&*self.store, books),
             None => SNAPSHOT.remove(&*self.store),
+        }
+    }
+
+    fn save_rules(&self, books: Option<&Books>) {
+        match books.and_then(|books| books.second_rules_after) {
+            after if after == SECOND_RULES_AFTER.get(&*self.store, &()) => {}
+            Some(height) => SECOND_RULES_AFTER.put(&*self.store, &(), &height),
+            None => SECOND_RULES_AFTER.remove(&*self.store, &()),
         }
     }
 }

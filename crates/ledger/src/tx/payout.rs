@@ -9,7 +9,7 @@ mod waiting;
 
 use bitcoin::{OutPoint, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Params, Withdrawal};
+use chain::{Params, SECOND_RULES, Withdrawal};
 use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Sats, Seq, VBytes};
 use vault::{SignerSet, SpendPath, Vault};
 
@@ -96,6 +96,7 @@ impl<'a> Payout<'a> {
             fees: baton.fees,
             prices: prices::at(prices::with_margin(view, params, terms.rate), to, params),
             daily_fee_limit: (!is_posted).then_some(params.daily_fee_limit),
+            posts_second_rules: must_post_rules(view, terms.relies_on),
             handover: handover(view, from, to, terms.relies_on)?,
         };
 
@@ -113,6 +114,7 @@ impl<'a> Payout<'a> {
             || (delay == Some(Delay::Gathering) && draft.inputs > 1)
             || !builder.connectors.is_empty()
             || commitment.handover.is_some()
+            || commitment.posts_second_rules
             || prices::is_stale(baton.prices.rate, commitment.prices.rate);
         // Nobody answers while devices are locked on a seal that cannot be decided, or disagree on a settlement. No wallet can then make
         // the withdrawal that would settle that block. So a payout may do just that, once the last one's block is final.
@@ -153,6 +155,11 @@ impl<'a> Payout<'a> {
         let outputs = [baton].into_iter().chain(self.outputs.iter().cloned()).collect();
         Ok(Spend::new(self.from, self.spend_path, &self.inputs, outputs))
     }
+}
+
+/// Whether the second rules are in force at `relies_on`, and the books, which read only Basalt, have yet to learn that from a payout.
+pub fn must_post_rules(view: &View, relies_on: BlockId) -> bool {
+    view.books.rules() < SECOND_RULES && view.chain.rules_at(relies_on.height) >= SECOND_RULES
 }
 
 /// What the commitment says about a move of the baton from one address to another, if it moves or makes way for that.

@@ -82,6 +82,11 @@ impl Vaults {
         self.loaded.values()
     }
 
+    /// Those in use, and those of winners that have yet to take office.
+    pub fn with_winners(&self) -> impl Iterator<Item = &Vault> {
+        self.iter().chain(self.ahead.values().filter_map(|ahead| ahead.vault.as_ref()))
+    }
+
     /// Whether every address in use has its vault, and is the one that the baton named.
     pub fn has_all(&self, chain: &Chain, books: &Books) -> bool {
         needed_sets(chain, books).all(|set| self.of(set.epoch()).is_some())

@@ -67,6 +67,7 @@ impl From<RequestError> for HttpError {
             RequestError::ReferenceUsed => ErrorCode::ReferenceUsed,
             RequestError::Expiring(_) => ErrorCode::Expiring,
             RequestError::Expired(_) => ErrorCode::Expired,
+            RequestError::RecipientIsVault => ErrorCode::RecipientIsVault,
             RequestError::MempoolFull | RequestError::AccountFull | RequestError::TooManySignatures => {
                 ErrorCode::Busy
             }

@@ -38,6 +38,8 @@ pub(crate) struct RequestRelay {
     pub(crate) signers_targets: Vec<Key>,
     /// An advertisement that a listed peer has just sent by itself, as a signer's node passes on one that is free.
     lone: Option<Request>,
+    /// How many of the addresses that the baton has named the mempool knows.
+    named_addresses: usize,
 }
 
 /// Each batch that is gossiped uses up one round.
@@ -148,6 +150,7 @@ impl RequestRelay {
     }
 
     pub(crate) fn step(&mut self, cx: &mut Context, presence: &Presence, rigs: &[Rig], now: Now) {
+        cx.custody.addresses().refuse_as_recipients(&mut cx.chain, &mut self.named_addresses);
         if let Some(request) = self.lone.take()
             && let Some(rig) = rigs.iter().find(|rig| request.advertises(rig.target))
         {

@@ -46,6 +46,8 @@ fn addresses_memos_and_commitments() {
     let handover = commitment(Seq(7), Sats(600), prices, &[vault]);
     samples.bytes("commitment that names a skipped address", handover.script_pubkey.as_bytes());
     let plain = cosign::Commitment::among(&[handover.clone(), handover]).unwrap();
+    let with_rules = cosign::Commitment { posts_second_rules: true, ..plain.clone() }.output();
+    samples.bytes("commitment that also posts the second rules", with_rules.script_pubkey.as_bytes());
     let with_limit = cosign::Commitment { daily_fee_limit: Some(Sats(800)), ..plain }.output();
     samples.bytes("commitment that also posts a daily fee limit", with_limit.script_pubkey.as_bytes());
     samples.compare("basalt.hex");

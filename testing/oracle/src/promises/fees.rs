@@ -36,8 +36,12 @@ pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
     );
 
     let (opening, mut most) = (records.genesis.params.daily_fee_limit, 0);
-    let mut limit = opening;
+    let (mut limit, mut has_second_rules) = (opening, audit.rules.get(&0) >= Some(&2));
     for (payout, commitment) in history.commitments() {
+        has_second_rules |= commitment.posts_second_rules;
+        if has_second_rules != audit.rules.range(..=commitment.relies_on.0).any(|(_, &it)| it >= 2) {
+            breaches.push(format!("payout {} keeps to rules that are not in force", payout.txid));
+        }
         limit = commitment.daily_fee_limit.unwrap_or(limit);
         let amended = audit.fee_settings.range(..=commitment.relies_on.0).next_back();
         if amended.map(|(_, it)| it.daily_fee_limit.0 / 2) != Some(limit.0 / 2) {

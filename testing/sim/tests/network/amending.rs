@@ -197,7 +197,9 @@ fn new_rules_come_node_by_node_with_no_pause_in_payments_and_stragglers_stop_and
 
     for host in stragglers {
         let answer = await_answer(&mut trial.cluster, host, Read::of(Scope::Larkspur, |_, _| ()));
-        let says_why = |why: &str| why.contains("version 2 of the rules") && why.contains("upgrade");
+        let says_why = |why: &str| {
+            why.contains(&format!("version {TEST_RULES} of the rules")) && why.contains("upgrade")
+        };
         assert!(matches!(&answer, Err(Unready::Halted(why)) if says_why(why)), "{answer:?}");
         assert_eq!(
             chain(&trial.cluster, host).tip().height,
@@ -207,6 +209,37 @@ fn new_rules_come_node_by_node_with_no_pause_in_payments_and_stragglers_stop_and
         pay_promptly_until(&mut trial, |cluster| cluster.is_ready(host));
     }
     trial.finish().unwrap();
+}
+
+#[test]
+fn a_network_takes_the_second_rules_while_it_pays_and_the_audit_passes() {
+    let mut trial = crate::forwarding_network(Topology::default());
+    let (seer, change) = (observer(&trial.cluster), Amended::Rules(chain::SECOND_RULES));
+    assert_eq!(chain(&trial.cluster, seer).rules(), chain::FIRST_RULES);
+
+    let amendment = Amendment { change, ..of_fees(&trial.cluster, |_| ()) };
+    pass(&mut trial, amendment);
+    trial.work_for(seconds(20)).unwrap();
+
+    trial.finish().unwrap();
+    let ledger = trial.cluster.ledger();
+    let mined = (0..=ledger.height()).flat_map(|height| &ledger.block_at(height).unwrap().txdata);
+    let commitments = mined.filter_map(|tx| cosign::Commitment::among(&tx.output));
+    assert_eq!(commitments.filter(|it| it.posts_second_rules).count(), 1);
+    assert_eq!(trial.cluster.audit_at(seer, 0).unwrap().unwrap().amendments.len(), 1);
+}
+
+#[test]
+fn even_under_the_first_rules_no_mempool_takes_a_withdrawal_to_the_vault() {
+    let cluster = &mut busy_network(Topology::default()).cluster;
+    let vault = cluster.genesis().first_vault().unwrap().script_pubkey().to_owned();
+    let network = cluster.genesis().hash();
+    for host in cluster.hosts() {
+        let nonce = chain(cluster, host).next_nonce(account(0).key());
+        let request = Request::withdraw(network, &account(0), nonce, vault.clone(), Sats(50_000));
+        let outcome = cluster.call(host, |replica, _| replica.submit(request)).unwrap();
+        assert_eq!(outcome, Err(chain::RequestError::RecipientIsVault));
+    }
 }
 
 /// To the hosts, clocks that stay ahead are just what a late first start or an outage leaves. Blocks then come at double speed.

@@ -26,7 +26,7 @@ impl Snapshot {
 }
 
 impl View<'_> {
-    /// The chain allows a withdrawal to the vault, but its sender would lose the money to the reserve. Any Taproot address could be
+    /// The sender of a withdrawal to the vault would lose the money to the reserve. Any Taproot address could be
     /// the vault's until this node knows every office's address. If it may have missed an office, a roll call must show that it `is_current`.
     pub(in crate::http) fn check_recipient(
         &self,

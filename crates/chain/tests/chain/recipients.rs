@@ -1,0 +1,120 @@
+//! A withdrawal to the vault's own address, which its owner would lose to the reserve.
+
+use bitcoin::ScriptBuf;
+use chain::testing::{Network, Setup, account, recipient};
+use chain::{
+    Added, Amended, Amendment, Block, CHAIN_VERSION, Chain, FIRST_RULES, Genesis, Request, RequestError,
+    SECOND_RULES,
+};
+use primitives::{BasaltHeight, Digest, Epoch, Sats};
+use store::MemoryStore;
+
+use crate::amendments::{OF_RULES, approve, everyone};
+use crate::{body, offer, run};
+
+/// The chain does not derive addresses, so any script can stand for that of a set.
+fn vault(set: u8) -> ScriptBuf {
+    recipient((100 + set).into())
+}
+
+fn founded(version: u32, named: u8) -> Network {
+    let mut net = Network::with(Genesis { version, ..Setup::default().genesis() });
+    net.peg.named = Some((0..named).map(vault).collect());
+    net
+}
+
+fn withdrawal(net: &Network, chain: &Chain, to: ScriptBuf) -> Request {
+    Request::withdraw(net.id(), &account(0), chain.account(account(0).key()).nonce, to, Sats(50_000))
+}
+
+/// The block of a producer whose own software takes any recipient.
+fn paying(net: &Network, chain: &Chain, to: ScriptBuf) -> Block {
+    net.block(&chain.tip_header(), 0, body([withdrawal(net, chain, to)]))
+}
+
+fn is_parked(net: &Network, chain: &mut Chain, to: ScriptBuf) -> bool {
+    let block = paying(net, chain, to);
+    offer(net, chain, &block).unwrap() == Added::Parked
+}
+
+#[test]
+fn only_a_new_genesis_starts_under_the_second_rules_and_the_released_ones_keep_their_hashes() {
+    for (version, tag, rules) in [
+        (3, "genesis-2", FIRST_RULES),
+        (4, "genesis-4", FIRST_RULES),
+        (CHAIN_VERSION, "genesis-5", SECOND_RULES),
+    ] {
+        let net = founded(version, 1);
+        assert_eq!((net.id().0, net.chain().rules()), (Digest::of(tag, &*net.genesis).0, rules));
+    }
+}
+
+#[test]
+fn a_block_cannot_record_a_withdrawal_to_the_vault() {
+    let net = founded(CHAIN_VERSION, 1);
+    let mut chain = net.chain();
+    let lost = withdrawal(&net, &chain, vault(0)).id();
+    assert!(is_parked(&net, &mut chain, vault(0)));
+    chain.retry(Network::LATE, &net.peg);
+    net.grow(&mut chain, run(1, 13));
+    net.seal_deep(&mut chain);
+
+    assert_eq!(chain.request_status(lost), None);
+    assert!(!is_parked(&net, &mut chain, recipient(0)));
+}
+
+#[test]
+fn the_rule_covers_every_set_up_to_the_holder_and_a_node_that_lacks_their_addresses_waits() {
+    let mut net = founded(CHAIN_VERSION, 1);
+    let mut chain = net.chain();
+    net.grow(&mut chain, run(0, 3 * net.genesis.params.epoch_blocks as usize));
+    (net.peg.buried, net.peg.holders) = (Some(BasaltHeight(5)), [(BasaltHeight(5), Epoch(2))].into());
+    net.grow(&mut chain, [0]);
+
+    let honest = paying(&net, &chain, recipient(0));
+    assert_eq!(offer(&net, &mut chain, &honest), Ok(Added::Parked));
+    (net.peg.buried, net.peg.named) = (Some(BasaltHeight(6)), Some((0..4).map(vault).collect()));
+    assert_eq!(chain.retry(Network::LATE, &net.peg).connected, [honest.id()]);
+
+    // Nodes differ on whether the last address is named yet, so it must not count.
+    assert_eq!([0, 1, 2, 3].map(|set| is_parked(&net, &mut chain, vault(set))), [true, true, true, false]);
+}
+
+#[test]
+fn a_running_network_takes_the_rule_with_the_block_after_its_amendment_comes_into_force() {
+    let (net, store) = (founded(4, 1), MemoryStore::shared());
+    let mut chain = net.open(store.clone());
+    approve(&net, &mut chain, Amendment { change: Amended::Rules(SECOND_RULES), ..OF_RULES }, &everyone());
+    net.grow(&mut chain, run(0, net.genesis.params.epoch_blocks as usize - 1));
+
+    assert!(!is_parked(&net, &mut chain, vault(0)), "release 0.2.0 accepts this block");
+    assert!(is_parked(&net, &mut net.open(store), vault(0)));
+}
+
+#[test]
+fn under_any_rules_the_mempool_drops_such_a_withdrawal_and_takes_it_neither_again_nor_from_a_reorg() {
+    let net = founded(4, 1);
+    let (mut chain, mut rival) = (net.chain(), net.chain());
+    let request = withdrawal(&net, &chain, vault(0));
+    chain.submit(request.clone()).unwrap();
+
+    chain.refuse_recipient(&vault(0));
+    assert_eq!(chain.pending_count(), 0);
+    assert_eq!(chain.submit(request.clone()), Err(RequestError::RecipientIsVault));
+
+    assert!(!is_parked(&net, &mut chain, vault(0)));
+    net.feed(&mut chain, &net.grow(&mut rival, run(1, 2)));
+    assert_eq!(chain.request_status(request.id()), None);
+}
+
+#[test]
+#[should_panic(expected = "its owner loses it to the reserve")]
+fn a_block_cannot_record_a_withdrawal_to_winners_that_the_baton_has_yet_to_reach() {
+    let net = founded(CHAIN_VERSION, 1);
+    let mut chain = net.chain();
+    net.grow(&mut chain, run(0, net.genesis.params.epoch_blocks as usize + 12));
+    net.seal_deep(&mut chain);
+    let winners = vault::testing::derived(&chain.office().signers).script_pubkey().to_owned();
+
+    assert!(is_parked(&net, &mut chain, winners), "its owner loses it to the reserve");
+}
