@@ -383,6 +383,9 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [emergency-recovery-leaves-followers-halted](bug-emergency-recovery-leaves-followers-halted.md): in an emergency, followers stayed halted after every signer had accepted a loss.
 - [dead-pledge-stops-seals](bug-dead-pledge-stops-seals.md): a pledge for a fork that lost stopped all seals.
 - [outage-ages-a-deposit](bug-outage-ages-a-deposit.md): an address was called good while no quorum signed, and its payment was never credited.
+- [hostile-forward-holds-a-deposit](bug-hostile-forward-holds-a-deposit.md): one device could hold a large deposit in a forward that underpaid.
+- [busy-connector-holds-a-deposit](bug-busy-connector-holds-a-deposit.md): one device could keep a lone deposit out of every forward.
+- [joint-forward-at-twice-the-fee](bug-joint-forward-at-twice-the-fee.md): one device could double the fee of a joint forward.
 - [low-reserve-strands-a-deposit](bug-low-reserve-strands-a-deposit.md): a timely deposit was never forwarded while the reserve was under its floor.
 - [second-credit-in-no-deposit](bug-second-credit-in-no-deposit.md): a second credit was in no entry, and hid a new deposit from the statement.
 - [deposit-stolen-before-its-sweep](bug-deposit-stolen-before-its-sweep.md): a deposit that was stolen before its sweep waited for ever.

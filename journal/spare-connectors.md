@@ -58,7 +58,17 @@ The same comparison had hidden the fallback above, and we had mended its input r
 A spare takes a payout. None is made while signers are paused, the reserve is empty or the market is over `fee_cap`, and the attack showed the old wait during a pause.
 `a_deposit_gets_past_a_stale_forward_while_no_payout_can_be_made` is expected to fail. Spares that are made ahead, and that the books keep as connectors, would end this. That takes new rules.
 
-A hostile device can still put a large deposit into a large forward that underpays, or pin all five connectors. The deposit then waits until the market falls.
+We looked again for a way without new rules, on paper only, and found none that mends the kind.
+
+| Option | Why not |
+|---|---|
+| Send crowds of small payments by a spare, and keep the set's own connector for the rest. | Forty ordinary deposits and a steep rise still hold the connector, and a crowd could never go without a payout. |
+| Allow a payout that only makes a spare. | An empty reserve cannot pay for it, and it breaks the promises of the pause and of `fee_cap`. |
+| Count a gift of 330 sat once the handover is very deep. | Somebody must notice and pay, and a deeper reorg loses the deposits. |
+
+Since [payments no longer age out](aged-deposits.md), and no set retires without a payout, this now delays a deposit and no longer keeps it from being credited.
+
+A hostile device could also put a large deposit into a large forward that underpaid. Devices now [refuse that](bug-hostile-forward-holds-a-deposit.md).
 
 ## Cost
 

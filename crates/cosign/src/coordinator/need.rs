@@ -2,6 +2,9 @@
 //!
 //! Only the bid has a tolerance. One on the cost of a replacement would compound, since each replacement must beat the last.
 
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
 use ledger::basalt::{PendingPayout, PendingSweep};
 use ledger::policy::fees;
 use ledger::tx::spend::Spend;
@@ -43,8 +46,14 @@ pub(crate) fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId,
     (to_replace + unseen).min(most).max(bid)
 }
 
-/// For a sweep or a forward: the bid, or the cost of replacing rivals that underpay or carry at most half as much.
-pub(crate) fn for_batch(view: &View, mempool: &MempoolView, spend: &Spend) -> Sats {
+/// For a sweep or a forward of `size`: the bid, or the cost of replacing rivals that underpay or [give way](gives_way).
+pub(crate) fn for_batch(
+    view: &View,
+    mempool: &MempoolView,
+    spend: &Spend,
+    size: VBytes,
+    overdue: &BTreeSet<OutPoint>,
+) -> Sats {
     let (market, bid) = match spend.is_forward() {
         true => (mempool.highest_urgent, bid::forward_rate(mempool)),
         false => (mempool.highest_patient, bid::sweep_rate(mempool, Sats::MAX)),
@@ -52,12 +61,32 @@ pub(crate) fn for_batch(view: &View, mempool: &MempoolView, spend: &Spend) -> Sa
     let conflicts =
         |it: &&PendingSweep| spend.tx.input.iter().any(|input| it.coins.contains(&input.previous_output));
     let rivals = Vec::from_iter(mempool.snapshot.sweeps.iter().filter(conflicts));
-    let will_be_mined = rivals.iter().filter(|it| it.chunk_rate >= market);
-    let carried: usize = will_be_mined.map(|it| it.coins.len().saturating_sub(1)).sum();
-    let evicted = rivals.iter().filter(|_| 2 * carried < spend.tx.input.len());
-    let evicted = evicted.map(|it| (it.chunk_rate + ROUNDING, it.with_descendants.fee));
-    bid::replacement_fee(evicted, spend.size, &view.genesis.params)
-        .max(bid.scaled(17, 16).fee_for(spend.size))
+    let will_be_mined = rivals.iter().copied().filter(|it| it.chunk_rate >= market);
+    let coins = Vec::from_iter(spend.tx.input.iter().skip(1).map(|it| it.previous_output));
+    let may_evict = gives_way(will_be_mined, &coins, overdue);
+    let evicted =
+        rivals.iter().filter(|_| may_evict).map(|it| (it.chunk_rate + ROUNDING, it.with_descendants.fee));
+    bid::replacement_fee(evicted, size, &view.genesis.params).max(bid.scaled(17, 16).fee_for(size))
+}
+
+/// Whether `rivals` that will be mined give way to a transaction that moves `coins`. Each replacement costs more, so there must be few.
+///
+/// It must move all the `overdue` deposits or twice as many of them, or else no fewer and twice as many coins. Otherwise a hostile device
+/// could keep the connector busy with a few deposits of its own.
+pub(super) fn gives_way<'a>(
+    rivals: impl Iterator<Item = &'a PendingSweep>,
+    coins: &[OutPoint],
+    overdue: &BTreeSet<OutPoint>,
+) -> bool {
+    let overdue_among = |coins: &[OutPoint]| coins.iter().filter(|it| overdue.contains(it)).count();
+    let (mut carried, mut before) = (0, 0);
+    for rival in rivals {
+        carried += rival.coins.len().saturating_sub(1);
+        before += overdue_among(&rival.coins);
+    }
+    let after = overdue_among(coins);
+    (after > before && after >= overdue.len().min(2 * before))
+        || (after >= before && coins.len() >= 2 * carried)
 }
 
 /// Whether the smallest witness would lift this replacement's fee rate out of the band. No later one could then beat it for long.

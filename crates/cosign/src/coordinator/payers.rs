@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use ledger::tx::deposit::Deposit;
 use ledger::tx::forward::{self, MAX_DEPOSITS};
+use ledger::tx::spend::Spend;
 use ledger::view::chains::View;
 use primitives::{FeeRate, Sats, VBytes};
 
@@ -46,6 +47,14 @@ pub(super) fn choose(
     }
     // The others could pay only with their help.
     of_the_richest
+}
+
+/// Whether the richest deposits of the forward `spend` could [leave it](Escape).
+pub(super) fn can_escape(view: &View, spend: &Spend) -> bool {
+    let mut richest_first = spend.deposits.to_vec();
+    richest_first.sort_by_key(|it| Reverse(it.affordable_fee()));
+    let size = |count| forward::size(&spend.vault, spend.spend_path, count);
+    Escape::new(view, &richest_first, size).allows(richest_first.len(), spend.fee)
 }
 
 fn most_that_can_pay(

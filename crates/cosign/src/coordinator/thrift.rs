@@ -9,25 +9,27 @@
 //!
 //! - It accepts a high fee that more devices have asked for than can be hostile.
 //! - It accepts anything once two Basalt blocks have brought no progress on what it refused, but for a forward that charges a deposit's
-//!   higher limit for the script. That many devices must always have asked for one.
-//! - In a halt it judges only such forwards. It judges nothing after the address's deadline, or while it knows of no quorum itself.
+//!   higher limit for the script, or that is a [trap](traps). That many devices must always have asked for one.
+//! - In a halt it judges only the first of those. It judges nothing after the address's deadline, or while it knows of no quorum itself.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
 use ledger::basalt::{PackageStats, PendingPayout};
-use ledger::tx::forward;
 use ledger::tx::proposal::Terms;
 use ledger::tx::refusal::{Refusal, require};
 use ledger::tx::spend::Spend;
+use ledger::tx::{forward, joint};
 use ledger::view::chains::View;
 use ledger::view::mempool::MempoolView;
 use primitives::{BasaltHeight, FeeRate, Key, Millis, Sats, VBytes};
 use vault::{SpendPath, Tier};
 
+use super::ages::Ages;
 use super::answers::Duty;
 use super::unresponsive::{SpendPaths, Unresponsive};
-use super::{need, plan};
+use super::{need, plan, traps};
+use crate::deposits::pool::KnownDeposits;
 use crate::protocol::context::Context;
 use crate::timeouts;
 
@@ -80,6 +82,7 @@ struct Ask {
     /// What the fee has beyond the market's.
     surplus: Sats,
     is_costly_script: bool,
+    is_trap: bool,
 }
 
 impl Thrift {
@@ -128,16 +131,22 @@ impl Thrift {
     pub(super) fn check(
         &mut self,
         cx: &mut Context,
-        view: &View,
-        mempool: &MempoolView,
+        (view, mempool): (&View, &MempoolView),
+        deposits: KnownDeposits,
         coordinator: Key,
         terms: &Terms,
         spend: &Spend,
     ) -> Result<(), Refusal> {
-        let (tiers, height, duty) = (view.open_tiers(&spend.vault), view.books.height(), Duty::of(terms));
+        let (tiers, height) = (view.open_tiers(&spend.vault), view.books.height());
+        // Both halves of a joint forward count for the set whose connector it spends, so that no device need ask twice.
+        let partner = view.home().filter(|_| matches!(terms, Terms::Joint(_)));
+        let duty = partner.map_or(Duty::of(terms), |home| Duty::Forward(home.epoch()));
         let can_judge = tiers == [Tier::Normal] && mempool.estimate.is_some();
         let own = Unresponsive::default().spend_paths(cx, &spend.vault, tiers, &[]);
         let Some(own) = own.filter(|_| can_judge) else { return Ok(()) };
+        let is_costly_script = forward::is_costly_script(spend);
+        let is_costly_joint = is_costly_joint(cx, view, mempool, terms, spend);
+        let trap = traps::check(view, mempool, spend, |it| deposits.is_mined(view, it.outpoint));
 
         let history =
             self.duties.entry(duty).or_insert_with(|| History { began: height, ..History::default() });
@@ -146,31 +155,43 @@ impl Thrift {
         let contested = spend.tx.input.first().map_or(OutPoint::null(), |input| input.previous_output);
         let surplus = spend.fee.saturating_sub(mempool.highest_urgent.fee_for(spend.size));
         let most = history.devices.entry(coordinator).or_default().most.entry(contested).or_default();
-        let is_costly_script = forward::is_costly_script(spend);
         *most = Ask {
             rate: rate.max(most.rate),
             surplus: surplus.max(most.surplus),
-            is_costly_script: is_costly_script || most.is_costly_script,
+            is_costly_script: is_costly_script || is_costly_joint || most.is_costly_script,
+            is_trap: trap.is_err() || most.is_trap,
         };
         let most = |it: &Conduct| it.most.get(&contested).copied().unwrap_or_default();
         let is_backed = rate <= history.backed(view, |it| most(it).rate)
             && surplus <= history.backed(view, |it| most(it).surplus);
         let needs_script = history.backed(view, |it| most(it).is_costly_script);
+        let needs_trap = history.backed(view, |it| most(it).is_trap);
         let spare_witness = history.backed(view, |it| it.excess_witness) + SPARE_WITNESS;
 
         let conduct = history.devices.entry(coordinator).or_default();
         let excess = conduct.excess_of(duty, spend, own);
         // A hostile device can age a deposit by holding the connector, and can stage a stall with a deposit that cannot pay.
         require(!is_costly_script || excess == VBytes::ZERO || needs_script, Refusal::Wasteful)?;
+        require(!is_costly_joint || needs_script, Refusal::Wasteful)?;
         // A halted vault must get its deposits back, and has no payout to protect.
         if view.is_halted {
             return Ok(());
         }
+        if !needs_trap {
+            trap?;
+        }
         // Only a payout has outputs by which a stranger could pin it.
         let underpays = duty == Duty::Payout && rate < mempool.lowest_urgent;
-        let overpays = !is_backed && !conduct.may_need(view, mempool, terms, spend);
+        let waiting = match terms {
+            Terms::Forward(terms) => deposits.pool.by_set().remove(&terms.from).unwrap_or_default(),
+            _ => Vec::new(),
+        };
+        let overdue = Ages::new(view, mempool, deposits.pool, &spend.vault, &waiting).overdue;
+        let overpays = !is_backed && !conduct.may_need(view, mempool, terms, spend, &overdue);
         if overpays && duty != Duty::Payout {
-            cx.poller.refresh_with_sweeps(spend.tx.input.iter().map(|input| input.previous_output));
+            // A rival shows only those of its deposits that are asked about.
+            let inputs = spend.tx.input.iter().map(|input| input.previous_output);
+            cx.poller.refresh_with_sweeps(inputs.chain(waiting.iter().map(|it| it.outpoint)));
         }
         let may_inflate = duty == Duty::Payout && need::may_leave_band(view, mempool, spend);
         if underpays
@@ -195,6 +216,21 @@ impl Thrift {
         conduct.grant(duty, spend, excess, height);
         Ok(())
     }
+}
+
+/// Whether `spend` is a joint forward that charges a deposit's higher limit for more than the signers of that deposit's set need.
+///
+/// It is the same transaction by any spend path, so only its fee shows that it pays for the script.
+fn is_costly_joint(cx: &Context, view: &View, mempool: &MempoolView, terms: &Terms, spend: &Spend) -> bool {
+    let Terms::Joint(terms) = terms else { return false };
+    let Some((from, home)) = view.vault_of(terms.forward.from).zip(view.home()) else { return false };
+    let charge = forward::charge(view, spend.deposits.len(), spend.fee);
+    let overpays = |own: SpendPaths| {
+        let size = joint::size(view, from, home, own.cheapest, spend.deposits.len());
+        spend.fee > need::for_batch(view, mempool, spend, size, &BTreeSet::new())
+    };
+    spend.deposits.iter().any(|it| charge > it.affordable_above_market())
+        && Unresponsive::default().spend_paths(cx, from, view.open_tiers(from), &[]).is_some_and(overpays)
 }
 
 impl History {
@@ -225,8 +261,17 @@ impl History {
 }
 
 impl Conduct {
-    fn may_need(&self, view: &View, mempool: &MempoolView, terms: &Terms, spend: &Spend) -> bool {
-        let Terms::Payout(terms) = terms else { return spend.fee <= need::for_batch(view, mempool, spend) };
+    fn may_need(
+        &self,
+        view: &View,
+        mempool: &MempoolView,
+        terms: &Terms,
+        spend: &Spend,
+        overdue: &BTreeSet<OutPoint>,
+    ) -> bool {
+        let Terms::Payout(terms) = terms else {
+            return spend.fee <= need::for_batch(view, mempool, spend, spend.size, overdue);
+        };
         let is_needed_in = |mempool| spend.fee <= need::for_payout(view, &mempool, terms.relies_on, spend);
         is_needed_in(*mempool) || is_needed_in(mempool.with(view.books, self.payout.as_ref()))
     }

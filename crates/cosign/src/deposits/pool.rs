@@ -16,6 +16,7 @@ use primitives::{Epoch, Millis};
 use vault::{RECLAIM_AFTER_BLOCKS, Vault};
 
 use super::announcement::{Announcement, MAX_POOLED, by_priority};
+use super::tracker::Tracker;
 use super::unchecked::Unchecked;
 use crate::timeouts;
 
@@ -25,6 +26,19 @@ pub const AGED_AFTER_BLOCKS: u32 = RECLAIM_AFTER_BLOCKS as u32 - 144;
 
 /// The most outputs in one question to Basalt.
 const MAX_ASKED: usize = 512;
+
+/// The deposits that a node has heard of, and those that it has found in blocks.
+#[derive(Clone, Copy)]
+pub(crate) struct KnownDeposits<'a> {
+    pub(crate) pool: &'a Pool,
+    pub(crate) tracker: &'a Tracker,
+}
+
+impl KnownDeposits<'_> {
+    pub(crate) fn is_mined(self, view: &View, deposit: OutPoint) -> bool {
+        self.pool.confirmations(&deposit) > 0 || self.tracker.payment(view.books, deposit).is_some()
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Pool {
@@ -38,6 +52,8 @@ pub(crate) struct Pool {
     retry: Timer,
     /// What is unspent as of the newest block, with its confirmations.
     checked: BTreeMap<OutPoint, (Announcement, u32)>,
+    /// What was checked when the newest block came.
+    earlier: BTreeSet<OutPoint>,
 }
 
 impl Pool {
@@ -56,6 +72,7 @@ impl Pool {
     /// A new block may have spent any deposit. A coordinator checks them all again and passes them on, since another may have
     /// restarted. Other nodes wait to hear of them again.
     pub(crate) fn block_connected(&mut self, is_coordinator: bool) {
+        self.earlier = self.checked.keys().copied().collect();
         let known = std::mem::take(&mut self.checked).into_values().filter(|_| is_coordinator);
         self.own.extend(known.map(|(announcement, _)| announcement));
         self.own.extend(self.asked.iter_mut().flat_map(std::mem::take));
@@ -130,6 +147,11 @@ impl Pool {
 
     pub(crate) fn confirmations(&self, outpoint: &OutPoint) -> u32 {
         self.checked.get(outpoint).map_or(0, |&(_, confirmations)| confirmations)
+    }
+
+    /// Whether it was here before the newest block.
+    pub(crate) fn has_waited(&self, outpoint: &OutPoint) -> bool {
+        self.earlier.contains(outpoint)
     }
 
     /// The deposits of each set, oldest first.

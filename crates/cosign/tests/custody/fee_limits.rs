@@ -110,7 +110,7 @@ fn nor_can_it_charge_that_for_the_script_before_the_payment_has_six_confirmation
 }
 
 /// A forward of `deposits`, at so many sat/vB.
-fn at_rate(bench: &Bench, deposits: &[Deposit], spend_path: SpendPath, rate: u64) -> Terms {
+pub(crate) fn at_rate(bench: &Bench, deposits: &[Deposit], spend_path: SpendPath, rate: u64) -> Terms {
     let terms = most_expensive_forward(bench, 0, deposits, spend_path);
     let draft = cosign::testing::draft(bench.witness(), &bench.chain, Terms::Forward(terms.clone()));
     let fee = FeeRate::from_sat_per_vb(rate).fee_for(draft.unwrap().load.size);

@@ -34,9 +34,9 @@ fn blocks_in_which_a_withdrawal_waits_for_a_sweep_are_no_stall_of_the_payouts() 
     }
 }
 
-/// It is the same transaction by any spend path, so devices cannot tell that it pays for the script.
+/// It is the same transaction by any spend path, so only its fee shows devices that it pays for the script.
 #[test]
-fn one_device_can_double_the_fee_of_a_joint_forward_and_not_triple_it() {
+fn one_device_gets_a_joint_forward_signed_only_at_the_fair_fee() {
     let (mut bench, _) = undo_payment(Bench::with_connector(&[COIN; 5]), 1, |bench| {
         pay_to(bench, 1, AddressTerms::numbered(account(1).key(), Sats(4_096), 7), 5 * COIN)
     });
@@ -47,11 +47,12 @@ fn one_device_can_double_the_fee_of_a_joint_forward_and_not_triple_it() {
     };
     bench.mute = devices(0..15);
     for signers in [Epoch(1), Epoch(0)] {
-        let [double, triple] = [2, 3].map(|times| {
-            let forward = ForwardTerms { fee: fair.fee.saturating_mul(times), ..fair.clone() };
+        let [same, higher, double, triple] = [100, 125, 200, 300].map(|percent| {
+            let forward = ForwardTerms { fee: Sats(fair.fee.0 * percent / 100), ..fair.clone() };
             Terms::Joint(JointTerms { signers, forward })
         });
-        assert_eq!(verdict(&mut bench, 0, double), Ok(()));
+        let verdicts = [same, higher, double].map(|terms| verdict(&mut bench, 0, terms));
+        assert_eq!(verdicts, [Ok(()), Err(Refusal::Wasteful), Err(Refusal::Wasteful)]);
         assert_eq!(bench.signed_for(triple).err(), Some(Refusal::FeeTooHigh));
     }
 }

@@ -24,7 +24,7 @@ fn mine_slowly(bench: &mut Bench, blocks: u32) {
     }
 }
 
-fn pay_as_customer(bench: &mut Bench, amount: u64) -> Deposit {
+pub(crate) fn pay_as_customer(bench: &mut Bench, amount: u64) -> Deposit {
     pay_to(bench, 0, AddressTerms::numbered(account(1).key(), LIMIT, 0), amount)
 }
 
