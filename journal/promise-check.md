@@ -411,3 +411,36 @@ Seed 15802 was played once more after the last change to the nodes, with the har
 **No promise broke, and none was undecided.** 112 held, 17 held in part, and 33 are left to tests. Promise 53 was not exercised, and no wait for deposits timed out.
 
 There was room for only one seed. So the part `elections`, promise 53 and an odd seed's `emergency` were last checked at 4a0445d1. The race in `reclaim` depends on timing, so this pass does not prove its repair, which we tried on a made-up Basalt.
+
+## Seed 9413 at 96155800
+
+This was the first run since release 0.2.0. It had the harness of that commit, three parts, 16 cores and 33 minutes. Its clients signed 219,422 requests and were paid 188,773 times, over 121 elections. Every act was played.
+
+**The first verdict was that six promises broke: 7, 16, 18, 51, 59 and 101.** 106 held, 18 held in part, and 33 were left to tests.
+
+| Promises | Complaints | Cause |
+|---|---|---|
+| 16, 18, 59 | Six of 54,852 statuses had the alarm `credit_undone`, long after the recovery from `deep_reorg`. | It is the product's. Each came in an act that takes disks away. In the log that we read, a wiped node reached the seal of the undone credit, halted, and went on 0.7 s later when it had the later seals. |
+| 7, 101 | Three sets never took office, and the baton skipped three. | Their addresses took up to 41, 46, 41, 47, 17 and 9 s to derive, where a term lasts 24 s. In quiet minutes that took 1 or 2 s. |
+| 51 | The valid election after a void one seated nobody. | It is epoch 20 of `faults`, one of those six. |
+
+Five of the six lie in eleven minutes in which the cores were seldom idle. Compilers were allowed on them when the run began, and a node derives at a reduced priority. We suspected that signers waited for an idle thread's shared derivation, but such a thread never takes the lock.
+The sixth, epoch 44, came later. It was seated 5.7 s into its term, and its handover reached Basalt at once. The term's only Basalt block had come after 2.3 s, and `restored_quorum` had paused the miner.
+We did not repeat the run on idle cores, so load is the likely cause and not a proven one. The verdicts stand, and the rule is unchanged.
+
+An independent run of this seed at release 0.2.0 had also broken 36, 77 and 98. Those held here, and we lack that record, so 36 and 98 remain untraced.
+
+### The part `recoveries`, and the mended judge
+
+We then played [the new part](judge-passes-too-easily.md) once on the same build, in 15 minutes, and judged all four records again. Every act staged its fault, and no promise was left not exercised. The first three records gave the same 13 complaints as before.
+**With the fourth, 22 of the 300 promises broke.** 107 held, 57 held in part, 107 are left to tests, and 7 have no check.
+
+| New complaints | Cause |
+|---|---|
+| 14 payments during `long_outage` were never forwarded. | That build gave up on a payment after 864 blocks. |
+| In `missed_cancellation`, all seven nodes that were cut off took both cancelled requests from a client without `Larkspur-Seen`. | That build took requests without a roll call. |
+| One final deposit had its `paid` at one node, and none at a wiped one. | `undone_handover` had made Basalt mine it again before its address was named, and a node that finds it only at the handover lacks its transaction. This bug was new. |
+| The baton skipped epoch 14 in `rolling_wipe`, although Basalt mined a block in its term. | Basalt had been paused for five minutes. The block held a full payout from before, which handed over to epoch 2, and the signers had not replaced it for any later set. The next block came after the term. This is not load, and we changed nothing. |
+
+`plant.py` caught every new fault in at least one record. It first missed the one for named cancellations, because that check went by the client's name and not by the header that it sent. We mended the check.
+All 143 faults were tried only on the record of an upgrade from release 0.2.0, which had a place for 104 and caught those. That upgrade broke no promise, and a new withdrawal was signed for 11 s after the stop.

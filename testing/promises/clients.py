@@ -203,7 +203,7 @@ class ForgetfulWorker(Worker):
         self.seen = [0, 0]
 
     def pick(self) -> Node:
-        while (node := super().pick()) in self.cluster.on_release:
+        while (node := super().pick()) in self.cluster.on_first_release:
             time.sleep(0.01)
         return node
 

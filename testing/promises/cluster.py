@@ -263,6 +263,7 @@ class Cluster:
         # A `released` build founds the network, and runs its processes and its commands until the act `upgrade`.
         self.current, self.released = binary, released
         self.binary, self.out, self.seed = released or binary, out, seed
+        self.is_first_release = bool(released) and subprocess.check_output([released, "--version"], text=True).split()[1] == "0.1.0"
         self.lock, self.record = threading.Lock(), gzip.open(out / "record.jsonl.gz", "wt", 1)
         ports = free_ports(3 * (SEATS + 1 + len(SHARES) + 2) + 4)
         self.devices, self.producers, self.followers = (
@@ -290,9 +291,14 @@ class Cluster:
     def signers(self) -> list[Signer]:
         return [node.signer for node in self.nodes if node.signer]
 
+    @property
+    def on_first_release(self) -> set[Process]:
+        """The processes that run release 0.1.0, which has no anchors, named requests, lists or customers."""
+        return self.on_release if self.is_first_release else set()
+
     def mark_unused(self, device: Node) -> None:
         """Gives a key that follows from the seed the founding mark that `larkspur keygen` leaves for a new one."""
-        if self.released:
+        if self.is_first_release:
             (device.dir / "signing.key.founding").touch()
             return
         new = self.cli("keygen", device.dir / "unused.key")[1]["hex"]
@@ -339,7 +345,7 @@ class Cluster:
             links += [self.producers[(rig + step) % len(SHARES)] for step in (-2, -1, 1, 2)]
             rigs = f'{{ index = {rig}, target = "{node.key.text}" }}'
         names = ", ".join(f'{device.key.text} = "{device.name}"' for device in self.devices)
-        memory = "" if node in self.on_release else 'machine_memory = "memory", '
+        memory = "" if node in self.on_first_release else 'machine_memory = "memory", '
         disk = f"disk_sync_ms = {node.disk_sync_ms}, " if node.disk_sync_ms else ""
         signer = 'signer = { socket = "signer.sock", data_dir = "data/signer" }' if node.signer else ""
         return f"""genesis = "../genesis.json"

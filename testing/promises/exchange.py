@@ -19,7 +19,7 @@ class Cashier(Depositor):
 
     def step(self) -> None:
         time.sleep(0.4)
-        if not self.crowd.depositing or self.cluster.on_release:
+        if not self.crowd.depositing or self.cluster.on_first_release:
             self.crowd.depositors[self.name] = False
             return
         key, node, customer = self.crowd.exchange, self.pick(), self.rng.choice([1, CUSTOMERS, self.rng.randint(1, CUSTOMERS)])
@@ -43,7 +43,7 @@ class Bookkeeper(Client):
 
     def step(self) -> None:
         time.sleep(0.15)
-        if self.cluster.on_release:
+        if self.cluster.on_first_release:
             return
         cursor = self.rng.choice(self.cursors) if self.rng.random() < 0.2 else self.cursors[-1]
         page = self.get(f"/accounts/{self.crowd.exchange.text}/deposit-feed?cursor={cursor}&limit={self.rng.choice([1, 3, 20])}")

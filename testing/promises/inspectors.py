@@ -78,16 +78,17 @@ class Historian(Inspector):
 
     def read(self, of: str, path: str, nodes: list[Node], fields: list[str], **facts: object) -> None:
         items: list[dict[str, Any]] = []
-        rest, heights, start = "", [], time.time()
+        rest, asked, start = "", [], time.time()
         while self.crowd.running and time.time() < start + 10:
-            status, page, seen = self.cluster.peek(node := self.rng.choice(nodes), path + rest)
+            now = time.time()
+            status, page, _ = self.cluster.peek(node := self.rng.choice(nodes), path + rest)
             if status != 200 or node.hostile:
                 time.sleep(0.3)
                 continue
-            heights.append(seen[0])
+            asked.append(now)
             items += [{name: {**(item.get("request") or {}), **item}.get(name) for name in fields} for item in page["items"]]
             if page["next"] is None:
-                self.cluster.log("listing", t0=start, of=of, items=items, pages=len(heights), sealed=heights[0], **facts)
+                self.cluster.log("listing", t0=asked[0], of=of, items=items, pages=len(asked), **facts)
                 return
             rest = f"&from={page['next']}"
 

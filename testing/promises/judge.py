@@ -14,25 +14,23 @@ from checks.recycles import Doubt
 from parts import folders_of
 from record import Record
 
-# The record shows only a part of these. The list says which.
-SEEN_IN_PART = {52, 53, 64, 65, 66, 71, 88, 89, 97, 98, 106, 107, 117, 128, 130, 132, 137, 158}
-
 
 def promises():
-    """Each promise's number, title and checks."""
+    """Each promise's number, title, text and checks."""
     text = (Path(__file__).parent / "PROMISES.md").read_text()
-    for number, title, checks in re.findall(r"(?m)^(\d+)\. \*\*(.+?)\*\*.*?(?:Check: (.*)|Not checked.*)$", text):
-        yield int(number), title.rstrip(".,"), re.findall(r"`(\w+)`", checks)
+    for number, title, rest in re.findall(r"(?m)^(\d+)\. \*\*(.+?)\*\*(.*)$", text):
+        checks = "".join(re.findall(r"Check(?:ed in part)?: (.*)", rest))
+        yield int(number), title.rstrip(".,"), rest, re.findall(r"`(\w+)`", checks)
 
 
-def verdict(number, outcomes):
+def verdict(wording, outcomes):
     if complaints := [text for _, texts in outcomes for text in texts]:
         return "undecided" if all(isinstance(text, Doubt) for text in complaints) else "BROKEN"
     if not outcomes:
-        return "left to tests"
+        return "left to tests" if re.search(r"Tests?: ", wording) else "no check"
     if not all(count for count, _ in outcomes):
         return "not exercised"
-    return "held in part" if number in SEEN_IN_PART else "held"
+    return "held in part" if "Checked in part: " in wording else "held"
 
 
 def outcome_or_doubt(record, name, failures):
@@ -64,15 +62,33 @@ def summary(record):
     return [", ".join(f"{count} {name}" for name, count in each.items()) for each in (counts, faults)]
 
 
+def gaps(record):
+    """What the run was to stage, and did not."""
+    played = [act.name for act in record.lines["act"]]
+    for programme in record.lines["programme"]:
+        yield from (f"{name} was not played" for name in programme.acts if name not in played)
+        yield from (f"{name} found nothing to examine" for name in programme.checks if not outcome_or_doubt(record, name, [])[0])
+    yield from (f"the run lacked {line.what}, {record.when(line.t)}" for line in record.lines["unstaged"])
+
+
+def exit_code(verdicts, outcomes, is_whole):
+    """A shorter run is not meant to exercise every promise, but only those of its acts."""
+    if outcomes["harness"][1]:
+        return 2
+    if verdicts["BROKEN"]:
+        return 1
+    return 3 if verdicts["undecided"] or outcomes["not staged"][1] or (is_whole and verdicts["not exercised"]) else 0
+
+
 def judge_part(folder: Path) -> tuple[dict[str, tuple[int, list[str]]], list[str]]:
     """Each check's outcome on one record, and what that record holds."""
     if not (folder / "chains.json").exists():
         return {"harness": (1, ["the run broke off before it had collected the chains"])}, []
     gc.disable()  # Nothing in a record is garbage, and looking for some would take longer than judging.
-    record, names = Record(folder), dict.fromkeys(name for _, _, names in promises() for name in names)
+    record, names = Record(folder), dict.fromkeys(name for *_, names in promises() for name in names)
     harness = outcome(record, "harness")
     outcomes = {name: outcome_or_doubt(record, name, harness[1]) for name in names}
-    return {"harness": harness, **outcomes}, [f"{folder.name}: {line}" for line in summary(record)]
+    return {"harness": harness, "not staged": (0, list(gaps(record))), **outcomes}, [f"{folder.name}: {line}" for line in summary(record)]
 
 
 def report(out):
@@ -85,8 +101,8 @@ def report(out):
             for name, (count, complaints) in found.items():
                 placed = [type(text)(f"[{folder.name}] {text}") for text in complaints]
                 outcomes[name] = outcomes[name][0] + count, outcomes[name][1] + placed
-    for number, title, names in promises():
-        found = verdict(number, [outcomes[name] for name in names])
+    for number, title, wording, names in promises():
+        found = verdict(wording, [outcomes[name] for name in names])
         verdicts[found] += 1
         lines.append(f"{found:13} {number:>3}  {title}  [{', '.join(tally(name, *outcomes[name]) for name in names)}]")
     lines.append("")
@@ -95,7 +111,7 @@ def report(out):
     (out / "verdicts.txt").write_text("\n".join(lines) + "\n")
     (out / "complaints.txt").write_text("".join(f"{name}: {text}\n" for name, (_, complaints) in outcomes.items() for text in complaints))
     print(*lines, sep="\n")
-    return 2 if outcomes["harness"][1] else 1 if verdicts["BROKEN"] else 3 if verdicts["undecided"] else 0
+    return exit_code(verdicts, outcomes, is_whole=len(folders) > 1)
 
 
 if __name__ == "__main__":

@@ -2,12 +2,15 @@
 
 import os
 import time
+from collections import defaultdict
 from pathlib import Path
 
 # Cores that idle for this share of the time have denied nobody anything.
 IDLE_ENOUGH = 0.05
 # A sync of one byte that takes longer than this many seconds has waited for other writes.
 SLOW_SYNC = 0.1
+# This variable has the id of the process that runs a whole check, so that its networks do not count each other as other work.
+WHOLE_CHECK = "LARKSPUR_PROMISES_CHECK"
 
 
 def core_ticks():
@@ -18,16 +21,19 @@ def core_ticks():
 
 
 def own_use():
-    """The clock ticks that this process and its children, living or dead, have used, and the bytes that they have read from disk or written."""
-    ticks, moved = sum(os.times()[:4]) * os.sysconf("SC_CLK_TCK"), bytes_moved(Path("/proc/self"))
+    """The clock ticks that this check's processes, living or dead, have used, and the bytes that they have read from disk or written."""
+    children, used = defaultdict(list), {}
     for file in Path("/proc").glob("[0-9]*/stat"):
         try:
             fields = file.read_text().rpartition(")")[2].split()
         except OSError:
             continue  # It has just ended.
-        if int(fields[1]) == os.getpid():
-            ticks, moved = ticks + int(fields[11]) + int(fields[12]), moved + bytes_moved(file.parent)
-    return ticks, moved
+        children[fields[1]].append(file.parent.name)
+        used[file.parent.name] = sum(map(int, fields[11:15]))
+    ours = [os.environ.get(WHOLE_CHECK, str(os.getpid()))]
+    for pid in ours:
+        ours += children[pid]
+    return sum(used.get(pid, 0) for pid in ours), sum(bytes_moved(Path("/proc", pid)) for pid in ours)
 
 
 def bytes_moved(process):

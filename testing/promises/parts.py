@@ -1,4 +1,4 @@
-"""A whole check has up to three parts. Each founds a network of its own, and leaves a record in a folder of its name."""
+"""A whole check has four parts. Each founds a network of its own, and leaves a record in a folder of its name."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -23,14 +23,14 @@ PARTS = {
     # shortened to more than one void election and less than two.
     "elections": Part(acts.long_elections, epoch_blocks=400, deadline_blocks=1000, self_vote_seconds=28_000),
     "faults": Part(acts.programme),
+    # The deadline is the real one, so that an outage of two weeks ends before it.
+    "recoveries": Part(acts.recoveries, deadline_blocks=4032),
 }
-
-
-def parts_of(seed: int) -> list[str]:
-    """An even seed leaves out the long elections, so that it and an odd one fit on 32 cores. Its operators vote by hand instead."""
-    return [name for name in PARTS if seed % 2 or name != "elections"]
+# The lanes run side by side, and take about equally long.
+LANES = [["faults"], ["operations"], ["elections", "recoveries"]]
 
 
 def folders_of(out: Path) -> list[Path]:
     """The records of a whole check, or the only one of a shorter run."""
-    return [out / name for name in PARTS if (out / name).is_dir()] or [out]
+    folders = [out / name for name in PARTS]
+    return folders if any(folder.is_dir() for folder in folders) else [out]

@@ -1,6 +1,5 @@
 """Clients that pay lists with the wallet. They kill it at random, and run it again on any machine until it succeeds."""
 
-import json
 import shutil
 import time
 from pathlib import Path
@@ -17,7 +16,7 @@ class ListPayer(Client):
 
     def step(self) -> None:
         time.sleep(3)
-        if not self.crowd.loading or self.cluster.on_release:
+        if not self.crowd.loading or self.cluster.on_first_release:
             return
         self.key, self.list = self.crowd.payers[self.account], self.cluster.out / f"{self.name}.csv"
         self.list.write_text("reference,address,amount (sat)\n" + "".join(self.row() for _ in range(10)))
@@ -59,5 +58,4 @@ class ColdPayer(ListPayer):
         if not signed.exists():
             self.wallet("prepare", self.list, *MAX_FEE, "--account", self.key.text, "--out", unsigned, patience=20)
             self.wallet("sign", unsigned, "--yes", "--key", machine / "wallet.key", "--out", signed, patience=20)
-        # `prepare` leaves out what is saved, and `submit` refuses a file with no payment.
-        return signed.exists() and not json.loads(signed.read_text()) or self.wallet("submit", signed, "--wait")
+        return self.wallet("submit", signed, "--wait")

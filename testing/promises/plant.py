@@ -16,6 +16,7 @@ from types import SimpleNamespace
 
 import plant_answers  # noqa: F401
 import plant_operations  # noqa: F401
+import plant_staged  # noqa: F401
 from basalt_format import SEATS, commitment_of, policy_leaf
 from checks import outcome
 from checks.recycles import Doubt, _term
@@ -201,7 +202,7 @@ def a_node_halts_long_after_the_recovery_from_a_deep_reorg(record):
     record.replies("/status")[-1].reply["alarms"] = [{"name": "credit_undone", "stops_signing": True}]
 
 
-@caught_by("cold_devices_wait")
+@caught_by("cold_devices_wait", "cold_devices_answer_nobody")
 def devices_go_on_by_themselves_after_all_have_rebooted(record):
     devices = [f"device-{number}" for number in range(SEATS)]
     record.lines["fault"].insert(0, SimpleNamespace(t=record.lines["ready"][0].t, do="reboot", nodes=devices))

@@ -108,7 +108,8 @@ def a_history_loses_an_entry_between_two_pages(record: Record) -> None:
 @caught_by("histories_complete")
 def a_history_lacks_what_was_last_sealed(record: Record) -> None:
     listing = a_listing(record, "history")
-    listing.sealed = listing.items.pop(0)["height"]
+    height = listing.items.pop(0)["height"]
+    listing.t0 = min(call.t for call, _, status, saved in record.told if saved and status["height"] >= height) + 0.001
 
 
 @caught_by("searches_complete")

@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """Runs networks of 40 nodes under peak load and faults, records what their clients send and get back, and judges that against PROMISES.md.
 
-It exits with 1 if a promise is broken, and with 2 if the harness itself failed. `judge.py DIR` judges a record again, and `plant.py DIR` tests the judge.
+It exits with 1 if a promise is broken, with 2 if the harness itself failed, and with 3 if the run leaves something undecided or untried.
+`judge.py DIR` judges a record again, and `plant.py DIR` tests the judge.
 """
 
 import argparse
+import os
 import random
 import signal
 import subprocess
@@ -20,7 +22,7 @@ import load
 import wire
 from clients import Crowd
 from cluster import Cluster
-from parts import PARTS, parts_of
+from parts import LANES, PARTS
 from stage import Stage
 
 
@@ -31,7 +33,7 @@ def arguments():
     parser.add_argument(
         "--seed", type=int, default=random.randrange(10**6), help="by default a new one; odd and even seeds play different acts"
     )
-    parser.add_argument("--released", type=Path, help="release 0.1.0 of `larkspur`, for the act `upgrade`; see scripts/upgrade")
+    parser.add_argument("--released", type=Path, help="a release of `larkspur`, for the act `upgrade`; see scripts/upgrade")
     parser.add_argument("--out", type=Path, help="a new or empty folder; by default out/promises-SEED")
     parser.add_argument("--acts", type=lambda text: text.split(","), help="play only these acts, separated by commas")
     parser.add_argument("--part", choices=PARTS, help="play only this part's network; with --acts the default is `faults`")
@@ -56,6 +58,7 @@ def play(stage, programme):
         print(f"{time.time() - began:4.0f} s  {cluster.out.name}: {act.__name__}", flush=True)
         cluster.log("act", name=act.__name__, stops_payments=hasattr(act, "stops_payments"))
 
+    cluster.log("programme", acts=[act.__name__ for act in programme], checks=[name for act in programme for name in getattr(act, "checks", ())])
     for act in [acts.begin, *(act for act in programme if act is not acts.robbery)]:
         announce(act)
         try:
@@ -68,19 +71,28 @@ def play(stage, programme):
     announce(acts.end)
     acts.end(stage)
     if acts.robbery in programme:
+        announce(acts.robbery)
         acts.robbery(stage)
 
 
 def record_every_part(args: argparse.Namespace) -> None:
-    """The parts run side by side, each in a process of its own."""
+    """Each part has a process of its own."""
     options = [f"--{name}={getattr(args, name)}" for name in ("binary", "released", "seed")]
-    children = []
+    os.environ[load.WHOLE_CHECK] = str(os.getpid())
+    children = {}
+
+    def start(name, *later):
+        (args.out / name).mkdir(parents=True)
+        children[subprocess.Popen([sys.executable, __file__, *options, "--unjudged", "--part", name, "--out", args.out / name])] = later
+
     try:
-        for name in parts_of(args.seed):
-            (args.out / name).mkdir(parents=True)
-            children.append(subprocess.Popen([sys.executable, __file__, *options, "--unjudged", "--part", name, "--out", args.out / name]))
-        for child in children:
-            child.wait()
+        for lane in LANES:
+            start(*lane)
+        while children:
+            time.sleep(1)
+            for child in [child for child in children if child.poll() is not None]:
+                if later := children.pop(child):
+                    start(*later)
     finally:
         for child in children:
             child.terminate()

@@ -24,6 +24,16 @@ def stops_payments(act):
     return act
 
 
+def exercises(*checks):
+    """Names the checks that an act is played for. A run of it does not pass if one of them finds nothing to examine."""
+
+    def mark(act):
+        act.checks = checks
+        return act
+
+    return mark
+
+
 class Stage:
     def __init__(self, cluster, crowd, rng):
         self.cluster, self.crowd, self.rng = cluster, crowd, rng
@@ -32,6 +42,13 @@ class Stage:
         self.theft_target = None
         # The transactions that took payments from deposit addresses.
         self.deposit_thefts = []
+
+    def needs(self, condition, what):
+        """Returns the condition. If that is false, the act has not staged what it is for, and the run cannot pass."""
+        if not condition:
+            self.cluster.log("unstaged", what=what)
+            print(f"    {self.cluster.out.name} LACKS {what}", flush=True)
+        return condition
 
     # How the network stands
 
@@ -47,8 +64,9 @@ class Stage:
 
     def count(self, state):
         """How many withdrawals have reached that state, by the node that knows of most."""
-        statuses = self.statuses(self.up(self.cluster.followers + self.cluster.devices)[:5])
-        return max((status["withdrawals"][state] for status in statuses if status), default=0)
+        nodes = self.up(self.cluster.followers + self.cluster.devices)[:5]
+        statuses = self.needs(until(30, lambda: list(filter(None, self.statuses(nodes)))), "a node that counts its withdrawals")
+        return max((status["withdrawals"][state] for status in statuses), default=0)
 
     def ask(self, path):
         """The first good answer of any running node."""
@@ -116,7 +134,7 @@ class Stage:
             tip = self.status(self.cluster.followers[0]).get("tip", {}).get("height", 0)
             return (tip - offset) % EPOCH_BLOCKS < 3
 
-        until(60, is_there, 0.1)
+        self.needs(until(120, is_there, 0.1), f"a tip {offset} blocks from a boundary")
 
     def pays(self, seconds):
         """Whether a withdrawal that is yet to be recorded gets paid within that time."""
@@ -140,9 +158,10 @@ class Stage:
         crowd = self.crowd
         crowd.depositing = False
         crowd.depositors = dict.fromkeys(crowd.depositors, True)
-        if not self.mine_until(60, lambda: not any(crowd.depositors.values()) and not any(map(is_unspent, crowd.deposits))):
-            self.cluster.log("undrained", depositors=crowd.depositors, txids=[each.txid for each in crowd.deposits if is_unspent(each)])
-            print("        deposits were still under way after 60 s", flush=True)
+        self.mine_until(60, lambda: not any(crowd.depositors.values()) and not any(map(is_unspent, crowd.deposits)))
+        if self.needs(not any(crowd.depositors.values()), "depositors that have stopped"):
+            left = [each.txid for each in crowd.deposits if is_unspent(each)]
+            self.cluster.note("forwarded_in_the_calm", not left, f"{len(left)} payments had no mined forward after 60 s, such as {left[:3]}")
 
     # The calm
 

@@ -1,5 +1,6 @@
 """The faults. Each act leaves the network broken, and `Stage.calm` then mends it and demands that payments go on."""
 
+from .absences import long_outage, missed_cancellation
 from .amending import amendment, dear_market, rival_amendments, tight_limit
 from .attackers import fee_spike, flood, hostile_devices, hostile_minority
 from .basalt import basalt_behind, basalt_down, deep_reorg, reclaim
@@ -40,19 +41,16 @@ OTHERS = [
     refusing_signers,
     hostile_devices,
     cold_emergency,
-    rolling_wipe,
-    dusty_wipe,
-    undone_handover,
-    undone_settlement,
     upgrade,
 ]
 ERRANDS = [other_machine, awaited_deposit, stolen_deposit]
 WITH_SIGNERS = [half_faults, operators_pause, slow_disks, readyz_reboot, churn]
+RECOVERIES = [missed_cancellation, rolling_wipe, dusty_wipe, undone_handover, long_outage, undone_settlement]
 ELECTIONS = [silenced_producers, self_vote]
 OTHERS += [separate_signers, rival_amendments, amendment, tight_limit, dear_market, fortnight, robbery]
-BY_NAME = {act.__name__: act for act in SHUFFLED + FORGETTING + OTHERS + ERRANDS + WITH_SIGNERS + ELECTIONS}
+BY_NAME = {act.__name__: act for act in SHUFFLED + FORGETTING + OTHERS + ERRANDS + WITH_SIGNERS + RECOVERIES + ELECTIONS}
 
-__all__ = ["BY_NAME", "begin", "end", "long_elections", "operations", "programme", "robbery", "upgrade"]
+__all__ = ["BY_NAME", "begin", "end", "long_elections", "operations", "programme", "recoveries", "robbery", "upgrade"]
 
 
 def programme(rng, seed):
@@ -72,3 +70,7 @@ def operations(rng, _seed):
 
 def long_elections(_rng, _seed):
     return ELECTIONS
+
+
+def recoveries(_rng, _seed):
+    return [drop_index, *RECOVERIES]

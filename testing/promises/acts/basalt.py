@@ -5,7 +5,7 @@ import time
 from basalt_format import spend
 from encoding import BTC
 from reader.encoding import sha256
-from stage import STRANGER, STRANGER_ADDRESS, stops_payments, until
+from stage import STRANGER, STRANGER_ADDRESS, exercises, stops_payments, until
 
 # An output that anyone can spend, with this witness.
 ANYONE_WITNESS = [b"\x51"]
@@ -54,6 +54,7 @@ def basalt_behind(stage):
     cluster.note("tolerates", stage.pays(40), "payments while four devices and four producers have a stalled Basalt server")
 
 
+@exercises("deep_halts", "recovers")
 @stops_payments
 def deep_reorg(stage):
     """Basalt undoes a saved deposit of 3 BTC, which is then double-spent, and a handover. The operators follow the runbook."""
@@ -65,9 +66,9 @@ def deep_reorg(stage):
     txid = cluster.rpc("sendrawtransaction", spend(coin, [(3 * BTC, memo["script"]), (0, memo["memo"])], ANYONE_WITNESS))
     height = cluster.rpc("getblockcount") + 1
     bury(stage)
-    if not stage.mine_until(40, lambda: stage.ask(f"/deposits/{txid}")[0]["final"]):
+    if not stage.needs(stage.mine_until(40, lambda: stage.ask(f"/deposits/{txid}")[0]["final"]), "a final deposit to undo"):
         return
-    stage.mine_until(40, lambda: stage.baton_epoch() > epoch)
+    stage.needs(stage.mine_until(40, lambda: stage.baton_epoch() > epoch), "a handover to undo")
     stage.crowd.depositing = False
     cluster.control("pause")
     # The market stays high until the top-up, so that the undone handover is mined along with it.
@@ -124,6 +125,7 @@ def recover(stage, first_steps=("top_up",)):
         time.sleep(3)
 
 
+@exercises("reclaims")
 @stops_payments
 def reclaim(stage):
     """A week passes on Basalt, and payments that were not forwarded are reclaimed. With an even seed two pass, so that sets become safe to forget."""

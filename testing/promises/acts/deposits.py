@@ -7,7 +7,7 @@ from urllib.request import urlopen
 
 from basalt_format import commitment_of, read_block
 from encoding import BTC, Key
-from stage import stops_payments, until
+from stage import exercises, stops_payments, until
 
 from .basalt import bury, recover
 
@@ -16,6 +16,7 @@ MANY_ADDRESSES, MANY_PAYMENTS = 8000, 20_000
 WAVES = 4
 
 
+@exercises("addresses_outlast_wipes")
 @stops_payments
 def rolling_wipe(stage):
     """A follower gives out 8,000 addresses. Every node is wiped, in four waves that each wait for `/readyz`. Nobody announces the payments."""
@@ -24,11 +25,13 @@ def rolling_wipe(stage):
     cluster.control("pause")
     offers = give_out(stage, shop, [Key(f"{cluster.seed} customer {i}") for i in range(MANY_ADDRESSES)])
     cluster.log("given_out", count=len(offers))
+    stage.needs(len(offers) > MANY_ADDRESSES / 2, f"thousands of sealed watches, and has {len(offers)}")
     wipe_in_waves(stage)
-    pay(stage, shop, offers[:: -max(1, len(offers) // 100)], 500_000)
+    pay(stage, shop, offers[:: -max(1, len(offers) // 100)], 500_000, check="addresses_outlast_wipes")
     stage.mine(4, pause=2)
 
 
+@exercises("payments_outlast_wipes")
 @stops_payments
 def dusty_wipe(stage):
     """As `rolling_wipe`, but a stranger has made 20,000 tiny payments to one address, and four real ones wait for a cheaper market."""
@@ -41,17 +44,19 @@ def dusty_wipe(stage):
     cluster.control("pause")
     cluster.control("market_rate", sat_per_vb=60)
     stage.mine(pause=2)
-    txid = pay(stage, shop, give_out(stage, shop, stage.crowd.savers[:4], max_fee=2**12), BTC)
+    txid = pay(stage, shop, give_out(stage, shop, stage.crowd.savers[:4], max_fee=2**12), BTC, check="payments_outlast_wipes")
     stage.crowd.unforwarded.append(txid)
     stage.mine(pause=1)
     if not until(120, lambda: cluster.get(shop, f"/deposits/{txid}", timeout=30)):
         raise RuntimeError(f"{txid} was never reported")
     time.sleep(2)
     wipe_in_waves(stage)
+    stage.needs(cluster.rpc("gettxout", txid, 0, True), "payments that still wait after the last wipe")
     cluster.control("market_rate", sat_per_vb=2)
     stage.mine(8, pause=2)
 
 
+@exercises("forwarded_while_halted")
 @stops_payments
 def undone_handover(stage):
     """Basalt undoes a handover, and mines only the payments to that set's deposit addresses again. Some were credited, and some were waiting."""
@@ -87,7 +92,7 @@ def undone_handover(stage):
         is_mined = (cluster.rpc("getrawtransaction", credited, 1) or {}).get("confirmations", 0) > 0
         return is_mined and not any(cluster.rpc("gettxout", credited, vout, False) for vout in range(4))
 
-    cluster.note("recovers", stage.mine_until(60, is_forwarded, pause=2), f"halted signers forward the payments of {credited} again")
+    cluster.note("forwarded_while_halted", stage.mine_until(60, is_forwarded, pause=2), f"halted signers forward the payments of {credited} again")
     bury(stage)
     # The payments are back, so the vault may need no top-up. Waiting to be asked for one would prolong the halt by over an epoch.
     recover(stage, first_steps=("top_up", "operator"))
@@ -136,14 +141,14 @@ def give_out(stage, node, keys, **terms):
         return [each for each, is_sealed in zip(given, pool.map(await_watch, given)) if is_sealed]
 
 
-def pay(stage, node, offers, amount):
-    """Pays them all in one transaction, which the clients follow and never announce."""
+def pay(stage, node, offers, amount, check=None):
+    """Pays them all in one transaction, which the clients follow and never announce. The `check` of that name looks for their credits."""
     cluster, outs = stage.cluster, [(amount, offer["script"]) for _, offer in offers]
     txid = cluster.pay(*outs) or stage.mine_until(20, lambda: cluster.pay(*outs))
     if not txid or not offers:
         raise RuntimeError(f"the faucet did not pay {len(offers)} addresses")
     for vout, (key, offer) in enumerate(offers):
         terms = dict(account=key.hex, amount=amount, script=offer["script"], epoch=offer["epoch"])
-        cluster.log("deposit", txid=txid, vout=vout, via="address", **terms, good=True, node=node.name)
+        cluster.log("deposit", txid=txid, vout=vout, via="address", **terms, good=True, node=node.name, check=check)
     stage.crowd.deposits.append(SimpleNamespace(txid=txid, via="address", offer=SimpleNamespace(copied=True), good=True, closed=False))
     return txid

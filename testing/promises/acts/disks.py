@@ -47,7 +47,7 @@ def missed_address(stage):
     cluster.control("pause")
     cluster.fault("snapshot", forgetful)
     cluster.split(laggards)
-    until(60, lambda: stage.office()["epoch"] > epoch)
+    stage.needs(until(60, lambda: stage.office()["epoch"] > epoch), "a change of office to miss")
     script = stage.office()["script"]
     come_back(cluster, forgetful, "old_disk", laggards + forgetful)
     for node in laggards:

@@ -1,9 +1,10 @@
 """Acts that change who may hold office."""
 
 from basalt_format import SEATS
-from stage import until
+from stage import exercises, until
 
 
+@exercises("void_elections")
 def void_election(stage):
     """Nine tenths of the hashrate leave for longer than an epoch, and come back."""
     stage.cluster.set_hashrate(0.1)
@@ -21,7 +22,7 @@ def hashrate_quits(stage):
 
     stage.at(0)
     cluster.set_hashrate(0.3)
-    if stage.mine_until(150, lambda: closed()["void"], pause=4):
+    if stage.needs(stage.mine_until(150, lambda: closed()["void"], pause=4), "a void election"):
         void = closed()
         if 2 * void["rate"] < void["usual_rate"]:
             answer = cluster.producers[0].operate("/v1/operator/vote", {"keep": void["epoch"]})

@@ -18,7 +18,7 @@ def outage(stage):
     cluster.fault("pause", lost[1::2])
     moved = stage.mine_until(60, lambda: stage.baton_epoch() > epoch, pause=1.5)
     committee = stage.committee()
-    if 2 * weight_of(member for member in committee if member[0] not in lost) > weight_of(committee):
+    if stage.needs(2 * weight_of(member for member in committee if member[0] not in lost) > weight_of(committee), "a quorum that is left"):
         cluster.note("tolerates", stage.pays(40), f"payments with {len(lost)} signers away; the baton has moved: {moved}")
     try_thefts(stage)
 

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from basalt_format import commitment_of, read_tx
 from cluster import EPOCH_BLOCKS
 from cluster import is_saved
-from stage import stops_payments, until
+from stage import exercises, stops_payments, until
 
 from .basalt import bury
 from .links import withdraw_at
@@ -75,6 +75,7 @@ def lagging_emergency(stage):
         cluster.split([])
 
 
+@exercises("undone_settlement_paid")
 @stops_payments
 def undone_settlement(stage):
     """Eight devices settle withdrawals in an emergency, and Basalt undoes and forgets those payouts. Devices that were down or wiped must then sign."""
@@ -106,7 +107,7 @@ def undone_settlement(stage):
     time.sleep(15)
     recorded = stage.count("recorded")
     paid = stage.mine_until(90, lambda: stage.count("paid") > recorded, pause=2)
-    cluster.note("emergency_pays", paid, f"payments after a reorg has undone a settlement: {stage.explain([absent[0], wiped[0]])}")
+    cluster.note("undone_settlement_paid", paid, f"payments after a reorg has undone a settlement: {stage.explain([absent[0], wiped[0]])}")
     stage.mine(8, pause=1)
 
 

@@ -47,10 +47,10 @@ def try_thefts(stage):
         leaf, lock = policy_leaf(target, emergency), min(tip, target.deadline) if emergency else 0
         control = target.head + leaf_hash(policy_leaf(target, not emergency)) + target.tail
         digest = sighash(coin, (COIN_SATS, target.script), outs, leaf, lock)
-        for devices, members in ((SEATS, 0), (SEATS, enough - 1), (0, 20), (threshold - 1, 20), (threshold, enough)):
+        for devices, members in ((SEATS, 0), (SEATS, enough - 1), (0, 1), (0, 20), (threshold - 1, 20), (threshold, enough)):
             signers = target.devices[:devices] + member_keys[:members]
             signatures = [cluster.by_key[key].key.sign(digest) if key in signers else b"" for key in target.devices + member_keys]
             verdict = cluster.rpc("testmempoolaccept", [spend(coin, outs, [*signatures[::-1], leaf, control], lock)], 0)[0]
             lawful = (devices, members) == (threshold, enough) and (not emergency or tip >= target.deadline)
-            attempt = f"{devices} devices and {members} members, emergency {emergency}, height {tip}, deadline {target.deadline}"
-            cluster.note("theft_refused", verdict["allowed"] == lawful, f"{attempt}: {verdict.get('reject-reason', 'allowed')}")
+            attempt = dict(devices=devices, members=members, emergency=emergency, height=tip, deadline=target.deadline)
+            cluster.log("attempt", **attempt, lawful=lawful, allowed=verdict["allowed"], reason=verdict.get("reject-reason"))

@@ -1,12 +1,13 @@
-"""The act that takes a network from release 0.1.0 to this build, as the runbook says and with faults on the way."""
+"""The act that takes a network from a release to this build, as the runbook says and with faults on the way."""
 
+import re
 import subprocess
 import time
 from types import SimpleNamespace
 
 from clients import Depositor
 from cluster import Node
-from stage import Stage, stops_payments, until
+from stage import Stage, exercises, stops_payments, until
 
 VAULT_UTXOS, UTXOS_AT_ONCE = 8000, 2000
 DEVICES_LEFT_BEHIND, CONFIRMATIONS = 2, 8
@@ -34,7 +35,7 @@ def fill(stage: Stage) -> SimpleNamespace:
 
 def kill_while_it_migrates(stage: Stage, node: Node) -> None:
     """Starts this build, and kills it within a few milliseconds of its word that it converts the files, or the rows."""
-    step = stage.rng.choice(["converting the store", "migrating the store"])
+    step = stage.rng.choice(["converting the store", "migrating the store"]) if stage.cluster.is_first_release else "migrating the store"
     with (node.dir / "log").open() as log:
         log.seek(0, 2)
         stage.cluster.fault("start", [node])
@@ -50,7 +51,7 @@ def try_going_back(stage: Stage, node: Node) -> None:
     cluster.fault("kill", [node])
     command = [cluster.released, "node", "--config", "released.toml"]
     ended = subprocess.run(command, cwd=node.dir, capture_output=True, text=True, timeout=60, check=False)
-    says_why = "format version 5" in ended.stderr and "nothing was changed" in ended.stderr
+    says_why = bool(re.search(r"its store has format version \d+.*nothing was changed", ended.stderr))
     is_refused = ended.returncode == 1 and says_why and not (node.data / "store.corrupt").exists()
     cluster.note("resumes", is_refused, f"the release on {node.name}'s migrated store: {ended.stderr[-300:]}")
     cluster.log("went_back", node=node.name, is_refused=is_refused)
@@ -64,6 +65,7 @@ def leave_the_release(stage: Stage, nodes: list[Node]) -> None:
         stage.cluster.on_release.remove(node)
 
 
+@exercises("upgrade_keeps_all", "versions_keep_apart", "forwarded")
 @stops_payments
 def upgrade(stage: Stage) -> None:
     """The release runs into a recycle of 8,000 UTXOs, and most nodes then restart on this build. It needs --released."""
@@ -80,7 +82,8 @@ def upgrade(stage: Stage) -> None:
         kill_while_it_migrates(stage, node)
     started = time.time()
     cluster.fault("start", others)
-    for device in confirming:
+    # Release 0.2.0 leaves anchors, so its devices must go on with no operator's word.
+    for device in confirming if cluster.is_first_release else []:
         until(30, lambda device=device: device.operate("/v1/operator/confirm-disk", {}))
     late = stage.unready(others, 120)
     recorded = stage.count("recorded")

@@ -5,11 +5,11 @@ They take Basalt's word that a mined signature is valid, and do not derive the w
 
 import inspect
 
-from . import answers, customers, deposits, elections, finality, operators, payments, reading, recycles, reserve, routes, wallets
+from . import answers, customers, deposits, elections, fields, finality, operators, payments, reading, recycles, reserve, routes, staged, wallets
 
 CHECKS = {
     name: function
-    for module in (answers, customers, deposits, elections, finality, operators, payments, reading, recycles, reserve, routes, wallets)
+    for module in (answers, customers, deposits, elections, fields, finality, operators, payments, reading, recycles, reserve, routes, staged, wallets)
     for name, function in inspect.getmembers(module, inspect.isfunction)
     if function.__module__ == module.__name__ and not name.startswith("_")
 }

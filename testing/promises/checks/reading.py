@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+import bisect
+import itertools
 import math
 from collections import defaultdict
+from collections.abc import Callable
 from types import SimpleNamespace
 from typing import TYPE_CHECKING
 
@@ -23,6 +26,15 @@ def _listings(record: Record, of: str) -> list[SimpleNamespace]:
     return [listing for listing in record.lines["listing"] if listing.of == of]
 
 
+def _saved_heights(record: Record) -> Callable[[float], int]:
+    """The highest block that any node had called saved before a time. Larkspur-Seen cannot serve, since it may be newer than its answer."""
+    said = [(call.t, status["height"]) for call, _, status, saved in record.told if saved]
+    said += [(call.t, call.reply["sealed"]["height"]) for call in record.replies("/status") if call.reply["sync_state"] == "ready"]
+    said.sort()
+    highest = [0, *itertools.accumulate((height for _, height in said), max)]
+    return lambda time: highest[bisect.bisect(said, (time,))]
+
+
 def _histories(record: Record) -> dict[str, list[tuple[int, str, int, int]]]:
     """By account, the height, the name, the amount and the fee of each credit and request. An empty credit changes nothing."""
     histories = defaultdict(list)
@@ -36,7 +48,7 @@ def _histories(record: Record) -> dict[str, list[tuple[int, str, int, int]]]:
 
 
 def histories_complete(record: Record) -> Findings:
-    histories = _histories(record)
+    histories, saved_by = _histories(record), _saved_heights(record)
     for listing in _listings(record, "history"):
         items = [item for item in reversed(listing.items) if item["kind"] != "opening" and (item["amount"] or item["id"])]
         told, due = (
@@ -44,7 +56,7 @@ def histories_complete(record: Record) -> Findings:
             histories[listing.account],
         )
         balances = {height: sats for height, _, sats in record.ledger.states[listing.account]}
-        ok = told == due[: len(told)] and all(height > listing.sealed for height, *_ in due[len(told) :][:1])
+        ok = told == due[: len(told)] and all(height > saved_by(listing.t0) for height, *_ in due[len(told) :][:1])
         ok = ok and {item["height"]: item["balance"] for item in items}.items() <= balances.items()
         yield (
             ok,
@@ -57,11 +69,12 @@ def histories_complete(record: Record) -> Findings:
 def searches_complete(record: Record) -> Findings:
     for listing in _listings(record, "recipient"):
         yield listing.items == [{"id": listing.id}], f"a search for the recipient of {listing.id} found {listing.items}"
+    saved_by = _saved_heights(record)
     for listing in _listings(record, "payout"):
         if not record.unmined[listing.txid]:
             tx, told = record.vault.txs[listing.txid], [item["id"] for item in reversed(listing.items)]
             paid = record.ledger.queue[tx.paid_before : tx.paid]
-            ok = told == [each.id for each in paid[: len(told)]] and all(each.height > listing.sealed for each in paid[len(told) :])
+            ok = told == [each.id for each in paid[: len(told)]] and all(each.height > saved_by(listing.t0) for each in paid[len(told) :])
             yield ok, f"a search for {tx.txid} found {len(told)} of its {len(paid)} withdrawals, {record.when(listing.t)}"
 
 

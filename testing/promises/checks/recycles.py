@@ -267,8 +267,7 @@ def _unseated(record, epoch):
     # A return too late for this set must at least have seated the next one in that time.
     back = away[-1][1]
     seated = min((call.t for call in record.replies("/status") if call.reply["office"] > epoch), default=math.inf)
-    was_prompt = seated - back - _denied(starved, back, seated) <= SEATING_SECONDS
-    return seconds < 0.001 or was_prompt, Doubt(f"{unseated}, and took {seated - back:.1f} s to seat a later set")
+    return seconds < 0.001 or seated - back <= SEATING_SECONDS, Doubt(f"{unseated}, and took {seated - back:.1f} s to seat a later set")
 
 
 def _election(record, epoch):
