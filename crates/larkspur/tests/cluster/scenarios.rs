@@ -5,12 +5,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use bitcoin::Block;
 use bitcoin::consensus::encode::deserialize_hex;
+use bitcoin::{Block, TxOut};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::stage::wait_for_turn;
+use crate::stage::{COIN, Play, Stage, wait_for_turn};
 
 const FILES: [&str; 8] = [
     "deposits.jsonl",
@@ -235,4 +235,17 @@ fn the_independent_checker_derives_the_documented_addresses_and_names_their_sign
         .output()
         .expect("the checker's libraries are missing: run scripts/test, which installs them in .venv");
     assert!(exit.status.success(), "{}", String::from_utf8_lossy(&exit.stderr));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_basalt_block_that_comes_after_the_closing_state_is_no_part_of_the_run() {
+    let stage = Stage::open(Play::default()).await;
+    let gift = TxOut { value: COIN.into(), script_pubkey: stage.committees().await[0].script.clone() };
+
+    stage
+        .close_despite(async |cluster| {
+            cluster.basalt().faucet(vec![gift], None).await.unwrap();
+            cluster.basalt().mine(1).await.unwrap();
+        })
+        .await;
 }

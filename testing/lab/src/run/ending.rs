@@ -5,12 +5,14 @@ use std::time::{Duration, Instant};
 
 use api::{AddressRole, Committee, Status, SyncState, VaultAddress, VaultSummary};
 use bitcoin::Txid;
+use oracle::Books;
 use primitives::{BasaltHeight, Height};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use super::Phase;
 use super::early_end::HURRIED_BLOCK_SECONDS;
+use super::gather::read_books;
 use super::player::Player;
 use crate::faults::injector::sitting_device;
 use crate::observe::network::Endpoint;
@@ -53,7 +55,7 @@ struct Mark {
 
 impl Player {
     /// Returns with Basalt paused and nothing left to do, or with the reason for giving up.
-    pub(super) async fn finish(&mut self) -> Result<FinalState, String> {
+    pub(super) async fn finish(&mut self) -> Result<(FinalState, Books), String> {
         let mut countdown = self.mark();
         // Hostile devices may stall the sweeps and still let set after set take office, each with a later deadline.
         // This is the latest that a set elected by now can have, whether or not it is known to be in office yet.
@@ -257,32 +259,47 @@ impl Player {
     }
 
     /// Stops Basalt, and makes sure that no block or change of office slipped in first. If one did, Basalt goes on.
-    async fn freeze(&self) -> Result<FinalState, String> {
+    async fn freeze(&self) -> Result<(FinalState, Books), String> {
         let basalt = &self.network.basalt;
         let frozen = async {
             basalt.pause().await.map_err(|error| error.to_string())?;
-            let tip = basalt.rpc("getblockcount", json!([])).await.map_err(|error| error.to_string())?;
             let closing = loop {
-                match self.closing().await? {
-                    closing if closing.status.basalt_height == Some(BasaltHeight(tip)) => break closing,
-                    _ => sleep(POLL / 4).await,
+                // Basalt is asked last, so the status and the vault's figures are of the same block.
+                let closing = self.closing().await?;
+                let tip = basalt.rpc("getblockcount", json!([])).await.map_err(|error| error.to_string())?;
+                if closing.status.basalt_height == Some(BasaltHeight(tip)) {
+                    break closing;
                 }
+                sleep(POLL / 4).await;
             };
             watcher::learn_blocks(&self.network, &closing.endpoint, closing.status.tip).await;
             Ok::<_, String>(closing)
         };
-        let mut frozen =
-            timeout(CATCH_UP, frozen).await.unwrap_or_else(|_| Err("Basalt cannot be read".into()));
-        if let Ok(closing) = &frozen {
+        let frozen = match timeout(CATCH_UP, frozen).await {
+            Ok(Ok(closing)) => self.books_at(&closing).await.map(|books| (closing, books)),
+            Ok(Err(reason)) => Err(reason),
+            Err(_) => Err("Basalt cannot be read".into()),
+        };
+        if frozen.is_ok() {
             watcher::census(&self.network).await;
-            if !self.network.view().blocks.contains(closing.status.tip.hash) {
-                frozen = Err("the final chain could not be read".into());
-            }
-        }
-        if frozen.is_err() {
+        } else {
             let _ = timeout(CATCH_UP, basalt.resume()).await;
         }
         frozen
+    }
+
+    /// Larkspur cannot be stopped, so the balances are those of the closing state only if no block has changed one meanwhile.
+    async fn books_at(&self, closing: &FinalState) -> Result<Books, String> {
+        let FinalState { endpoint, status, .. } = closing;
+        let books = read_books(&self.network, &self.scenario, closing).await;
+        let books = books.map_err(|error| format!("reading the books: {error:#}"))?;
+        let later = self.network.status(endpoint).await.ok_or("the closing node no longer answers")?;
+        watcher::learn_blocks(&self.network, endpoint, later.tip).await;
+        match self.network.view().blocks.differ_in_money(status.tip.hash, later.tip.hash) {
+            Some(false) => Ok(books),
+            Some(true) => Err("a block moved money while the books were read".into()),
+            None => Err("the final chain could not be read".into()),
+        }
     }
 }
 

@@ -32,7 +32,7 @@ impl Player {
     pub(super) async fn gather(
         mut self,
         scenario: &Scenario,
-        ending: Result<FinalState, String>,
+        ending: Result<(FinalState, Books), String>,
     ) -> Evidence {
         self.dismiss_users().await;
         let network = self.network.clone();
@@ -49,13 +49,12 @@ impl Player {
         let elsewhere = metrics.iter().filter(|&(&node, _)| !self.cluster.is_here(node));
         usage.extend(elsewhere.map(|(&node, metrics)| (node.into(), metrics.usage)));
 
-        let basalt =
-            self.read_basalt().await.map_err(|error| warn("reading Basalt", error)).unwrap_or_default();
+        let basalt = self.read_basalt(ending.as_ref().ok().map(|(closing, _)| closing)).await;
+        let basalt = basalt.map_err(|error| warn("reading Basalt", error)).unwrap_or_default();
         let (tip, books) = match &ending {
-            Ok(closing) => {
-                let books = read_books(&network, scenario, closing).await;
+            Ok((closing, books)) => {
                 self.record_late_committees(closing).await;
-                (Some(closing.status.clone()), books.map_err(|error| warn("reading the books", error)).ok())
+                (Some(closing.status.clone()), Some(books.clone()))
             }
             Err(_) => (last_word(&network).await, None),
         };
@@ -67,7 +66,7 @@ impl Player {
         let hostile = std::mem::take(&mut view.hostile);
         let mut committees = std::mem::take(&mut view.committees);
         committees.retain(|node, _| !hostile.contains(node));
-        if let Ok(closing) = &ending {
+        if let Ok((closing, _)) = &ending {
             // Larkspur ran on while the nodes were asked. What it did after the final block is no part of the run.
             committees
                 .values_mut()
@@ -113,7 +112,7 @@ impl Player {
         (self.operators, self.device_operators, self.replacements) = Default::default();
     }
 
-    /// Larkspur runs on while the books are read, and the final chain does not show who has taken office since.
+    /// Larkspur runs on while Basalt is read, and the final chain does not show who has taken office since.
     async fn record_late_committees(&mut self, FinalState { endpoint, status, .. }: &FinalState) {
         let history = &self.network.history;
         // Basalt accepts nothing from here on, so the answer names every address that it has seen a handover to.
@@ -128,13 +127,18 @@ impl Player {
         }
     }
 
-    async fn read_basalt(&mut self) -> anyhow::Result<Vec<Block>> {
+    /// A paused Basalt still mines when it is told to, and what it has mined since the closing state is no part of the run.
+    async fn read_basalt(&mut self, closing: Option<&FinalState>) -> anyhow::Result<Vec<Block>> {
         self.cluster.restart(ProcessId::Basalt)?;
         self.cluster.resume(ProcessId::Basalt)?;
         let basalt = &self.network.basalt;
         with_retries(|| basalt.pause()).await?;
         let mut blocks = Vec::new();
-        for height in 0..=basalt.rpc::<u32>("getblockcount", json!([])).await? {
+        let tip = match closing.and_then(|closing| closing.status.basalt_height) {
+            Some(height) => height.0,
+            None => basalt.rpc("getblockcount", json!([])).await?,
+        };
+        for height in 0..=tip {
             let hash: BlockHash = basalt.rpc("getblockhash", json!([height])).await?;
             let hex: String = basalt.rpc("getblock", json!([hash, 0])).await?;
             // Not `deserialize_hex`, which stops at 4 MB: block 0 can be larger.
@@ -155,7 +159,11 @@ async fn last_word(network: &Network) -> Option<api::Status> {
 }
 
 /// The balance of every account that the scenario names, and of the bystander.
-async fn read_books(network: &Network, scenario: &Scenario, closing: &FinalState) -> anyhow::Result<Books> {
+pub(super) async fn read_books(
+    network: &Network,
+    scenario: &Scenario,
+    closing: &FinalState,
+) -> anyhow::Result<Books> {
     let payees = scenario.events.iter().filter_map(|event| match event.action {
         Action::Deposit { account, .. } | Action::Transfer { to: account, .. } => Some(account),
         _ => None,

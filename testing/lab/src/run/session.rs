@@ -75,10 +75,16 @@ impl Session {
     }
 
     /// Ends like any run. The events that never fired are left out of the check.
-    pub async fn finish(mut self) -> anyhow::Result<Outcome> {
+    pub async fn finish(self) -> anyhow::Result<Outcome> {
+        self.finish_despite(async |_| ()).await
+    }
+
+    /// The same, but `late` happens between the closing state and the reading of Basalt's chain.
+    pub async fn finish_despite(mut self, late: impl AsyncFnOnce(&Cluster)) -> anyhow::Result<Outcome> {
         let mut played = Scenario::clone(&self.scenario);
         played.events.truncate(self.fired);
         let ending = self.player.finish().await;
+        late(self.cluster()).await;
         let evidence = self.player.gather(&played, ending).await;
         Outcome::check(&played, &self.options, evidence)
     }

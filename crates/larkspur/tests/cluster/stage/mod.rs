@@ -91,14 +91,14 @@ impl Stage {
 
     /// Lets Basalt run until all the work is done, and requires that every promise held and no process crashed.
     pub(crate) async fn close(self) -> Outcome {
-        self.close_keeping_logs().await.0
+        self.close_keeping_logs(async |_| ()).await.0
     }
 
     /// Closes, and requires that the whole vault is at the address of `epoch`. The rigs run meanwhile, so on a slow machine a later
     /// election may close. The coins may then have gone on to its address, but none may have stayed behind.
     pub(crate) async fn close_with_every_coin_at(self, epoch: Epoch) {
         let params = self.cluster().genesis().params.clone();
-        let (outcome, _logs) = self.close_keeping_logs().await;
+        let (outcome, _logs) = self.close_keeping_logs(async |_| ()).await;
         let newest = params.epoch_closed_by(Height(outcome.evidence.records.larkspur.len() as u64));
         let coins = outcome.analysis.audit.history.unspent_but_connectors();
         let epochs = BTreeSet::from_iter(coins.map(|coin| coin.epoch));
@@ -107,7 +107,7 @@ impl Stage {
 
     /// Closes, and has the independent checker judge the run as well.
     pub(crate) async fn close_for_the_checker(self) {
-        let (_, logs) = self.close_keeping_logs().await;
+        let (_, logs) = self.close_keeping_logs(async |_| ()).await;
         let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
         let exit = Command::new(root.join(".venv/bin/python"))
             .arg(root.join("testing/checker/check.py"))
@@ -117,10 +117,15 @@ impl Stage {
         assert!(exit.status.success(), "{}", String::from_utf8_lossy(&[exit.stdout, exit.stderr].concat()));
     }
 
-    async fn close_keeping_logs(self) -> (Outcome, Logs) {
+    /// Closes, and does `late` once the lab has taken the closing state.
+    pub(crate) async fn close_despite(self, late: impl AsyncFnOnce(&Cluster)) {
+        self.close_keeping_logs(late).await;
+    }
+
+    async fn close_keeping_logs(self, late: impl AsyncFnOnce(&Cluster)) -> (Outcome, Logs) {
         let Self { session, logs, _turn, .. } = self;
         session.cluster().basalt().resume().await.unwrap();
-        let outcome = session.finish().await.unwrap();
+        let outcome = session.finish_despite(late).await.unwrap();
         let report = &outcome.report;
         assert!(report.passed, "{}\n{:#?}", report.headline(), report.promises);
         assert_eq!(outcome.evidence.notes.warnings, [""; 0]);
