@@ -37,3 +37,10 @@ fn every_target_survives_mutants_and_lets_some_reach_its_logic() {
         assert!(good_seeds > 0 && (1..MUTANTS).contains(&good_mutants), "{} tests nothing", target.name);
     }
 }
+
+/// It changes a page of the tree and keeps its CRC right.
+#[test]
+fn a_released_store_with_a_forged_page_is_refused_without_a_huge_allocation() {
+    let target = TARGETS.iter().find(|target| target.name == "released_store").unwrap();
+    assert!((target.run)(&[0x02, 0x09, 0, 0, 0x04, 0x01, 0x01, 0x23, 0xfc, 0xff]) == Outcome::Refused);
+}
