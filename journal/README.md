@@ -143,6 +143,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [final-fuzzing](final-fuzzing.md): attacks on the last repairs, the last fuzz targets, and the oracle's check of the cap.
 - [last-review](last-review.md): three faults that reading found in the last changes.
 - [promise-check](promise-check.md): every run of the outside check of the promises.
+- [judge-passes-too-easily](judge-passes-too-easily.md): how that check could pass without having tried, and once accused a true answer.
 - [attacking-the-anchor](attacking-the-anchor.md): an independent check of the rules for a device that restarts.
 - [attacking-the-segments-and-thrift](attacking-the-segments-and-thrift.md): an independent check of the store, and of the devices' refusal of waste.
 - [attacking-the-parts-receipts-and-supply](attacking-the-parts-receipts-and-supply.md): an independent check of the lists in parts, receipts, the costly forward and the supply.
@@ -431,3 +432,5 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [second-rules](second-rules.md): how new and running networks come under version 2 of the rules, and how the books learn of it.
 - [short-memo-deposit](bug-short-memo-deposit.md): a deposit that paid less than its memo named was lost whole.
 - [mined-withdrawal-to-the-vault](bug-mined-withdrawal-to-the-vault.md): a withdrawal to the vault that came by gossip or in a block was lost.
+- [lab-reads-two-moments](bug-lab-reads-two-moments.md): the lab failed sound runs, because it read Basalt and the balances after its closing state.
+- [tests-brought-back](tests-brought-back.md): an assertion and a staging that had been dropped, and an input that failed the fuzzer.

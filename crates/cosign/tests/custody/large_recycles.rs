@@ -92,6 +92,18 @@ fn a_withdrawal_that_waits_for_pending_sweeps_funds_no_others_from_below_the_flo
 }
 
 #[test]
+fn the_reserve_stays_above_its_floor_while_a_withdrawal_waits_for_pending_sweeps() {
+    // The floor is a quarter of the target.
+    let mut bench = handed_over(BLOCK, COIN, Sats(4 * (COIN - 700_000)));
+    bench.run(Millis(600));
+    bench.save(&[250 * COIN]);
+    while bench.paid().is_empty() {
+        bench.mine_slowly(1);
+        assert!(bench.balance().reserve >= Sats(COIN - 700_000) && bench.ledger.height() < 20);
+    }
+}
+
+#[test]
 fn no_backup_steps_in_while_batches_are_funded_as_fast_as_they_are_signed() {
     let mut bench = handed_over(BLOCK, COIN, Sats::ZERO);
     bench.job_time = Millis(100);

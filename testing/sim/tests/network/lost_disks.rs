@@ -1136,10 +1136,49 @@ fn devices_that_go_back_to_before_their_first_start_make_no_second_seal() {
 /// No disk holds a founding mark, so they cannot take this for the first start.
 #[test]
 fn nor_do_they_while_the_first_seal_is_being_decided() {
-    let mut trial = Trial::new(
-        Topology { federation: FederationSize::SEVEN, epoch_blocks: 10_000, ..Topology::default() },
-        0,
-    );
+    expect_no_second_seal(before_the_first_seal(FederationSize::SEVEN), |_| MemoryStore::shared(), false);
+}
+
+/// With the device that missed the round they would be a quorum, and none of the three has seen a vote.
+fn two_of_four_devices_that_forget_their_first_precommits_make_no_second_seal(loss: Loss) {
+    forget_the_first_precommits(loss, false);
+}
+for_each_loss!(two_of_four_devices_that_forget_their_first_precommits_make_no_second_seal);
+
+/// Only a snapshot of a machine's memory does that. Nothing then tells these devices from those of a new network.
+#[test]
+#[should_panic(expected = "two seals have one number")]
+fn two_of_four_devices_whose_founding_marks_come_back_make_no_second_seal() {
+    forget_the_first_precommits(Loss::Machine, true);
+}
+
+fn forget_the_first_precommits(loss: Loss, have_marks: bool) {
+    let mut trial = before_the_first_seal(Topology::default().federation);
+    let cluster = &mut trial.cluster;
+    let ([voters, stalled, _], number) = leave_votes_on_their_way(cluster, true);
+    assert_eq!((voters.len(), cluster.devices().count()), (2, 4));
+
+    voters.iter().for_each(|&host| loss.strike(cluster, host, &MemoryStore::default()));
+    cluster.devices().for_each(|host| cluster.start(host));
+    for &host in voters.iter().filter(|_| have_marks) {
+        cluster.call(host, |replica, _| replica.operator().allow_founding()).unwrap();
+    }
+    let_them_try(cluster, &voters);
+    go_on_unheard(cluster, &stalled);
+
+    match await_seal(cluster, voters[0], number) {
+        Some(second) => {
+            let first = chain(cluster, stalled[0]).last_seal().unwrap();
+            assert_eq!(first.number(), number);
+            assert!(first.statement == second.statement, "two seals have one number");
+        }
+        None => assert!(!voters.iter().any(|&host| is_back(cluster, host)), "warm devices make no seal"),
+    }
+    expect_one_history(trial);
+}
+
+fn before_the_first_seal(federation: FederationSize) -> Trial {
+    let mut trial = Trial::new(Topology { federation, epoch_blocks: 10_000, ..Topology::default() }, 0);
     let cluster = &mut trial.cluster;
     cluster.hosts().for_each(|host| cluster.connect_to_all(host));
     cluster.producers().for_each(|host| cluster.crash(host));
@@ -1148,7 +1187,7 @@ fn nor_do_they_while_the_first_seal_is_being_decided() {
     run_until(cluster, |cluster| cluster.producers().all(|host| cluster.is_ready(host)));
     assert!(cluster.devices().all(|host| chain(cluster, host).last_seal().is_none()));
     cluster.wait_for_paused_hosts();
-    expect_no_second_seal(trial, |_| MemoryStore::shared(), false);
+    trial
 }
 
 fn expect_no_second_seal(trial: Trial, disk: fn(&Arc<MemoryStore>) -> Arc<MemoryStore>, have_marks: bool) {
