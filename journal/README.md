@@ -434,3 +434,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [mined-withdrawal-to-the-vault](bug-mined-withdrawal-to-the-vault.md): a withdrawal to the vault that came by gossip or in a block was lost.
 - [lab-reads-two-moments](bug-lab-reads-two-moments.md): the lab failed sound runs, because it read Basalt and the balances after its closing state.
 - [tests-brought-back](tests-brought-back.md): an assertion and a staging that had been dropped, and an input that failed the fuzzer.
+- [slips-that-look-sound](bug-slips-that-look-sound.md): five faults of the wallet that stay open, since it cannot tell them from sound use.

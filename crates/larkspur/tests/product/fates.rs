@@ -288,21 +288,50 @@ async fn a_watch_that_is_run_again_at_a_higher_price_is_bought_once_on_any_machi
 }
 
 /// The proxy plays the handover.
+/// The URL of a node that quotes watches for the next set.
+async fn after_a_handover(network: &Network) -> String {
+    let move_on = |path: &str, _, answer: &mut Value| {
+        if let Some(epoch) = answer["epoch"].as_u64().filter(|_| path.contains("watch-price")) {
+            answer["epoch"] = (epoch + 1).into();
+        }
+    };
+    proxy::start(network.operator_url("device-1"), move_on).await
+}
+
 #[tokio::test]
 async fn a_watch_that_is_run_again_after_a_handover_is_bought_once() {
     let network = Network::running().await;
-    let move_on = |path: &str, _, answer: &mut Value| {
-        if path.contains("watch-price") {
-            answer["epoch"] = (answer["epoch"].as_u64().unwrap() + 1).into();
-        }
-    };
-    let later = proxy::start(network.operator_url("device-1"), move_on).await;
+    let later = after_a_handover(&network).await;
 
     for (numbers, how) in [("1-5", &[][..]), ("6-9", &["--reference", "watch"])] {
         let first = lose(&network, &[&["watch", numbers], how].concat()).await;
         let again = wallet(&network, &[&["watch", numbers, "--wait", "--node", &later], how]).await;
         assert_eq!(again.unwrap()["id"], first);
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the watch is bought twice")]
+async fn a_watch_that_another_machine_runs_again_after_a_handover_is_bought_once() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let later = after_a_handover(&network).await;
+    let first = wallet(&network, &[&["watch", "1-5", "--wait"]]).await.unwrap();
+
+    let again = wallet(&network, &[&["watch", "1-5", "--node", &later], &ELSEWHERE]).await;
+
+    assert!(again.ok().is_none_or(|it| it["id"] == first["id"]), "the watch is bought twice");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the other machine has taken its nonce")]
+async fn a_lost_payment_can_still_be_made_after_another_machine_has_made_one() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT]).await;
+    withdraw(&network, "2btc", &[&ELSEWHERE, &["--wait"]]).await.unwrap();
+
+    wallet(&network, &[&["resend", &lost]]).await.expect("the other machine has taken its nonce");
 }
 
 #[tokio::test]

@@ -49,6 +49,27 @@ async fn the_wait_outlasts_a_strangers_dust_that_is_lost_in_the_vault() {
     assert_it_reports_the_next_payment(&network, waiting).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "the stranger's payment has ended the wait")]
+async fn the_wait_outlasts_a_strangers_payment_that_is_credited() {
+    let network = with_basalt_paused().await;
+    let (node, account) = (network.client("device-1"), network.key("wallet"));
+    let to = address(&node, account, None).await.script;
+    let mut waiting = start_waiting(&network, &network.operator_url("device-1")).await;
+
+    pay(&network, &[(&to, Sats(100_000))]).await;
+    network.basalt().mine(1).await.unwrap();
+    has_said(&network, "received").await;
+    let own = pay(&network, &[(&to, COIN)]).await;
+    network.basalt().resume().await.unwrap();
+
+    assert!(waiting.succeeds().await);
+    assert!(
+        network.read("waiting.log").contains(&own.to_string()),
+        "the stranger's payment has ended the wait"
+    );
+}
+
 /// The proxy plays the expiry of the address, which would take seven elections.
 #[tokio::test]
 async fn the_wait_outlasts_dust_at_an_expired_address_but_ends_with_a_larger_payment_there() {

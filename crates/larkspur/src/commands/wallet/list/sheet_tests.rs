@@ -304,3 +304,16 @@ fn a_total_that_a_comma_has_cut_and_a_comment_over_several_rows_are_refused() {
         "commented out",
     );
 }
+
+#[test]
+#[should_panic(expected = "the amount is cut short")]
+fn an_amount_with_a_comma_is_not_cut_short_in_a_row_that_omits_its_last_column() {
+    let rows = paid("reference,address,amount (BTC),customer\na,@,0.5,26\nb,@,1,25");
+    assert!(rows.ok().is_none_or(|it| it[1].1 == 125_000_000), "the amount is cut short");
+}
+
+#[test]
+#[should_panic(expected = "the comments are paid")]
+fn a_list_of_numbered_rows_that_are_all_commented_out_is_not_paid() {
+    assert!(paid("reference,address,amount (sat)\n#1,@,1000\n#2,@,2000").is_err(), "the comments are paid");
+}
