@@ -24,7 +24,7 @@ Asking the witnesses whether they hold a pledge now. Four devices could sign a p
 ## Cost
 
 The record and the testimony have one more field. If a real emergency has ended in a seating whose handover is not yet buried, five reboots at once still need operators. So they do after the upgrade, until the next handover is buried.
-The model has one set in office, and does not cover this rule.
+The model has one set in office, and does not cover this rule. [A later fix](bug-reboots-after-the-upgrade.md) removed most of the cost after an upgrade.
 
 ## Tests
 

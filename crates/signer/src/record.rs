@@ -1,8 +1,8 @@
 //! All that a signer must remember, as one value that is written whole.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::Seal;
-use primitives::{Digest, Epoch, GenesisHash, Key, Millis, SealNumber};
+use chain::{Chain, Seal};
+use primitives::{BasaltHeight, Digest, Epoch, GenesisHash, Key, Millis, SealNumber};
 use store::StoreError;
 
 use crate::frontier::Frontier;
@@ -18,7 +18,7 @@ pub const MAX_RECORD_BYTES: usize = 76 * 1024;
 const VERSION: u8 = 2;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Record<P = Pauses, E = Option<Epoch>, A = u32> {
+pub(crate) struct Record<P = Pauses, E = Option<Epoch>, A = u32, H = Option<BasaltHeight>> {
     pub(crate) network: GenesisHash,
     /// `None` unless the record has at some time held all that binds its device. What it holds binds the device either way.
     pub(crate) identity: Option<Identity>,
@@ -39,7 +39,12 @@ pub(crate) struct Record<P = Pauses, E = Option<Epoch>, A = u32> {
     /// The last round of the seal after its frontier's in which it votes nil. It is above 0 only after reboots in a stall that has left a
     /// lock. Version 1 had nothing here.
     pub(crate) rounds_ahead: A,
+    /// Its mark on Basalt when the record was last of version 1, which did not note whose deadlines that passed.
+    pub(crate) upgraded_at: H,
 }
+
+/// The record of release 0.2.0.
+pub(crate) type Version1 = Record<Millis, (), (), ()>;
 
 /// Two records with one identity are two moments of one unbroken history.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -64,6 +69,7 @@ impl Record {
             pauses: Pauses::default(),
             emergency: None,
             rounds_ahead: 0,
+            upgraded_at: None,
         }
     }
 
@@ -81,6 +87,20 @@ impl Record {
         self.frontier?.last_forgotten_round(number, self.rounds_ahead)
     }
 
+    /// The newest set on whose deadline a pledge may rest with this device's word. **Saved withdrawals can be lost if this is too low.**
+    ///
+    /// A word from before the upgrade counted for every set whose deadline it passed, even one that this device has yet to see seated.
+    /// Deadlines never fall, so it counted for none from the first whose deadline lies above the mark of that time.
+    pub(crate) fn newest_emergency(&self, chain: &Chain) -> Option<Epoch> {
+        let before_the_upgrade = self.upgraded_at.and_then(|mark| {
+            match chain.offices().iter().find(|it| it.signers.deadline() > mark) {
+                Some(first) => first.epoch().0.checked_sub(1).map(Epoch),
+                None => Some(Epoch(u32::MAX)),
+            }
+        });
+        self.emergency.max(before_the_upgrade)
+    }
+
     pub(crate) fn encode(&self) -> Vec<u8> {
         borsh::to_vec(&(VERSION, self)).expect("a record is bounded and holds no floats")
     }
@@ -96,9 +116,11 @@ impl Record {
         })
     }
 
-    fn of_version_1(old: Record<Millis, (), ()>) -> Self {
+    fn of_version_1(old: Version1) -> Self {
         let Record { network, identity, writes, votes, frontier, pledges, marks, seal, pauses, .. } = old;
-        let (pauses, emergency) = (Pauses::expiring_at(pauses), marks.map(|it| it.seal.0));
+        let pauses = Pauses::expiring_at(pauses);
+        // A pledge may be from release 0.1.0, which kept no marks.
+        let emergency = pledges.blocks().next().and(marks).map(|it| it.seal.0);
         Self {
             network,
             identity,
@@ -111,6 +133,7 @@ impl Record {
             pauses,
             emergency,
             rounds_ahead: 0,
+            upgraded_at: marks.map(|it| it.basalt),
         }
     }
 }

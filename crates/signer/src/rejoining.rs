@@ -141,7 +141,7 @@ impl Signer {
             frontier: state.record.frontier.map(frontier),
             may_be_a_seal_ahead: state.record.last_forgotten_round(number.next()).is_some(),
             rounds_ahead: state.record.rounds_ahead,
-            emergency: state.record.emergency,
+            emergency: state.record.newest_emergency(chain),
             lock: votes.and_then(|votes| votes.lock.clone()),
             signed: state.signed.iter().copied().collect(),
         }

@@ -2,13 +2,13 @@
 
 use ledger::tx::spend::Spend;
 use primitives::{BasaltHeight, Digest, GenesisHash, Millis, SecretKey};
-use store::{MemoryStore, SharedStore, StoreError};
+use store::{MemoryStore, SharedStore, Store, StoreError};
 use vault::musig::AggregateNonce;
 
 use crate::hot_key::{HotKey, Term};
 use crate::keys::Keys;
 use crate::nonces::{PartialSignatures, SecretNonces};
-use crate::record::Record;
+use crate::record::{Record, Version1};
 use crate::recovery::State;
 use crate::signer::Signer;
 use crate::storage::{Medium, Storage, TABLE};
@@ -26,6 +26,32 @@ impl Medium for Unsynced {
     fn write(&mut self, value: &[u8]) -> Result<(), StoreError> {
         self.0.put(TABLE, Vec::new(), Some(value.to_vec()));
         Ok(())
+    }
+}
+
+impl Storage {
+    /// Rewrites any record in `store` as release 0.2.0 would have left it, with no pause.
+    pub fn downgrade(store: &dyn Store) {
+        let Some(record) = store.get(TABLE, &[]).and_then(|bytes| Record::decode(&bytes).ok()) else {
+            return;
+        };
+        let Record { network, identity, writes, votes, frontier, pledges, marks, seal, .. } = record;
+        let old = Version1 {
+            network,
+            identity,
+            writes,
+            votes,
+            frontier,
+            pledges,
+            marks,
+            seal,
+            pauses: Millis::ZERO,
+            emergency: (),
+            rounds_ahead: (),
+            upgraded_at: (),
+        };
+        store.put(TABLE, Vec::new(), Some(borsh::to_vec(&(1u8, old)).expect("a record holds no floats")));
+        store.sync().expect("the store is sound");
     }
 }
 

@@ -27,6 +27,7 @@
 //! | the model as a whole, and its search | `protocol.rs`, `search.rs` |
 //! | a second model, of machines that are restored | `recovery.rs` |
 //! | a third, of reboots while no round ends | `stall.rs` |
+//! | a fourth, of the deadlines that a witness has stated | `upgrade.rs` |
 
 mod device;
 mod fixture;
@@ -39,6 +40,7 @@ mod search;
 mod stall;
 mod state;
 mod steps;
+mod upgrade;
 
 pub use device::SignRequest;
 pub use protocol::Protocol;
@@ -47,6 +49,7 @@ pub use search::Findings;
 pub use stall::{StallPromise, StallRule};
 pub use state::{Basalt, Block, Clock, Motion, Payout, Set, State};
 pub use steps::Step;
+pub use upgrade::WitnessPromise;
 
 /// How much is explored.
 #[derive(Clone, Copy, Debug)]

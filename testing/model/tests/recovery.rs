@@ -3,7 +3,7 @@
 #![cfg(test)]
 
 use model::Clash::{HeightDenied, SealAndPayout, SealDenied, TwoSeals};
-use model::{RecoveryRule, Restores, StallPromise, StallRule};
+use model::{RecoveryRule, Restores, StallPromise, StallRule, WitnessPromise};
 
 const FIVE: Restores = Restores { federation: (5, 4, 3), liars: 0, restores: None, without: None };
 
@@ -51,4 +51,14 @@ fn while_no_round_ends_every_device_that_returns_ends_up_voting_because_witnesse
 fn reboots_in_such_a_stall_undo_no_seal_because_an_abstention_is_kept() {
     assert!(StallPromise::OneSeal.holds(None));
     assert!(!StallPromise::OneSeal.holds(Some(StallRule::KeepingItsWord)));
+}
+
+#[test]
+fn an_upgraded_witness_hides_no_emergency() {
+    assert!(WitnessPromise::HidesNoEmergency.holds());
+}
+
+#[test]
+fn an_upgraded_witness_invents_no_emergency() {
+    assert!(WitnessPromise::InventsNoEmergency.holds());
 }

@@ -165,8 +165,7 @@ fn devices_that_reboot_in_turn_become_warm_while_seals_wait_for_the_members() {
     expect_another_seal(cluster, &devices);
 }
 
-/// Sets take office until the first one's deadline has passed, and Basalt mines no handover.
-fn past_the_batons_deadline(has_an_emergency: bool) -> Trial {
+fn without_handovers() -> Trial {
     let mut trial = Trial::new(
         Topology { federation: FederationSize::FIVE, emergency_delay_blocks: 40, ..Topology::default() },
         0,
@@ -174,6 +173,17 @@ fn past_the_batons_deadline(has_an_emergency: bool) -> Trial {
     let cluster = &mut trial.cluster;
     cluster.keep_back(1.0);
     run_until(cluster, |it| it.devices().all(|host| is_back(it, host)));
+    trial
+}
+
+/// Sets take office until the first one's deadline has passed, and Basalt mines no handover.
+fn past_the_batons_deadline(has_an_emergency: bool) -> Trial {
+    let mut trial = without_handovers();
+    pass_the_batons_deadline(&mut trial.cluster, has_an_emergency);
+    trial
+}
+
+fn pass_the_batons_deadline(cluster: &mut Cluster, has_an_emergency: bool) {
     let deadline = chain(cluster, HostId(0)).office().signers.deadline();
     let absent = if has_an_emergency { hosts(3..5) } else { Vec::new() };
     absent.iter().for_each(|&host| cluster.crash(host));
@@ -181,7 +191,6 @@ fn past_the_batons_deadline(has_an_emergency: bool) -> Trial {
     run_until(cluster, |it| it.ledger().height() > deadline.0 + 6);
     absent.iter().for_each(|&host| cluster.start(host));
     run_until(cluster, |it| chain(it, HostId(0)).office().signers.deadline().0 > it.ledger().height() + 20);
-    trial
 }
 
 #[test]
@@ -196,4 +205,43 @@ fn reboots_stop_no_seals_once_the_batons_address_is_past_its_deadline_unless_the
             [has_an_emergency; 2]
         );
     }
+}
+
+fn upgrade_records(cluster: &mut Cluster) {
+    cluster.devices().for_each(|host| cluster.upgrade_record(host));
+    run_until(cluster, |it| it.devices().all(|host| is_back(it, host)));
+}
+
+/// Whether each of two devices stays cold after a reboot.
+fn reboot_two(cluster: &mut Cluster) -> [bool; 2] {
+    let rebooted = [0, 1].map(HostId);
+    rebooted.iter().for_each(|&host| cluster.reboot(host));
+    rebooted.iter().for_each(|&host| cluster.start(host));
+    let_them_try(cluster, &rebooted);
+    rebooted.map(|host| is_cold(cluster, host))
+}
+
+#[test]
+fn reboots_stop_no_seals_if_the_batons_address_passes_its_deadline_after_the_upgrade() {
+    let cluster = &mut without_handovers().cluster;
+    upgrade_records(cluster);
+    pass_the_batons_deadline(cluster, false);
+    assert_eq!(reboot_two(cluster), [false; 2]);
+    expect_another_seal(cluster, &hosts(0..5));
+}
+
+#[test]
+fn an_emergency_from_before_the_upgrade_keeps_rebooted_devices_cold() {
+    let cluster = &mut past_the_batons_deadline(true).cluster;
+    upgrade_records(cluster);
+    assert_eq!(reboot_two(cluster), [true; 2]);
+}
+
+/// The old records look just as they would after an emergency in which only the rebooted devices had pledged.
+#[test]
+#[should_panic(expected = "they stay cold")]
+fn reboots_stop_no_seals_if_the_batons_address_passed_its_deadline_before_the_upgrade() {
+    let cluster = &mut past_the_batons_deadline(false).cluster;
+    upgrade_records(cluster);
+    assert_eq!(reboot_two(cluster), [false; 2], "they stay cold");
 }
