@@ -14,7 +14,7 @@ use crate::SyncState;
 use crate::context::Context;
 use crate::timeouts::OVERRIDE_WAIT;
 
-/// What shows that a device lacks something which its operator says that it has.
+/// What shows that an operator is wrong about its device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Contradiction {
     /// The operator has missed a seal, and may have missed more.
@@ -23,6 +23,9 @@ pub enum Contradiction {
     /// Whoever signed that payout had more than this device and its peers have.
     #[error("a payout in Basalt's blocks or mempool relies on Larkspur block {}, for which this device has neither a seal nor a lock", .0.0)]
     Payout(Height),
+    /// The record was to be discarded, but the device is signing by it.
+    #[error("this device is warm and holds all that its record names, so it keeps that record")]
+    RecordInUse,
 }
 
 /// How the last override, or confirmation of the disk, stands.
@@ -37,6 +40,8 @@ pub enum Override {
         newest: SealNumber,
         /// Whether the record is then to be discarded.
         discards_record: bool,
+        /// Whether the device could use its record when the order came.
+        was_record_in_use: bool,
         /// The steady time at which it stops waiting for the devices that have not answered.
         patient_until: Millis,
     },
@@ -52,7 +57,12 @@ pub enum Override {
 impl Override {
     /// Refuses at once what is contradicted already.
     pub(crate) fn order(cx: &Context, newest: SealNumber, discards_record: bool, now: Now) -> Self {
-        let waiting = Self::Waiting { newest, discards_record, patient_until: now.steady + OVERRIDE_WAIT };
+        let waiting = Self::Waiting {
+            newest,
+            discards_record,
+            was_record_in_use: is_record_in_use(cx),
+            patient_until: now.steady + OVERRIDE_WAIT,
+        };
         contradiction(cx, newest).map_or(waiting, Self::Refused)
     }
 
@@ -66,6 +76,13 @@ impl Override {
         let has_cleared_basalt =
             || cx.custody.payouts().newest_baton().is_some() && unsealed_payout(cx).is_none();
         let found = match *self {
+            // The order would otherwise strike at any later time, and take votes and pledges that its operator never saw.
+            Self::Waiting { discards_record: true, was_record_in_use, patient_until, .. }
+                if is_record_in_use(cx)
+                    && (!was_record_in_use || now.steady >= patient_until + OVERRIDE_WAIT) =>
+            {
+                Some(Contradiction::RecordInUse)
+            }
             Self::Waiting { newest, .. } => contradiction(cx, newest),
             // A true disk may only be behind its peers.
             Self::Confirming { patient_until } => unsealed_payout(cx).filter(|_| {
@@ -84,7 +101,7 @@ impl Override {
                 }
                 *self = Self::None;
             }
-            (Self::Waiting { newest, discards_record, patient_until }, _)
+            (Self::Waiting { newest, discards_record, patient_until, .. }, _)
                 if is_caught_up
                     && newest <= cx.chain.last_seal_number()
                     && has_cleared_basalt()
@@ -110,6 +127,11 @@ impl Override {
             *self = Self::None;
         }
     }
+}
+
+/// Whether the device is warm and at its marks, so that nothing in its record holds it up.
+fn is_record_in_use(cx: &Context) -> bool {
+    matches!(cx.keys.signer.permits(&cx.chain, Act::GiveWord), Ok(()) | Err(Wait::CatchingUp))
 }
 
 /// What shows that some node holds a later seal than `newest`.

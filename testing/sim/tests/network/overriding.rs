@@ -115,3 +115,54 @@ fn a_confirmation_that_a_mined_payout_contradicts_is_refused_although_the_device
 
     assert!(matches!(standing(cluster, HostId(0)), (true, Override::Refused(Contradiction::Payout(_)))));
 }
+
+/// Runs until `host` holds a few seals more than `named`.
+fn expect_to_keep_its_record(cluster: &mut Cluster, host: HostId, named: SealNumber) {
+    run_until(cluster, |it| {
+        assert!(!matches!(standing(it, host), (_, Override::None)), "the override has taken effect");
+        chain(it, host).last_seal_number().0 > named.0 + 3
+    });
+    assert_eq!(standing(cluster, host), (false, Override::Refused(Contradiction::RecordInUse)));
+}
+
+#[test]
+fn an_order_to_discard_the_record_does_not_stay_armed_at_a_device_that_is_at_work() {
+    for has_rebooted in [true, false] {
+        let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+        let cluster = &mut trial.cluster;
+        let named = SealNumber(newest_of_the_running(cluster).0 + 100);
+        if has_rebooted {
+            cluster.reboot(LATE);
+            cluster.start(LATE);
+        }
+        cluster.call(LATE, |it, _| it.operator().order_override(named, true).unwrap());
+        expect_to_keep_its_record(cluster, LATE, named);
+    }
+}
+
+#[test]
+fn a_device_that_gets_back_to_its_marks_while_the_order_waits_keeps_its_record() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    cluster.swap_disk(LATE, &store::MemoryStore::default());
+    cluster.hide_basalt(&[LATE]);
+    cluster.start(LATE);
+    cluster.run_for(seconds(3));
+    let named = SealNumber(newest_of_the_running(cluster).0 + 30);
+    cluster.call(LATE, |it, _| it.operator().order_override(named, true).unwrap());
+    cluster.run_for(seconds(5));
+    assert!(matches!(standing(cluster, LATE), (false, Override::Waiting { .. })));
+
+    cluster.hide_basalt(&[]);
+    expect_to_keep_its_record(cluster, LATE, named);
+}
+
+#[test]
+fn an_order_to_discard_the_record_that_waits_for_nothing_takes_effect_at_a_warm_device() {
+    let cluster =
+        &mut quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() }).cluster;
+    let named = newest_of_the_running(cluster);
+    cluster.call(LATE, |it, _| it.operator().order_override(named, true).unwrap());
+    cluster.run_for(seconds(5));
+    assert_eq!(standing(cluster, LATE), (false, Override::None));
+}
