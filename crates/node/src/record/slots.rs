@@ -59,7 +59,7 @@ impl Slots {
         Ok(slots)
     }
 
-    fn replace(&mut self, value: &[u8]) -> io::Result<()> {
+    pub(super) fn replace(&mut self, value: &[u8]) -> io::Result<()> {
         if value.len() > MAX_RECORD_BYTES {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
@@ -87,6 +87,32 @@ impl Medium for Slots {
             return Ok(());
         }
         self.replace(value).map_err(|error| StoreError::Disk(format!("writing the signing record: {error}")))
+    }
+}
+
+/// What is left of a file that the disk cannot read whole.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Remains {
+    /// The value of the last write that was completed.
+    Newest(Vec<u8>),
+    /// A half is lost, and may have held a later value than the other.
+    OnlyPauses(Vec<u8>),
+}
+
+impl Remains {
+    /// Reads each slot by itself.
+    pub(super) fn read(read_exact_at: impl Fn(&mut [u8], u64) -> io::Result<()>) -> Self {
+        let slots = [0, 1, 2, 3].map(|slot| {
+            let mut bytes = vec![0; SLOT_BYTES];
+            read_exact_at(&mut bytes, (HEADER_BYTES + slot * SLOT_BYTES) as u64).map(|()| bytes)
+        });
+        let is_sound = |slot: &Vec<u8>| decode(slot).is_some() || slot.iter().all(|&byte| byte == 0);
+        let (_, newest) = slots.iter().flatten().filter_map(|it| decode(it)).max().unwrap_or_default();
+        if slots.chunks(2).all(|half| half.iter().flatten().any(is_sound)) {
+            Self::Newest(newest)
+        } else {
+            Self::OnlyPauses(only_pauses([newest.as_slice()]))
+        }
     }
 }
 
@@ -131,6 +157,28 @@ mod tests {
         [b"1st", b"2nd", b"3rd"].iter().for_each(|value| open().write(*value).unwrap());
         file.set_len(FILE_BYTES as u64 / 2).unwrap();
         (0..2).for_each(|_| assert_eq!(open().read().unwrap(), b""));
+    }
+
+    #[test]
+    fn unreadable_slots_leave_the_newest_value_or_none_but_never_the_one_before() {
+        let file = tempfile::tempfile().unwrap();
+        let mut written = Slots::open(file.try_clone().unwrap()).unwrap();
+        for value in [b"1st", b"2nd", b"3rd"] {
+            written.write(value).unwrap();
+            for bad in 0..16 {
+                let remains = Remains::read(|bytes, at| match bad >> (at as usize / SLOT_BYTES) & 1 {
+                    0 => file.read_exact_at(bytes, at),
+                    _ => Err(rustix::io::Errno::IO.into()),
+                });
+                let has_lost_a_half = bad & 3 == 3 || bad >> 2 == 3;
+                let expected = if has_lost_a_half {
+                    Remains::OnlyPauses(vec![])
+                } else {
+                    Remains::Newest(value.to_vec())
+                };
+                assert_eq!(remains, expected);
+            }
+        }
     }
 
     #[test]
