@@ -24,3 +24,4 @@ An operator who still wants the record gone must order it again.
 
 `an_order_to_discard_the_record_does_not_stay_armed_at_a_device_that_is_at_work` and `a_device_that_gets_back_to_its_marks_while_the_order_waits_keeps_its_record`, in the simulation, failed without the fix.
 The model has no waiting orders, so it does not cover this.
+The same story failed on real processes before the fix, and passes now.

@@ -33,3 +33,4 @@ A record of 0.1.0 has no marks, and still counts for the set in office. Both end
 `testing/model/src/upgrade.rs` has every order of a witness's Basalt blocks, words, seating, restart and upgrade. Under the old rule both of its promises failed: the witness could invent an emergency, and it could hide one.
 
 In the simulation, `reboots_stop_no_seals_if_the_batons_address_passes_its_deadline_after_the_upgrade` failed under the old rule. `an_emergency_from_before_the_upgrade_keeps_rebooted_devices_cold` guards the other side.
+The run that first showed it now passes on real processes.
