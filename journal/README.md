@@ -438,3 +438,5 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [lab-reads-two-moments](bug-lab-reads-two-moments.md): the lab failed sound runs, because it read Basalt and the balances after its closing state.
 - [tests-brought-back](tests-brought-back.md): an assertion and a staging that had been dropped, and an input that failed the fuzzer.
 - [slips-that-look-sound](bug-slips-that-look-sound.md): five faults of the wallet that stay open, since it cannot tell them from sound use.
+- [outbid-watch](bug-outbid-watch.md): a watch that the price had overtaken held up its account, and a sponsor.
+- [sponsor-forgets](bug-sponsor-forgets.md): a sponsor forgot its addresses at a restart.

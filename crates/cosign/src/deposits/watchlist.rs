@@ -170,6 +170,16 @@ impl Watchlist {
         offers
     }
 
+    /// A page of the watches that it has yet to get sealed for its own clients, and where the next page starts.
+    pub(crate) fn given_out(&self, from: (Epoch, u64), limit: usize) -> (Vec<Watch>, Option<(Epoch, u64)>) {
+        let page = QUEUE.scan(&*self.store, &from, limit);
+        let next = page.last().filter(|_| page.len() == limit).map(|last| match last.key() {
+            (epoch, INHERITED..) => (epoch, u64::MAX),
+            (epoch, place) => (epoch, place + 1),
+        });
+        (page.iter().filter(|it| it.place < INHERITED).map(|it| it.watch).collect(), next)
+    }
+
     fn remove(&mut self, queued: &Queued) {
         let count = self.counts.at(queued.place);
         *count = count.saturating_sub(1);

@@ -198,6 +198,27 @@ async fn a_sponsor_buys_watches_that_are_crowded_out_and_no_new_disk_renews_its_
     }
 }
 
+/// No block comes until the restart, and the free watches of these addresses then take over a hundred.
+#[tokio::test]
+async fn a_sponsor_buys_watches_for_the_addresses_that_it_gave_out_before_a_restart() {
+    let mut network = with_basalt_paused().await;
+    let (node, sponsor) = (api::Client::new(network.operator_url("device-1")), network.key("wallet"));
+    network.configure("device-1", |config| config.keys.sponsor = Some("wallet.key".into()));
+    let producers = Vec::from_iter(crate::network::NODES.into_iter().filter(|it| it.starts_with("producer")));
+    producers.iter().for_each(|it| network.kill(it));
+    let give_out = async |customer| {
+        let query = api::DepositAddressQuery { epoch: None, max_fee: None, customer: Some(customer) };
+        assert!(answer(async || node.deposit_address(sponsor, query).await).await.unwrap().watched);
+    };
+    futures::stream::iter(1..=4_000).for_each_concurrent(32, give_out).await;
+
+    network.kill("device-1");
+    ["device-1"].into_iter().chain(producers).for_each(|it| network.start(it));
+
+    until("it has bought one", async || node.account(sponsor).await.ok().filter(|it| it.saved.nonce > 0))
+        .await;
+}
+
 /// Blocks record 32 free watches each, and 256 sightings, so at first most of these payments are known only to the node that gave them out.
 #[tokio::test]
 async fn a_stream_calls_no_deposit_final_before_it_names_the_customer_although_the_node_that_knew_it_is_lost()

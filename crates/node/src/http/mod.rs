@@ -84,7 +84,6 @@ pub(crate) async fn serve(
         checker: Checker::new(network, listeners.public_threads.count()),
         rates,
         index,
-        sponsor,
         snapshots,
         monitor,
         genesis_json: Arc::default(),
@@ -115,7 +114,7 @@ pub(crate) async fn serve(
         }),
         listener::accept(listeners.operator, operator, ConnectionLimiter::new(limits::OPERATOR_LIMITS)),
         app.monitor.watch(&app.node, &app.snapshots),
-        futures::future::OptionFuture::from(app.sponsor.clone().map(|sponsor| sponsor.run(&app.node))),
+        futures::future::OptionFuture::from(sponsor.map(|sponsor| sponsor.run(&app.node))),
         futures::future::OptionFuture::from(app.index.as_ref().map(|index| index.follow(&app.node))),
         app.rates.prune_idle()
     );
@@ -131,7 +130,6 @@ pub(crate) async fn serve_signer(listener: UnixListener, node: Handle, cookie: C
         checker: Checker::new(node.genesis().hash(), 1),
         rates: Arc::new(ClientRateLimits::new(None)),
         index: None,
-        sponsor: None,
         snapshots: Arc::new(snapshots::Snapshots::new(&node)),
         monitor: Arc::new(Monitor::new(node.genesis())),
         genesis_json: Arc::default(),

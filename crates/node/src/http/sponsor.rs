@@ -1,83 +1,135 @@
 //! Buying watches for the addresses that this node has given out, when strangers have crowded out the free ones.
+//!
+//! It works from the node's stored list of those addresses, so neither a restart nor a failed purchase makes it forget one.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use chain::{Action, Chain, DAY_SLOTS, Request, Watch};
-use primitives::{Height, Sats, SecretKey};
-use replica::Replica;
+use primitives::{Epoch, Height, Now, RequestId, Sats, SecretKey};
+use replica::{Replica, Scope};
 
 use crate::Handle;
 
-/// A free watch gets this many blocks to be recorded, and so does a paid one before it is bought again.
+/// A free watch gets this many blocks to be recorded, and so does a paid one before it is looked at again.
 const PATIENCE_BLOCKS: u64 = 4;
-/// Further addresses are left to the free watches.
+/// Further addresses stay in the store until there is room.
 const MOST_WAITING: usize = 20_000;
 /// Signing waits while addresses are looked at.
 const AT_ONCE: usize = 128;
+/// The same for reading the stored list, which costs far less.
+const PAGE: usize = 1_024;
 
 pub(super) struct Sponsor {
     secret: SecretKey,
     daily_budget: Sats,
-    /// A day of chain time, and what has been signed away on it.
-    spent: Mutex<Option<(u64, Sats)>>,
-    /// Each address, and the block by which a watch of it should be recorded.
-    waiting: Mutex<BTreeMap<Watch, Height>>,
+    spending: Option<Spending>,
+    waiting: BTreeMap<Watch, Awaited>,
+    /// Where the next page of the stored list starts.
+    unread: (Epoch, u64),
+}
+
+struct Awaited {
+    /// The block by which a watch of the address should be recorded.
+    due: Height,
+    purchase: Option<RequestId>,
+}
+
+/// What has been signed away on one day of chain time.
+struct Spending {
+    day: u64,
+    total: Sats,
+    /// The highest fee under each nonce that is not recorded. Only one purchase of a nonce can be, so the others cost nothing.
+    offers: BTreeMap<u64, Sats>,
 }
 
 impl Sponsor {
-    pub(super) fn new(secret: SecretKey, daily_budget: Sats) -> Arc<Self> {
-        Arc::new(Self { secret, daily_budget, spent: Mutex::default(), waiting: Mutex::default() })
+    pub(super) fn new(secret: SecretKey, daily_budget: Sats) -> Self {
+        Self { secret, daily_budget, spending: None, waiting: BTreeMap::new(), unread: Default::default() }
     }
 
-    /// Notes an address that no sealed watch covers.
-    pub(super) fn note(&self, watch: Watch, tip: Height) {
-        let mut waiting = self.waiting();
-        if waiting.len() < MOST_WAITING {
-            waiting.entry(watch).or_insert(tip.plus(PATIENCE_BLOCKS));
-        }
-    }
-
-    pub(super) async fn run(self: Arc<Self>, node: &Handle) {
+    pub(super) async fn run(self, node: &Handle) {
+        let sponsor = Arc::new(Mutex::new(self));
         loop {
-            let sponsor = self.clone();
-            if !node.call(move |replica, _| sponsor.step(replica)).await.unwrap_or(false) {
+            let sponsor = sponsor.clone();
+            let has_more = node.call(move |replica, now| {
+                sponsor.lock().unwrap_or_else(PoisonError::into_inner).step(replica, now)
+            });
+            if !has_more.await.unwrap_or(false) {
                 tokio::time::sleep(node.genesis().real_time(node.genesis().params.block_seconds).into())
                     .await;
             }
         }
     }
 
-    /// Returns whether more addresses may be overdue.
-    fn step(&self, replica: &mut Replica) -> bool {
-        let (sealed, tip) = (replica.chain().sealed().height, replica.chain().tip().height);
-        let overdue = Vec::from_iter(self.waiting().extract_if(.., |_, due| *due <= sealed).take(AT_ONCE));
-        let mut failure = None;
-        for &(watch, _) in &overdue {
-            if !replica.custody().deposits().is_covered(&watch) {
-                match self.buy(replica, watch) {
-                    Ok(()) => self.note(watch, tip),
-                    Err(why) => failure = Some(why),
-                }
+    /// Returns whether there may be more to do at once.
+    fn step(&mut self, replica: &mut Replica, now: Now) -> bool {
+        // A node that is behind knows neither the price, nor what it has bought.
+        if replica.check_sync(Scope::Larkspur, now).is_err() {
+            return false;
+        }
+        let due = replica.chain().tip().height.plus(PATIENCE_BLOCKS);
+        let (page, next) = replica.custody().deposits().given_out(self.unread, PAGE);
+        for watch in page {
+            if self.waiting.len() < MOST_WAITING
+                && !self.waiting.contains_key(&watch)
+                && lacks(replica, &watch)
+            {
+                self.waiting.insert(watch, Awaited { due, purchase: None });
             }
         }
-        failure.inspect(|why| tracing::warn!(%why, "could not sponsor the watch of a deposit address"));
-        overdue.len() == AT_ONCE
+        let next = next.filter(|_| self.waiting.len() < MOST_WAITING);
+        self.unread = next.unwrap_or_default();
+        let are_more_overdue = self.buy_overdue(replica, due).unwrap_or_else(|why| {
+            tracing::warn!(%why, "could not sponsor the watch of a deposit address");
+            false
+        });
+        are_more_overdue || next.is_some()
     }
 
-    fn buy(&self, replica: &mut Replica, watch: Watch) -> Result<(), Unsponsored> {
-        let chain = replica.chain();
-        let (fee, today) = (chain.watch_price(watch.epoch, 1)?, chain.tip_header().slot.0 / DAY_SLOTS);
-        let mut so_far = self.spent.lock().unwrap_or_else(PoisonError::into_inner);
-        let (day, spent) =
-            so_far.filter(|it| it.0 >= today).unwrap_or_else(|| (today, self.recorded_on(today, chain)));
-        *so_far = Some((day, spent));
-        let spent =
-            spent.checked_add(fee).filter(|&it| it <= self.daily_budget).ok_or(Unsponsored::OverBudget)?;
-        let nonce = chain.next_nonce(self.secret.key());
-        replica.submit(Request::sign(chain.network(), &self.secret, nonce, Action::Watch { watch, fee }))?;
-        *so_far = Some((day, spent));
-        Ok(())
+    /// Returns whether more may be overdue. An address that it fails to buy comes back from the stored list.
+    fn buy_overdue(&mut self, replica: &mut Replica, due: Height) -> Result<bool, Unsponsored> {
+        let sealed = replica.chain().sealed().height;
+        let overdue = Vec::from_iter(self.waiting.extract_if(.., |_, it| it.due <= sealed).take(AT_ONCE));
+        let mut outcome = Ok(overdue.len() == AT_ONCE);
+        for (watch, Awaited { purchase, .. }) in overdue {
+            if !lacks(replica, &watch) {
+                continue;
+            }
+            let chain = replica.chain();
+            let on_its_way =
+                purchase.filter(|&id| chain.request_status(id).is_some() && chain.obstacle(id).is_none());
+            match on_its_way.map_or_else(|| self.buy(replica, watch), Ok) {
+                Ok(id) => _ = self.waiting.insert(watch, Awaited { due, purchase: Some(id) }),
+                Err(why) => outcome = Err(why),
+            }
+        }
+        outcome
+    }
+
+    /// The mempool drops a purchase that the price has overtaken, so the next one takes its nonce.
+    fn buy(&mut self, replica: &mut Replica, watch: Watch) -> Result<RequestId, Unsponsored> {
+        let (chain, key) = (replica.chain(), self.secret.key());
+        let (fee, day) = (chain.watch_price(watch.epoch, 1)?, chain.tip_header().slot.0 / DAY_SLOTS);
+        let known = self.spending.take().filter(|it| it.day >= day);
+        let spending = known.unwrap_or_else(|| Spending {
+            day,
+            total: self.recorded_on(day, chain),
+            offers: BTreeMap::new(),
+        });
+        let Spending { total, offers, .. } = self.spending.insert(spending);
+        *offers = offers.split_off(&chain.account(key).nonce);
+
+        let nonce = chain.next_nonce(key);
+        let offered = offers.get(&nonce).copied().unwrap_or_default();
+        let with_this = total.checked_add(fee.saturating_sub(offered));
+        let with_this = with_this.filter(|&it| it <= self.daily_budget).ok_or(Unsponsored::OverBudget)?;
+        let purchase = Request::sign(chain.network(), &self.secret, nonce, Action::Watch { watch, fee });
+        let id = purchase.id();
+        replica.submit(purchase)?;
+        *total = with_this;
+        offers.insert(nonce, fee.max(offered));
+        Ok(id)
     }
 
     /// What its watches have cost on `day`. Neither a restart nor a new disk renews the budget.
@@ -88,10 +140,12 @@ impl Sponsor {
         let fee = |it: Request| if let Action::Watch { fee, .. } = it.action { Some(fee) } else { None };
         requests.filter(|it| it.account == self.secret.key()).filter_map(fee).sum()
     }
+}
 
-    fn waiting(&self) -> MutexGuard<'_, BTreeMap<Watch, Height>> {
-        self.waiting.lock().unwrap_or_else(PoisonError::into_inner)
-    }
+/// Whether a payment to the address could still be forwarded, and no sealed watch covers it.
+fn lacks(replica: &Replica, watch: &Watch) -> bool {
+    let deposits = replica.custody().deposits();
+    deposits.payable(replica.chain()).any(|it| it.epoch() == watch.epoch) && !deposits.is_covered(watch)
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -47,13 +47,7 @@ pub(super) async fn deposit_address(
     let (vault, terms, mut address) = chosen.await??;
     if !address.copied {
         quota.spend_on(ADDRESS_COST)?;
-        let sponsor = app.sponsor.clone();
-        let watched = app.mutate(move |replica, _| {
-            sponsor
-                .inspect(|it| it.note(chain::Watch::of(vault.epoch(), terms), replica.chain().tip().height));
-            replica.watch_deposit_address(&vault, terms)
-        });
-        address.watched = watched.await?;
+        address.watched = app.mutate(move |replica, _| replica.watch_deposit_address(&vault, terms)).await?;
     }
     Ok(Json(address))
 }
