@@ -440,3 +440,9 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [slips-that-look-sound](bug-slips-that-look-sound.md): five faults of the wallet that stay open, since it cannot tell them from sound use.
 - [outbid-watch](bug-outbid-watch.md): a watch that the price had overtaken held up its account, and a sponsor.
 - [sponsor-forgets](bug-sponsor-forgets.md): a sponsor forgot its addresses at a restart.
+- [checks-of-readiness](checks-of-readiness.md): a route gets a view only together with the checks that it needs.
+- [old-election](bug-old-election.md): a node that was cut off showed an election that had closed.
+- [cold-device-answers](bug-cold-device-answers.md): a cold device with a separate signer answered clients.
+- [no-larkspur-without-basalt](bug-no-larkspur-without-basalt.md): a node without Basalt stopped serving Larkspur too.
+- [refused-lookups-stall-lists](bug-refused-lookups-stall-lists.md): a refused lookup of deposits cost the node much and its client nothing.
+- [cancelled-request-is-taken](bug-cancelled-request-is-taken.md): a node that was behind called a cancelled request submitted or contested.

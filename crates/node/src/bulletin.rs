@@ -11,6 +11,8 @@ const NO_SIGNER: &str = "this node does not hear from its signer; check that `la
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Bulletin {
     pub(crate) status: Status,
+    /// Why it would answer no client, not even about Larkspur.
+    pub(crate) refusal: Option<String>,
     pub(crate) signers: Signers,
     /// Why a device does not do all of its work, although it has caught up.
     pub(crate) absence: Option<String>,
@@ -28,6 +30,11 @@ pub(crate) struct DepositRecords {
     pub(crate) unsealed: usize,
     /// Whether some of those are watches.
     pub(crate) has_own_addresses: bool,
+}
+
+/// Why a node must answer no client on its signer's account, if it must not.
+pub(crate) fn refusal(bulletin: Option<&Bulletin>) -> Option<&str> {
+    bulletin.map_or(Some(NO_SIGNER), |it| it.refusal.as_deref())
 }
 
 /// The status of a node and its signer together, which is ready only if both are. The chains and the queue stay the node's, since

@@ -48,7 +48,7 @@ impl Chain {
     }
 
     /// Why no block above the sealed one can ever hold these bytes, if none can.
-    pub(super) fn ruled_out(&self, request: &Request) -> Option<RequestError> {
+    pub fn ruled_out(&self, request: &Request) -> Option<RequestError> {
         let sealed = self.sealed().height;
         match request.once {
             Once::Nonce(nonce) => {

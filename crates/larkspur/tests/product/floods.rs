@@ -155,3 +155,30 @@ async fn first_deposit(port: &str, call: &str) -> Option<()> {
     while !lines.next_line().await.ok()??.contains("vout") {}
     Some(())
 }
+
+/// If it were refused, a stranger could have the node do that work for the price of one call.
+#[tokio::test]
+async fn a_lookup_of_more_deposits_than_its_client_can_afford_is_answered_and_then_owed_for() {
+    let mut network = Network::running().await;
+    network.kill(VICTIM);
+    network.configure(VICTIM, |it| it.api.calls_per_second = 1.try_into().unwrap());
+    network.start(VICTIM);
+    let (stranger, operator) = (network.client(VICTIM), api::Client::new(network.operator_url(VICTIM)));
+    let give = async || operator.deposit_address(network.key("wallet"), Default::default()).await.ok();
+    let dust = TxOut {
+        value: Amount::from_sat(330),
+        script_pubkey: until("it gives an address", give).await.script,
+    };
+    let txid = network.basalt().faucet(vec![dust; 2_200], None).await.unwrap();
+    let is_sealed = |all: &Vec<api::Deposit>| all.iter().all(|it| !it.provisional);
+    until("they are sighted", async || operator.deposits(txid).await.ok().filter(is_sealed)).await;
+
+    answer(async || stranger.withdrawals(api::PageQuery::starting_at(0)).await).await.unwrap();
+    let is_ready = |it: &Result<_, _>| *it != Err(Some(api::ErrorCode::NotReady));
+    let lookup = async || {
+        Some(stranger.deposits(txid).await.map(|it| it.len()).map_err(|it| it.code())).filter(is_ready)
+    };
+
+    assert_eq!(until("it answers", lookup).await, Ok(2_200));
+    assert_eq!(stranger.status().await.unwrap_err().code(), Some(api::ErrorCode::RateLimited));
+}

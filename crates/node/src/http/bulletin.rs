@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use primitives::Now;
-use replica::Replica;
+use replica::{Replica, Scope};
 
-use super::view::View;
+use super::view::Unchecked;
 use crate::bulletin::{Bulletin, DepositRecords};
 use crate::handle::{Handle, Stopped};
 
 impl Bulletin {
     pub(crate) fn of(replica: &Replica, now: Now, node: &Handle) -> Self {
-        let (view, absence) = (View::new(replica, now), replica.signers().absence());
+        let (view, absence) = (Unchecked::new(replica, now), replica.signers().absence());
         Self {
-            status: view.status_of(node),
+            status: view.status(node),
+            refusal: replica.check_sync(Scope::Larkspur, now).err().map(|it| it.to_string()),
             signers: view.signers(),
             needs_operator: absence.as_ref().is_some_and(|it| it.needs_operator),
             absence: absence.map(|it| format!("this node {it}")),

@@ -20,7 +20,6 @@ mod parameters;
 mod queue_feed;
 mod routes;
 mod signatures;
-mod snapshots;
 mod socket;
 mod sponsor;
 mod stream_position;
@@ -75,7 +74,7 @@ pub(crate) async fn serve(
     let rates = Arc::new(ClientRateLimits::new((!testing).then_some(config.calls_per_second)));
     let (index, monitor) = (config.index.then(|| Index::new(store)), Arc::new(Monitor::new(node.genesis())));
     let sponsor = sponsor.map(|secret| Sponsor::new(secret, Sats(config.sponsor_sats_per_day)));
-    let snapshots = Arc::new(snapshots::Snapshots::new(&node));
+    let snapshots = Arc::new(view::Snapshots::new(&node));
     let app = App::new(Shared {
         port: Port::Public,
         streams: Some(ConnectionLimiter::new(limits::stream_limits())),
@@ -130,7 +129,7 @@ pub(crate) async fn serve_signer(listener: UnixListener, node: Handle, cookie: C
         checker: Checker::new(node.genesis().hash(), 1),
         rates: Arc::new(ClientRateLimits::new(None)),
         index: None,
-        snapshots: Arc::new(snapshots::Snapshots::new(&node)),
+        snapshots: Arc::new(view::Snapshots::new(&node)),
         monitor: Arc::new(Monitor::new(node.genesis())),
         genesis_json: Arc::default(),
         node,

@@ -10,8 +10,7 @@ use primitives::Millis;
 use tokio::sync::watch;
 
 use super::error::Result;
-use super::snapshots::Snapshots;
-use super::view::{Outflow, View, for_the_public};
+use super::view::{Outflow, Snapshots, Unchecked, for_the_public};
 use crate::Handle;
 use crate::timeouts;
 
@@ -87,10 +86,7 @@ impl Monitor {
 
     async fn take_samples(&self, node: &Handle) {
         loop {
-            let sample = node.read_unsynced(|replica, now| {
-                let view = View::new(replica, now);
-                view.unready().is_none().then(|| view.sample())
-            });
+            let sample = node.read_unsynced(|replica, now| Unchecked::new(replica, now).sample_if_ready());
             let Ok(Some(sample)) = sample.await else {
                 tokio::time::sleep(timeouts::MIN_SAMPLE_INTERVAL).await;
                 continue;
@@ -109,5 +105,5 @@ impl Monitor {
 /// Reads the node's status, which is available whether or not the node is ready.
 pub(super) async fn read_status(node: &Handle) -> Result<Status> {
     let handle = node.clone();
-    Ok(node.call(move |replica, now| View::new(replica, now).status_of(&handle)).await?)
+    Ok(node.call(move |replica, now| Unchecked::new(replica, now).status(&handle)).await?)
 }

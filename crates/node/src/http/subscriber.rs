@@ -6,7 +6,6 @@ use std::sync::Arc;
 use api::{Cursor, Event, SEEN_HEADER, SyncState};
 use p2p::connection_limiter::Charge;
 use primitives::{Height, Key};
-use replica::Scope;
 use tokio::sync::watch;
 
 use super::app::App;
@@ -57,8 +56,7 @@ impl Subscriber {
         cursor: Option<Cursor>,
         topics: Topics,
     ) -> Result<Self> {
-        let present =
-            app.look(Scope::BothChains, |it| (stream_position::end(it.status.withdrawals), it.sealed()));
+        let present = app.look(|it| (stream_position::end(it.status.withdrawals), it.sealed()));
         let (now, sealed) = present.await?;
         let mut statuses = app.monitor.subscribe();
         statuses.mark_changed();
@@ -130,8 +128,7 @@ impl Subscriber {
 
     async fn read(&mut self) {
         let Self { app, position, topics, .. } = self;
-        let page =
-            app.look(Scope::BothChains, |it| queue_feed::page(it, position, topics.account, &app.owners));
+        let page = app.look(|it| queue_feed::page(it, position, topics.account, &app.owners));
         let Ok(page) = page.await else {
             // A newer status says whether to read again. The last one is not repeated, since it may still say `ready`.
             tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
@@ -147,7 +144,7 @@ impl Subscriber {
         // Only the replica's thread can describe a deposit, and nearly all accounts have none under way.
         let feed = self.topics.deposits.as_mut()?;
         if let Some(mark) = feed.quiet_since()
-            && let Ok(true) = self.app.look(Scope::BothChains, |it| it.is_quiet_since(account, mark)).await
+            && let Ok(true) = self.app.look(|it| it.is_quiet_since(account, mark)).await
         {
             feed.skip_round();
             return Some(());

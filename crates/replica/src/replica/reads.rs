@@ -207,11 +207,13 @@ impl Replica {
     /// no client must be able to take something's absence for an answer.
     ///
     /// A replica that has lost Basalt or the devices stays [ready](SyncState::Ready), so that Larkspur goes on recording requests.
+    /// After a start or a pause it is not ready without Basalt, but is still in sync with Larkspur.
     pub fn check_sync(&self, scope: Scope, now: Now) -> Result<(), Unready> {
         let is_behind_basalt = !self.custody().basalt().is_followed(now);
         match (scope, self.sync_state(now)) {
             (Scope::Node, _) | (Scope::Larkspur, SyncState::Ready) => Ok(()),
             (_, SyncState::Halted) => Err(Unready::Halted(self.halt_reason().unwrap_or_default())),
+            (Scope::Larkspur, _) if self.lacks_only_basalt(now) => Ok(()),
             (_, SyncState::CutOff) => Err(Unready::CutOff),
             _ if is_behind_basalt => Err(Unready::BehindBasalt),
             (_, SyncState::Ready) => self.has_lease(now).then_some(()).ok_or(Unready::NoWord),
@@ -220,6 +222,10 @@ impl Replica {
                 .absence()
                 .map_or(Unready::CatchingUp, |why| Unready::Absent(why.to_string()))),
         }
+    }
+
+    fn lacks_only_basalt(&self, now: Now) -> bool {
+        self.tracker.lacks_only_basalt(&self.cx) && !self.was_paused(now) && !self.signers().is_cold()
     }
 
     /// How far its roll calls have come.

@@ -1,42 +1,43 @@
-//! A node that has lost only Basalt should go on serving Larkspur. Each test asserts that, and is expected to fail.
+//! A node that has lost only Basalt goes on serving Larkspur, and nothing else.
 
 use replica::{Read, Scope};
 use sim::{Cluster, HostId, Topology};
 
 use crate::{await_answer, busy_network, seconds};
 
-/// Whether a follower without Basalt answers about Larkspur again, half a minute after `fault`.
-fn answers_after(fault: impl Fn(&mut Cluster, HostId)) -> bool {
-    let cluster = &mut busy_network(Topology { epoch_blocks: 10_000, ..Topology::default() }).cluster;
-    let host = cluster.followers().next().unwrap();
-    let answers =
-        |cluster: &mut Cluster| await_answer(cluster, host, Read::of(Scope::Larkspur, |_, _| ())).is_ok();
-    cluster.hide_basalt(&[host]);
-    cluster.run_for(seconds(10));
-    assert!(answers(cluster));
+fn answers(cluster: &mut Cluster, host: HostId, scope: Scope) -> bool {
+    await_answer(cluster, host, Read::of(scope, |_, _| ())).is_ok()
+}
 
-    fault(cluster, host);
+/// Whether a follower and a device without Basalt answer about Larkspur again, half a minute after `fault`.
+fn answer_after(fault: impl Fn(&mut Cluster, HostId)) -> [bool; 2] {
+    let cluster = &mut busy_network(Topology { epoch_blocks: 10_000, ..Topology::default() }).cluster;
+    let hosts = [cluster.followers().next().unwrap(), cluster.devices().last().unwrap()];
+    cluster.hide_basalt(&hosts);
+    cluster.run_for(seconds(10));
+    assert_eq!(hosts.map(|host| answers(cluster, host, Scope::Larkspur)), [true; 2]);
+
+    hosts.into_iter().for_each(|host| fault(cluster, host));
     cluster.run_for(seconds(30));
-    answers(cluster)
+    assert_eq!(hosts.map(|host| answers(cluster, host, Scope::BothChains)), [false; 2]);
+    hosts.map(|host| answers(cluster, host, Scope::Larkspur))
 }
 
 #[test]
-#[should_panic(expected = "it refuses until Basalt is back")]
 fn a_node_without_basalt_answers_about_larkspur_after_a_restart() {
     let restart = |cluster: &mut Cluster, host| {
         cluster.crash(host);
         cluster.start(host);
     };
-    assert!(answers_after(restart), "it refuses until Basalt is back");
+    assert_eq!(answer_after(restart), [true; 2], "it refuses until Basalt is back");
 }
 
 #[test]
-#[should_panic(expected = "it refuses until Basalt is back")]
 fn a_node_without_basalt_answers_about_larkspur_after_a_short_pause() {
     let pause = |cluster: &mut Cluster, host| {
         cluster.pause(host);
         cluster.run_for(seconds(3));
         cluster.resume(host);
     };
-    assert!(answers_after(pause), "it refuses until Basalt is back");
+    assert_eq!(answer_after(pause), [true; 2], "it refuses until Basalt is back");
 }

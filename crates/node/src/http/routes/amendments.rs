@@ -3,7 +3,6 @@
 use api::{AmendmentApproval, Amendments, ErrorCode};
 use axum::Json;
 use axum::extract::State;
-use replica::Scope;
 
 use super::operator::set_approval;
 use crate::http::App;
@@ -12,7 +11,7 @@ use crate::http::error::{HttpError, Result};
 /// The fee settings and the version of the rules in force, the amendments that both layers have approved, and those that are gathering approvals.
 #[utoipa::path(get, path = "/amendments", tag = "signers", responses((status = OK, body = Amendments)))]
 pub(super) async fn amendments(State(app): State<App>) -> Result<Json<Amendments>> {
-    app.read_within(Scope::Larkspur, |view| view.amendments()).await.map(Json)
+    app.read_larkspur(|view| view.amendments()).await.map(Json)
 }
 
 /// The amendment that this node approves, until it lapses, or it or another with its number is complete.

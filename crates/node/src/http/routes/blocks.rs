@@ -4,12 +4,10 @@ use api::{BehindQuery, BlockRef, BlockSummary, Encoded, ErrorCode, Page, PageQue
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use chain::Block;
-use replica::Scope;
 
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
 use crate::http::limits::ClientQuota;
-use crate::http::view::Snapshot;
 
 /// The best chain's headers and request ids, by height from 1.
 #[utoipa::path(get, path = "/blocks", tag = "blocks", params(PageQuery, BehindQuery), responses((status = OK, body = Page<BlockSummary>)))]
@@ -20,7 +18,8 @@ pub(super) async fn blocks(
     Query(query): Query<BehindQuery>,
 ) -> Result<Json<Page<BlockSummary>>> {
     quota.spend_on(page.length())?;
-    let (blocks, sealed) = read(&app, query, move |view| (view.blocks(page), view.sealed())).await?;
+    let (blocks, sealed) =
+        app.look_at_larkspur_as_asked(query, move |view| (view.blocks(page), view.sealed())).await?;
     Ok(Json(blocks.map(|block| BlockSummary::of(&block, app.node.genesis(), sealed))))
 }
 
@@ -33,7 +32,11 @@ pub(super) async fn raw_blocks(
     Query(query): Query<BehindQuery>,
 ) -> Result<Json<Page<Encoded>>> {
     quota.spend_on(page.length())?;
-    Ok(Json(read(&app, query, move |view| view.blocks(page)).await?.map(|block| Encoded::of(&block))))
+    Ok(Json(
+        app.look_at_larkspur_as_asked(query, move |view| view.blocks(page))
+            .await?
+            .map(|block| Encoded::of(&block)),
+    ))
 }
 
 /// The seals that changed the office, then the newest.
@@ -45,18 +48,11 @@ pub(super) async fn raw_seals(
     Query(query): Query<BehindQuery>,
 ) -> Result<Json<Page<Encoded>>> {
     quota.spend_on(page.length())?;
-    Ok(Json(read(&app, query, move |view| view.seals(page)).await?.map(|seal| Encoded::of(&seal))))
-}
-
-/// A list that ends too soon would deny a seal, so it takes a roll call unless the client has waived that.
-async fn read<T>(app: &App, query: BehindQuery, read: impl FnOnce(&Snapshot) -> T) -> Result<T> {
-    if query.even_if_behind == Some(true) {
-        let snapshot = app.snapshots.recent().await?;
-        snapshot.check_sync(Scope::Larkspur)?;
-        snapshot.read(read)
-    } else {
-        app.look(Scope::Larkspur, read).await
-    }
+    Ok(Json(
+        app.look_at_larkspur_as_asked(query, move |view| view.seals(page))
+            .await?
+            .map(|seal| Encoded::of(&seal)),
+    ))
 }
 
 /// Hand the node a block, as a peer would.

@@ -87,7 +87,7 @@ pub(super) async fn deposits(
     Extension(quota): Extension<ClientQuota>,
     Path(txid): Path<Txid>,
 ) -> Result<Json<Vec<Deposit>>> {
-    let mut deposits = find(&app, Some(&quota), txid).await?;
+    let mut deposits = find(&app, &quota, txid).await?;
     if deposits.is_empty() {
         // A sighting may have been judged since, and that may be why the node no longer doubts.
         let found = app.read_deposits(move |view| {
@@ -127,9 +127,7 @@ pub(super) async fn announce(
         track(&app, batch.to_vec()).await?;
     }
 
-    // That can leave no quota, so a lookup that needed some could be refused on every try.
-    let mut deposits = find(&app, None, asked.txid).await?;
-    quota.owe_for(deposits.len().min(MAX_PAGE));
+    let mut deposits = find(&app, &quota, asked.txid).await?;
     deposits.retain(|deposit| deposit.account == Some(asked.account));
     if deposits.is_empty() && needs_vout {
         return Err(HttpError::advise(
@@ -246,23 +244,28 @@ async fn track(app: &App, payments: Vec<(Vault, Announcement)>) -> Result<()> {
 }
 
 /// A payment that has just left the mempool is in a block that this node may not have read. So it says that there is no deposit
-/// only if it has reached the tip that Basalt had afterwards. Without a `quota`, it is the caller that charges.
-async fn find(app: &App, quota: Option<&ClientQuota>, txid: Txid) -> Result<Vec<Deposit>> {
-    let spend_on = |items| quota.map_or(Ok(()), |it| it.spend_on(items));
-    let mined = app.read_deposits(move |view| view.deposits()?.mined(txid)).await?;
+/// only if it has reached the tip that Basalt had afterwards.
+///
+/// The cost is known only once the work is done, so the client owes it in that step. A refusal then would make the work free.
+async fn find(app: &App, quota: &ClientQuota, txid: Txid) -> Result<Vec<Deposit>> {
+    let payer = quota.clone();
+    let charge = move |found: &Vec<Deposit>| payer.owe_for(found.len());
+    let charge_again = charge.clone();
+    let mined = app.read_deposits(move |view| view.deposits()?.mined(txid).inspect(charge)).await?;
     if !mined.is_empty() {
-        return spend_on(mined.len().min(MAX_PAGE)).map(|()| mined);
+        return Ok(mined);
     }
-    spend_on(LOOKUP_COST)?;
+    quota.owe_for(LOOKUP_COST);
     let (pending, tip) = app.node.basalt.in_mempool(txid).await?;
     let found = app.read(move |view| {
         let reader = view.deposits()?;
-        match (reader.mined(txid)?, pending) {
+        let found = match (reader.mined(txid)?, pending) {
             (mined, _) if !mined.is_empty() => Ok(mined),
             (_, Some(tx)) => reader.unconfirmed(&tx),
             (none, None) if view.basalt_block() == Some(tip) => Ok(none),
             (_, None) => Err(behind_basalt()),
-        }
+        };
+        found.inspect(charge_again)
     });
     found.await?
 }
@@ -280,7 +283,7 @@ async fn with_pending_reclaims(
     if reclaimable.is_empty() {
         return Ok(deposits);
     }
-    quota.spend_on(LOOKUP_COST)?;
+    quota.owe_for(LOOKUP_COST);
     let outpoints = Vec::from_iter(reclaimable.iter().map(|it| OutPoint::new(it.txid, it.vout)));
     for (deposit, spender) in reclaimable.into_iter().zip(app.node.basalt.spenders(&outpoints).await?) {
         if let Some((problem, txid)) = deposit.problem.as_mut().zip(spender) {

@@ -32,7 +32,7 @@ pub(super) async fn account_history(
 /// An account's own requests: those that wait in this node's mempool, and then the recorded ones, newest first.
 ///
 /// Only the saved ones need `api.index`. To page, pass an answer's `next` as `from`. A request that a block records meanwhile can
-/// come twice.
+/// come twice, and after a reorg the list may start over.
 #[utoipa::path(get, path = "/accounts/{key}/requests", tag = "accounts", params(("key" = String, Path), RequestsQuery, PageQuery), responses((status = OK, body = Page<AccountRequest>)))]
 pub(super) async fn account_requests(
     State(app): State<App>,
@@ -60,7 +60,7 @@ pub(super) async fn used_references(
     Json(References { references }): Json<References>,
 ) -> Result<Json<Vec<bool>>> {
     quota.spend_on(references.len())?;
-    app.look(replica::Scope::Larkspur, move |view| view.used_references(key, &references)).await.map(Json)
+    app.look_at_larkspur(move |view| view.used_references(key, &references)).await.map(Json)
 }
 
 /// Find saved requests and deposits by reference, recipient or Basalt transaction, newest first.

@@ -8,7 +8,6 @@ use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use replica::Report;
-use replica::Scope;
 use tokio::time::{Instant, timeout_at};
 
 use crate::http::App;
@@ -41,7 +40,7 @@ pub(super) async fn history(
 ) -> Result<Json<Vec<Sample>>> {
     let samples = app.monitor.samples_after(query.after_ms.unwrap_or_default());
     // Samples are taken without waiting for the disk, so that a node which nobody asks never has to.
-    app.peek(Scope::Node, |_| ()).await?;
+    app.read_unchecked(|_| ()).await?;
     Ok(Json(samples))
 }
 
@@ -54,7 +53,7 @@ pub(super) async fn genesis(State(app): State<App>) -> impl IntoResponse {
 
 /// Succeeds if the replica's thread is running and its disk works.
 pub(super) async fn health(State(app): State<App>) -> Result<&'static str> {
-    app.peek(Scope::Node, |_| "ok\n").await
+    app.read_unchecked(|_| "ok\n").await
 }
 
 /// Succeeds if the node is up to date, holds the seat that its settings call for, and has all that it needs to stand in for another.

@@ -1,6 +1,7 @@
 //! The replica at one instant, in the API's types.
 //!
 //! A [`View`] shows all of it, on the replica's thread. A [`Snapshot`] holds what users ask most, and any thread can read it.
+//! No route can make either. `reads` hands them out, after the checks of readiness.
 
 mod account_requests;
 mod accounts;
@@ -14,12 +15,15 @@ mod deposits;
 mod federation;
 mod feed;
 mod money;
+mod narrow;
 mod outflow;
 mod queue;
+mod reads;
 mod recovery;
 mod search;
 mod signers;
 mod snapshot;
+mod snapshots;
 mod status;
 
 use std::collections::BTreeSet;
@@ -27,10 +31,12 @@ use std::sync::Arc;
 
 use chain::{Chain, Genesis};
 use cosign::Custody;
+pub(super) use narrow::{OnLarkspur, Unchecked};
 pub(super) use outflow::Outflow;
 use primitives::{Key, Now};
 use replica::{Replica, Unready};
 pub(super) use snapshot::for_the_public;
+pub(super) use snapshots::Snapshots;
 
 pub(super) struct View<'a> {
     replica: &'a Replica,
@@ -51,7 +57,7 @@ pub(super) struct Snapshot {
 }
 
 impl<'a> View<'a> {
-    pub(super) fn new(replica: &'a Replica, now: Now) -> Self {
+    fn new(replica: &'a Replica, now: Now) -> Self {
         let chain = replica.chain();
         Self {
             replica,

@@ -19,7 +19,7 @@ use crate::http::error::Result;
 const PAUSED: &str = "signer_paused";
 
 impl View<'_> {
-    pub(in crate::http) fn snapshot(&self, node: &Handle) -> Snapshot {
+    pub(super) fn snapshot(&self, node: &Handle) -> Snapshot {
         Snapshot {
             chain: self.chain.snapshot(),
             progress: self.progress(),
@@ -48,7 +48,7 @@ impl View<'_> {
 
 impl Snapshot {
     /// What [the replica said](replica::Replica::check_sync) when this was taken.
-    pub(in crate::http) fn check_sync(&self, scope: Scope) -> std::result::Result<(), Unready> {
+    pub(super) fn check_sync(&self, scope: Scope) -> std::result::Result<(), Unready> {
         match scope {
             Scope::Node => Ok(()),
             Scope::Larkspur => self.on_larkspur.clone(),

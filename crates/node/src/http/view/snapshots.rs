@@ -8,12 +8,12 @@ use replica::{Answer, Awaited, Progress, Read, Scope};
 use tokio::runtime;
 use tokio::sync::watch;
 
-use super::view::{Snapshot, View};
+use super::{Snapshot, View};
 use crate::handle::{Handle, Stopped};
 
 type Fresh = Answer<Arc<Snapshot>>;
 
-pub(super) struct Snapshots {
+pub(in crate::http) struct Snapshots {
     node: Arc<Handle>,
     /// Where the reads run. Among the clients' own tasks, each step of one would wait behind hundreds of calls.
     runtime: runtime::Handle,
@@ -29,7 +29,7 @@ struct SharedRead {
 }
 
 impl Snapshots {
-    pub(super) fn new(node: &Handle) -> Self {
+    pub(in crate::http) fn new(node: &Handle) -> Self {
         let node = Arc::new(Handle { calls: Handle::call_limit(), ..node.clone() });
         Self { node, runtime: runtime::Handle::current(), newest: Mutex::default() }
     }
@@ -42,13 +42,13 @@ impl Snapshots {
     }
 
     /// One that is taken at once, and may be behind other nodes.
-    pub(super) async fn recent(&self) -> Result<Snapshot, Stopped> {
+    pub(in crate::http) async fn recent(&self) -> Result<Snapshot, Stopped> {
         let node = self.node.clone();
         self.node.call(move |replica, now| View::new(replica, now).snapshot(&node)).await
     }
 
     /// The status, which says `ready` only if it is as new as any that another node has given.
-    pub(super) async fn status(&self) -> Result<Status, Stopped> {
+    pub(in crate::http) async fn status(&self) -> Result<Status, Stopped> {
         self.fresh().await.map(|it| it.value.status(it.is_current_in(Scope::BothChains)))
     }
 
