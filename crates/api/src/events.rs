@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use primitives::Seq;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,7 +25,7 @@ pub enum Event {
     Deposit(Deposit),
 }
 
-/// How many withdrawals a reader has seen saved, paid and confirmed. It is each event's `id`, written
+/// How many withdrawals a reader has seen saved, paid and confirmed. It is written
 /// `SAVED-PAID-CONFIRMED`, or `SAVED-PAID` for a reader that wants no `confirmed` events.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cursor {
@@ -52,5 +53,55 @@ impl FromStr for Cursor {
             Ok(&[saved, paid, confirmed]) => Ok(Self { saved, paid, confirmed: Some(confirmed) }),
             _ => Err("a cursor is two or three numbers, such as 120-95-80"),
         }
+    }
+}
+
+/// Each event's `id`, by which a stream is resumed. It is written as its cursor, and then `-SEQ.TAG` for each payout.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EventId {
+    /// How far the reader has come.
+    pub cursor: Cursor,
+    /// The payouts that it was told of and that are not confirmed, oldest first. Counts alone would not show that a reorg has replaced one.
+    pub payouts: Vec<ToldPayout>,
+}
+
+/// A payout as a reader was told of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ToldPayout {
+    /// The first of its payments that was reported.
+    pub seq: Seq,
+    /// A short hash of its txid and of the height at which it was mined.
+    pub tag: u32,
+}
+
+impl From<Cursor> for EventId {
+    fn from(cursor: Cursor) -> Self {
+        Self { cursor, payouts: Vec::new() }
+    }
+}
+
+impl fmt::Display for EventId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.cursor)?;
+        self.payouts.iter().try_for_each(|it| write!(f, "-{}.{:08x}", it.seq.0, it.tag))
+    }
+}
+
+impl FromStr for EventId {
+    type Err = &'static str;
+
+    fn from_str(mut text: &str) -> Result<Self, Self::Err> {
+        let mut payouts = Vec::new();
+        while let Some((rest, last)) = text.rsplit_once('-')
+            && let Some((seq, tag)) = last.split_once('.')
+        {
+            let (Ok(seq), Ok(tag)) = (seq.parse(), u32::from_str_radix(tag, 16)) else {
+                return Err("that cursor is not the id of an event");
+            };
+            payouts.push(ToldPayout { seq: Seq(seq), tag });
+            text = rest;
+        }
+        payouts.reverse();
+        Ok(Self { cursor: text.parse()?, payouts })
     }
 }

@@ -55,7 +55,7 @@ pub use deposits::{AnnounceDeposit, Deposit, DepositCause, DepositProblem, Depos
 pub use elections::{CastVote, ElectionRate, ElectionRates, VoidElection, Voter};
 pub use encoded::Encoded;
 pub use error::{Error, ErrorCode};
-pub use events::{Cursor, Event};
+pub use events::{Cursor, Event, EventId, ToldPayout};
 #[cfg(feature = "faults")]
 pub use faults::Fault;
 pub use federation::{Approval, ApprovedChange, DeviceChange, Federation, ProposedChange};

@@ -5,22 +5,23 @@ use primitives::{Bech32Key, Key};
 use super::connection::Client;
 use super::error::Result;
 use super::sse::Messages;
-use crate::{Cursor, Event};
+use crate::{Event, EventId};
 
 impl Client {
     /// Follows the queue from `cursor`, or from now.
-    pub async fn events(&self, cursor: Option<Cursor>) -> Result<EventStream> {
+    pub async fn events(&self, cursor: Option<EventId>) -> Result<EventStream> {
         self.open_events(cursor, None).await
     }
 
     /// The same, and also follows the deposits of `account`, starting with their present states.
-    pub async fn events_with_deposits(&self, cursor: Option<Cursor>, account: Key) -> Result<EventStream> {
+    pub async fn events_with_deposits(&self, cursor: Option<EventId>, account: Key) -> Result<EventStream> {
         self.open_events(cursor, Some(account)).await
     }
 
-    async fn open_events(&self, cursor: Option<Cursor>, account: Option<Key>) -> Result<EventStream> {
+    async fn open_events(&self, cursor: Option<EventId>, account: Option<Key>) -> Result<EventStream> {
         let account = account.map(|key| ("deposits", Bech32Key(key).to_string()));
-        let query = Vec::from_iter(cursor.map(|it| ("cursor", it.to_string())).into_iter().chain(account));
+        let query =
+            Vec::from_iter(cursor.as_ref().map(|it| ("cursor", it.to_string())).into_iter().chain(account));
         Ok(EventStream { messages: self.subscribe("events", &query).await?, cursor })
     }
 }
@@ -29,7 +30,7 @@ impl Client {
 #[derive(Debug)]
 pub struct EventStream {
     messages: Messages,
-    cursor: Option<Cursor>,
+    cursor: Option<EventId>,
 }
 
 impl EventStream {
@@ -37,13 +38,13 @@ impl EventStream {
     pub async fn next(&mut self) -> Result<Option<Event>> {
         let Some(message) = self.messages.next().await? else { return Ok(None) };
         let event = message.data()?;
-        self.cursor = message.field("id:").and_then(|id| id.parse().ok()).or(self.cursor);
+        self.cursor = message.field("id:").and_then(|id| id.parse().ok()).or(self.cursor.take());
         Ok(Some(event))
     }
 
     /// Where to resume, at this node or any other, so as to miss and repeat nothing.
-    pub fn cursor(&self) -> Option<Cursor> {
-        self.cursor
+    pub fn cursor(&self) -> Option<EventId> {
+        self.cursor.clone()
     }
 }
 

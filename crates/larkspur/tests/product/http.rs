@@ -276,8 +276,8 @@ async fn read(stream: &mut EventStream, heard: &mut [Vec<u64>; 2], paid: usize) 
 async fn an_event_stream_that_is_resumed_at_another_node_misses_and_repeats_nothing() {
     let mut network = Network::running().await;
     let (first, second) = (network.client("device-4"), network.client("producer-1"));
-    let open = async |node: &Client, cursor: Option<Cursor>| {
-        answer(async || node.events(cursor).await).await.unwrap()
+    let open = async |node: &Client, cursor: Option<api::EventId>| {
+        answer(async || node.events(cursor.clone()).await).await.unwrap()
     };
     let sign = signer(&network).await;
     let requests: Vec<_> = (0..500).map(|nonce| sign(nonce, recipient(), 1_000)).collect();
@@ -307,8 +307,8 @@ async fn an_event_stream_that_is_resumed_just_after_a_payment_does_not_tell_it_a
     for nonce in 0..5 {
         answer(async || node.submit(&sign(nonce, recipient(), 1_000)).await).await.unwrap();
         network.until("device-1", "it is paid", |status| status.withdrawals.paid > nonce).await;
-        let cursor = Some(Cursor { saved: nonce + 1, paid: nonce + 1, confirmed: None });
-        let mut stream = answer(async || node.events(cursor).await).await.unwrap();
+        let cursor = Some(Cursor { saved: nonce + 1, paid: nonce + 1, confirmed: None }.into());
+        let mut stream = answer(async || node.events(cursor.clone()).await).await.unwrap();
         for _ in 0..3 {
             let event = stream.next().await.unwrap().unwrap();
             assert!(matches!(event, Event::Status(_)), "told again: {event:?}");
@@ -359,7 +359,6 @@ async fn a_good_block_that_comes_before_its_parent_is_not_called_invalid() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "its client keeps the first block")]
 async fn a_payment_that_basalt_mines_again_while_its_stream_is_closed_is_told_again() {
     let network = Network::running().await;
     let (node, basalt) = (network.client("device-1"), network.basalt());
@@ -377,7 +376,7 @@ async fn a_payment_that_basalt_mines_again_while_its_stream_is_closed_is_told_ag
     basalt.mine(chain::BURIED_DEPTH).await.unwrap();
     network.until("device-1", "it is confirmed", |status| status.withdrawals.confirmed == 1).await;
 
-    let mut stream = answer(async || node.events(cursor).await).await.unwrap();
+    let mut stream = answer(async || node.events(cursor.clone()).await).await.unwrap();
     loop {
         match stream.next().await.unwrap().unwrap() {
             Event::Status(_) => {}

@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
-use api::{Counts, Cursor, Event, Payment, Status, WithdrawalStatus};
-use bitcoin::Txid;
-use primitives::{BasaltHeight, Seq};
+use api::{Counts, Cursor, Event, EventId, Payment, Status, ToldPayout, WithdrawalStatus};
+use bitcoin::hashes::Hash;
+use chain::BURIED_DEPTH;
+use primitives::{BasaltHeight, Digest, Seq};
 
 /// How many payouts are remembered. It is far more than a reorg is expected to undo.
 const PAYOUTS_KEPT: usize = 64;
@@ -16,13 +17,11 @@ pub(super) struct StreamPosition {
     /// The end of the queue when it was last read.
     end: Cursor,
     basalt_height: Option<BasaltHeight>,
-    /// The newest payouts that the subscriber was told of, each with the first of its payments that was sent.
-    sent: VecDeque<(Seq, Mined)>,
+    /// The newest payouts that the subscriber was told of, on this connection or the one that it resumes.
+    sent: VecDeque<ToldPayout>,
+    /// The payouts before this payment were buried when the subscriber was told of one of them.
+    buried_before: Seq,
 }
-
-/// A payout, and where it was mined.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Mined(Txid, Option<BasaltHeight>);
 
 /// The furthest that a stream may advance. In an emergency a payout is mined before its withdrawals are saved, but a
 /// subscriber still gets `saved` before `paid`.
@@ -32,8 +31,17 @@ pub(super) fn end(counts: Counts) -> Cursor {
 }
 
 impl StreamPosition {
-    pub(super) fn new(cursor: Cursor, end: Cursor) -> Self {
-        Self { cursor, end, basalt_height: None, sent: VecDeque::new() }
+    pub(super) fn new(EventId { cursor, payouts }: EventId, end: Cursor) -> Self {
+        let sent = payouts.iter().rev().take(PAYOUTS_KEPT).rev().copied().collect();
+        Self { cursor, end, basalt_height: None, sent, buried_before: Seq::ZERO }
+    }
+
+    /// The id of the last event that was sent. A cursor of two numbers stays as it is.
+    pub(super) fn id(&self) -> EventId {
+        let is_unconfirmed = |it: &&ToldPayout| {
+            it.seq >= self.buried_before && self.cursor.confirmed.is_some_and(|next| it.seq.0 >= next)
+        };
+        EventId { cursor: self.cursor, payouts: self.sent.iter().filter(is_unconfirmed).copied().collect() }
     }
 
     pub(super) fn cursor(&self) -> Cursor {
@@ -70,9 +78,13 @@ impl StreamPosition {
     }
 
     fn advance_past_payment(&mut self, payment: Option<Payment>) {
-        let is_new = |payout: &Mined| self.sent.back().is_none_or(|(_, last)| last != payout);
-        if let Some(payout) = payment.map(Mined::from).filter(is_new) {
-            self.sent.push_back((Seq(self.cursor.paid), payout));
+        if let Some(tag) = payment.map(tag_of)
+            && self.sent.back().is_none_or(|last| last.tag != tag)
+        {
+            self.sent.push_back(ToldPayout { seq: Seq(self.cursor.paid), tag });
+        }
+        if payment.is_some_and(|it| it.confirmations >= BURIED_DEPTH) {
+            self.buried_before = Seq(self.cursor.paid + 1);
         }
         if self.sent.len() > PAYOUTS_KEPT {
             self.sent.pop_front();
@@ -92,25 +104,26 @@ impl StreamPosition {
         if end.paid < self.end.paid {
             self.cursor.paid = self.cursor.paid.min(end.paid);
         }
-        let is_undone = |(seq, payout): &mut (Seq, Mined)| payment(*seq).map(Mined::from) != Some(*payout);
-        while let Some((seq, _)) = self.sent.pop_back_if(is_undone) {
-            self.cursor.paid = self.cursor.paid.min(seq.0);
+        let is_undone = |told: &mut ToldPayout| payment(told.seq).map(tag_of) != Some(told.tag);
+        while let Some(undone) = self.sent.pop_back_if(is_undone) {
+            self.cursor.paid = self.cursor.paid.min(undone.seq.0);
         }
+        self.buried_before = self.buried_before.min(Seq(self.cursor.paid));
         // A payment that is reported again is confirmed again.
         self.cursor.confirmed = self.cursor.confirmed.map(|next| next.min(self.cursor.paid));
         (self.end, self.basalt_height) = (end, basalt_height);
     }
 }
 
-impl From<Payment> for Mined {
-    fn from(payment: Payment) -> Self {
-        Self(payment.txid, payment.basalt_height)
-    }
+fn tag_of(payment: Payment) -> u32 {
+    let Digest([a, b, c, d, ..]) =
+        Digest::of("told-payout", &(payment.txid.to_byte_array(), payment.basalt_height));
+    u32::from_be_bytes([a, b, c, d])
 }
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::hashes::Hash;
+    use bitcoin::Txid;
 
     use super::*;
 
@@ -126,7 +139,7 @@ mod tests {
 
     #[test]
     fn payments_that_a_reorg_has_moved_to_another_payout_are_told_again_though_their_count_never_fell() {
-        let mut position = StreamPosition::new(Cursor { saved: 4, paid: 0, confirmed: Some(0) }, ALL);
+        let mut position = StreamPosition::new(Cursor { saved: 4, paid: 0, confirmed: Some(0) }.into(), ALL);
         (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| position.advance_past_payment(payment));
 
         position.rewind_after_reorg(ALL, None, paid_by([1, 2, 2, 3]));
@@ -136,8 +149,31 @@ mod tests {
     }
 
     #[test]
+    fn a_resumed_stream_goes_back_to_the_first_payment_that_a_reorg_has_moved_and_no_further() {
+        let mut position = StreamPosition::new("4-0-0".parse().unwrap(), ALL);
+        (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| position.advance_past_payment(payment));
+        let resumed_at = |payouts| {
+            let mut resumed = StreamPosition::new(position.id().to_string().parse().unwrap(), ALL);
+            resumed.rewind_after_reorg(ALL, None, paid_by(payouts));
+            resumed.cursor().paid
+        };
+
+        assert_eq!([[1, 2, 2, 3], [1, 2, 2, 7], [1, 7, 7, 7], [7; 4]].map(resumed_at), [4, 3, 1, 0]);
+    }
+
+    #[test]
+    fn an_id_is_only_its_three_counts_once_every_payment_is_confirmed() {
+        let mut position = StreamPosition::new("4-4-0-0.0000002a-3.0000002b".parse().unwrap(), ALL);
+
+        position.skip_to(Cursor { confirmed: Some(3), ..ALL });
+        assert_eq!(position.id().to_string(), "4-4-3-3.0000002b");
+        position.skip_to(ALL);
+        assert_eq!(position.id().to_string(), "4-4-4");
+    }
+
+    #[test]
     fn a_cursor_goes_back_when_the_count_falls_but_not_because_this_node_lags_the_last() {
-        let mut position = StreamPosition::new(ALL, Cursor { saved: 4, paid: 3, confirmed: Some(3) });
+        let mut position = StreamPosition::new(ALL.into(), Cursor { saved: 4, paid: 3, confirmed: Some(3) });
 
         position.rewind_after_reorg(Cursor { saved: 4, paid: 3, confirmed: Some(3) }, None, |_| None);
         assert_eq!(position.cursor(), ALL);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use api::{Cursor, Event, SEEN_HEADER, SyncState};
+use api::{Cursor, Event, EventId, SEEN_HEADER, SyncState};
 use p2p::connection_limiter::Charge;
 use primitives::{Height, Key};
 use tokio::sync::watch;
@@ -48,19 +48,19 @@ pub(super) struct Subscriber {
 }
 
 impl Subscriber {
-    /// Without a `cursor`, it begins now.
+    /// It begins `after` an event, or else now.
     pub(super) async fn new(
         app: App,
         quota: ClientQuota,
         charge: Charge,
-        cursor: Option<Cursor>,
+        after: Option<EventId>,
         topics: Topics,
     ) -> Result<Self> {
         let present = app.look(|it| (stream_position::end(it.status.withdrawals), it.sealed()));
         let (now, sealed) = present.await?;
         let mut statuses = app.monitor.subscribe();
         statuses.mark_changed();
-        let position = StreamPosition::new(cursor.unwrap_or(now), now);
+        let position = StreamPosition::new(after.unwrap_or(now.into()), now);
         let (unsent, page_end, unsent_status) = Default::default();
         Ok(Self {
             app,
@@ -109,7 +109,7 @@ impl Subscriber {
 
     /// A stream has its headers only once, so each event repeats `Larkspur-Seen` in a comment.
     fn text_of(&self, json: &str) -> String {
-        let (seen, id) = (*self.app.node.seen.borrow(), self.position.cursor());
+        let (seen, id) = (*self.app.node.seen.borrow(), self.position.id());
         format!(": {SEEN_HEADER} {seen}\nid: {id}\ndata: {json}\n\n")
     }
 

@@ -1,22 +1,22 @@
 //! An account's requests, from the mempool, the unsealed blocks and the index.
 //!
-//! All three share the index's positions. A request only moves down that order as it advances, so paging never misses one.
+//! All three share the index's positions. A request moves down that order as it advances, and [the cursor](requests_cursor) notices a reorg,
+//! so paging never misses one.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use api::{AccountRequest, Page, PageQuery, WaitingCause};
 use chain::{Action, Block, Reference, Request};
-use primitives::{Bech32Key, Height, Key, RequestId};
+use primitives::{Bech32Key, Height, Key};
 
 use super::queue::Queue;
+use super::requests_cursor::{self, WAITING, waiting_position};
 use super::search::kind_of;
 use super::{Snapshot, View};
 use crate::http::error::Result;
 use crate::http::index::{self, Index, Item};
 
-/// The lowest position of a request in the mempool. The highest still fits a JavaScript number.
-const WAITING: u64 = 1 << 52;
 /// How many unsealed blocks a page may read. There are thousands in an emergency.
 const BLOCKS_PER_PAGE: u64 = 16;
 
@@ -37,8 +37,10 @@ impl View<'_> {
         page: PageQuery,
         index: Option<Result<&Index>>,
     ) -> Result<Page<AccountRequest>> {
-        let (from, last_saved) =
-            (page.from.unwrap_or(u64::MAX), index::last_position(self.chain.sealed().height));
+        let (from, last_saved) = (
+            page.from.map_or(u64::MAX, |it| requests_cursor::decode(self.chain, it)),
+            index::last_position(self.chain.sealed().height),
+        );
         let (mut requests, after) = self.unsaved_requests(key, from, page.length());
         let next = match index {
             _ if after > last_saved => Some(after),
@@ -56,7 +58,7 @@ impl View<'_> {
                 positions.next()
             }
         };
-        let queue = self.queue();
+        let (queue, next) = (self.queue(), next.map(|it| requests_cursor::encode(self.chain, it)));
         Ok(Page { items: requests.iter().filter_map(|it| describe(&queue, it)).collect(), next })
     }
 
@@ -75,14 +77,18 @@ impl View<'_> {
             body.requests.into_iter().enumerate().rev().map(move |(place, it)| (first + place as u64, it))
         });
 
-        let mut all = waiting.chain(recorded).filter(|(position, it)| *position <= from && it.account == key);
-        let requests = all.by_ref().take(limit).map(|(_, it)| it).collect();
+        let mut all = waiting
+            .chain(recorded)
+            .filter(|(position, it)| *position <= from && it.account == key)
+            .peekable();
+        let (mut requests, mut last) = (Vec::new(), None);
+        // No cursor can point between two requests that share a position.
+        while let Some((position, request)) = all.next_if(|it| requests.len() < limit || last == Some(it.0)) {
+            requests.push(request);
+            last = Some(position);
+        }
         (requests, all.next().map_or(from.min(index::last_position(below)), |(position, _)| position))
     }
-}
-
-fn waiting_position(RequestId([a, b, c, d, e, f, ..]): RequestId) -> u64 {
-    WAITING + u64::from_be_bytes([0, 0, a, b, c, d, e, f])
 }
 
 fn describe(queue: &Queue, request: &Request) -> Option<AccountRequest> {

@@ -20,6 +20,7 @@ mod outflow;
 mod queue;
 mod reads;
 mod recovery;
+mod requests_cursor;
 mod search;
 mod signers;
 mod snapshot;

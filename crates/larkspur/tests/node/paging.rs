@@ -1,0 +1,55 @@
+//! A reorg between two pages of a list hides nothing.
+
+use std::collections::BTreeSet;
+
+use api::{PageQuery, RequestsQuery};
+use chain::Request;
+use lab::cluster::NodeId;
+use lab::scenario::AccountId;
+use primitives::{Height, Sats};
+
+use crate::network::{Network, eventually};
+
+#[tokio::test]
+async fn an_accounts_requests_are_all_listed_although_a_reorg_records_them_higher_between_two_pages() {
+    let mut network = Network::with_producers(&[0.1, 0.3, 0.3, 0.3]).await;
+    let nodes = Vec::from_iter(network.cluster.nodes());
+    let (light, heavy) = nodes.split_at(5);
+    network.cluster.partition(vec![light.to_vec(), heavy.to_vec()]).unwrap();
+    network.cluster.faults_in_force().await;
+    let [node, rival] = [NodeId::Device(0), heavy[0]].map(|it| network.cluster.client(it).unwrap().clone());
+    let (account, genesis) =
+        (network.cluster.keyring().account(AccountId(0)), network.cluster.genesis().hash());
+    let withdraw =
+        |nonce| Request::withdraw(genesis, &account, nonce, chain::testing::recipient(0), Sats(1_000));
+    let requests = Vec::from_iter((0..5).map(withdraw));
+    let ids = Vec::from_iter(requests.iter().map(Request::id));
+    let heights = async || -> Option<BTreeSet<Height>> {
+        node.submit_batch(&requests).await.ok()?;
+        node.requests(ids.clone()).await.ok()?.into_iter().map(|it| it?.height).collect()
+    };
+    let top = *eventually("they are recorded", heights).await.last().unwrap();
+    eventually("the other side is ahead", async || {
+        rival.status().await.ok().filter(|it| it.tip.height > top.plus(20))
+    })
+    .await;
+    let page = async |from| {
+        let (unsaved, page) = (RequestsQuery { unsaved: Some(true) }, PageQuery { from, limit: Some(2) });
+        eventually("it lists them", async || node.account_requests(account.key(), unsaved, page).await.ok())
+            .await
+    };
+
+    let mut last = page(None).await;
+    // Too little weight is left for a seal, so they stay in the list of the unsaved.
+    heavy[1..].iter().for_each(|&it| network.cluster.kill(it).unwrap());
+    network.cluster.heal().unwrap();
+    eventually("they are recorded higher", async || heights().await.filter(|it| it.first() > Some(&top)))
+        .await;
+
+    let mut listed = BTreeSet::from_iter(last.items.iter().map(|it| it.id));
+    while last.next.is_some() {
+        last = page(last.next).await;
+        listed.extend(last.items.iter().map(|it| it.id));
+    }
+    assert_eq!(listed, BTreeSet::from_iter(ids));
+}
