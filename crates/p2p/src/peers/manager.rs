@@ -10,6 +10,9 @@
 //! slots, and the addresses that they supply can fill only half of the outbound ones. No Sybil attack can break the
 //! connection to a *configured peer*, which is an entry of `p2p.bootstrap` that is not a federation host. Such a peer
 //! is always dialled and always admitted.
+//!
+//! The hosts may be the only nodes that can be dialled. So a host whose slots are taken still admits *guests*. A node
+//! stays a guest only while it has too few other peers, which leaves those places to the nodes that need them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -32,7 +35,11 @@ const OUTBOUND: usize = 4;
 /// The number of outbound slots that are reserved for addresses from a configured peer, as long as there are any.
 const OUTBOUND_RECOMMENDED: usize = 2;
 
+/// A node stays a guest to have this many peers of its own choosing. It needs two to be ready, and one may fail.
+const FEWEST_PEERS: usize = 3;
+
 const MAX_INBOUND_GOSSIP: usize = 12;
+const MAX_GUESTS: usize = 256;
 const MAX_INBOUND_FEDERATION: usize = 256;
 const ADDRESSES_SHARED: usize = 16;
 
@@ -76,11 +83,19 @@ enum State {
     Closing,
 }
 
+/// What the dialler of a gossip connection holds at the listener.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    Slot,
+    Guest,
+}
+
 struct Peer {
     outbound: bool,
     ip: IpAddr,
     purpose: Purpose,
     state: State,
+    place: Place,
     since: Instant,
 }
 
@@ -88,6 +103,7 @@ pub(crate) struct PeerManager {
     me: Identity,
     /// It is 0 if this node does not listen.
     port: u16,
+    is_host: bool,
     discovery: Discovery,
     book: AddressBook,
     groups: NetGroups,
@@ -116,6 +132,7 @@ impl PeerManager {
         Self {
             me,
             port: if config.is_anonymous() { 0 } else { config.listen.port() },
+            is_host: config.federation.iter().any(|address| address.identity == me),
             discovery: Discovery::of(config),
             book,
             groups: NetGroups::new(&config.federation, rng.random()),
@@ -164,8 +181,10 @@ impl PeerManager {
         now: Instant,
     ) -> Option<PeerAction> {
         let purpose = if outbound && self.needs(&peer) { Purpose::Federation } else { Purpose::Gossip };
-        self.connections
-            .insert(peer, Peer { outbound, ip, purpose, state: State::AwaitingHello, since: now });
+        self.connections.insert(
+            peer,
+            Peer { outbound, ip, purpose, state: State::AwaitingHello, place: Place::Slot, since: now },
+        );
         outbound.then(|| {
             self.dialling.remove(&peer);
             PeerAction::Send(peer, Control::Hello { port: self.port, purpose })
@@ -204,24 +223,14 @@ impl PeerManager {
             (State::AwaitingHello, Control::Welcome { addresses, full }) if outbound => {
                 connection.state = if full { State::Closing } else { State::Admitted };
                 self.book.reached(&peer, full, now);
-                // A remote peer's loopback addresses would point at this machine, so they are dropped.
-                let usable = |address: &PeerAddress| {
-                    let routable =
-                        matches!(address.host, Host::Ip(at) if ip.is_loopback() || !at.is_loopback());
-                    routable && address.identity != self.me
-                };
-                let wanted = if self.discovery.heeds(self.class(&peer)) { ADDRESSES_SHARED } else { 0 };
-                let source = match self.class(&peer) {
-                    PeerClass::Host => Source::FromHosts,
-                    PeerClass::Configured => Source::FromConfigured(peer),
-                    PeerClass::Recommended | PeerClass::Other => {
-                        Source::FromOtherPeer(self.groups.bucket(ip))
-                    }
-                };
-                for address in addresses.into_iter().take(wanted).filter(usable) {
-                    self.book.learn(address, source, &mut self.rng);
-                }
+                self.learn_from(peer, ip, addresses);
                 if full { vec![PeerAction::Close(peer)] } else { self.relay_if_configured(peer) }
+            }
+            (State::AwaitingHello, Control::WelcomeGuest { addresses }) if outbound => {
+                (connection.state, connection.place) = (State::Admitted, Place::Guest);
+                self.book.reached(&peer, true, now);
+                self.learn_from(peer, ip, addresses);
+                Vec::from_iter(self.needless_visit().and_then(|host| self.close(host)))
             }
             (State::Admitted, Control::RelayBlocks) if connection.purpose == Purpose::Gossip => {
                 vec![PeerAction::RelayBlocks(peer)]
@@ -234,6 +243,24 @@ impl PeerManager {
         }
     }
 
+    /// Takes the addresses that came with a peer's welcome.
+    fn learn_from(&mut self, peer: Identity, ip: IpAddr, addresses: Vec<PeerAddress>) {
+        // A remote peer's loopback addresses would point at this machine, so they are dropped.
+        let usable = |address: &PeerAddress| {
+            let routable = matches!(address.host, Host::Ip(at) if ip.is_loopback() || !at.is_loopback());
+            routable && address.identity != self.me
+        };
+        let wanted = if self.discovery.heeds(self.class(&peer)) { ADDRESSES_SHARED } else { 0 };
+        let source = match self.class(&peer) {
+            PeerClass::Host => Source::FromHosts,
+            PeerClass::Configured => Source::FromConfigured(peer),
+            PeerClass::Recommended | PeerClass::Other => Source::FromOtherPeer(self.groups.bucket(ip)),
+        };
+        for address in addresses.into_iter().take(wanted).filter(usable) {
+            self.book.learn(address, source, &mut self.rng);
+        }
+    }
+
     fn handle_hello(
         &mut self,
         address: PeerAddress,
@@ -243,11 +270,10 @@ impl PeerManager {
     ) -> Vec<PeerAction> {
         let peer = address.identity;
         let purpose = if self.in_federation { purpose } else { Purpose::Gossip };
-        let crowded = purpose == Purpose::Gossip
-            && self.needs_slot(&peer)
-            && self.inbound_peers().count() >= MAX_INBOUND_GOSSIP;
-        let evicted = if crowded { self.evict_for_inbound(ip) } else { None };
-        let full = crowded && evicted.is_none();
+        let needs_place = purpose == Purpose::Gossip && self.needs_slot(&peer);
+        let found = if needs_place { self.find_place(ip) } else { Some((Place::Slot, None)) };
+        let full = found.is_none();
+        let (place, evicted) = found.unwrap_or((Place::Slot, None));
         let addresses = self.book.sample(ADDRESSES_SHARED, &mut self.rng);
         if address.port != 0 {
             self.book.learn_from_inbound(
@@ -258,10 +284,14 @@ impl PeerManager {
         }
         self.book.reached(&peer, false, now);
         if let Some(connection) = self.connections.get_mut(&peer) {
-            connection.purpose = purpose;
+            (connection.purpose, connection.place) = (purpose, place);
             connection.state = if full { State::Rejected } else { State::Admitted };
         }
-        let mut actions = vec![PeerAction::Send(peer, Control::Welcome { addresses, full })];
+        let welcome = match place {
+            Place::Slot => Control::Welcome { addresses, full },
+            Place::Guest => Control::WelcomeGuest { addresses },
+        };
+        let mut actions = vec![PeerAction::Send(peer, welcome)];
         actions.extend(self.relay_if_configured(peer));
         actions.extend(evicted.into_iter().chain(self.evict_for_signer()));
         actions
@@ -275,21 +305,37 @@ impl PeerManager {
         }
     }
 
-    /// The connections that hold the inbound slots.
-    fn inbound_peers(&self) -> impl Iterator<Item = (&Identity, &Peer)> {
-        let connections = self.connections.iter();
+    /// The best place that a caller from `ip` can have, and the eviction that frees it.
+    fn find_place(&mut self, ip: IpAddr) -> Option<(Place, Option<PeerAction>)> {
+        let guests = if self.is_host { MAX_GUESTS } else { 0 };
+        for (place, room) in [(Place::Slot, MAX_INBOUND_GOSSIP), (Place::Guest, guests)] {
+            if self.inbound_peers(place).count() < room {
+                return Some((place, None));
+            }
+            if let Some(eviction) = self.evict_for_inbound(place, ip) {
+                return Some((place, Some(eviction)));
+            }
+        }
+        None
+    }
+
+    /// The inbound connections that hold such a place.
+    fn inbound_peers(&self, place: Place) -> impl Iterator<Item = (&Identity, &Peer)> {
+        let connections = self.connections.iter().filter(move |(_, it)| it.place == place);
         connections.filter(|(peer, it)| !it.outbound && it.serves(Purpose::Gossip) && self.needs_slot(peer))
     }
 
-    /// Evicts the newest inbound peer of the largest network group, if that spreads the slots more evenly. One group
+    /// Evicts the newest inbound peer of the largest network group, if that spreads the places more evenly. One group
     /// therefore cannot keep others out, and reconnecting never displaces anyone.
-    fn evict_for_inbound(&mut self, ip: IpAddr) -> Option<PeerAction> {
-        let held =
-            |group: NetGroup| self.inbound_peers().filter(|(_, it)| self.groups.of(it.ip) == group).count();
-        let inbound_peers =
-            self.inbound_peers().map(|(peer, it)| (held(self.groups.of(it.ip)), it.since, *peer));
-        let (most, _, newest) = inbound_peers.max()?;
-        if most > held(self.groups.of(ip)) + 1 { self.close(newest) } else { None }
+    fn evict_for_inbound(&mut self, place: Place, ip: IpAddr) -> Option<PeerAction> {
+        let mut held = BTreeMap::<NetGroup, usize>::new();
+        for (_, it) in self.inbound_peers(place) {
+            *held.entry(self.groups.of(it.ip)).or_default() += 1;
+        }
+        let held = |ip| held.get(&self.groups.of(ip)).copied().unwrap_or(0);
+        let (most, _, newest) =
+            self.inbound_peers(place).map(|(peer, it)| (held(it.ip), it.since, *peer)).max()?;
+        if most > held(ip) + 1 { self.close(newest) } else { None }
     }
 
     /// Anyone can claim to be a signer, so when the signers' slots run out, a peer that has not proved its claim is
@@ -327,9 +373,24 @@ impl PeerManager {
                 _ => {}
             }
         }
-        unwanted.extend(self.surplus());
+        unwanted.extend(self.needless_visit().or_else(|| self.surplus()));
         actions.extend(unwanted.into_iter().filter_map(|peer| self.close(peer)));
         actions
+    }
+
+    /// The peers that this node has dialled, and that have admitted it.
+    fn chosen(&self) -> impl Iterator<Item = (&Identity, &Peer)> {
+        self.connections.iter().filter(|(_, it)| it.outbound && it.state == State::Admitted)
+    }
+
+    /// A host whose guest this node no longer has to be. It is drawn at random, so that guests spread over the hosts.
+    fn needless_visit(&mut self) -> Option<Identity> {
+        if self.chosen().count() <= FEWEST_PEERS {
+            return None;
+        }
+        let visits =
+            self.chosen().filter(|(_, it)| it.purpose == Purpose::Gossip && it.place == Place::Guest);
+        Vec::from_iter(visits.map(|(peer, _)| *peer)).into_iter().choose(&mut self.rng)
     }
 
     /// Finds the oldest outbound connection of a class that has too many. One connection to a federation host may
@@ -367,6 +428,13 @@ impl PeerManager {
             .partition(|(address, _)| self.must_reach(&address.identity));
         let [hosts, recommended, other_peers] = [PeerClass::Host, PeerClass::Recommended, PeerClass::Other]
             .map(|class| self.outbound(class, now));
+        // Addresses that nobody can reach would otherwise keep every slot busy with dials.
+        let awaited = self
+            .dialling
+            .keys()
+            .filter(|peer| self.class(peer) == PeerClass::Host && self.is_being_dialled(peer, now));
+        let is_guest = self.chosen().any(|(_, it)| it.place == Place::Guest);
+        let lacking = FEWEST_PEERS.saturating_sub(self.chosen().count() + awaited.count());
 
         let mut draw = |count: usize, wanted: &[PeerClass]| {
             let suitable = others.iter().copied().filter(|(_, class)| wanted.contains(class));
@@ -378,7 +446,8 @@ impl PeerManager {
         let mut have = recommended + other_peers;
         have += draw(OUTBOUND_RECOMMENDED.saturating_sub(recommended), &[PeerClass::Recommended]);
         have += draw(OUTBOUND.saturating_sub(have), &[PeerClass::Recommended, PeerClass::Other]);
-        draw(OUTBOUND.saturating_sub(have + hosts), &[PeerClass::Host]);
+        let stand_ins = if is_guest { 0 } else { OUTBOUND.saturating_sub(have + hosts) };
+        draw(stand_ins.max(lacking), &[PeerClass::Host]);
         if now >= self.next_swap {
             draw(1, &[PeerClass::Recommended, PeerClass::Other]);
             // Two halves of a split network still share the federation's hosts, which can introduce them to each other.
@@ -388,15 +457,19 @@ impl PeerManager {
         dials.into_iter().map(|(address, _)| address.clone()).collect()
     }
 
-    /// Counts the outbound gossip connections of a class, including dials in progress.
+    /// Counts the outbound gossip connections of a class, including dials in progress. A guest goes on looking for slots.
     fn outbound(&self, class: PeerClass, now: Instant) -> usize {
-        let ours = |c: &Peer| c.outbound && c.purpose == Purpose::Gossip && c.state != State::Closing;
+        let ours = |c: &Peer| {
+            c.outbound && c.purpose == Purpose::Gossip && c.place == Place::Slot && c.state != State::Closing
+        };
         let made = self.connections.iter().filter(|(_, connection)| ours(connection)).map(|(peer, _)| peer);
-        let dials = self
-            .dialling
-            .iter()
-            .filter(|(peer, since)| !self.must_reach(peer) && now < **since + timeouts::SLOW_DIAL);
-        made.chain(dials.map(|(peer, _)| peer)).filter(|peer| self.class(peer) == class).count()
+        let dials =
+            self.dialling.keys().filter(|peer| !self.must_reach(peer) && self.is_being_dialled(peer, now));
+        made.chain(dials).filter(|peer| self.class(peer) == class).count()
+    }
+
+    fn is_being_dialled(&self, peer: &Identity, now: Instant) -> bool {
+        self.dialling.get(peer).is_some_and(|&since| now < since + timeouts::SLOW_DIAL)
     }
 
     fn must_reach(&self, peer: &Identity) -> bool {

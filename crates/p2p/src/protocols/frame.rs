@@ -46,6 +46,11 @@ pub enum Control {
     KeepAlive,
     /// The sender's operator listed the receiver. Both now send each other every new block, whatever their meshes are.
     RelayBlocks,
+    /// A full host's answer to a hello. The dialler may stay as a guest for as long as it has too few other peers.
+    WelcomeGuest {
+        /// The addresses of some other nodes.
+        addresses: Vec<PeerAddress>,
+    },
 }
 
 /// What a connection is for.

@@ -176,5 +176,5 @@ fn a_node_full_of_sybils_admits_a_configured_peer_and_a_caller_from_another_netw
         producer.accepts_inbound(sybil, [10, sybil as u8, 0, 1]);
     }
     assert_eq!(producer.honest_peers(), 3);
-    assert_eq!(producer.manager.inbound_peers().count(), MAX_INBOUND_GOSSIP);
+    assert_eq!(producer.manager.inbound_peers(Place::Slot).count(), MAX_INBOUND_GOSSIP);
 }

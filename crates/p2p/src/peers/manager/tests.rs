@@ -116,7 +116,6 @@ fn a_crowd_that_starts_from_two_addresses_becomes_one_sparse_graph() {
 }
 
 #[test]
-#[should_panic(expected = "the first followers keep every place")]
 fn twenty_followers_that_cannot_be_dialled_all_find_a_place_at_five_hosts() {
     let mut world = World::new(HOSTS + 20);
     world.listening = HOSTS;
@@ -126,6 +125,43 @@ fn twenty_followers_that_cannot_be_dialled_all_find_a_place_at_five_hosts() {
     world.run(120);
 
     assert_eq!(world.reachable_from(0), HOSTS + 20, "the first followers keep every place");
+}
+
+#[test]
+fn hundreds_of_followers_that_cannot_be_dialled_each_have_a_peer_to_spare() {
+    let mut world = World::new(HOSTS + 300);
+    world.listening = HOSTS;
+    world.run(30);
+
+    assert!((HOSTS..HOSTS + 300).all(|node| world.peers(node).len() >= FEWEST_PEERS));
+}
+
+#[test]
+fn followers_that_can_dial_each_other_do_not_stay_guests() {
+    let mut world = World::new(300);
+    world.run(10);
+
+    assert!(world.managers.iter().all(|it| it.inbound_peers(Place::Guest).count() == 0));
+}
+
+#[test]
+fn guests_from_one_network_are_bounded_and_keep_no_other_network_out() {
+    let mut world = World::new(HOSTS);
+    let (host, now) = (&mut world.managers[0], world.now);
+    for caller in 100..=1_000 {
+        let is_apart = caller < 100 + MAX_INBOUND_GOSSIP || caller == 1_000;
+        let ip = if is_apart { [11, caller as u8, 0, 1] } else { [203, 0, 113, caller as u8] };
+        host.connected(id(caller), ip.into(), false, now);
+        let hello = Control::Hello { port: 1, purpose: Purpose::Gossip };
+        for action in host.handle_control(id(caller), hello, now) {
+            if let PeerAction::Close(peer) = action {
+                host.disconnected(&peer, now);
+            }
+        }
+    }
+
+    assert_eq!(host.inbound_peers(Place::Guest).count(), MAX_GUESTS);
+    assert!(host.inbound_peers(Place::Guest).any(|(peer, _)| *peer == id(1_000)));
 }
 
 #[test]
