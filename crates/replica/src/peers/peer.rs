@@ -109,6 +109,8 @@ pub(crate) struct PeerDownload {
 #[derive(Debug)]
 pub(crate) struct InFlight {
     pub(crate) timestamp: Timestamp,
+    /// When the peer was first asked, if this request repeats one that timed out.
+    pub(crate) since: Millis,
     pub(crate) toward: Option<BlockId>,
     pub(crate) has_timed_out: bool,
 }
@@ -244,6 +246,13 @@ impl PeerRollCalls {
             (Some(_), Some((_, least))) => Millis(least.0 - least.0 % ROLL_CALL_SAME_DISTANCE.0),
         };
         (self.overdue(now), seat_order.is_none(), time, seat_order)
+    }
+}
+
+impl InFlight {
+    /// The answer to an earlier try counts too, or a link that is slower than the retries would never deliver anything.
+    pub(crate) fn is_answered_by(&self, echo: Timestamp) -> bool {
+        echo.run == self.timestamp.run && (self.since..=self.timestamp.at).contains(&echo.at)
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use chain::{Block, BlockError, Ticket};
+use chain::{Block, BlockError, SAVED_DEPTH, Ticket};
 use primitives::{BlockId, Now, Slot};
 
 use super::route::Route;
@@ -73,6 +73,8 @@ impl BlockRelay {
                     cx.spread_compact(ahead_of_gossip(cx, presence, from), compact, now);
                 }
             }
+            // It could not be attached yet, and a copy from each peer would only crowd out the download.
+            None if id.height > cx.chain.tip().height.plus(SAVED_DEPTH) => cx.want(from, id),
             None if is_filled => cx.outbox.send([from], &Direct::WantBlock(id)),
             None => {
                 cx.peers.charge(from, scan, now);

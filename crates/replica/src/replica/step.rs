@@ -82,7 +82,7 @@ impl Replica {
         self.equivocations.step(&mut self.cx, now);
         self.relay.seals.step(&mut self.cx, now);
         self.relay.settlements.step(&mut self.cx, &self.relay.polkas.preferred, now);
-        self.downloader.step(&mut self.cx, &self.rejoining.lost_blocks, now);
+        self.downloader.step(&mut self.cx, &self.tracker, &self.rejoining.lost_blocks, now);
         self.tip_checks.step(&mut self.cx);
         if is_tick && let Some(keep) = self.self_vote.tick(&self.cx, self.miner.rigs(), &self.tracker, now) {
             // The vote is refused while another request of that key waits for a block, and is then tried again.

@@ -8,6 +8,7 @@ mod asking;
 mod basalt_tip;
 mod download;
 mod heartbeat;
+mod pace;
 mod pipeline;
 mod protection;
 mod quorum;
