@@ -21,6 +21,10 @@ tests:
       - { series: 'larkspur_payout_weight_spare{instance="b",layer="devices"}', values: -2x20 }
       - { series: 'larkspur_deposits_delayed{instance="a"}', values: 0x20 }
       - { series: 'larkspur_deposits_delayed{instance="b"}', values: 1x20 }
+      - { series: 'larkspur_payments_delayed{instance="a"}', values: 0x20 }
+      - { series: 'larkspur_payments_delayed{instance="b"}', values: 1x20 }
+      - { series: 'larkspur_tip_height{instance="a"}', values: 100+2x20 }
+      - { series: 'larkspur_tip_height{instance="b"}', values: 100x20 }
       - { series: 'larkspur_fee_limit_sats{instance="a"}', values: 250000000x20 }
       - { series: 'larkspur_fee_limit_left_sats{instance="a"}', values: 150000000x20 }
       - { series: 'larkspur_queue_age_basalt_blocks{instance="a"}', values: 2x20 }
@@ -118,6 +122,20 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warn }
             exp_annotations: { summary: The fee reserve is down to 25000000 sat }
+
+  - name: a delay that only one healthy node sees is not averaged away
+    interval: 1m
+    input_series:
+      - { series: 'larkspur_deposits_delayed{instance="a"}', values: 1x20 }
+      - { series: 'larkspur_deposits_delayed{instance="b"}', values: 0x20 }
+      - { series: 'larkspur_payments_delayed{instance="a"}', values: 1x20 }
+      - { series: 'larkspur_payments_delayed{instance="b"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="LarkspurDepositsStalled"}', value: 1 }
+          - { labels: '{alertname="LarkspurPaymentsDelayed"}', value: 1 }
 
   - name: a cold device that hears too few warm ones names the command
     interval: 1m

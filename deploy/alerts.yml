@@ -1,6 +1,6 @@
 # Example Prometheus rules, for a network at real speed whose operator's ports (7790) are scraped as the job "larkspur".
 # Scrape at least two of the federation's hosts: only they hear every signer. docs/runbook.md has a section for each.
-# After a change, run `promtool test rules deploy/alerts.test.yml`.
+# After a change, run `scripts/test alerts`, which tries the rules on the metrics of real nodes.
 
 groups:
   - name: larkspur
@@ -37,11 +37,25 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Too few of the {{ $labels.layer }} that hold the baton sign; a device's /v1/signers says who and why" }
 
-      - alert: LarkspurDepositsStalled
-        expr: avg(larkspur_deposits_delayed) > 0.5
+      # Without blocks nothing is recorded, so no queue grows old. By chance alone, ten minutes without one come once in 500 million blocks.
+      - alert: LarkspurBlocksStopped
+        expr: max(changes(larkspur_tip_height[5m])) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "Larkspur has had no block for ten minutes, so no request is recorded and no deposit credited" }
+
+      # Some causes show at only one node. So in these two, any node's word is enough, except that of a host with a bad link.
+      - alert: LarkspurPaymentsDelayed
+        expr: max(larkspur_payments_delayed unless on (instance) larkspur_weight_live < larkspur_weight_needed) == 1 or min(larkspur_payments_delayed) == 1
         for: 10m
         labels: { severity: warn }
-        annotations: { summary: "Deposits are not being forwarded; deposit_delay in a device's /v1/status says why" }
+        annotations: { summary: "Something holds payments up; delay in a device's /v1/status says what" }
+
+      - alert: LarkspurDepositsStalled
+        expr: max(larkspur_deposits_delayed unless on (instance) larkspur_weight_live < larkspur_weight_needed) == 1 or min(larkspur_deposits_delayed) == 1
+        for: 10m
+        labels: { severity: warn }
+        annotations: { summary: "Deposits are not being forwarded or saved; deposit_delay in a device's /v1/status says why" }
 
       # With 11 of 15, this is one device to spare or none.
       - alert: LarkspurQuorumMarginThin

@@ -448,3 +448,12 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [cancelled-request-is-taken](bug-cancelled-request-is-taken.md): a node that was behind called a cancelled request submitted or contested.
 - [reorg-between-pages](bug-reorg-between-pages.md): a reorg between two pages hid an account's requests.
 - [resumed-stream-keeps-a-dead-txid](bug-resumed-stream-keeps-a-dead-txid.md): a resumed stream never corrected a `paid`.
+- [metrics-vanish-when-needed](bug-metrics-vanish-when-needed.md): the vault's metrics vanished when their alerts were needed.
+- [stopped-chain-raises-no-alert](bug-stopped-chain-raises-no-alert.md): no alert fired when Larkspur's blocks stopped.
+- [stalled-deposits-averaged-away](bug-stalled-deposits-averaged-away.md): stalled deposits raised no alert.
+- [service-steps-break-the-settings](bug-service-steps-break-the-settings.md): the runbook's steps for a service left settings that did not start.
+- [slow-link-never-catches-up](bug-slow-link-never-catches-up.md): a member on a slow link never caught up.
+- [followers-use-up-all-slots](bug-followers-use-up-all-slots.md): honest followers used up every peer slot.
+- [top-up-cannot-end-reserve-low](bug-top-up-cannot-end-reserve-low.md): `reserve_low` asked for a top-up that could not end it.
+- [reorg-blamed-on-a-pin](bug-reorg-blamed-on-a-pin.md): a reorg was blamed on a recipient's pin.
+- [halt-for-an-old-reorg](bug-halt-for-an-old-reorg.md): a syncing node halted for a reorg that was long over.

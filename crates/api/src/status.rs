@@ -47,7 +47,7 @@ pub struct Status {
     pub prices: Prices,
     /// Why payments are late, if they are.
     pub delay: Option<Delay>,
-    /// Why deposits are not being forwarded, which only a device can tell, or why they are not being saved in an emergency.
+    /// Why deposits are not being forwarded or saved. Any node sees that a forward is late, but only a device can tell why.
     pub deposit_delay: Option<Delay>,
     /// Why the pending payout had its fee raised, if this node saw that happen.
     pub bump: Option<Bump>,

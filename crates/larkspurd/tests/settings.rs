@@ -38,3 +38,37 @@ fn it_says_so_in_its_log_and_its_version_if_it_holds_test_code() {
     assert_eq!(String::from_utf8(version).unwrap().contains("holds test code"), vault::HAS_TEST_CODE);
     assert_eq!(complaint("").contains("holds test code"), vault::HAS_TEST_CODE);
 }
+
+#[test]
+fn the_runbooks_steps_for_a_service_give_any_settings_the_paths_of_the_units() {
+    let runbook = include_str!("../../../docs/runbook.md");
+    let steps = runbook.split_once("signing.key.cred\n").unwrap().1.split_once("systemctl enable").unwrap().0;
+    let template = include_str!("../../../deploy/node.toml").replace("# signing =", "signing =");
+    let section = |indent| {
+        let lines = [("[signer]", ""), ("socket", indent), ("data_dir", indent)];
+        lines.iter().fold(template.clone(), |all, (it, indent)| {
+            all.replace(&format!("\n# {it}"), &format!("\n{indent}{it}"))
+        })
+    };
+    let inline = format!("signer = {{ socket = \"signer.sock\", data_dir = \"signer\" }}\n{template}");
+    for settings in [template.clone(), section(""), section("  "), inline] {
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("node.toml");
+        fs::write(&file, settings).unwrap();
+
+        assert!(Command::new("sh").args(["-c", steps]).current_dir(&directory).status().unwrap().success());
+
+        let config: node::Config = node::config::parse_toml(&fs::read_to_string(file).unwrap()).unwrap();
+        let signer = config.signer.expect("the node has no signer");
+        assert_eq!(
+            [&config.data_dir, &signer.data_dir, &signer.socket, &config.keys.signing[0]]
+                .map(|it| it.to_str().unwrap()),
+            [
+                "/var/lib/larkspur",
+                "/var/lib/larkspur-signer",
+                "/run/larkspur/signer.sock",
+                "/run/credentials/larkspur-signer.service/signing.key"
+            ]
+        );
+    }
+}

@@ -29,6 +29,11 @@ impl<'a> Basalt<'a> {
         self.custody.follower.current(now.steady).is_some()
     }
 
+    /// Whether it has confirmed that at any time since this node started.
+    pub fn was_followed(self) -> bool {
+        self.custody.has_reached_tip
+    }
+
     /// Whether the Basalt server failed to answer when it was last asked for a block.
     pub fn is_unreachable(self) -> bool {
         self.custody.follower.is_unreachable

@@ -54,9 +54,7 @@ impl Recovery {
             Some(earlier) => (earlier.alarm, undone().unwrap_or(earlier.cause), earlier.accepted),
             None => {
                 let (credit, sealed) = undone().filter(|_| follower.can_read())?;
-                let alarm = Alarm::CreditUndone { deposit: credit.deposit };
-                tracing::error!(%alarm, "signing has stopped");
-                (alarm, (credit, sealed), None)
+                (Alarm::CreditUndone { deposit: credit.deposit }, (credit, sealed), None)
             }
         };
         let (books, loss) = (follower.books(), follower.loss(chain));

@@ -2,7 +2,7 @@
 
 use chain::Chain;
 use ledger::books::records::Balance;
-use ledger::tx::budget::{self, FeeBudget};
+use ledger::tx::budget::{self, FeeBudget, RescueRates};
 use ledger::tx::fee_outputs::Planner;
 use ledger::tx::late_deposits;
 use primitives::{Epoch, FeeRate, Now, Sats};
@@ -63,8 +63,24 @@ impl Reserve<'_> {
 
     /// The highest market fee rate at which the reserve could evict any pin, if the market is above that.
     pub fn outgrown_rescue_rate(self, chain: &Chain) -> Option<FeeRate> {
-        let params = chain.params_at(chain.sealed().height);
-        let covered = budget::highest_rescue_rate(self.secure(chain)?, &params);
+        self.if_outgrown(self.rescue_rates(chain)?.of_reserve)
+    }
+
+    /// The same for the daily fee limit.
+    pub fn outgrown_fee_limit(self, chain: &Chain) -> Option<FeeRate> {
+        self.if_outgrown(self.rescue_rates(chain)?.of_limit)
+    }
+
+    /// The reserve that could evict any pin at the market fee rate.
+    pub fn needed_for_rescue(self) -> Option<Sats> {
+        Some(budget::reserve_for_rescue(self.custody.basalt().market_rate()?, &self.custody.genesis.params))
+    }
+
+    fn rescue_rates(self, chain: &Chain) -> Option<RescueRates> {
+        Some(budget::highest_rescue_rate(self.secure(chain)?, &chain.params_at(chain.sealed().height)))
+    }
+
+    fn if_outgrown(self, covered: FeeRate) -> Option<FeeRate> {
         (self.custody.basalt().market_rate()? > covered).then_some(covered)
     }
 

@@ -1,8 +1,8 @@
 //! Bugs that are still open. Each test asserts what is right, and is expected to fail.
 
 use chain::{BURIED_DEPTH, Params};
-use cosign::{BumpCause, Delay, Terms};
-use primitives::{Millis, Sats};
+use cosign::Terms;
+use primitives::Sats;
 
 use crate::bench::{Bench, COIN, members};
 use crate::deposits::credited;
@@ -18,25 +18,6 @@ fn a_payment_to_the_last_set_is_credited_however_small_the_reserve_is() {
     mine(&mut bench, 3 * BURIED_DEPTH);
 
     assert_eq!(credited(&bench).len(), 1, "it waits for a top-up");
-}
-
-#[test]
-#[should_panic(expected = "a recipient is blamed")]
-fn two_payouts_that_a_reorg_returns_to_the_mempool_are_not_called_a_pin() {
-    let mut bench = Bench::new(&[COIN; 5]);
-    for _ in 0..2 {
-        bench.save(&[50_000]);
-        bench.mine(1);
-    }
-    assert_eq!(bench.paid().len(), 2);
-    bench.ledger.reorg(2).unwrap();
-
-    let is_blamed = (0..100).any(|_| {
-        bench.run(Millis(100));
-        let bump = bench.witness().payouts().bump();
-        bench.delay() == Some(Delay::Pinned) || bump.is_some_and(|it| it.cause == BumpCause::Pin)
-    });
-    assert!(!is_blamed, "a recipient is blamed");
 }
 
 /// Honest coordinators would not ask for this payout, and a hostile one does. The old set's heaviest member has left.

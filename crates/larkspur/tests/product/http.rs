@@ -98,7 +98,7 @@ async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from
     let get = async |path: &str| call(Method::GET, network.operator_url("device-1") + path, "").await;
     assert_eq!((get("/healthz").await.0, get("/readyz").await.0), (200, 503));
     let metrics = get("/metrics").await.1;
-    assert!(metrics.contains("larkspur_ready 0") && !metrics.contains("larkspur_vault_sats"), "{metrics}");
+    assert!(metrics.contains("larkspur_ready 0") && !metrics.contains("larkspur_election_rate"), "{metrics}");
 }
 
 #[tokio::test]
@@ -417,16 +417,14 @@ async fn a_call_that_cannot_be_parsed_is_refused_in_the_one_format_also_after_a_
 }
 
 #[tokio::test]
-#[should_panic(expected = "no alert can fire")]
 async fn a_node_that_hears_no_devices_still_serves_the_metrics_of_the_vault_and_its_deadline() {
     let network = lone_node().await;
     network.until("device-1", "it has read Basalt", |status| status.basalt_height.is_some()).await;
 
-    let (_, metrics) = call(Method::GET, network.operator_url("device-1") + "/metrics", "").await;
-
-    let is_served = |name| metrics.lines().any(|line| line.starts_with(name));
-    assert!(
-        ["larkspur_vault_sats", "larkspur_address_deadline_blocks"].into_iter().all(is_served),
-        "no alert can fire"
-    );
+    let serves_both = async || {
+        let (_, metrics) = call(Method::GET, network.operator_url("device-1") + "/metrics", "").await;
+        let is_served = |name| metrics.lines().any(|line| line.starts_with(name));
+        ["larkspur_vault_sats", "larkspur_address_deadline_blocks"].into_iter().all(is_served).then_some(())
+    };
+    until("an alert can fire", serves_both).await;
 }

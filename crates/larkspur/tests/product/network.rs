@@ -106,6 +106,11 @@ impl Network {
     }
 
     pub(crate) async fn founded_at(pace: Pace) -> Self {
+        Self::founded_with(pace, &[]).await
+    }
+
+    /// The same, with these texts of the plan replaced.
+    pub(crate) async fn founded_with(pace: Pace, changes: &[(&str, &str)]) -> Self {
         let api_ports = NODES.map(|node| (node, free_port())).into();
         let mut network = Self {
             processes: BTreeMap::new(),
@@ -115,7 +120,7 @@ impl Network {
             api_ports,
             operator_ports: NODES.map(|node| (node, free_port())).into(),
         };
-        let keys = network.write_genesis(pace).await;
+        let keys = network.write_genesis(pace, changes).await;
         network.write_configs(&keys).await;
 
         let mut basalt: basalt::server::Config = toml::from_str(&network.read("basalt.toml")).unwrap();
@@ -137,6 +142,7 @@ impl Network {
     async fn write_genesis(
         &self,
         Pace { epoch_blocks, emergency_delay, .. }: Pace,
+        changes: &[(&str, &str)],
     ) -> BTreeMap<&'static str, String> {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis().to_string();
         let mut plan = fs::read_to_string(repository("deploy/network.toml")).unwrap().replace("<now>", &now);
@@ -150,6 +156,7 @@ impl Network {
         // Four devices are the fewest that survive a loss, and networks that release 0.1.0 founded have these thresholds.
         plan = plan.replace(r#", "<device-5>""#, "").replace("threshold = 3", "threshold = 2");
         plan = plan.replace("threshold = 4", "emergency_minority = true\nthreshold = 3");
+        plan = changes.iter().fold(plan, |plan, (old, new)| plan.replace(old, new));
         let mut keys = BTreeMap::new();
         for name in NODES.into_iter().chain(["rig-1", "rig-2", "rig-3"]) {
             keys.insert(name, self.keygen(&format!("{name}.key"), "key").await);

@@ -12,6 +12,9 @@ use crate::books::ledger::Books;
 /// The floor is this fraction of the reserve's target.
 const FLOOR_DIVISOR: u64 = 4;
 
+/// A payout may spend this fraction of the reserve on evicting a pin: half of the cushion, which is half of the reserve.
+const RESCUE_DIVISOR: u64 = 4;
+
 /// What the next payout may spend.
 #[derive(Clone, Copy)]
 pub struct FeeBudget {
@@ -44,10 +47,28 @@ impl FeeBudget {
     }
 }
 
-/// The highest market fee rate at which `reserve` pays for evicting any pin. Above it, a pin can hold the queue until the market falls.
-pub fn highest_rescue_rate(reserve: Sats, params: &Params) -> FeeRate {
-    // A payout may take half of the cushion, which is half of the reserve.
-    FeeRate::of(half(half(reserve)).min(half(params.daily_fee_limit)), params.max_cluster_size)
+/// The highest market fee rates at which a payout may evict any pin. Above either, a pin can hold the queue until the market falls.
+///
+/// They are kept apart because their remedies differ, and nobody can take a top-up back.
+#[derive(Clone, Copy, Debug)]
+pub struct RescueRates {
+    /// What the reserve pays for. A top-up raises it.
+    pub of_reserve: FeeRate,
+    /// What the daily limit allows. Only an amendment raises it.
+    pub of_limit: FeeRate,
+}
+
+/// How high a market `reserve` and the daily limit are each good for.
+pub fn highest_rescue_rate(reserve: Sats, params: &Params) -> RescueRates {
+    RescueRates {
+        of_reserve: FeeRate::of(Sats(reserve.0 / RESCUE_DIVISOR), params.max_cluster_size),
+        of_limit: FeeRate::of(half(params.daily_fee_limit), params.max_cluster_size),
+    }
+}
+
+/// The reserve that pays for evicting any pin at `rate`.
+pub fn reserve_for_rescue(rate: FeeRate, params: &Params) -> Sats {
+    rate.fee_for(params.max_cluster_size).saturating_mul(RESCUE_DIVISOR)
 }
 
 /// Why a `budget` is too small, when this much is left of its half of the daily limit.

@@ -2,7 +2,9 @@
 //!
 //! Coordinators plan by it and the status shows it. A signer takes nothing from it but the estimate.
 
-use bitcoin::OutPoint;
+use std::collections::VecDeque;
+
+use bitcoin::{OutPoint, Txid};
 use primitives::{BasaltHeight, Epoch, FeeRate};
 
 use crate::basalt::{Estimate, MempoolSnapshot, PendingPayout};
@@ -11,6 +13,9 @@ use crate::books::ledger::Books;
 
 /// An estimate expires once a poll has failed this many Basalt blocks after it, or none has come by the next. Each block makes a node poll.
 const ESTIMATE_LASTS_BLOCKS: u32 = 2;
+
+/// How many mined payouts are remembered, which is a day's worth.
+const MINED_REMEMBERED: usize = 144;
 
 /// The pending payout was replaced by a more expensive one, so that it need not wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +51,8 @@ pub struct Mempool {
     /// Counts changes, so that work which depends on the snapshot is not repeated.
     version: u64,
     spends: Option<Spends>,
+    /// The batons of the blocks that this node has lately read, on any branch, by their transactions.
+    mined: VecDeque<Txid>,
 }
 
 /// What was seen of the payouts that have replaced each other as spends of one baton.
@@ -55,6 +62,18 @@ struct Spends {
     /// The rate of the last one that was replaced after a block had left it out.
     left_out: FeeRate,
     bump: Option<Bump>,
+    /// The first of them if a reorg has returned it to the mempool, and how many it and its descendants were then.
+    returned: Option<(Txid, u64)>,
+}
+
+impl Spends {
+    /// Whether a recipient is known to have spent from `payout` while it was pending.
+    ///
+    /// Nobody is to blame for what a reorg returns along with it. The vault's own next payout and its sweeps are among those.
+    fn is_pinned(&self, payout: &PendingPayout) -> bool {
+        let returned = self.returned.filter(|&(txid, _)| txid == payout.tx.txid);
+        payout.with_descendants.count > returned.map_or(1, |(_, count)| count)
+    }
 }
 
 /// The mempool beside the newest block. A snapshot that is older still serves: what was mined, or lost to a conflict, drops out.
@@ -72,6 +91,8 @@ pub struct MempoolView<'a> {
     pub highest_patient: FeeRate,
     /// The payout that spends the mined baton.
     pub pending: Option<&'a PendingPayout>,
+    /// Whether a recipient has pinned it.
+    pub is_pinned: bool,
     /// The baton that the pending payout makes, or else the mined one.
     pub newest_baton: Baton,
     /// How many blocks have left out the pending payout and those that it replaced.
@@ -88,7 +109,7 @@ impl<'a> MempoolView<'a> {
     /// The mempool as it will be once Basalt has accepted `payout`.
     pub fn with(self, books: &Books, payout: Option<&'a PendingPayout>) -> Self {
         match payout.and_then(|payout| books.baton().pass(&payout.tx)) {
-            Some(newest_baton) => Self { pending: payout, newest_baton, ..self },
+            Some(newest_baton) => Self { pending: payout, is_pinned: false, newest_baton, ..self },
             None => self,
         }
     }
@@ -110,6 +131,7 @@ impl Mempool {
             highest_urgent: market.urgent,
             highest_patient: market.patient,
             pending: None,
+            is_pinned: false,
             newest_baton: baton,
             missed: 0,
             left_out: FeeRate::ZERO,
@@ -122,12 +144,20 @@ impl Mempool {
         };
         let missed = books.height().0.saturating_sub(spends.first_entered.0);
         let left_out = if pending.entered < books.height() { offered(pending) } else { spends.left_out };
-        Some(MempoolView { missed, left_out, ..snapshot })
+        Some(MempoolView { missed, left_out, is_pinned: spends.is_pinned(pending), ..snapshot })
     }
 
     /// The last bump of the payout that spends `baton`. It is for people: a snapshot can miss one.
     pub fn bump(&self, baton: OutPoint) -> Option<Bump> {
         self.spends.as_ref().filter(|spends| spends.baton == baton)?.bump
+    }
+
+    pub fn block_connected(&mut self, books: &Books) {
+        let payout = books.baton().outpoint.txid;
+        if self.mined.front() != Some(&payout) {
+            self.mined.push_front(payout);
+            self.mined.truncate(MINED_REMEMBERED);
+        }
     }
 
     pub fn poll_begun(&mut self) {
@@ -167,9 +197,18 @@ impl Mempool {
                 Some((spends, old)) => {
                     let left_out = if old.entered < new.entered { offered(old) } else { spends.left_out };
                     let market = snapshot.estimate.map_or(FeeRate::ZERO, |it| it.urgent);
-                    Spends { left_out, bump: bump(old, new, market).or(spends.bump), ..spends }
+                    Spends { left_out, bump: bump(&spends, old, new, market).or(spends.bump), ..spends }
                 }
-                None => Spends { baton, first_entered: new.entered, left_out: FeeRate::ZERO, bump: None },
+                None => Spends {
+                    baton,
+                    first_entered: new.entered,
+                    left_out: FeeRate::ZERO,
+                    bump: None,
+                    returned: self
+                        .mined
+                        .contains(&new.tx.txid)
+                        .then_some((new.tx.txid, new.with_descendants.count)),
+                },
             }
         });
         self.version += u64::from(self.snapshot.as_ref() != Some(&snapshot));
@@ -183,11 +222,11 @@ fn offered(payout: &PendingPayout) -> FeeRate {
 }
 
 /// Whether `new` replaces `old` for another reason than to pay more withdrawals.
-fn bump(old: &PendingPayout, new: &PendingPayout, market: FeeRate) -> Option<Bump> {
+fn bump(spends: &Spends, old: &PendingPayout, new: &PendingPayout, market: FeeRate) -> Option<Bump> {
     let (from, to) = (old.own.rate(), new.own.rate());
     let cause = if old.tx.txid == new.tx.txid {
         return None;
-    } else if old.is_pinned() {
+    } else if spends.is_pinned(old) {
         BumpCause::Pin
     } else if old.chunk_rate < market {
         BumpCause::Market

@@ -22,7 +22,12 @@ impl Replica {
         let conflict = self.cx.chain.conflict().map(ToString::to_string);
         // Whatever else a node makes of a network whose rules it lacks is beside the point.
         let unknown = self.cx.chain.unknown_rules().map(|it| it.to_string());
-        conflict.or(unknown).or_else(|| self.cx.custody.alarm().map(ToString::to_string))
+        conflict.or(unknown).or_else(|| self.alarm().map(ToString::to_string))
+    }
+
+    /// The alarm of custody's that halts the node. Show this one, since custody raises old ones again while the node syncs.
+    pub fn alarm(&self) -> Option<&cosign::Alarm> {
+        self.tracker.alarm(&self.cx)
     }
 
     /// Asks the devices whether this node lacks a seal. See [`confirmed`](Self::confirmed).

@@ -128,12 +128,15 @@ fn found(Args { plan, out, output }: &Args) -> anyhow::Result<ExitCode> {
 fn describe_reserve(genesis: &Genesis, outputs: &[TxOut]) -> String {
     let held = outputs.first().map_or(Sats::ZERO, |baton| baton.value.into());
     let reserve = held.saturating_sub(genesis.accounts.iter().map(|(_, balance)| balance).sum());
-    let (covered, cap) = (cosign::highest_rescue_rate(reserve, &genesis.params), genesis.params.fee_cap);
-    if covered >= cap {
-        format!("pays for evicting a pin at any fee rate up to the cap of {cap}")
-    } else {
-        format!("too small: above {covered}, a pin can hold all payments until the market falls")
-    }
+    let rates = cosign::highest_rescue_rate(reserve, &genesis.params);
+    let (covered, cap) = (rates.of_reserve.min(rates.of_limit), genesis.params.fee_cap);
+    let fault = match (rates.of_reserve < cap, rates.of_limit < cap) {
+        (false, false) => return format!("pays for evicting a pin at any fee rate up to the cap of {cap}"),
+        (true, false) => "too small",
+        (true, true) => "too small, and so is `daily_fee_limit`",
+        (false, true) => "enough, but `daily_fee_limit` is too low",
+    };
+    format!("{fault}: above {covered}, a pin can hold all payments until the market falls")
 }
 
 impl Plan {

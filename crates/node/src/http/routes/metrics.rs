@@ -24,7 +24,8 @@ use crate::http::error::{HttpError, Result};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// A node that is not in sync leaves out what could be stale, so that this neither raises nor clears an alert. It still tells whom it hears.
+/// Alerts matter most while nodes are halted or cut off, so no metric waits for the node to be ready. A node leaves out only what it
+/// does not know, and what it passes on its way through history.
 pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse> {
     let mut metrics = Metrics(Registry::with_prefix("larkspur"));
     let status = app.status().await?;
@@ -52,12 +53,12 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     metrics.block_metrics(app.node.block_metrics.clone());
     let sample = app.peek(Scope::Node, |view| view.telling_sample()).await?;
     sample.inspect(|sample| metrics.queue(&status, sample));
-    if let Ok((election, vault)) = app.peek(Scope::BothChains, |view| (view.election(), view.vault())).await {
-        metrics.elections(&election);
-        vault.inspect(|vault| metrics.vault(vault, &status));
-        let withdrawn = withdrawn_in_a_day(&app).await?;
-        metrics.gauge("day_withdrawals_sats", "What the blocks of the last day withdraw", withdrawn.0 as f64);
-    }
+    let (election, vault) =
+        app.peek(Scope::Node, |view| (view.telling_election(), view.telling_vault())).await?;
+    election.inspect(|election| metrics.elections(election));
+    vault.inspect(|vault| metrics.vault(vault, &status));
+    let withdrawn = withdrawn_in_a_day(&app).await?;
+    metrics.gauge("day_withdrawals_sats", "What the blocks of the last day withdraw", withdrawn.0 as f64);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &metrics.0)
         .map_err(|why| HttpError::new(ErrorCode::Other, why))?;
@@ -197,7 +198,7 @@ impl Metrics {
         );
         self.gauge(
             "deposits_delayed",
-            "1 while signers hold forwards up",
+            "1 while something holds deposits up",
             u8::from(status.deposit_delay.is_some()),
         );
     }

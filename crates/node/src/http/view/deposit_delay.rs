@@ -18,6 +18,23 @@ pub(super) struct DepositDelays {
     lacks_estimate: bool,
 }
 
+impl View<'_> {
+    /// Why some deposit is late, if one is. It is what that deposit's own entry says.
+    pub(super) fn deposit_delay(&self) -> Option<Delay> {
+        let delays = DepositDelays::new(self);
+        let of_a_forward = || {
+            let mut waits = self.custody.forward_waits(self.chain).into_iter();
+            waits.find_map(|(set, confirmations)| delays.of(DepositState::Received, confirmations, Some(set)))
+        };
+        let of_a_credit = || {
+            let saved = self.chain.last_sealed_credit().map_or(0, |it| it.number.saturating_add(1));
+            delays.of_seals.clone().filter(|_| self.custody.basalt().credits() > saved)
+        };
+        let stalled = delays.of_forwards.values().next().cloned();
+        stalled.or_else(of_a_forward).or_else(|| self.unsaved_credits()).or_else(of_a_credit)
+    }
+}
+
 impl DepositDelays {
     pub(super) fn new(view: &View) -> Self {
         Self {

@@ -97,10 +97,7 @@ impl View<'_> {
             fees: Some(self.fee_settings()),
             rules: Some(self.chain.rules()),
             delay,
-            deposit_delay: self
-                .knows_why_it_is_late()
-                .then(|| self.stalled_forwards().next().map(|it| it.1).or_else(|| self.unsaved_credits()))
-                .flatten(),
+            deposit_delay: self.knows_why_it_is_late().then(|| self.deposit_delay()).flatten(),
             bump: self.custody.payouts().bump().map(describe),
             costly_payouts: self.custody.payouts().costly().map(costly).collect(),
             peers: self.replica.peers().count(),
@@ -115,6 +112,18 @@ impl View<'_> {
         let shows_a_wait =
             |it: &Sample| it.oldest_wait_seconds > 0.0 && self.custody.basalt().is_followed(self.now);
         Some(self.sample()).filter(|it| self.knows_why_it_is_late() || shows_a_wait(it))
+    }
+
+    /// The books as the node last saw them, unless it is reading the history of either chain, which would raise old alerts again.
+    pub(in crate::http) fn telling_vault(&self) -> Option<api::VaultSummary> {
+        let is_behind = self.replica.sync_state(self.now) == replica::SyncState::Behind;
+        if self.custody.basalt().was_followed() && !is_behind { self.vault() } else { None }
+    }
+
+    /// The election, unless the node may lack Larkspur's newest blocks. Its old rates would then hide the other nodes' lower ones.
+    pub(in crate::http) fn telling_election(&self) -> Option<api::Election> {
+        use replica::SyncState::{Halted, Ready};
+        matches!(self.replica.sync_state(self.now), Ready | Halted).then(|| self.election())
     }
 
     pub(in crate::http) fn sample(&self) -> Sample {
@@ -134,7 +143,7 @@ impl View<'_> {
         let alarm =
             |name: &str, message: String, stops_signing| Alarm { name: name.into(), message, stops_signing };
         let conflict = self.chain.conflict().map(|it| alarm("conflicting_seals", it.to_string(), true));
-        let custody = self.custody.alarm().map(|it| alarm(name_of(it), it.to_string(), true));
+        let custody = self.replica.alarm().map(|it| alarm(name_of(it), it.to_string(), true));
         let fees = delay.and_then(|delay| match delay.cause {
             DelayCause::ReserveEmpty => Some(alarm("reserve_empty", delay.message.clone(), false)),
             DelayCause::FeeLimit => Some(alarm("fee_limit", delay.message.clone(), false)),
@@ -143,10 +152,19 @@ impl View<'_> {
         });
         let fees = fees.or_else(|| {
             let covered = self.custody.reserve().outgrown_rescue_rate(self.chain)?;
+            let needed = self.custody.reserve().needed_for_rescue()?;
             let message = format!(
-                "the reserve can pay to evict a pin only up to {covered}, and the market is higher; a plain payment to the vault tops it up"
+                "the reserve can pay to evict a pin only up to {covered}, and the market calls for a reserve of {needed}; \
+                 a plain payment to the vault tops it up"
             );
             Some(alarm("reserve_low", message, false))
+        });
+        let limit = self.custody.reserve().outgrown_fee_limit(self.chain).map(|covered| {
+            let message = format!(
+                "`daily_fee_limit` lets a payout evict a pin only up to {covered}, and the market is higher; \
+                 only an amendment raises that limit"
+            );
+            alarm("fee_limit_low", message, false)
         });
         let floor = self.custody.reserve().is_at_floor(self.chain).then(|| {
             let message =
@@ -188,7 +206,7 @@ alarm("key_in_use_elsewhere", message, false)
                     false,
                 )
             });
-        [conflict, custody, copied, twice, fees, floor, emergency, void, clock, overdue]
+        [conflict, custody, copied, twice, fees, limit, floor, emergency, void, clock, overdue]
             .into_iter()
             .chain(self.alarms_about_this_build())
             .flatten()
