@@ -60,20 +60,14 @@ Of [promises 164 to 300](../testing/promises/PROMISES.md), these have no check, 
 | 187. A node without the devices' word still takes requests | A part | No test named here stops a seal in the middle. |
 | 193. Unread answers cut off no upload | A part | No test holds 10,000 streams. |
 | 195. Nothing says that all is well while payments wait | A part | Nothing demands a cause for each wait under load and faults. |
-| 204. A burst of deposits silences nobody | A part | No test named here fills a block with 500 credits. |
 | 214. A payment to an expired address is shown | A part | The tests read the deposit, and not the feed's `pending`. |
-| 216. The wallet's heights and its walk may be deleted | Any check | No test deletes them. |
-| 220. A named payment lasts a day, and can be renewed | Any check | No test lets the wallet's signature expire and then renews it. |
 | 228. Every usual form of a list pays the same | A part | No test pays 100,000 rows. |
-| 231. A signed file can be submitted for a week | A part | No test gives `--days`, or lets a signed file expire. |
 | 238. A redeposit enters the feed once | A part | The tests read the new deposit, and not the feed. |
 | 243. A cold device neither signs nor answers | A part | The record shows only devices that are cold together, when no roll call succeeds anyway. |
 | 249. The documents' commands work as written | Any check | Nothing runs the README's or the runbook's blocks. |
 | 251. The files in `deploy/` work | Any check | Nothing compares their comments with what they do. |
 | 252. The package starts nothing | Any check | Only `scripts/check-install` installs it, and CI does not run that. |
-| 274. The audit does not trust its node | A part | No test gives the audit a request with a forged signature. |
 | 276. Every alert has its metric and its section | A part | Not every alert is tried on the metrics that real nodes serve in its condition. |
-| 280. The help shows no password | Any check | No test reads the help with a password in the environment. |
 | 282. A separate signer keeps its keys and has no port | Any check | Nothing looks at the node's memory or the signer's ports. |
 
 The list has the first wording of promises 83, 91, 108, 109, 110 and 114 again. The product gives less, as each entry says, and the checks see only that lesser promise. The same goes for 26, 42, 49, 60, 92 and 94.

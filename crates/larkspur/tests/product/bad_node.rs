@@ -143,3 +143,20 @@ async fn a_list_that_comes_back_to_an_earlier_page_fails_the_command() {
         assert!(refusal.message.contains("the same page"), "{command:?}: {refusal:?}");
     }
 }
+
+#[tokio::test]
+async fn a_wallet_whose_heights_were_overstated_works_again_once_their_file_is_deleted() {
+    let network = Network::running().await;
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+    let seen =
+        format!("wallet.key.outbox/seen-{}", network.client("device-1").status().await.unwrap().genesis);
+    network.write(&seen, "1000000-1000000");
+
+    let waiting = Process::start(&mut network.command(&["wallet", "balance"]), &network.path("balance.log"));
+    let is_refused = || network.read("balance.log").contains("behind an answer that you have had");
+    until("it is refused", async || is_refused().then_some(())).await;
+    drop(waiting);
+
+    std::fs::remove_file(network.path(&seen)).unwrap();
+    network.run(&["wallet", "balance"]).await.unwrap();
+}

@@ -181,3 +181,18 @@ fn an_empty_key_file_is_not_taken_for_a_list_of_no_keys() {
         .unwrap();
     assert!(!run.status.success() && String::from_utf8(run.stderr).unwrap().contains("holds no key"));
 }
+
+#[test]
+fn the_help_prints_no_password_from_the_environment() {
+    for command in [&["wallet"][..], &["wallet", "deposit"], &["audit"]] {
+        let variables = ["LARKSPUR_NODE", "LARKSPUR_BASALT", "LARKSPUR_BASALT_CREDENTIAL"];
+        let help = std::process::Command::new(env!("CARGO_BIN_EXE_larkspur"))
+            .args(command)
+            .arg("--help")
+            .envs(variables.map(|name| (name, "http://user:hunter2@127.0.0.1:1")))
+            .output()
+            .unwrap();
+        let help = String::from_utf8(help.stdout).unwrap();
+        assert!(help.contains("LARKSPUR_BASALT") && !help.contains("hunter2"), "{help}");
+    }
+}
