@@ -457,3 +457,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [top-up-cannot-end-reserve-low](bug-top-up-cannot-end-reserve-low.md): `reserve_low` asked for a top-up that could not end it.
 - [reorg-blamed-on-a-pin](bug-reorg-blamed-on-a-pin.md): a reorg was blamed on a recipient's pin.
 - [halt-for-an-old-reorg](bug-halt-for-an-old-reorg.md): a syncing node halted for a reorg that was long over.
+- [memos-around-the-second-rules](bug-memos-around-the-second-rules.md): a deep reorg over the change of rules falsified saved deposits, and the guide promised the new rule too early.

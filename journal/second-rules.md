@@ -30,3 +30,5 @@ Between the amendment and that payout's block, deposits are still read the old w
 
 `only_a_new_genesis_starts_under_the_second_rules_and_the_released_ones_keep_their_hashes`, `the_books_take_the_second_rules_after_the_block_that_posts_them_through_a_reorg_and_restarts`, and the simulation's
 `a_network_takes_the_second_rules_while_it_pays_and_the_audit_passes`. The audit, the oracle and the checker each compare what payouts post with the amendments.
+
+Once, on real processes, release 0.2.0 founded a network that was then upgraded and amended. A short deposit was lost before the amendment and credited after it. A wiped node showed the same entries, and the audit passed.

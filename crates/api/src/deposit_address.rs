@@ -86,8 +86,11 @@ pub struct DepositMemo {
     pub address: String,
     /// The same, as an output script.
     pub script: ScriptBuf,
-    /// What the memo names. Pay exactly this: under version 1 of the rules, or beside another account's memo, a smaller payment is lost whole, and so is the excess of a larger one.
+    /// What the memo names. Pay exactly this: without `any_amount`, or beside another account's memo, a smaller payment is lost whole, and so is the excess of a larger one.
     pub amount: Sats,
+    /// Whether a payment with this memo alone is credited whatever it pays. Version 2 of the rules brings that, once the payout that posts it is buried.
+    #[serde(default)]
+    pub any_amount: bool,
     /// The whole script of the `OP_RETURN` output that names the account and the amount. Without that output, the payment is lost.
     /// Use it only where a wallet asks for a raw script.
     pub memo: ScriptBuf,

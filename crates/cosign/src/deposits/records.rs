@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Credit, Memo, NEWEST_RULES, Sighted, Sighting};
+use chain::{Credit, FIRST_RULES, Memo, NEWEST_RULES, Sighted, Sighting};
 use ledger::basalt::{BasaltBlock, BasaltTx};
 use ledger::books::coins::{Claim, Coin};
 use ledger::books::ledger::{Books, Entries};
@@ -209,7 +209,10 @@ impl Records {
                 self.recent.borrow_mut().add(of_output[0].output, shares.collect());
             }
             for arrival in arrivals {
-                self.add_arrival(&arrival, is_read_again);
+                self.add_arrival(
+                    &Arrival { paid: self.saved_payment(&arrival).or(arrival.paid), ..arrival },
+                    is_read_again,
+                );
                 txids.push(arrival.deposit.txid);
             }
         }
@@ -232,7 +235,10 @@ impl Records {
         let (output, account) = (credit.deposit, Some(credit.account));
         let value = tx.outputs.get(output.vout as usize).map_or(Sats::ZERO, |it| it.value.into());
         let share = |rules| Memo::of(&tx.outputs, rules).shares(value, true).get(&credit.account).copied();
-        let paid = share(deposit_rules_at(&*self.store, mined.height));
+        // The reorg may have moved the payout that posted the second rules, so the books decide only where the credit fits both.
+        let exact = share(FIRST_RULES).filter(|&named| credit.amount < named && named <= value);
+        let paid =
+            share(if exact.is_some() { deposit_rules_at(&*self.store, mined.height) } else { NEWEST_RULES });
         // Only a forward is credited its whole share. A depositor's own transaction pays the deposit fee.
         let arrivals = if share(NEWEST_RULES) == Some(credit.amount) {
             forwarded(output, tx, mined)
@@ -246,6 +252,12 @@ impl Records {
             self.add_arrival(&known.map_or(*undone, |it| Arrival { paid: undone.paid, ..it }), true);
             note_share(&*self.store, undone, true);
         }
+    }
+
+    /// What a deposit was said to have paid when it was saved. Other rules may read it differently when it is mined again.
+    fn saved_payment(&self, arrival: &Arrival) -> Option<Sats> {
+        let known = arrival.paid.and_then(|_| ARRIVALS.get(&*self.store, &arrival.key()))?;
+        self.shares().credited_in(arrival.account?, arrival.output).and(known.paid)
     }
 
     fn add_arrival(&self, arrival: &Arrival, may_be_credited: bool) {

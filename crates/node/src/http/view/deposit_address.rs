@@ -123,6 +123,7 @@ impl View<'_> {
             address: home.address(api::NETWORK).to_string(),
             script: home.script_pubkey().into(),
             amount,
+            any_amount: self.custody.deposits().takes_any_amount(),
             memo_data: DepositMemo::data_in(&memo),
             memo,
             fee: self.custody.basalt().baton()?.prices.deposit_fee,
