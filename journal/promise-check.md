@@ -428,7 +428,11 @@ Five of the six lie in eleven minutes in which the cores were seldom idle. Compi
 The sixth, epoch 44, came later. It was seated 5.7 s into its term, and its handover reached Basalt at once. The term's only Basalt block had come after 2.3 s, and `restored_quorum` had paused the miner.
 We did not repeat the run on idle cores, so load is the likely cause and not a proven one. The verdicts stand, and the rule is unchanged.
 
-An independent run of this seed at release 0.2.0 had also broken 36, 77 and 98. Those held here, and we lack that record, so 36 and 98 remain untraced.
+An independent run of this seed at release 0.2.0 had also broken 36, 77 and 98. Those held here, and we lack that record, so these causes are inferred:
+
+- **Promise 36 is probably the harness's fault.** Two listeners had not read all `paid` events by the end. Here too both fell thousands of events behind for four minutes of `operations`, and read only 120 to 740 in each five seconds at whichever node.
+  A listener waited for the record's lock at every event. Against a made-up server and beside 40 busy threads, it read 303 events in five seconds. It now writes each connection's events at once, and read 202,040. No whole run has had that change yet.
+- **Promise 98 is probably the product's.** By reading, a stream whose page of deposits is refused sends the status in its place, and that status can say `ready`. We did not stage that.
 
 ### The part `recoveries`, and the mended judge
 

@@ -460,7 +460,7 @@ class Listener(Client):
 
     def step(self):
         time.sleep(0.1)
-        node, link = self.pick(), None
+        node, link, heard = self.pick(), None, []
         try:
             link = connect(node.api, 1.5)
             if self.seen:
@@ -469,14 +469,18 @@ class Listener(Client):
                 link.request("GET", f"/v1/events?cursor={self.cursor}")
             answer = link.getresponse()
             if answer.status == 200:
-                self.read(node, answer)
+                self.read(node, answer, heard)
         except (OSError, ValueError, HTTPException):
             pass  # The node has gone, perhaps in the middle of a line.
         finally:
             if link:
                 link.close()
+        # A listener that waited for the record's lock at each event would fall minutes behind.
+        self.cluster.log_all("event", heard)
+        if heard:
+            self.crowd.cursors[self.name] = self.cursor
 
-    def read(self, node, lines):
+    def read(self, node, lines, heard):
         opened, fields = time.time(), {}
         for line in lines:
             if line != b"\n":
@@ -489,5 +493,4 @@ class Listener(Client):
             if event.get("event") in ("saved", "paid", "confirmed"):
                 withdrawal = event["withdrawal"]
                 told = dict(event=event["event"], id=event["id"], seq=withdrawal["seq"], txid=(withdrawal["payment"] or {}).get("txid"))
-                self.cluster.log("event", client=self.name, node=node.name, **told)
-                self.crowd.cursors[self.name] = self.cursor
+                heard.append(dict(t=time.time(), client=self.name, node=node.name, **told))

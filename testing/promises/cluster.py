@@ -367,10 +367,13 @@ class Cluster:
     # The record
 
     def log(self, kind, **fields):
-        line = json.dumps({"k": kind, "t": time.time(), **fields}, separators=(",", ":"))
+        self.log_all(kind, [{"t": time.time(), **fields}])
+
+    def log_all(self, kind, lines):
+        text = "".join(json.dumps({"k": kind, **line}, separators=(",", ":")) + "\n" for line in lines)
         with self.lock:
             if not self.record.closed:
-                self.record.write(line + "\n")
+                self.record.write(text)
 
     def note(self, check, ok, text):
         """Records the outcome of something that had to be observed live, such as a wait."""
