@@ -62,11 +62,20 @@ async fn a_cancelled_withdrawal_says_so_and_one_that_lost_to_another_payment_doe
     assert!(matches!(by_id, Err(api::ClientError::Api(error)) if error == api::Error::cancelled()));
     assert_eq!(network.run(&["wallet", "cancel", id]).await.unwrap()["state"], "saved");
 
-    // A node that has restarted needs the nonce, which the wallet and a signed request both give.
     network.kill("device-1");
     network.start("device-1");
-    assert_eq!(answer(async || node.request(id.parse().unwrap()).await).await.unwrap(), None);
-    assert_eq!(network.run(&["wallet", "status", id]).await.unwrap_err(), api::Error::cancelled());
+    let by_id = answer(async || node.request(id.parse().unwrap()).await).await;
+    assert!(matches!(by_id, Err(api::ClientError::Api(error)) if error == api::Error::cancelled()));
+
+    // A node that never held it needs the nonce, which the wallet and a signed request both give.
+    let forget = |path: &str, _, answer: &mut serde_json::Value| {
+        if path.contains("/requests/") && answer["cancelled"] == true {
+            *answer = serde_json::json!(api::Error::new(api::ErrorCode::NotFound, "no such request"));
+        }
+    };
+    let stranger = crate::proxy::start(network.operator_url("device-1"), forget).await;
+    let status = network.run(&["wallet", "status", id, "--node", &stranger]).await;
+    assert_eq!(status.unwrap_err(), api::Error::cancelled());
     for (request, cancelled) in
         [(sign(0, recipient(), 100_000_000), true), (sign(1, recipient(), 2_000), false)]
     {
