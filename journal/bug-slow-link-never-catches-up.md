@@ -23,3 +23,5 @@ While a node catches up, three hung peers in a row cost it 5.2 s instead of 1.2 
 ## Tests
 
 They are in `replica/tests/slow_link.rs`, with `a_batch_that_is_slow_to_come_is_not_asked_of_most_peers_at_once` and `a_peer_is_silent_only_once_its_long_message_has_stopped_arriving`. In the tester's case the member was ready after 72 s and 9.0 MB, and dropped no peer.
+
+While we checked the new rule for silence, we found that two tests of dead links never reached it. Their request for blocks had an old layout, so the node banned the peer instead. They now send a sound one.
