@@ -168,10 +168,14 @@ async fn every_node_sees_that_a_forward_is_late_and_none_minds_a_payment_that_is
     until_firing(&network, &["DepositsStalled"]).await;
 
     network.basalt().play(Condition::Healthy).await.unwrap();
-    let mempool = async || network.basalt().rpc::<Vec<String>>("getrawmempool", json!([])).await.ok()?.pop();
-    network.basalt().mine(1).await.unwrap();
-    until("the forward is accepted", mempool).await;
-    network.basalt().mine(1).await.unwrap();
+    let is_forwarded = async || {
+        let mempool: Vec<String> = network.basalt().rpc("getrawmempool", json!([])).await.unwrap();
+        if !mempool.is_empty() {
+            network.basalt().mine(1).await.unwrap();
+        }
+        network.client("device-1").vault().await.ok().filter(|vault| vault.deposits > 0)
+    };
+    until("the deposit is forwarded", is_forwarded).await;
     until_quiet(&network).await;
 }
 
