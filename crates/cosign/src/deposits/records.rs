@@ -128,6 +128,27 @@ pub(crate) struct Arrival {
 }
 
 impl Arrival {
+    /// The `share` of a `coin` that a depositor has paid to the vault's own address.
+    fn direct(
+        coin: &Coin,
+        mined: Source,
+        account: Option<Key>,
+        share: Sats,
+        credited: Result<Sats, Uncredited>,
+    ) -> Self {
+        // Anyone can write any amount in a memo.
+        let paid = Some(share.min(coin.amount));
+        Self {
+            deposit: coin.outpoint,
+            output: coin.outpoint,
+            account,
+            paid,
+            credited,
+            ahead: Sats::ZERO,
+            mined,
+        }
+    }
+
     fn credited_account(&self) -> Option<Key> {
         self.account.filter(|_| self.credited.is_ok())
     }
@@ -197,12 +218,13 @@ impl Records {
             (Vec::new(), HASHES.get(&*self.store, &mined.height.0.into()).is_some());
         for coins in entries.deposits.chunk_by(|a, b| a.outpoint.txid == b.outpoint.txid) {
             let tx = block.transactions.iter().find(|tx| tx.txid == coins[0].outpoint.txid);
-            let arrivals = match tx.filter(|tx| entries.forwards.contains(&tx.txid)) {
-                Some(forward) => {
+            let arrivals = match tx {
+                Some(forward) if entries.forwards.contains(&forward.txid) => {
                     let credited = coins.iter().filter(|coin| !coin.claims.is_empty());
                     credited.flat_map(|coin| forwarded(coin.outpoint, forward, mined)).collect()
                 }
-                None => paid_directly(coins, tx, mined, entries.rules),
+                Some(tx) => paid_directly(coins, tx, mined, entries.rules),
+                None => paid_early(coins, mined, entries.deposit_fee),
             };
             for of_output in arrivals.chunk_by(|a, b| a.output == b.output) {
                 let shares = of_output.iter().filter_map(|it| Some((it.credited_account()?, it.deposit)));
@@ -261,10 +283,7 @@ impl Records {
     }
 
     fn add_arrival(&self, arrival: &Arrival, may_be_credited: bool) {
-        // A deposit with a memo that is mined again before its address is named comes without its transaction.
-        let known = || ARRIVALS.get(&*self.store, &arrival.key())?.paid;
-        let paid = if arrival.deposit == arrival.output { arrival.paid.or_else(known) } else { None };
-        ARRIVALS.put(&*self.store, &arrival.key(), &Arrival { paid, ..*arrival });
+        ARRIVALS.put(&*self.store, &arrival.key(), arrival);
         note_share(&*self.store, arrival, may_be_credited);
         if let Some(account) = arrival.account {
             self.add_to_account(account, arrival.mined.height, arrival.deposit);
@@ -446,42 +465,33 @@ fn forwarded(output: OutPoint, forward: &BasaltTx, mined: Source) -> Vec<Arrival
     forward.inputs.iter().skip(1).zip(chain::memo_entries(&forward.outputs)).map(arrival).collect()
 }
 
-/// `coins` are all that `tx` pays to the vault. It is absent if it was mined before the baton named their address.
-pub(crate) fn paid_directly(
-    coins: &[Coin],
-    tx: Option<&BasaltTx>,
-    mined: Source,
-    rules: u32,
-) -> Vec<Arrival> {
-    let largest = coins.iter().max_by_key(|coin| (coin.amount, !coin.claims.is_empty()));
-    let memo = tx.map(|tx| Memo::of(&tx.outputs, rules));
-    coins.iter().flat_map(|coin| of_coin(coin, largest == Some(coin), memo.as_ref(), mined)).collect()
+/// `coins` were mined before the baton named their address, and come without their transaction. Each claim is a share less `deposit_fee`.
+fn paid_early(coins: &[Coin], mined: Source, deposit_fee: Sats) -> Vec<Arrival> {
+    let claims = coins.iter().flat_map(|coin| coin.claims.iter().map(move |claim| (coin, claim)));
+    let arrival = |(coin, claim): (&Coin, &Claim)| {
+        Arrival::direct(coin, mined, Some(claim.account), claim.amount + deposit_fee, Ok(claim.amount))
+    };
+    claims.map(arrival).collect()
 }
 
-fn of_coin(coin: &Coin, is_largest: bool, memo: Option<&Memo>, mined: Source) -> Vec<Arrival> {
-    let arrival = |account, paid, credited| Arrival {
-        deposit: coin.outpoint,
-        output: coin.outpoint,
-        account,
-        paid,
-        credited,
-        ahead: Sats::ZERO,
-        mined,
-    };
-    let Some(memo) = memo else {
-        return coin.claims.iter().map(|it| arrival(Some(it.account), None, Ok(it.amount))).collect();
-    };
+/// `coins` are all that `tx` pays to the vault.
+pub(crate) fn paid_directly(coins: &[Coin], tx: &BasaltTx, mined: Source, rules: u32) -> Vec<Arrival> {
+    let largest = coins.iter().max_by_key(|coin| (coin.amount, !coin.claims.is_empty()));
+    let memo = Memo::of(&tx.outputs, rules);
+    coins.iter().flat_map(|coin| of_coin(coin, largest == Some(coin), &memo, mined)).collect()
+}
+
+fn of_coin(coin: &Coin, is_largest: bool, memo: &Memo, mined: Source) -> Vec<Arrival> {
     let named = memo.shares(coin.amount, is_largest);
     if named.is_empty() {
-        return vec![arrival(None, Some(coin.amount), Err(Uncredited::NoMemo))];
+        return vec![Arrival::direct(coin, mined, None, coin.amount, Err(Uncredited::NoMemo))];
     }
     let is_backed = named.values().sum::<Sats>() <= coin.amount;
     let otherwise = if is_backed { Uncredited::BelowFee } else { Uncredited::MemoTooLarge };
     let of_account = |(account, named): (_, Sats)| {
         let place = coin.claims.binary_search_by_key(&account, |claim| claim.account).ok();
         let credited = place.and_then(|place| coin.claims.get(place)).map(|claim| claim.amount);
-        // Anyone can write any amount in a memo.
-        arrival(Some(account), Some(named.min(coin.amount)), credited.ok_or(otherwise))
+        Arrival::direct(coin, mined, Some(account), named, credited.ok_or(otherwise))
     };
     named.into_iter().map(of_account).collect()
 }

@@ -124,7 +124,7 @@ pub(crate) fn unconfirmed(
     });
     let tip = Source { height: books.height(), block: books.block() };
     let to_vault =
-        records::paid_directly(&books.paid_by(tx), Some(tx), tip, books.rules()).into_iter().map(|it| {
+        records::paid_directly(&books.paid_by(tx), tx, tip, books.rules()).into_iter().map(|it| {
             DepositStatus {
                 outpoint: it.deposit,
                 account: it.account,

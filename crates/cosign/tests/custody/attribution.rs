@@ -215,8 +215,31 @@ fn a_deposit_with_a_memo_keeps_what_it_paid_if_it_is_mined_again_before_the_hand
     assert_eq!(whole_feed(&mut bench, shop()), feed);
     bench.keeps_stale_blocks = false;
     wipe_the_shop(&mut bench);
-    assert_eq!(feed_so_far(&bench, shop()), (vec![], false));
+    assert_eq!(feed_so_far(&bench, shop()).0, feed);
     send_undone_transactions(&mut bench, peer(), shop());
+    assert_eq!(whole_feed(&mut bench, shop()), feed);
+}
+
+/// No credit is undone, so a new node has no reason to read the stale blocks.
+#[test]
+fn a_wiped_node_knows_what_a_deposit_paid_that_a_reorg_put_ahead_of_the_handover_to_its_address() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let fork = bench.ledger.height();
+    bench.hand_over();
+    let deposit = bench.deposit(1, &account(1), 500_000);
+    let payment = bench.ledger.transaction(&deposit.txid).unwrap().clone();
+    bench.mine(1);
+
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.mine_privately([payment]);
+    // The new handover posts another deposit fee than the one that this deposit pays.
+    bench.set_market(50);
+    bench.mine_slowly(2 * BURIED_DEPTH);
+    bench.save(&[]);
+    let feed = whole_feed(&mut bench, shop());
+    assert_eq!(feed[0].paid, Some(Sats(500_000)));
+
+    wipe_the_shop(&mut bench);
     assert_eq!(whole_feed(&mut bench, shop()), feed);
 }
 

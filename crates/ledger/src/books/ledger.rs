@@ -97,6 +97,8 @@ pub struct SweptGifts {
 pub struct Entries {
     /// The version of the rules by which its deposits were read.
     pub rules: u32,
+    /// What was kept back from each of its deposits with a memo, those of its rescan included.
+    pub deposit_fee: Sats,
     /// Deposits that Larkspur may credit once the block is buried.
     pub credits: Vec<Credit>,
     /// Payouts that paid at least one withdrawal.
@@ -208,7 +210,9 @@ impl Books {
     /// wants nothing more. An error changes nothing.
     pub fn connect_block(&mut self, block: &BasaltBlock, rescan: &Rescan) -> Result<Entries, Alarm> {
         debug_assert!(rescan.wanted().is_none() && rescan.end.1 == self.summary.block);
-        let (undo, entries) = (Undo::before(self), Entries { rules: self.rules(), ..Entries::default() });
+        let deposit_fee = self.summary.baton.prices.deposit_fee;
+        let (undo, entries) =
+            (Undo::before(self), Entries { rules: self.rules(), deposit_fee, ..Entries::default() });
         self.summary.height = self.summary.height.plus(1);
         self.summary.block = block.hash;
         let (reserve_before, deficit_before) = (self.secure_reserve(Sats::ZERO), self.deficit(Sats::ZERO));
