@@ -281,6 +281,8 @@ pub struct PendingSweep {
     pub with_descendants: PackageStats,
     /// The rate of its chunk, at which Basalt would mine it. Unmined parents lower it, and rich descendants raise it.
     pub chunk_rate: FeeRate,
+    /// Basalt's height when it entered the mempool.
+    pub entered: BasaltHeight,
 }
 
 /// What some transactions in the mempool add up to.

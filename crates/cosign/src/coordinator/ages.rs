@@ -11,10 +11,11 @@ use ledger::tx::deposit::Deposit;
 use ledger::tx::forward::{COSTLY_SCRIPT_AFTER_BLOCKS, ForwardFees};
 use ledger::view::chains::View;
 use ledger::view::mempool::MempoolView;
-use primitives::{BasaltHeight, FeeRate};
+use primitives::BasaltHeight;
 use vault::Vault;
 
 use super::bid;
+use super::need::ForwardMarket;
 use crate::deposits::pool::{AGED_AFTER_BLOCKS, Pool};
 
 /// How long some deposits have waited.
@@ -69,11 +70,11 @@ impl Ages {
         &self,
         deposits: &[Deposit],
         rivals: &[PendingSweep],
-        market: FeeRate,
+        market: ForwardMarket,
     ) -> Vec<Vec<Deposit>> {
         let (first, second): (Vec<_>, Vec<_>) =
             deposits.iter().partition(|it| self.has_its_turn(&it.outpoint));
-        let mut on_their_way = rivals.iter().filter(|it| it.chunk_rate >= market).flat_map(|it| &it.coins);
+        let mut on_their_way = rivals.iter().filter(|it| market.will_mine(it)).flat_map(|it| &it.coins);
         let is_turn_taken = on_their_way.any(|it| self.has_its_turn(it));
         let largest = first.iter().copied().max_by_key(|it: &Deposit| it.amount);
         match largest.filter(|_| self.height.0.is_multiple_of(4)) {

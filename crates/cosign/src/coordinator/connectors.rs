@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 use bitcoin::OutPoint;
 use ledger::basalt::PendingSweep;
 use ledger::tx::deposit::Deposit;
-use primitives::{FeeRate, Sats};
+use primitives::Sats;
+
+use super::need::ForwardMarket;
 
 /// The pending transaction that spends each coin.
 pub(super) type Spenders<'a> = BTreeMap<&'a OutPoint, &'a PendingSweep>;
@@ -21,7 +23,7 @@ pub(super) struct Connectors<'a> {
     /// Those that no sweep is taking away.
     pub(super) spares: Vec<OutPoint>,
     pub(super) spenders: &'a Spenders<'a>,
-    pub(super) market: FeeRate,
+    pub(super) market: ForwardMarket,
     /// What a deposit is charged for a forward of its own.
     pub(super) alone: Sats,
 }
@@ -33,7 +35,7 @@ impl Connectors<'_> {
 
     /// The first that is free, or whose forward will be mined.
     fn open(&self) -> Option<OutPoint> {
-        self.all().find(|it| self.spenders.get(it).is_none_or(|forward| forward.chunk_rate >= self.market))
+        self.all().find(|it| self.spenders.get(it).is_none_or(|forward| self.market.will_mine(forward)))
     }
 
     fn may_take_a_spare(&self, deposit: &Deposit) -> bool {
@@ -43,7 +45,7 @@ impl Connectors<'_> {
     /// Its forward must be replaced, and spends a spare that can no longer be used.
     fn has_lost_its_spare(&self, deposit: &Deposit) -> bool {
         let holder = self.spenders.get(&deposit.outpoint);
-        holder.is_some_and(|it| it.chunk_rate < self.market && self.connector_of(it).is_none())
+        holder.is_some_and(|it| !self.market.will_mine(it) && self.connector_of(it).is_none())
             && deposit.affordable_fee() >= self.alone
     }
 

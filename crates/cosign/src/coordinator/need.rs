@@ -10,7 +10,7 @@ use ledger::policy::fees;
 use ledger::tx::spend::Spend;
 use ledger::view::chains::View;
 use ledger::view::mempool::MempoolView;
-use primitives::{BlockId, FeeRate, Sats, VBytes};
+use primitives::{BasaltHeight, BlockId, FeeRate, Sats, VBytes};
 use vault::SpendPath;
 
 use super::bid;
@@ -20,6 +20,33 @@ use super::plan::{self, Task};
 const ROUNDING: FeeRate = FeeRate::from_sat_per_kvb(2);
 /// Once recipients spend from a payout, its coordinator may know of this much more than we do, or of as much again.
 const UNSEEN_CHILDREN: VBytes = VBytes(500);
+
+/// One or two blocks can leave a forward out by bad luck.
+const PASSED_OVER_AFTER_BLOCKS: u32 = 3;
+
+/// What it takes for a pending forward to be mined.
+#[derive(Clone, Copy)]
+pub(super) struct ForwardMarket {
+    estimate: FeeRate,
+    height: BasaltHeight,
+}
+
+impl ForwardMarket {
+    pub(super) fn new(view: &View, estimate: FeeRate) -> Self {
+        Self { estimate, height: view.books.height() }
+    }
+
+    /// The rate that `forward` needs. Blocks that leave it out show that the estimate is too low, which counts for a quarter and no more,
+    /// since a higher fee may not be what it lacks.
+    pub(super) fn asks_of(self, forward: &PendingSweep) -> FeeRate {
+        let is_passed_over = self.height >= forward.entered.plus(PASSED_OVER_AFTER_BLOCKS);
+        if is_passed_over { self.estimate.scaled(5, 4) } else { self.estimate }
+    }
+
+    pub(super) fn will_mine(self, forward: &PendingSweep) -> bool {
+        forward.chunk_rate >= self.asks_of(forward)
+    }
+}
 
 /// For a payout that relies on `relies_on`: the bid, or the cost of replacing the pending one if that is worth doing now.
 pub(crate) fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend: &Spend) -> Sats {
@@ -61,12 +88,18 @@ pub(crate) fn for_batch(
     let conflicts =
         |it: &&PendingSweep| spend.tx.input.iter().any(|input| it.coins.contains(&input.previous_output));
     let rivals = Vec::from_iter(mempool.snapshot.sweeps.iter().filter(conflicts));
-    let will_be_mined = rivals.iter().copied().filter(|it| it.chunk_rate >= market);
+    let will_be_mined = rivals.iter().copied().filter(|it| match spend.is_forward() {
+        true => ForwardMarket::new(view, market).will_mine(it),
+        false => it.chunk_rate >= market,
+    });
     let coins = Vec::from_iter(spend.tx.input.iter().skip(1).map(|it| it.previous_output));
     let may_evict = gives_way(will_be_mined, &coins, overdue);
     let evicted =
         rivals.iter().filter(|_| may_evict).map(|it| (it.chunk_rate + ROUNDING, it.with_descendants.fee));
-    bid::replacement_fee(evicted, size, &view.genesis.params).max(bid.scaled(17, 16).fee_for(size))
+    let raised =
+        rivals.iter().filter(|_| spend.is_forward()).map(|it| ForwardMarket::new(view, market).asks_of(it));
+    let rate = raised.fold(bid.scaled(17, 16), FeeRate::max);
+    bid::replacement_fee(evicted, size, &view.genesis.params).max(rate.fee_for(size))
 }
 
 /// Whether `rivals` that will be mined give way to a transaction that moves `coins`. Each replacement costs more, so there must be few.

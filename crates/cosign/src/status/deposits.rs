@@ -123,22 +123,21 @@ pub(crate) fn unconfirmed(
         state: DepositState::Unconfirmed { uncredited: None, set_retired: !forwards },
     });
     let tip = Source { height: books.height(), block: books.block() };
-    let to_vault =
-        records::paid_directly(&books.paid_by(tx), tx, tip, books.rules()).into_iter().map(|it| {
-            DepositStatus {
-                outpoint: it.deposit,
-                account: it.account,
-                paid: it.paid,
-                mined_at: None,
-                changed_at: books.height(),
-                repaid: Sats::ZERO,
-                announcement: None,
-                sighted_in: None,
-                is_provisional: true,
-                is_unsure: false,
-                state: DepositState::Unconfirmed { uncredited: it.credited.err(), set_retired: false },
-            }
-        });
+    let to_vault = records::paid_directly(&books.paid_by(tx), tx, tip, books.rules()).into_iter().map(|it| {
+        DepositStatus {
+            outpoint: it.deposit,
+            account: it.account,
+            paid: it.paid,
+            mined_at: None,
+            changed_at: books.height(),
+            repaid: Sats::ZERO,
+            announcement: None,
+            sighted_in: None,
+            is_provisional: true,
+            is_unsure: false,
+            state: DepositState::Unconfirmed { uncredited: it.credited.err(), set_retired: false },
+        }
+    });
     to_address.chain(to_vault).collect()
 }
 

@@ -159,6 +159,32 @@ fn whatever_the_market_leaves_behind_each_deposit_that_can_pay_alone_arrives() {
     }
 }
 
+#[test]
+fn a_forward_that_blocks_leave_out_is_raised_although_it_pays_every_estimate() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.skew = bench.nodes.keys().map(|&node| (node, 90)).collect();
+    let deposits = forwarded(&mut bench, 4, COIN);
+
+    mine(&mut bench, 3);
+    assert!(!has_arrived(&bench, &deposits[0]));
+    mine(&mut bench, 1);
+    assert!(has_arrived(&bench, &deposits[0]));
+}
+
+#[test]
+fn empty_blocks_raise_a_forward_by_no_more_than_a_quarter() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposits = forwarded(&mut bench, 4, COIN);
+    for _ in 0..15 {
+        bench.ledger.mine_privately([]);
+        bench.run(Millis(25_000));
+    }
+
+    let forward = &bench.ledger.mempool().spender(&deposits[0].outpoint).unwrap().tx;
+    let fee = 4 * COIN - forward.output[0].value.to_sat();
+    assert_eq!(1_000 * fee / forward.vsize() as u64, 6_250);
+}
+
 fn payout_for_a_spare(bench: &Bench) -> Result<Transaction, Refusal> {
     bench.signed_for(Terms::Payout(PayoutTerms { connector_for: Some(Epoch(0)), ..bench.payout_terms() }))
 }

@@ -186,17 +186,17 @@ async fn sweeps(
     let entries = rpc.batch(swept.keys().map(|txid| ("getmempoolentry", json!([txid]))).collect()).await?;
     let (mut sweeps, mut trouble) = (Vec::new(), None);
     for ((txid, coins), entry) in swept.into_iter().zip(entries) {
-        let (with_descendants, chunk_rate) = match entry.parse::<Entry>() {
-            Ok(entry) => (entry.with_descendants(), entry.chunk_rate()),
+        let (with_descendants, chunk_rate, entered) = match entry.parse::<Entry>() {
+            Ok(entry) => (entry.with_descendants(), entry.chunk_rate(), entry.height),
             // It has left the mempool since the first call.
             Err(Error::Refused { code: NOT_FOUND, .. }) => continue,
             // It is there, and nothing shows that it will be mined.
             Err(error) => {
                 trouble = Some(error);
-                (PackageStats { count: 1, ..PackageStats::default() }, FeeRate::ZERO)
+                (PackageStats { count: 1, ..PackageStats::default() }, FeeRate::ZERO, BasaltHeight::ZERO)
             }
         };
-        sweeps.push(PendingSweep { txid, coins, with_descendants, chunk_rate });
+        sweeps.push(PendingSweep { txid, coins, with_descendants, chunk_rate, entered });
     }
     health.note(Need::Entries, trouble);
     Ok(sweeps)
