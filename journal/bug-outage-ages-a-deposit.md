@@ -24,3 +24,10 @@ While aged payments wait, a young one can wait one block more, and the largest a
 `an_address_is_good_for_no_time_once_seals_have_stopped_for_an_hour` runs real processes.
 
 The older test of an old deposit demanded that it stay unforwarded after the market had fallen, which was this bug. It now keeps the market high, offers the deposit young company, and makes the same demands of the reclaim.
+
+The first case now passes. So does a copy that pays although the figure is 0, waits 1,100 blocks, and demands the forward.
+
+## Checked independently
+
+An attack on real processes found that the figure stayed nearly full while the members were down. They are the producers, so the 120 blocks never came. The age of the sealed block now counts too, which also gives 0 while the chain's time lags by an hour.
+`an_address_is_good_for_no_time_once_the_members_have_been_down_for_an_hour` stages it.

@@ -10,6 +10,7 @@ use vault::{AddressTerms, CUSTOMER_FEE_LIMIT, OWN_NUMBER, Vault};
 
 use super::View;
 use crate::http::error::{HttpError, Result};
+use crate::timeouts;
 
 /// How much of an address's time is not promised. Blocks can come quickly by luck, and a payment must still be mined and forwarded.
 const SPARE_EPOCHS: usize = 1;
@@ -103,8 +104,7 @@ impl View<'_> {
     ///
     /// While seals have stopped it promises nothing, since the signers that must forward a payment may never return.
     pub(super) fn forwards_for_seconds(&self, epoch: Epoch) -> u64 {
-        let unsealed = self.chain.deep().height.since(self.chain.sealed().height);
-        if unsealed > OUTAGE_BLOCKS && self.late_seal().is_some() {
+        if self.have_seals_stopped() {
             return 0;
         }
         let seated = self.chain.offices().iter().rev().take_while(|office| office.epoch() > epoch).count();
@@ -112,6 +112,15 @@ impl View<'_> {
         let epochs = (FORWARDING_SETS - 1).saturating_sub(seated + waiting + SPARE_EPOCHS);
         let lag = self.now.wall.since(self.genesis.start_of(self.chain.tip_header().slot));
         least_seconds_of(self.genesis, epochs as u64).saturating_sub(lag.0 / 1_000)
+    }
+
+    /// Time counts as well as blocks, because members are producers, and their outage slows or stops the blocks too.
+    fn have_seals_stopped(&self) -> bool {
+        let sealed = self.chain.sealed().height;
+        let seconds = self.genesis.params.block_seconds.saturating_mul(chain::SAVED_DEPTH + OUTAGE_BLOCKS);
+        let too_long = self.genesis.real_time(seconds) + timeouts::DELAY_GRACE;
+        (self.chain.deep().height.since(sealed) > OUTAGE_BLOCKS && self.late_seal().is_some())
+            || self.chain.header_at(sealed).is_some_and(|header| self.age(&header) > too_long)
     }
 
     pub(in crate::http) fn deposit_memo(&self, account: Key, amount: Sats) -> Option<DepositMemo> {
