@@ -387,6 +387,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [hostile-forward-holds-a-deposit](bug-hostile-forward-holds-a-deposit.md): one device could hold a large deposit in a forward that underpaid.
 - [busy-connector-holds-a-deposit](bug-busy-connector-holds-a-deposit.md): one device could keep a lone deposit out of every forward.
 - [joint-forward-at-twice-the-fee](bug-joint-forward-at-twice-the-fee.md): one device could double the fee of a joint forward.
+- [passed-over-forward](bug-passed-over-forward.md): a forward that paid every estimate, and not the market, was never raised.
+- [wiped-node-lacks-what-a-deposit-paid](bug-wiped-node-lacks-what-a-deposit-paid.md): a wiped node did not know what a deposit with a memo had paid.
 - [low-reserve-strands-a-deposit](bug-low-reserve-strands-a-deposit.md): a timely deposit was never forwarded while the reserve was under its floor.
 - [second-credit-in-no-deposit](bug-second-credit-in-no-deposit.md): a second credit was in no entry, and hid a new deposit from the statement.
 - [deposit-stolen-before-its-sweep](bug-deposit-stolen-before-its-sweep.md): a deposit that was stolen before its sweep waited for ever.
