@@ -126,10 +126,10 @@ class AmendedLimits(unittest.TestCase):
 class TheList(unittest.TestCase):
     def test_the_judge_reads_every_promise(self):
         written = re.findall(r"(?m)^\d+\. ", (Path(__file__).parent / "PROMISES.md").read_text())
-        self.assertEqual([number for number, _, _ in promises()], list(range(1, len(written) + 1)))
+        self.assertEqual([number for number, *_ in promises()], list(range(1, len(written) + 1)))
 
     def test_a_promise_names_the_check_of_posted_limits(self):
-        self.assertIn("posted_limits", [name for _, _, names in promises() for name in names])
+        self.assertIn("posted_limits", [name for *_, names in promises() for name in names])
 
 
 if __name__ == "__main__":
