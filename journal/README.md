@@ -460,3 +460,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [reorg-blamed-on-a-pin](bug-reorg-blamed-on-a-pin.md): a reorg was blamed on a recipient's pin.
 - [halt-for-an-old-reorg](bug-halt-for-an-old-reorg.md): a syncing node halted for a reorg that was long over.
 - [memos-around-the-second-rules](bug-memos-around-the-second-rules.md): a deep reorg over the change of rules falsified saved deposits, and the guide promised the new rule too early.
+- [stream-ready-without-deposits](bug-stream-ready-without-deposits.md): a stream said `ready` while it left out an account's deposits.

@@ -432,7 +432,7 @@ An independent run of this seed at release 0.2.0 had also broken 36, 77 and 98. 
 
 - **Promise 36 is probably the harness's fault.** Two listeners had not read all `paid` events by the end. Here too both fell thousands of events behind for four minutes of `operations`, and read only 120 to 740 in each five seconds at whichever node.
   A listener waited for the record's lock at every event. Against a made-up server and beside 40 busy threads, it read 303 events in five seconds. It now writes each connection's events at once, and read 202,040. No whole run has had that change yet.
-- **Promise 98 is probably the product's.** By reading, a stream whose page of deposits is refused sends the status in its place, and that status can say `ready`. We did not stage that.
+- **Promise 98 is probably the product's.** A stream whose page of deposits was refused sent the status in its place, and that could say `ready`. We staged and [fixed that](bug-stream-ready-without-deposits.md).
 
 ### The part `recoveries`, and the mended judge
 

@@ -384,6 +384,10 @@ async fn a_node_that_cannot_find_a_saved_deposit_refuses_to_list_those_of_that_a
     let told =
         until("it lists them, or cannot tell", async || Some(list(alice).await).filter(is_verdict)).await;
     assert_eq!(told.map(|page| page.items).map_err(|it| it.code()), Err(Some(ErrorCode::NotReady)));
+
+    let mut stream = answer(async || wiped.events_with_deposits(None, alice).await).await.unwrap();
+    let Some(api::Event::Status(status)) = stream.next().await.unwrap() else { panic!("it has no status") };
+    assert_ne!(status.sync_state, SyncState::Ready, "a stream that lacks her deposit says that it is ready");
 }
 
 #[tokio::test]

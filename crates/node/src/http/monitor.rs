@@ -23,6 +23,14 @@ pub(super) struct StatusEvent {
     pub(super) json: String,
 }
 
+impl StatusEvent {
+    pub(super) fn of(status: Status) -> Arc<Self> {
+        let json =
+            serde_json::to_string(&Event::Status(status.clone().into())).expect("an event has a JSON form");
+        Arc::new(Self { status, json })
+    }
+}
+
 pub(super) struct Monitor {
     status: watch::Sender<Option<Arc<StatusEvent>>>,
     samples: watch::Sender<VecDeque<Sample>>,
@@ -61,9 +69,7 @@ impl Monitor {
             if self.status.receiver_count() == 0 {
                 self.status.send_replace(None);
             } else if let Ok(Some(status)) = self.changed_status(node, snapshots).await {
-                let json = serde_json::to_string(&Event::Status(status.clone().into()))
-                    .expect("an event has a JSON form");
-                self.status.send_replace(Some(Arc::new(StatusEvent { status, json })));
+                self.status.send_replace(Some(StatusEvent::of(status)));
             }
         }
     }

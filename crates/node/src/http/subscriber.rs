@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use api::{Cursor, Event, EventId, SEEN_HEADER, SyncState};
+use api::{Cursor, Event, EventId, SEEN_HEADER, Status, SyncState};
 use p2p::connection_limiter::Charge;
 use primitives::{Height, Key};
 use tokio::sync::watch;
@@ -153,11 +153,9 @@ impl Subscriber {
         let page = app.read_stream_page(move |view| {
             view.deposits_of(account).and_then(|it| it.for_feed(account, asked))
         });
-        let Ok((answer, permit)) = page.await else {
-            // The reader is sent the status, which says why, and then this is tried again.
-            tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
-            self.statuses.mark_changed();
-            return self.await_status().await;
+        let (answer, permit) = match page.await {
+            Ok(page) => page,
+            Err(refusal) => return self.report_refusal(refusal.0.message).await,
         };
         let read = answer.deposits.len();
         self.unsent = feed.update(query, answer).into_iter().map(Event::Deposit).collect();
@@ -166,6 +164,22 @@ impl Subscriber {
         self.quota.pay_for(read).await;
         // A long round must not hold up the withdrawals' events.
         if self.statuses.has_changed().ok()? { self.await_status().await } else { Some(()) }
+    }
+
+    /// Tells the reader why its deposits wait. A ready node can be unsure of one account's, and that stream must not pass for complete.
+    async fn report_refusal(&mut self, reason: String) -> Option<()> {
+        tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
+        self.statuses.mark_changed();
+        self.await_status().await?;
+        if let Some(event) = &mut self.unsent_status
+            && event.status.sync_state == SyncState::Ready
+        {
+            let sync_state = SyncState::CatchingUp;
+            *event = StatusEvent::of(Status { sync_state, reason: Some(reason), ..event.status.clone() });
+            // The node's own status follows the next page that can be read.
+            self.statuses.mark_changed();
+        }
+        Some(())
     }
 
     fn charge_for(&mut self, events: usize) {
