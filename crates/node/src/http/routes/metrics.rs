@@ -14,7 +14,6 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use replica::Scope;
 
 use super::status::why_not_ready;
 use crate::Usage;
@@ -51,10 +50,10 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     metrics.traffic(app.node.traffic());
     Usage::of(std::process::id()).inspect(|&usage| metrics.usage(usage));
     metrics.block_metrics(app.node.block_metrics.clone());
-    let sample = app.peek(Scope::Node, |view| view.telling_sample()).await?;
+    let sample = app.read_unchecked(|view| view.telling_sample()).await?;
     sample.inspect(|sample| metrics.queue(&status, sample));
     let (election, vault) =
-        app.peek(Scope::Node, |view| (view.telling_election(), view.telling_vault())).await?;
+        app.read_unchecked(|view| (view.telling_election(), view.telling_vault())).await?;
     election.inspect(|election| metrics.elections(election));
     vault.inspect(|vault| metrics.vault(vault, &status));
     let withdrawn = withdrawn_in_a_day(&app).await?;

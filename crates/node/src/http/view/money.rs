@@ -44,7 +44,11 @@ impl View<'_> {
         knows_all.then_some(()).ok_or_else(HttpError::no_address)
     }
 
-    pub(in crate::http) fn vault(&self) -> Option<VaultSummary> {
+    pub(in crate::http) fn vault(&self) -> Result<VaultSummary, HttpError> {
+        self.vault_if_derived().ok_or_else(HttpError::no_address)
+    }
+
+    fn vault_if_derived(&self) -> Option<VaultSummary> {
         let vaults = self.or_hurry(self.custody.addresses().in_use(self.chain))?;
         let (balance, home) =
             (self.custody.reserve().known_balance(self.chain)?, self.custody.addresses().home()?.epoch());

@@ -2,7 +2,7 @@
 
 use api::{
     Account, Amendments, Committee, Election, Page, PageQuery, Quote, Recovery, RequestQuery, Sample,
-    Signers, Status,
+    Signers, Status, VaultSummary,
 };
 use bitcoin::{Script, ScriptBuf};
 use chain::{Block, Chain, Reference, Request, Seal};
@@ -97,6 +97,18 @@ impl<'a> Unchecked<'a> {
 
     pub(in crate::http) fn sample_if_ready(&self) -> Option<Sample> {
         self.0.unready().is_none().then(|| self.0.sample())
+    }
+
+    pub(in crate::http) fn telling_sample(&self) -> Option<Sample> {
+        self.0.telling_sample()
+    }
+
+    pub(in crate::http) fn telling_election(&self) -> Option<Election> {
+        self.0.telling_election()
+    }
+
+    pub(in crate::http) fn telling_vault(&self) -> Option<VaultSummary> {
+        self.0.telling_vault()
     }
 
     /// `None` until the node knows that it is no older than `ticket`.

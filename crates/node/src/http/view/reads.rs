@@ -111,18 +111,6 @@ impl Shared {
         Ok(self.node.call(|replica, now| look(Unchecked::new(replica, now))).await?)
     }
 
-    /// Reads the replica if it is in sync with `scope`, without a roll call. It is for the metrics alone.
-    pub(in crate::http) async fn peek<T: Send + 'static>(
-        &self,
-        scope: Scope,
-        look: impl FnOnce(&View) -> T + Send + 'static,
-    ) -> Result<T> {
-        let look = move |replica: &mut Replica, now| {
-            replica.check_sync(scope, now).map(|()| look(&View::new(replica, now)))
-        };
-        Ok(self.node.call(look).await??)
-    }
-
     /// Changes the replica, unless it is behind on Larkspur, where it might refuse for a reason that no longer holds.
     pub(in crate::http) async fn mutate<T: Send + 'static>(
         &self,

@@ -117,7 +117,7 @@ impl View<'_> {
     /// The books as the node last saw them, unless it is reading the history of either chain, which would raise old alerts again.
     pub(in crate::http) fn telling_vault(&self) -> Option<api::VaultSummary> {
         let is_behind = self.replica.sync_state(self.now) == replica::SyncState::Behind;
-        if self.custody.basalt().was_followed() && !is_behind { self.vault() } else { None }
+        if self.custody.basalt().was_followed() && !is_behind { self.vault().ok() } else { None }
     }
 
     /// The election, unless the node may lack Larkspur's newest blocks. Its old rates would then hide the other nodes' lower ones.
