@@ -33,6 +33,7 @@ A hostile device can ask too. So a witness abstains only once the last seal's bl
 
 **Records of 0.2.0 that are already stuck are not mended,** for that last reason. If eleven devices have no frontier, they may have made a seal among themselves that only a stopped node holds, and no witness can rule that out. One override at a time ends it, and the runbook now says how many.
 While five devices still have a frontier, the others get theirs after the upgrade.
+Three stories named `…stuck_devices…` now show that, the override, and the open case as an expected failure. They rewrite the records, and do not run the old release.
 
 ## Cost
 

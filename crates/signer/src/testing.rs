@@ -30,6 +30,12 @@ impl Medium for Unsynced {
 }
 
 impl Storage {
+    /// Leaves the record in `store` without a frontier, as a buried payout does when it makes a device warm.
+    pub fn drop_frontier(store: &dyn Store) {
+        let record = Record::decode(&store.get(TABLE, &[]).unwrap_or_default()).expect("it has a record");
+        store.put(TABLE, Vec::new(), Some(Record { frontier: None, ..record }.encode()));
+    }
+
     /// Rewrites any record in `store` as release 0.2.0 would have left it, with no pause.
     pub fn downgrade(store: &dyn Store) {
         let Some(record) = store.get(TABLE, &[]).and_then(|bytes| Record::decode(&bytes).ok()) else {

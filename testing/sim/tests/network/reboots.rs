@@ -245,3 +245,34 @@ fn reboots_stop_no_seals_if_the_batons_address_passed_its_deadline_before_the_up
     upgrade_records(cluster);
     assert_eq!(reboot_two(cluster), [false; 2], "they stay cold");
 }
+
+/// Reboots in an emergency under release 0.2.0 have left so many of five devices warm, but voting nil.
+fn upgraded_with_stuck_devices(stuck: u8) -> Trial {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    hosts(0..stuck).into_iter().for_each(|host| cluster.drop_frontier(host));
+    cluster.devices().for_each(|host| cluster.upgrade_record(host));
+    let_them_try(cluster, &hosts(0..5));
+    trial
+}
+
+#[test]
+fn stuck_devices_vote_again_after_the_upgrade_if_enough_others_know_the_rounds() {
+    expect_another_seal(&mut upgraded_with_stuck_devices(3).cluster, &hosts(0..5));
+}
+
+/// They may have made a seal among themselves, which only a stopped node holds.
+#[test]
+#[should_panic(expected = "they vote nil")]
+fn a_whole_quorum_of_stuck_devices_votes_again_after_the_upgrade() {
+    let cluster = &upgraded_with_stuck_devices(4).cluster;
+    assert!(cluster.devices().all(|host| is_back(cluster, host)), "they vote nil");
+}
+
+#[test]
+fn one_override_frees_a_whole_quorum_of_stuck_devices() {
+    let cluster = &mut upgraded_with_stuck_devices(4).cluster;
+    let newest = cluster.hosts().map(|host| chain(cluster, host).last_seal_number()).max().unwrap();
+    cluster.call(HostId(0), |it, _| it.operator().order_override(newest, false).unwrap());
+    expect_another_seal(cluster, &hosts(0..5));
+}
