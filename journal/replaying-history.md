@@ -39,6 +39,8 @@ The second line flatters us, since this history's 50,000 accounts now fit. The b
 
 ## Which signatures may be skipped
 
+We have since [undone this](bug-old-signatures-unchecked.md).
+
 The plan was to skip them below the block on which the buried baton relies. That fails twice as it stands.
 
 - **A node cannot tell that an old block leads to the newest baton's** until it has all the headers between. Fetching those first would need a new message. But every baton was the buried one once, and there is one for every 20 blocks.

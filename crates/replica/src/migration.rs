@@ -11,5 +11,7 @@ pub fn migrate(store: &dyn Store) {
 /// Brings a store of release 0.2.0 to this build's format.
 pub fn migrate_from_0_2_0(store: &dyn Store) {
     chain::complete_request_index(store);
+    // The blocks below which that release checked no request's signature.
+    store::rewrite_table(store, "relied-on", |_, _| None);
     cosign::migrate_from_0_2_0(store);
 }

@@ -20,5 +20,5 @@ pub(crate) use admit::Admission;
 pub(crate) use draft::Draft;
 pub(crate) use execute::{Executor, Parent};
 pub(crate) use lottery::Lottery;
-pub use precheck::{Prechecked, Prechecker, RequestSignatures};
+pub use precheck::{Prechecked, Prechecker};
 pub(crate) use validate::{ValidBlock, WonBlock};

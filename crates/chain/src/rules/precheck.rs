@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::lottery::Lottery;
 use super::validate::WonBlock;
 use crate::state::tables::RequestKeys;
-use crate::types::{Block, CheckedRequest, Genesis, InvalidBlock, Request};
+use crate::types::{Block, CheckedRequest, Genesis, InvalidBlock};
 
 /// Checks the signatures in one network's blocks.
 pub struct Prechecker {
@@ -20,25 +20,12 @@ pub struct Prechecked {
     pub(crate) keys: Vec<RequestKeys>,
 }
 
-/// What to do about the accounts' signatures on a block's requests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RequestSignatures {
-    /// Verify each.
-    Check,
-    /// Take them to be good. Only for a block that an old payout relies on, and for its ancestors, since their hashes cover those signatures.
-    Assume,
-}
-
 impl Prechecker {
     /// It stops at a bad request and leaves that to the chain, so that the verdict is the same as without this step.
-    pub fn check(&self, block: Block, signatures: RequestSignatures) -> Result<Prechecked, InvalidBlock> {
+    pub fn check(&self, block: Block) -> Result<Prechecked, InvalidBlock> {
         let won = WonBlock::new(block, &self.genesis, &self.lottery)?;
-        let check = match signatures {
-            RequestSignatures::Check => Request::check,
-            RequestSignatures::Assume => Request::check_all_but_signature,
-        };
         let requests =
-            won.block().body.requests.iter().map_while(|it| check(it.clone(), self.lottery.network()).ok());
+            won.block().body.requests.iter().map_while(|it| it.clone().check(self.lottery.network()).ok());
         let keys = won.block().body.requests.iter().map(RequestKeys::of).collect();
         Ok(Prechecked { requests: requests.collect(), keys, won })
     }

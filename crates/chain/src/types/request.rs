@@ -269,20 +269,6 @@ impl Request {
 
     /// Runs the checks that need no state. What fails them can never be recorded.
     pub fn check(self, network: GenesisHash) -> Result<CheckedRequest, RequestError> {
-        let checked = self.check_all_but_signature(network)?;
-        let request = checked.request();
-        // The account signed this very request, for this network.
-        if !request.account.verify(&request.digest(network), &request.signature) {
-            return Err(RequestError::BadSignature);
-        }
-        Ok(checked)
-    }
-
-    /// **Anyone could spend any account** if this were used for a request that both layers have not signed for.
-    pub(crate) fn check_all_but_signature(
-        self,
-        network: GenesisHash,
-    ) -> Result<CheckedRequest, RequestError> {
         let can_be_named = !self.reference.is_empty()
             && matches!(self.action, Action::Withdraw { .. } | Action::Transfer { .. } | Action::Cancel);
         // With neither a nonce nor a reference, it could be recorded any number of times.
@@ -327,6 +313,10 @@ impl Request {
                     return Err(RequestError::BadSignature);
                 }
             }
+        }
+        // The account signed this very request, for this network.
+        if !self.account.verify(&self.digest(network), &self.signature) {
+            return Err(RequestError::BadSignature);
         }
         Ok(CheckedRequest { id: self.id(), request: self })
     }

@@ -2,7 +2,7 @@
 //!
 //! It never asks for a sync. All that it stores can be read from a sound Basalt server again, but for a [`Settlement`], which is written before its block is settled.
 
-mod old_payouts;
+mod in_step;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -293,7 +293,7 @@ impl Follower {
             self.waiting = Some((next, rescan));
             return Ok(());
         }
-        self.connect(&next, &rescan).map(|()| self.note_old_payout(tip.height))
+        self.connect(&next, &rescan).map(|()| self.note_age(tip.height))
     }
 
     fn connect(&mut self, block: &Arc<BasaltBlock>, rescan: &Rescan) -> Result<(), Alarm> {

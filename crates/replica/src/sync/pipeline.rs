@@ -1,10 +1,8 @@
 //! Checking a batch's signatures and reading its accounts on other threads, while this one executes the blocks that have been checked.
 
-use std::iter;
 use std::sync::{Arc, mpsc};
 
-use chain::{Block, Chain, InvalidBlock, Prechecked, RequestSignatures};
-use primitives::BlockId;
+use chain::{Block, Chain, InvalidBlock, Prechecked};
 
 /// With fewer, threads are woken more often. With more, the first block waits longer.
 const BLOCKS_PER_TASK: usize = 4;
@@ -15,22 +13,9 @@ pub type Spawn = Box<dyn Fn(Box<dyn FnOnce() + Send>) + Send>;
 /// The blocks of a batch, in order. Tasks that have not begun when this is dropped do nothing, so a bad batch costs little.
 pub(super) type Checks = Box<dyn Iterator<Item = Result<Prechecked, InvalidBlock>> + Send>;
 
-/// Says of each block of **one branch**, oldest first, whether its requests' signatures need a check.
-pub(super) fn mark(
-    blocks: Vec<Block>,
-    has_old_payout: impl Fn(BlockId) -> bool,
-) -> Vec<(Block, RequestSignatures)> {
-    let assumed = blocks.iter().rposition(|block| has_old_payout(block.id())).map_or(0, |last| last + 1);
-    let marks =
-        iter::repeat_n(RequestSignatures::Assume, assumed).chain(iter::repeat(RequestSignatures::Check));
-    blocks.into_iter().zip(marks).collect()
-}
-
-pub(super) fn precheck(chain: &Chain, blocks: Vec<(Block, RequestSignatures)>, spawn: &Spawn) -> Checks {
+pub(super) fn precheck(chain: &Chain, blocks: Vec<Block>, spawn: &Spawn) -> Checks {
     let (checker, preload) = (chain.prechecker(), chain.account_preloader());
-    let check = Arc::new(move |(block, signatures)| {
-        checker.check(block, signatures).inspect(|checked| preload(checked.block()))
-    });
+    let check = Arc::new(move |block| checker.check(block).inspect(|checked| preload(checked.block())));
     let (mut blocks, mut results) = (blocks.into_iter(), Vec::new());
     while blocks.len() > 0 {
         let (part, wanted) = (Vec::from_iter(blocks.by_ref().take(BLOCKS_PER_TASK)), Arc::downgrade(&check));

@@ -1,4 +1,4 @@
-//! Which forged requests a node that catches up still notices, and how its two chains wait for each other.
+//! A node that catches up among old payouts notices every forgery, and its two chains wait for each other.
 
 use bitcoin::TxOut;
 use chain::testing::Setup;
@@ -76,22 +76,22 @@ impl Story {
 }
 
 #[test]
-fn only_a_payout_that_was_old_when_it_was_read_vouches_and_only_up_to_its_block() {
+fn a_forged_request_is_refused_however_old_a_payout_relies_on_its_block() {
     for has_threads in [false, true] {
-        for (height, confirmations, is_emergency, read, expected) in [
-            (FORGED_AT, OLD, false, 6, TAKEN),
-            (FORGED_AT + 50, OLD, false, 6, TAKEN),
-            (FORGED_AT - 1, OLD, false, 6, REFUSED),
-            (FORGED_AT, OLD - 1, false, 100, REFUSED),
-            (FORGED_AT, OLD, false, 5, REFUSED),
-            (FORGED_AT, OLD, true, 6, REFUSED),
+        for (height, confirmations, is_emergency, read) in [
+            (FORGED_AT, OLD, false, 6),
+            (FORGED_AT + 50, OLD, false, 6),
+            (FORGED_AT - 1, OLD, false, 6),
+            (FORGED_AT, OLD - 1, false, 100),
+            (FORGED_AT, OLD, false, 5),
+            (FORGED_AT, OLD, true, 6),
         ] {
             let mut story = Story::new();
             if has_threads {
                 story.harness.replica.lend_threads(Box::new(|task| task()));
             }
             story.pay_from(story.id_at(height), confirmations, is_emergency);
-            assert_eq!(story.outcome(read), expected, "{height} {confirmations} {is_emergency} {read}");
+            assert_eq!(story.outcome(read), REFUSED, "{height} {confirmations} {is_emergency} {read}");
         }
     }
 }
@@ -132,6 +132,8 @@ fn a_download_waits_for_books_that_read_old_blocks_until_they_lead_fail_or_hang(
     ];
     for ending in endings {
         let mut story = Story::new();
+        story.blocks.truncate(FORGED_AT - 1);
+        story.blocks.extend(story.harness.grow(BATCH_BLOCKS - FORGED_AT + 1));
         story.pay_from(story.id_at(FORGED_AT), 2 * OLD, false);
         assert_eq!(story.outcome(6), TAKEN);
 

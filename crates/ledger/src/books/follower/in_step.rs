@@ -1,14 +1,9 @@
-//! The Larkspur blocks that old payouts rely on. A node that catches up does not check the signatures of the requests up to those.
+//! Reading the two chains in step while a node catches up.
 //!
-//! Both layers checked them before they signed such a payout, and could have taken the whole vault instead. But a node that has refused a
-//! forgery must go on refusing it, or nobody would raise the alarm. So a payout counts only if it was old when the node read it.
-//!
-//! Meanwhile the two chains are read in step. The books must lead, to know the payouts in time. But they must not lead by much, or the
-//! deposits that they note would have left the memory when the chain credits them.
+//! The books must lead, to know the deposits that the chain credits. But they must not lead by much, or those would have left the memory.
 
 use chain::BURIED_DEPTH;
-use primitives::{BasaltHeight, BlockId, Millis};
-use store::Table;
+use primitives::{BasaltHeight, Millis};
 
 use super::Follower;
 use crate::timeouts;
@@ -19,24 +14,13 @@ const OLD_DEPTH: u32 = 144;
 /// The books lead the sealed block by this many of Larkspur's blocks, which are three downloads, and by no more than twice that.
 const LEAD_BLOCKS: u64 = 768;
 
-const RELIED_ON: Table<BlockId, ()> = Table::new("relied-on");
-
 impl Follower {
     /// Call it after each block that the books connect.
-    pub(super) fn note_old_payout(&mut self, tip: BasaltHeight) {
+    pub(super) fn note_age(&mut self, tip: BasaltHeight) {
         self.is_reading_old_blocks = self.books().is_some_and(|books| books.height().plus(OLD_DEPTH) <= tip);
-        // An emergency payout takes a smaller quorum.
-        if let Some(baton) = self.buried_baton().filter(|it| self.is_reading_old_blocks && !it.by_emergency) {
-            RELIED_ON.put(&*self.store, &baton.relies_on, &());
-        }
     }
 
-    /// Whether a payout relies on `block` that had been buried for a day when this node read it.
-    pub fn has_old_payout_from(&self, block: BlockId) -> bool {
-        RELIED_ON.get(&*self.store, &block).is_some()
-    }
-
-    /// Whether the books are reading old blocks, and have yet to come to the payouts from the chain's next ones.
+    /// Whether the books are reading old blocks, and have yet to come to those that the chain's next ones need.
     pub fn lags_among_old_blocks(&self) -> bool {
         !self.is_unreachable && self.leads_by(LEAD_BLOCKS) == Some(false)
     }
