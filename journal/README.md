@@ -432,6 +432,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [reboots-after-the-upgrade](bug-reboots-after-the-upgrade.md): after the upgrade from 0.2.0, plain reboots still stopped seals with no emergency.
 - [discard-stays-armed](bug-discard-stays-armed.md): an order to discard the record stayed armed at a warm device.
 - [unreadable-record](bug-unreadable-record.md): a bad sector in the record stopped every start, despite a good anchor.
+- [old-signatures-unchecked](bug-old-signatures-unchecked.md): a node that joined late took a forged request.
 - [cut-record-erases-the-anchor](bug-cut-record-erases-the-anchor.md): a cut record made a device that had once been paused erase its good anchor.
 - [mined-payout-refuses-no-confirmation](bug-mined-payout-refuses-no-confirmation.md): `confirm-disk` stayed armed on a restored disk, although a mined payout contradicted it.
 - [second-rules](second-rules.md): how new and running networks come under version 2 of the rules, and how the books learn of it.

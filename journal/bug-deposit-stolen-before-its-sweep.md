@@ -14,10 +14,20 @@ The books now list the claims that a theft drops, and a node records each with i
 
 ## Cost
 
-The store has one more table. The upgrade does not mend a theft that 0.2.0 had already read, because only Basalt's old blocks name it. Such a node goes on saying `confirming` until it is wiped.
+The store has one more table.
+
+## Mending a store of 0.2.0
+
+Only Basalt's old blocks name a theft that 0.2.0 had read. After the migration a node looks for deposits that have neither a credit nor a claim in its books. If there is one, a second set of books reads Basalt from genesis up to the theft, in the background.
+Answers that hold such a deposit are `not_ready` meanwhile, and a restart begins the search again. A node with no such deposit reads nothing.
+
+We rejected reading the real books again, which would stop payments at every node at once. Following the coin from its own block would be quicker, but would repeat the books' rules on claims.
 
 ## Tests
 
 `a_deposit_that_old_keys_take_before_its_sweep_is_called_stolen_until_a_reorg_undoes_that`, in `crates/cosign/tests/custody/deposit_answers.rs`, failed without the fix.
 
 The first case now passes on real processes.
+
+`the_upgrade_finds_a_theft_before_a_sweep_that_release_0_2_0_had_read` failed without the mending. It strips a new store, and we did not run the old release for it.
+It hung on our first attempt, which asked for the block of genesis for ever, because the records do not list that block as on the best chain.

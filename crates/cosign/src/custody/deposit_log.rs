@@ -96,6 +96,7 @@ impl Custody {
         log.follow(cx.chain, books, tracker);
         tracker.offer_undone_payments();
         tracker.spenders.end_doubts(cx.chain, books, &tracker.records);
+        log.judge.old_thefts.step(&self.genesis, follower, &tracker.records);
         vaults.iter().for_each(|vault| log.judge.sets.add(vault));
         if follower.current(cx.now).is_none() {
             return;

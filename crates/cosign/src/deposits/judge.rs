@@ -1,7 +1,7 @@
 //! Reading Basalt's blocks again, one at a time: for sealed sightings, for [hearsay](super::hearsay), to [look back](super::look_back),
-//! and for [traces](super::traces).
+//! for [traces](super::traces), and for [old thefts](super::old_thefts).
 //!
-//! The four take turns, so none can starve another. Only a block refutes a sighting. A read that fails is made again.
+//! The five take turns, so none can starve another. Only a block refutes a sighting. A read that fails is made again.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use store::SharedStore;
 use super::evidence::{Evidence, Fact};
 use super::hearsay::{Hearsay, MAX_FROM_BLOCKS, Teller};
 use super::look_back::LookBack;
+use super::old_thefts::OldThefts;
 use super::records::{Payment, Source};
 use super::sets::Sets;
 use super::traces::Traces;
@@ -36,12 +37,14 @@ enum Purpose {
     Hearsay(Teller, Vec<Sighting>),
     LookBack,
     Traces,
+    OldThefts(Source),
 }
 
 pub(crate) struct Judge {
     pub(crate) sets: Sets,
     pub(crate) hearsay: Hearsay,
     pub(crate) traces: Traces,
+    pub(crate) old_thefts: OldThefts,
     look_back: LookBack,
     /// Sealed sightings are judged from this height downwards, and then from the top again. It is `None` once none is left.
     next_height: Option<BasaltHeight>,
@@ -60,6 +63,7 @@ impl Judge {
         let (hearsay, refuted, at_hand, asked, turn, retry, hearsay_pause) = Default::default();
         let (sets, look_back) = (Sets::new(store.clone()), LookBack::open(store.clone()));
         Self {
+            old_thefts: OldThefts::open(store.clone()),
             traces: Traces::new(store),
             sets,
             hearsay,
@@ -111,19 +115,27 @@ impl Judge {
         if self.asked.is_some() || self.retry.is_running(now) {
             return None;
         }
-        for _ in 0..4 {
-            self.turn = (self.turn + 1) % 4;
+        for _ in 0..5 {
+            self.turn = (self.turn + 1) % 5;
             let next = match self.turn {
                 0 => self.next_sealed(books, tracker),
                 1 => self.next_hearsay(books, tracker, now),
                 2 => self.traces.step(books, tracker, &mut self.sets).map(|it| (it, Purpose::Traces)),
+                4 => self
+                    .old_thefts
+                    .wanted(books, &tracker.records)
+                    .map(|it| (it.height, Purpose::OldThefts(it))),
                 _ => self
                     .look_back
                     .step(&tracker.watchlist.sealed, books.height())
                     .map(|it| (it, Purpose::LookBack)),
             };
             let Some((height, purpose)) = next else { continue };
-            let source = tracker.records.source_at(books, height)?;
+            let source = match purpose {
+                // The records lack the block of genesis.
+                Purpose::OldThefts(source) => source,
+                _ => tracker.records.source_at(books, height)?,
+            };
             let Some(block) = self.at_hand.clone().filter(|it| it.hash == source.block) else {
                 self.asked = Some((source, purpose));
                 return Some(Request::OldBlock(source.block));
@@ -188,7 +200,10 @@ impl Judge {
             }
             return self.retry.start(now, BLOCK_RETRY_AFTER);
         };
-        if let Some(books) = books.filter(|books| tracker.records.is_on_best_chain(books, source)) {
+        // That search checks its own blocks, which include the one of genesis.
+        let checks_itself = matches!(purpose, Purpose::OldThefts(_));
+        if let Some(books) = books.filter(|it| checks_itself || tracker.records.is_on_best_chain(it, source))
+        {
             self.read(&block, source, purpose, books, tracker, now);
             self.at_hand = Some(block);
         }
@@ -237,6 +252,7 @@ impl Judge {
                 self.traces.add_hearsay(&undone, tracker);
             }
             Purpose::Traces => self.traces.search(block, source),
+            Purpose::OldThefts(_) => self.old_thefts.read(block, books, &tracker.records),
             Purpose::LookBack => {
                 let found = block.transactions.iter().flat_map(|tx| tracker.watchlist.payments(tx));
                 for announcement in Vec::from_iter(found) {

@@ -46,6 +46,7 @@ impl DepositLog {
 
     /// Takes in the next sealed blocks.
     pub(crate) fn follow(&mut self, chain: &Chain, books: &Books, tracker: &mut Tracker) {
+        tracker.watchlist.sealed.search(chain, self.read);
         let mut records = 0;
         while self.read < chain.sealed().height && records < RECORDS_PER_STEP {
             let is_sealed =

@@ -17,6 +17,7 @@ mod judge;
 pub(crate) mod log;
 mod look_back;
 pub(crate) mod migration;
+mod old_thefts;
 pub(crate) mod pool;
 pub(crate) mod records;
 mod sets;

@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Credit, FIRST_RULES, Memo, NEWEST_RULES, Sighted, Sighting};
 use ledger::basalt::{BasaltBlock, BasaltTx};
 use ledger::books::coins::{Claim, Coin};
+use ledger::books::follower::Follower;
 use ledger::books::ledger::{Books, Entries};
 use ledger::books::stored::deposit_rules_at;
 use ledger::tx::deposit::Deposit;
@@ -238,12 +239,17 @@ impl Records {
                 txids.push(arrival.deposit.txid);
             }
         }
+        self.add_lost(mined, entries);
+        txids
+    }
+
+    /// Records the deposits that a block's thefts have taken before their sweeps.
+    pub(super) fn add_lost(&self, mined: Source, entries: &Entries) {
         for &(by, Claim { deposit: output, account, .. }) in &entries.lost {
             let key = ((output_key(output), account.0), mined.block.to_byte_array());
             LOST.put(&*self.store, &key, &Spending { by, mined });
             self.shares().of(account, output).for_each(|it| self.add_to_account(account, mined.height, it));
         }
-        txids
     }
 
     /// The transaction of the best chain that has taken the part of `output` which was to be credited to `account`.
@@ -347,6 +353,17 @@ impl Records {
     /// The same for its arrivals.
     pub(crate) fn arrivals_of(&self, txid: Txid) -> impl Iterator<Item = Arrival> {
         ARRIVALS.under(&*self.store, txid.to_byte_array()).take(MOST_ROWS)
+    }
+
+    /// The credit that Basalt's best chain gives `account` for `output`.
+    pub(crate) fn logged_credit(
+        &self,
+        follower: &Follower,
+        output: OutPoint,
+        account: Key,
+    ) -> Option<Credit> {
+        let credit = follower.logged(self.credit_number(output, account)?)?;
+        (credit.deposit == output && credit.account == account).then_some(credit)
     }
 
     /// It is only a hint. The log of credits has the last word.

@@ -379,10 +379,7 @@ impl Reader<'_> {
 
     fn of_arrival(&self, arrival: &Arrival) -> DepositStatus {
         let Arrival { deposit, output, account, paid, credited, ahead, mined } = *arrival;
-        let credit = account.and_then(|account| {
-            let credit = self.follower.logged(self.tracker.records.credit_number(output, account)?)?;
-            (credit.deposit == output && credit.account == account).then_some(credit)
-        });
+        let credit = account.and_then(|it| self.tracker.records.logged_credit(self.follower, output, it));
         let repaid = credit.as_ref().map_or(Sats::ZERO, |credit| self.chain.repaid_by(credit));
         // Release 0.1.0 has called its credits final, and none of them had a customer.
         let awaits_sighting =
@@ -403,7 +400,8 @@ impl Reader<'_> {
             announcement: None,
             sighted_in: None,
             is_provisional: awaits_sighting,
-            is_unsure: false,
+            is_unsure: theft.is_none()
+                && waits_for.is_some_and(|it| self.log.judge.old_thefts.may_include(output, it)),
             state: credited.map_or_else(DepositState::Uncredited, arrived),
         }
     }

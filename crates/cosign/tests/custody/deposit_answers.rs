@@ -7,12 +7,14 @@ use cosign::basalt::{BasaltTx, Reply, Witnesses};
 use cosign::testing::{ScriptedBasalt, tell, transaction};
 use cosign::{Custody, Deposit, DepositState, DepositStatus, Event, UndoneDeposits};
 use primitives::{BasaltHeight, Epoch, Key, Millis, Sats};
-use store::MemoryStore;
+use store::{MemoryStore, Store};
 use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
 
+use crate::attribution::{feed_so_far, rival_of, send_undone_transactions, whole_feed};
 use crate::bench::{Bench, COIN, EPOCH_BLOCKS, open_script};
 use crate::deposit_log::{of_sightings, paid, seal_offers, tell_of};
 use crate::deposits::{sign_as_old_signers, spend_as_old_signers};
+use crate::feed::pay_as;
 use crate::forgetting::outlast_forwarding;
 use crate::forwarding::{LIMIT, mine, pay, reclaim, shop, state};
 use crate::recycling::finish;
@@ -432,6 +434,43 @@ fn a_deposit_that_old_keys_take_before_its_sweep_is_called_stolen_until_a_reorg_
     assert_eq!(said(&bench), waiting);
 }
 
+/// Restarts the shop on a migrated copy of its disk, without the `lacking` tables.
+pub(crate) fn upgrade_the_shop(bench: &mut Bench, lacking: &[&str]) {
+    let disk = MemoryStore::shared();
+    for (table, key, value) in bench.stores[&shop()].rows().into_iter().filter(|it| !lacking.contains(&it.0))
+    {
+        disk.put(table, key, Some(value));
+    }
+    cosign::migrate_from_0_2_0(&*disk);
+    bench.restart(producer(3), disk);
+}
+
+#[test]
+fn the_upgrade_finds_a_theft_before_a_sweep_that_release_0_2_0_had_read() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.hand_over();
+    finish(&mut bench);
+    bench.unsweepable = Some(Epoch(0));
+    let [stolen, waiting] = [1, 2].map(|owner| bench.deposit(0, &account(owner), 400_000));
+    bench.mine(1);
+    let loot = TxOut { value: Sats(300_000).into(), script_pubkey: open_script(0).to_p2wsh() };
+    let by = bench.ledger.submit(spend_as_old_signers(&bench, &[stolen], vec![loot])).unwrap();
+    bench.mine(BURIED_DEPTH);
+    let said = |bench: &Bench| {
+        [stolen, waiting]
+            .map(|it| bench.nodes[&shop()].deposits().of_transaction(&bench.chain, it.txid).remove(0))
+    };
+    let right = said(&bench);
+    assert!(matches!(right[0].state, DepositState::Stolen { by: thief, .. } if thief == by));
+
+    upgrade_the_shop(&mut bench, &["deposits/lost"]);
+    let at_first = said(&bench);
+    bench.run(Millis(5_000));
+
+    assert_eq!(said(&bench), right);
+    assert!(at_first[0].is_unsure);
+}
+
 /// Release 0.1.0 found no reclaim in such a witness, and noted the block as read.
 #[test]
 fn an_upgraded_node_reads_again_the_blocks_that_could_hold_a_reclaim_from_a_numbered_address() {
@@ -478,4 +517,31 @@ fn an_upgraded_node_reads_again_the_blocks_that_could_hold_a_reclaim_from_a_numb
 
     assert!(!node.deposits().has_read_reclaims());
     assert!(matches!(run(&mut node, &witness), Some(DepositState::Reclaimed { by, .. }) if by == spend.txid));
+}
+
+/// That release kept the forward, but not the payment, which alone shows whose the deposit was.
+#[test]
+#[should_panic(expected = "the feed is stuck")]
+fn a_new_node_has_a_feed_although_no_server_has_a_payment_that_was_undone_under_release_0_2_0() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let (fork, deposit) = (bench.ledger.height(), pay_as(&mut bench, 7, 400_000));
+    let rival = rival_of(&bench, deposit.outpoint);
+    mine(&mut bench, 2 + BURIED_DEPTH);
+    seal_offers(&mut bench, shop());
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.mine_privately([rival]);
+    bench.mine(1);
+    bench.save(&[]);
+    bench.keeps_stale_blocks = false;
+    let txid = bitcoin::consensus::serialize(&deposit.outpoint.txid);
+    bench.stores[&shop()].put("deposits/undone-transactions", txid, None);
+    upgrade_the_shop(&mut bench, &[]);
+    bench.restart(device(7), MemoryStore::shared());
+    bench.run(Millis(5_000));
+    let (feed, is_whole) = feed_so_far(&bench, shop());
+    assert!(is_whole && !feed.is_empty());
+
+    send_undone_transactions(&mut bench, shop(), peer());
+
+    assert_eq!(whole_feed(&mut bench, peer()), feed);
 }

@@ -634,6 +634,11 @@ impl Books {
         (self.named() >= sets).then(|| (self.addresses.place(address) as usize) < sets)
     }
 
+    /// The deposits that wait for a sweep, and for their credits.
+    pub fn claims(&self) -> impl Iterator<Item = &Claim> {
+        self.coins.special().values().flat_map(|coin| &coin.claims)
+    }
+
     pub fn holdings(&self) -> impl Iterator<Item = (Address, &Holding)> {
         self.coins.holdings()
     }
