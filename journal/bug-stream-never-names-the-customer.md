@@ -25,4 +25,4 @@ The first case now passes on real processes.
 As first written, the test opened its stream and left it unread while it made 4,000 payments. On a loaded machine the connection was reset, most likely because a node drops a reader that falls behind. The test now reads all the while, and connects again as a client must.
 
 **It does not always fail without the fix.** It needs a forward that outruns the sightings. Its first version failed with the programs of 0.2.0 on a loaded machine, and the present one passed with them on a quieter one.
-That a saved deposit stays provisional until its sighting is shown without timing by `the_signers_of_a_forward_name_its_customers_after_a_power_cut_and_the_loss_of_the_disk_that_knew_them`. No such test covers the stream itself.
+That a saved deposit stays provisional until its sighting is shown without timing by `the_signers_of_a_forward_name_its_customers_after_a_power_cut_and_the_loss_of_the_disk_that_knew_them`. `a_saved_deposit_is_asked_for_and_reported_until_its_sighting_has_named_its_customer` does so for what the stream keeps and sends. [One step between them](tests-that-were-changed.md#since-release-020) has no such test.

@@ -331,4 +331,38 @@ It now waits for a pledge that the other fork lacks, and asserts that the recove
 
 `nor_does_it_pay_a_reference_that_was_cancelled_meanwhile` failed once on a loaded machine. It held the slow run's first call open while another run was saved, and the wallet gives up on a call after ten seconds. A pause of eleven seconds gave the same failure. Starving 14 copies on one core had shown nothing, since those timed out elsewhere.
 
-The gate now answers `not_ready`, which the wallet waits out. The other test that uses it passed even when the slow run had given up, so it now demands that this run succeeds. Nobody else has checked this change yet.
+The gate now answers `not_ready`, which the wallet waits out. The other test that uses it passed even when the slow run had given up, so it now demands that this run succeeds.
+
+## Since release 0.2.0
+
+Someone who wrote none of these changes checked them, by reading unless a row names a planted fault. Up to 96155800, only the changes in this table were checked. Nobody else has read the two repairs.
+
+| Change | Verdict |
+|---|---|
+| `expect_no_second_seal` (c7884bb2) | **Weaker, and restored.** Its stories no longer had to make the first seal, whose rival is their subject. Each now plays twice. In the new play the stalled devices go on before they are asked to abstain, and must seal. If a device does not wait for its frontier to be passed, all four fail with two seals of one number. |
+| The stream's test in `customers.rs` (e76b2cea) | **It does not show its bug, and that is only partly repaired.** It passed four times of four on the programs of 0.2.0. A new unit test holds the stream to a saved deposit until it is final, and fails if a new customer is no event. No test is sure to fail if the API calls a saved, provisional deposit final. The unchanged test does fail on 0.2.0, but only because that release refuses `emergency_minority` in the plan, so we left that line out. |
+| `pay_promptly_until` (c6fd621f) | As strict about payments, with the same limits. It counts them in Basalt's blocks, so it no longer also times how soon a node reads them. |
+| `during_a_recovery_an_old_disk_…` (10880916) | Stricter. The pledge must be one that the other fork lacks, and the recovery must still be on. |
+| `an_audit_passes_two_honest_changes_of_device_…` (5f9c0fc5) | As strict. The old assertion stands once the handovers are buried. Before that the audit may be undecided for one more named reason, and may never accuse. |
+| The fuzzer's `api_client` (364c466d) | As strict. The seed that leads nowhere must now be refused. The sound seed is read as one page, so only the other one starts from the loop over pages. |
+| The fuzzer's `wallet_list` | As strict. Every list is still written out and read again, now in two orders of columns. One order is skipped only if a reference would begin a comment there. |
+| The gate in `overtake` (a4c8841b) | Stricter. The slow run has still begun before the other, learns nothing until that has ended, and must now succeed. |
+| `stays_final`, `deposit_answers` and `audit_finds_thefts` in the promise check | Stricter. Besides their usual planted faults, they caught a changed customer, and a saved, provisional deposit that changed its amount or its state, in all four parts of a record. The last audit of a run must name a staged theft and nothing else. |
+| `reaches(Saved)` and the assertion in `deposit_log.rs` (313b8488) | As strict for the new rule, under which a deposit is provisional until its sighting is sealed. A deposit that never becomes final fails the wait. |
+
+With the product's part of 4ffddb34 to c95bc27d taken out, all nine of their new tests in `named.rs`, `record.rs`, `overriding.rs` and `sheet_tests.rs` failed, and the older ones there passed.
+
+These are the later changes, up to 0efa3145. The golden data were not compared line by line.
+
+| Change | Verdict |
+|---|---|
+| The expected failures that became plain tests | As strict or stricter. Each demands what it did. The one of the vault's metrics now waits for them. |
+| The tests that had demanded a bug: an aged deposit, a short memo, a doubled joint fee, a missing metric, a forgotten cancellation, a wiped node's feed and a forgery among old payouts | As strict. Each demands the right answer just as exactly, and keeps its other cases. The test of the feed no longer needs a peer's transaction, so it no longer shows that one is taken. |
+| The judges under version 2 of the rules (bd409a87) | As strict. They still work out each credit exactly, and the checker also demands that the right payout posts the rules. |
+| The simulation's `unforwarded`, and the lab's depositors (5a2c5d89) | Stricter. They wait for aged payments too. |
+| `histories_complete` and `searches_complete` (4a3bf9ff) | They hold a listing to what any node had called saved before the call, which is the promise. The old header could be newer than its answer. Their planted faults were caught in every part. |
+| The promise check's other changes (4a3bf9ff, 08d2b333) | Stricter, or the same. The planted faults for cancellations, cold devices and double credits were caught. The wait for a boundary is twice as long, but a miss now fails the run. |
+| The lab's closing state (31e96206) | As strict. The balances and both chains are of one moment, and a run that cannot find one does not close. |
+| Fuzzing without the debug assertions of redb (1f7d0285) | Looser for that library alone, which now runs as it does in a node. Our own assertions and all overflow checks stay on. |
+| The tests of dead links (434a683a) and of a late forward (b838184c) | Stricter. The first now really download, and the second waits for the deposit itself. |
+| Two independent cases, of a stuck sponsor and of expired addresses | Their copies only add `emergency_minority = true` to the plan. The thresholds and the verdicts are the same. |

@@ -989,6 +989,7 @@ fn with_votes_on_their_way(
     have_precommitted: bool,
     disk: fn(&Arc<MemoryStore>) -> Arc<MemoryStore>,
     have_marks: bool,
+    may_abstain: bool,
 ) -> (Trial, HostId, HostId, SealNumber) {
     let cluster = &mut trial.cluster;
     let disks = Vec::from_iter(cluster.devices().map(|host| disk(&cluster.backup(host))));
@@ -1000,7 +1001,12 @@ fn with_votes_on_their_way(
         cluster.call(host, |replica, _| replica.operator().allow_founding()).unwrap();
     }
     run_until(cluster, |cluster| voters.iter().all(|&host| has_rejoined(cluster, host)));
-    let_them_try(cluster, &voters);
+    if may_abstain {
+        let_them_try(cluster, &voters);
+    } else {
+        // A device asks the others to abstain once it has waited for seven seconds.
+        cluster.run_for(seconds(4));
+    }
     go_on_unheard(cluster, &stalled);
     (trial, stalled[0], voters[0], number)
 }
@@ -1108,7 +1114,7 @@ fn await_seal(cluster: &mut Cluster, host: HostId, number: SealNumber) -> Option
 #[test]
 fn devices_that_are_wiped_while_their_precommits_are_on_the_way_make_no_second_seal() {
     expect_no_second_seal(
-        quiet_network(Topology { federation: FederationSize::SEVEN, ..Topology::default() }),
+        || quiet_network(Topology { federation: FederationSize::SEVEN, ..Topology::default() }),
         |_| MemoryStore::shared(),
         false,
     );
@@ -1117,7 +1123,7 @@ fn devices_that_are_wiped_while_their_precommits_are_on_the_way_make_no_second_s
 #[test]
 fn devices_that_get_old_disks_while_their_precommits_are_on_the_way_make_no_second_seal() {
     expect_no_second_seal(
-        quiet_network(Topology { federation: FederationSize::SEVEN, ..Topology::default() }),
+        || quiet_network(Topology { federation: FederationSize::SEVEN, ..Topology::default() }),
         Arc::clone,
         false,
     );
@@ -1127,7 +1133,7 @@ fn devices_that_get_old_disks_while_their_precommits_are_on_the_way_make_no_seco
 #[test]
 fn devices_that_go_back_to_before_their_first_start_make_no_second_seal() {
     expect_no_second_seal(
-        quiet_network(Topology { federation: FederationSize::SEVEN, ..Topology::default() }),
+        || quiet_network(Topology { federation: FederationSize::SEVEN, ..Topology::default() }),
         |_| MemoryStore::shared(),
         true,
     );
@@ -1136,7 +1142,7 @@ fn devices_that_go_back_to_before_their_first_start_make_no_second_seal() {
 /// No disk holds a founding mark, so they cannot take this for the first start.
 #[test]
 fn nor_do_they_while_the_first_seal_is_being_decided() {
-    expect_no_second_seal(before_the_first_seal(FederationSize::SEVEN), |_| MemoryStore::shared(), false);
+    expect_no_second_seal(|| before_the_first_seal(FederationSize::SEVEN), |_| MemoryStore::shared(), false);
 }
 
 /// With the device that missed the round they would be a quorum, and none of the three has seen a vote.
@@ -1190,18 +1196,27 @@ fn before_the_first_seal(federation: FederationSize) -> Trial {
     trial
 }
 
-fn expect_no_second_seal(trial: Trial, disk: fn(&Arc<MemoryStore>) -> Arc<MemoryStore>, have_marks: bool) {
-    let (mut trial, stalled, leader, number) = with_votes_on_their_way(trial, true, disk, have_marks);
-    let cluster = &mut trial.cluster;
-    let second = await_seal(cluster, leader, number).map(|seal| seal.statement);
-    let first = chain(cluster, stalled).last_seal().map(|seal| seal.statement.clone());
-    match first.filter(|first| first.number == number) {
-        Some(first) => assert!(second.is_none_or(|second| second == first), "two seals have one number"),
-        // The stalled devices have abstained from that round, so that the others could vote again.
-        None => assert!(second.is_some() && lock(cluster, stalled).is_none()),
-    }
+/// Plays it twice. The stalled devices go on before they are asked to abstain, so that they surely seal, or only afterwards.
+fn expect_no_second_seal(
+    network: fn() -> Trial,
+    disk: fn(&Arc<MemoryStore>) -> Arc<MemoryStore>,
+    have_marks: bool,
+) {
+    for may_abstain in [false, true] {
+        let (mut trial, stalled, leader, number) =
+            with_votes_on_their_way(network(), true, disk, have_marks, may_abstain);
+        let cluster = &mut trial.cluster;
+        let second = await_seal(cluster, leader, number).map(|seal| seal.statement);
+        let first = chain(cluster, stalled).last_seal().map(|seal| seal.statement.clone());
+        match first.filter(|first| first.number == number) {
+            Some(first) => assert!(second.is_none_or(|second| second == first), "two seals have one number"),
+            // The stalled devices have abstained from that round, so that the others could vote again.
+            None if may_abstain => assert!(second.is_some() && lock(cluster, stalled).is_none()),
+            None => panic!("the stalled devices have made no seal"),
+        }
 
-    expect_one_history(trial);
+        expect_one_history(trial);
+    }
 }
 
 /// Of two polkas in one round, either could later take the place of a lock on the other.
@@ -1212,6 +1227,7 @@ fn devices_that_are_wiped_after_their_prevotes_make_no_second_polka_in_that_roun
         false,
         |_| MemoryStore::shared(),
         false,
+        true,
     );
     let cluster = &mut trial.cluster;
     let seal = await_seal(cluster, leader, number).unwrap();
