@@ -71,7 +71,7 @@ pub(super) fn read(text: &str) -> Result<Vec<Row>, api::Error> {
     let amounts = body.iter().filter_map(|it| Some((it.cell(columns.amount), columns.unit(it).ok()?)));
     let mut reader = Reader {
         columns: &columns,
-        layout: Layout::of(&payments, &columns, delimiter),
+        layout: Layout::of(&payments, &columns, delimiter, title.last().map_or(0, |it| it.cells.len())),
         mark: DecimalMark::of(
             amounts.filter(|it| amount::is_number(it.0)),
             if delimiter == b';' { ',' } else { '.' },

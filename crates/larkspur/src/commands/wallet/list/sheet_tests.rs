@@ -296,6 +296,13 @@ fn a_comma_too_many_is_noticed_although_it_pushes_only_an_empty_cell_beyond_the_
 }
 
 #[test]
+fn a_comma_before_the_amount_is_noticed_although_every_row_has_it() {
+    assert_refused("reference,address,street,amount (BTC),note\na,@,Main St, 12,0.25,", 2, "more cells");
+    assert_refused("reference,address,date,amount (sat),note\na,@,Jan 9, 2027,250000,", 2, "more cells");
+    assert_amounts("reference,address,date,amount (sat),,\na,@,Jan 9,250000,,", &[250_000]);
+}
+
+#[test]
 fn a_total_that_a_comma_has_cut_and_a_comment_over_several_rows_are_refused() {
     assert_refused("reference,address,amount (BTC)\na,@,1\nb,@,2\nTotal,,3,5", 4, "more cells");
     assert_refused(

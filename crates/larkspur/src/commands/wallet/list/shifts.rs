@@ -20,6 +20,8 @@ const QUOTE_IT: &str = "put quotation marks around a cell that has a comma";
 pub(super) struct Layout<'a> {
     columns: &'a Columns,
     delimiter: u8,
+    /// Spreadsheets pad the header with empty cells as they do the rows.
+    header_cells: usize,
     rows: usize,
     has_short_rows: bool,
     /// The length of the shortest row whose amount cannot have been cut.
@@ -40,11 +42,12 @@ fn form(number: &str) -> (usize, bool) {
 }
 
 impl<'a> Layout<'a> {
-    pub(super) fn of(payments: &[&Record], columns: &'a Columns, delimiter: u8) -> Self {
+    pub(super) fn of(payments: &[&Record], columns: &'a Columns, delimiter: u8, header_cells: usize) -> Self {
         let Columns { amount, reference, width, .. } = *columns;
         let mut layout = Self {
             columns,
             delimiter,
+            header_cells,
             rows: payments.len(),
             has_short_rows: payments.iter().any(|it| it.cells.len() < width),
             fewest_uncut_cells: None,
@@ -92,6 +95,7 @@ impl<'a> Layout<'a> {
         let Columns { amount, reference, width, .. } = *self.columns;
         let may_have_moved = [amount, reference].into_iter().any(|it| self.follows_an_ignored_column(it));
         if record.cells.iter().skip(width).any(|it| !it.is_empty())
+            || record.cells.len() > self.header_cells && may_have_moved
             || record.cells.len() > width.max(self.fewest_uncut_cells.unwrap_or_default())
                 && (may_have_moved || self.may_be_cut(record))
         {
