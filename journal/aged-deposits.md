@@ -33,4 +33,5 @@ The largest payment's lone forward was at once replaced by one of all the aged p
 
 ## What is left
 
-A reclaim that only miners have seen leaves a void forward in the devices' mempools. It holds the connector until either is mined, or twice as many young payments replace it. We did not stage that.
+A reclaim that only miners have seen leaves a void forward in the devices' mempools. We expected it to hold the connector until either is mined, or twice as many young payments replace it.
+In `a_reclaim_that_only_miners_see_holds_up_no_other_payment`, which is expected to fail, a single young payment got past it. The other aged payment was still waiting after twelve blocks.

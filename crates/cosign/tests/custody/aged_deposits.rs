@@ -137,3 +137,26 @@ fn the_upgrade_takes_up_the_payments_that_release_0_2_0_gave_up_on() {
     mine(&mut bench, 3);
     assert!(has_arrived(&bench, &deposit));
 }
+
+/// The reclaim pays too little to be mined, but miners take nothing that conflicts with it.
+#[test]
+#[should_panic(expected = "the void forward holds the connector")]
+fn a_reclaim_that_only_miners_see_holds_up_no_other_payment() {
+    let mut bench = without_a_quorum();
+    let [reclaimed, aged] = [(1, COIN), (2, 400_000)].map(|it| pay(&mut bench, 0, it.0, it.1, LIMIT));
+    let_pass(&mut bench, RIPE);
+    end_the_outage(&mut bench);
+    assert!(bench.ledger.mempool().spender(&reclaimed.outpoint).is_some());
+
+    let young = pay(&mut bench, 0, 3, 400_000, LIMIT);
+    for _ in 0..12 {
+        let mempool = bench.ledger.mempool();
+        let void = mempool.spender(&reclaimed.outpoint).map(|it| it.txid);
+        let others = mempool.entries().filter(|it| Some(it.txid) != void).map(|it| (*it.tx).clone());
+        bench.ledger.mine_privately(Vec::from_iter(others));
+        bench.run(GATHERING.times(3));
+    }
+
+    assert!(has_arrived(&bench, &young));
+    assert!(has_arrived(&bench, &aged), "the void forward holds the connector");
+}

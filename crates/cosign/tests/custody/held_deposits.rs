@@ -93,3 +93,18 @@ fn a_device_that_forwards_two_of_its_own_in_every_block_holds_a_lone_deposit_for
 
     assert!(has_arrived(&bench, &lone));
 }
+
+/// Device 4 is honest. It asks for a sound forward, at the market's rate from before a rise.
+#[test]
+#[should_panic(expected = "the honest request counts towards the five")]
+fn four_hostile_devices_get_no_holding_forward_although_an_honest_one_was_refused() {
+    let (mut bench, all) = large_deposit_with(|bench| {
+        [pay_many(bench, 150, Sats(COIN), Sats(500_000)), pay_many(bench, 300, Sats(1_600), LIMIT)].concat()
+    });
+    let honest = at_rate(&bench, &[&all[..150], &all[450..]].concat(), SpendPath::KeyPath, 4);
+    let trap = at_rate(&bench, &all[150..], SpendPath::KeyPath, 5);
+    assert_eq!(verdict(&mut bench, 4, honest), Err(Refusal::Wasteful));
+
+    let verdicts = [0, 1, 2, 3].map(|device| verdict(&mut bench, device, trap.clone()));
+    assert_eq!(verdicts, [Err(Refusal::Wasteful); 4], "the honest request counts towards the five");
+}

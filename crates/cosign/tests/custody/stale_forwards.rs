@@ -172,6 +172,17 @@ fn a_forward_that_blocks_leave_out_is_raised_although_it_pays_every_estimate() {
 }
 
 #[test]
+#[should_panic(expected = "it waits for the estimates")]
+fn a_forward_is_raised_to_the_market_although_every_estimate_is_a_quarter_too_low() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.skew = bench.nodes.keys().map(|&node| (node, 75)).collect();
+    let deposits = forwarded(&mut bench, 4, COIN);
+
+    mine_slowly(&mut bench, 15);
+    assert!(has_arrived(&bench, &deposits[0]), "it waits for the estimates");
+}
+
+#[test]
 fn empty_blocks_raise_a_forward_by_no_more_than_a_quarter() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let deposits = forwarded(&mut bench, 4, COIN);
