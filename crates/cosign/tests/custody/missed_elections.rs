@@ -130,3 +130,26 @@ fn the_baton_does_not_go_to_a_listed_set_if_the_later_seating_is_kept_back() {
     assert_eq!(bench.chain.office().epoch(), Epoch(1));
     assert_eq!(cosign::testing::destination(bench.witness(), &bench.chain), Some(Epoch(0)));
 }
+
+/// The epoch that gets the baton if a handover that has `waiting` withdrawals to pay is still in the mempool when epoch 4 takes office.
+fn holder_after_a_late_block(waiting: usize) -> u32 {
+    let mut bench = Bench::new(&[100 * COIN; 5]);
+    bench.record(&vec![10_000; waiting]);
+    for _ in 0..4 {
+        bench.elect();
+        bench.run(Millis(2_000));
+        assert_eq!(bench.mempool_len(), 1);
+    }
+    assert_eq!(bench.chain.office().epoch().0, 4);
+    bench.mine(1);
+    assert!(!bench.paid().is_empty());
+    bench.witness().basalt().baton().unwrap().holder.0
+}
+
+/// Listing the skipped sets leaves room for fewer payments, and a replacement never pays fewer.
+#[test]
+#[should_panic(expected = "the baton goes to a set that has left office")]
+fn a_full_payout_that_hands_over_is_replaced_once_a_later_set_takes_office() {
+    assert_eq!(holder_after_a_late_block(10), 4);
+    assert_eq!(holder_after_a_late_block(3_000), 4, "the baton goes to a set that has left office");
+}

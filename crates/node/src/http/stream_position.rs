@@ -161,6 +161,33 @@ mod tests {
         assert_eq!([[1, 2, 2, 3], [1, 2, 2, 7], [1, 7, 7, 7], [7; 4]].map(resumed_at), [4, 3, 1, 0]);
     }
 
+    /// The first payment that is told on resuming `position`, once a reorg has moved the last three.
+    fn resumed_after_a_reorg(position: &StreamPosition) -> u64 {
+        let mut resumed = StreamPosition::new(position.id().to_string().parse().unwrap(), ALL);
+        resumed.rewind_after_reorg(ALL, None, paid_by([1, 7, 7, 7]));
+        resumed.cursor().paid
+    }
+
+    #[test]
+    #[should_panic(expected = "the subscriber keeps a dead txid")]
+    fn a_resumed_stream_corrects_a_payment_that_was_undone_after_it_was_confirmed() {
+        let mut position = StreamPosition::new("4-0-0".parse().unwrap(), ALL);
+        (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| position.advance_past_payment(payment));
+        assert_eq!(resumed_after_a_reorg(&position), 1);
+
+        position.skip_to(ALL);
+        assert_eq!(resumed_after_a_reorg(&position), 1, "the subscriber keeps a dead txid");
+    }
+
+    #[test]
+    #[should_panic(expected = "the subscriber keeps a dead txid")]
+    fn a_stream_that_is_resumed_from_two_numbers_corrects_an_undone_payment() {
+        let mut position = StreamPosition::new("4-0".parse().unwrap(), ALL);
+        (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| position.advance_past_payment(payment));
+
+        assert_eq!(resumed_after_a_reorg(&position), 1, "the subscriber keeps a dead txid");
+    }
+
     #[test]
     fn an_id_is_only_its_three_counts_once_every_payment_is_confirmed() {
         let mut position = StreamPosition::new("4-4-0-0.0000002a-3.0000002b".parse().unwrap(), ALL);
