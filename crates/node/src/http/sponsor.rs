@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use chain::{Action, Chain, DAY_SLOTS, Request, Watch};
-use primitives::{Epoch, Height, Now, RequestId, Sats, SecretKey};
+use primitives::{Epoch, Height, Key, Now, RequestId, Sats, SecretKey};
 use replica::{Replica, Scope};
 
 use crate::Handle;
@@ -112,11 +112,7 @@ impl Sponsor {
         let (chain, key) = (replica.chain(), self.secret.key());
         let (fee, day) = (chain.watch_price(watch.epoch, 1)?, chain.tip_header().slot.0 / DAY_SLOTS);
         let known = self.spending.take().filter(|it| it.day >= day);
-        let spending = known.unwrap_or_else(|| Spending {
-            day,
-            total: self.recorded_on(day, chain),
-            offers: BTreeMap::new(),
-        });
+        let spending = known.unwrap_or_else(|| Spending::so_far(day, key, chain));
         let Spending { total, offers, .. } = self.spending.insert(spending);
         *offers = offers.split_off(&chain.account(key).nonce);
 
@@ -131,14 +127,19 @@ impl Sponsor {
         offers.insert(nonce, fee.max(offered));
         Ok(id)
     }
+}
 
-    /// What its watches have cost on `day`. Neither a restart nor a new disk renews the budget.
-    fn recorded_on(&self, day: u64, chain: &Chain) -> Sats {
+impl Spending {
+    /// What the account's watches have cost on `day`, and those that still wait, which an earlier day may have signed. Neither a
+    /// restart nor a new disk renews the budget.
+    fn so_far(day: u64, account: Key, chain: &Chain) -> Self {
+        let fee = |it: &Request| if let Action::Watch { fee, .. } = it.action { Some(fee) } else { None };
         let blocks = (1..=chain.tip().height.0).rev().map_while(|height| chain.block_at(Height(height)));
         let requests =
             blocks.take_while(|it| it.header.slot.0 / DAY_SLOTS >= day).flat_map(|it| it.body.requests);
-        let fee = |it: Request| if let Action::Watch { fee, .. } = it.action { Some(fee) } else { None };
-        requests.filter(|it| it.account == self.secret.key()).filter_map(fee).sum()
+        let recorded = requests.filter(|it| it.account == account).filter_map(|it| fee(&it));
+        let offers = BTreeMap::from_iter(chain.pending_of(account).filter_map(|it| it.nonce().zip(fee(it))));
+        Self { day, total: recorded.chain(offers.values().copied()).sum(), offers }
     }
 }
 
@@ -154,4 +155,26 @@ enum Unsponsored {
     OverBudget,
     #[error(transparent)]
     Refused(#[from] chain::RequestError),
+}
+
+#[cfg(test)]
+mod tests {
+    use chain::testing::{Network, account};
+
+    use super::*;
+
+    #[test]
+    fn a_purchase_that_still_waits_at_midnight_counts_against_the_new_day() {
+        let (net, key) = (Network::default(), account(0).key());
+        let mut chain = net.chain();
+        let buy = |chain: &mut Chain, nonce, fee| {
+            let watch = Watch { epoch: Epoch(1), account: key, max_fee: Sats(2), customers: None };
+            chain.submit(Request::sign(net.id(), &account(0), nonce, Action::Watch { watch, fee })).unwrap();
+        };
+        buy(&mut chain, 0, Sats(1_000));
+        net.grow(&mut chain, [0]);
+        buy(&mut chain, 1, Sats(2_000));
+
+        assert_eq!([0, 1].map(|day| Spending::so_far(day, key, &chain).total), [Sats(3_000), Sats(2_000)]);
+    }
 }
