@@ -12,7 +12,7 @@ The reader counted only the extra cells that were not empty, so that trailing co
 
 ## Fix
 
-A row that is longer than the header is refused if a comma could have cut its amount, or moved its amount or its reference. So is a total. Our first try stopped there, and refused a sound list whose rows all end in a comma. A row may therefore be as long as the shortest one whose amount cannot have been cut. A `/*` that its own line does not close stops the list.
+A row that is longer than the header is refused if a comma could have cut its amount, or moved its amount or its reference. So is a total. Our first try stopped there, and refused a sound list whose rows all end in a comma. A row may therefore be as long as the shortest one whose amount cannot have been cut. A `/*` or `<!--` that its own line does not close stops the list.
 
 A second test then paid 12 BTC for `Main St, 12,0.25,` in a list of one row, which set its own allowed length. The exception now covers only a cut amount. Where a comma could have moved a cell that is read, no row may be longer than the header's line.
 

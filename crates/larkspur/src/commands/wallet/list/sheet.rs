@@ -23,7 +23,7 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How far down the header may be.
 const MAX_TITLE_ROWS: usize = 50;
 /// What people put before a line to comment it out.
-const COMMENT_MARKS: [&str; 7] = ["#", "//", "/*", "--", ";", "%", "REM "];
+const COMMENT_MARKS: [&str; 8] = ["#", "//", "/*", "<!--", "--", ";", "%", "REM "];
 
 /// A payment, and the line of the file that asks for it. Its maximum fee is still zero.
 #[derive(Debug, PartialEq)]
@@ -121,10 +121,12 @@ fn kind_of(record: &Record, columns: &Columns, delimiter: u8) -> Result<Kind, St
     if let Some(total) = Total::stated_by(record, columns) {
         return Ok(Kind::Total(total));
     }
-    if record.cell(0).starts_with("/*") && !record.text.contains("*/") {
-        return Err(
-            "it begins with /*, so the rows after it may be commented out; delete them or the mark".into()
-        );
+    for (mark, end) in [("/*", "*/"), ("<!--", "-->")] {
+        if record.cell(0).starts_with(mark) && !record.text.contains(end) {
+            return Err(format!(
+                "it begins with {mark}, so the rows after it may be commented out; delete them or the mark"
+            ));
+        }
     }
     Ok(if is_note(record) { Kind::Ignored } else { Kind::Payment })
 }

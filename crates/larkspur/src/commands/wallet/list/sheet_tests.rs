@@ -305,6 +305,7 @@ fn a_comma_before_the_amount_is_noticed_although_every_row_has_it() {
 #[test]
 fn a_total_that_a_comma_has_cut_and_a_comment_over_several_rows_are_refused() {
     assert_refused("reference,address,amount (BTC)\na,@,1\nb,@,2\nTotal,,3,5", 4, "more cells");
+    assert_refused("reference,address,amount (BTC)\n<!-- on hold\nb,@,2\nfor now -->", 2, "commented out");
     assert_refused(
         "reference,address,amount (BTC)\na,@,1\n/* on hold\nb,@,2\nuntil Monday */",
         3,
