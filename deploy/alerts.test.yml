@@ -148,3 +148,19 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, instance: a }
             exp_annotations: { summary: "a is cold; if its disk has not been restored or replaced since it was last warm, run `larkspur device confirm-disk`" }
+
+  - name: the old books of a node that has lost Basalt raise nothing
+    interval: 1m
+    input_series:
+      - { series: 'larkspur_basalt_height{instance="a"}', values: 100x20 }
+      - { series: 'larkspur_basalt_height{instance="b"}', values: 110x20 }
+      - { series: 'larkspur_reserve_sats{instance="a"}', values: 50000000x20 }
+      - { series: 'larkspur_reserve_sats{instance="b"}', values: 550000000x20 }
+      - { series: 'larkspur_vault_sats{instance="a"}', values: 200x20 }
+      - { series: 'larkspur_vault_sats{instance="b"}', values: 475x20 }
+      - { series: 'larkspur_day_withdrawals_sats{instance="a"}', values: 30x20 }
+      - { series: 'larkspur_day_withdrawals_sats{instance="b"}', values: 30x20 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 15m
+        exp_samples: []

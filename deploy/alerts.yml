@@ -108,33 +108,34 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "{{ $labels.instance }} has no link to another producer that it knows, so it could be surrounded" }
 
+      # A node that has lost Basalt serves its last books, so the rules on the vault leave out any node that lags behind the others.
       - alert: LarkspurVaultShort
-        expr: larkspur_vault_sats < larkspur_owed_sats
+        expr: larkspur_vault_sats < larkspur_owed_sats unless on (instance) larkspur_basalt_height < scalar(max(larkspur_basalt_height)) - 1
         labels: { severity: page }
         annotations: { summary: "The vault holds less than Larkspur owes" }
 
       # It counts withdrawals from the moment that they are recorded, six minutes before they are saved.
       - alert: LarkspurOutflowHigh
-        expr: max(larkspur_day_withdrawals_sats / larkspur_vault_sats) > 0.1
+        expr: max(larkspur_day_withdrawals_sats / larkspur_vault_sats unless on (instance) larkspur_basalt_height < scalar(max(larkspur_basalt_height)) - 1) > 0.1
         labels: { severity: page }
         annotations: { summary: "The last day's withdrawals are {{ $value | humanizePercentage }} of the vault" }
 
       # Sweeping 8,000 coins at 20 sat/vB costs about one bitcoin.
       - alert: LarkspurReserveLow
-        expr: min(larkspur_reserve_sats) < 1e8
+        expr: min(larkspur_reserve_sats unless on (instance) larkspur_basalt_height < scalar(max(larkspur_basalt_height)) - 1) < 1e8
         for: 10m
         labels: { severity: warn }
         annotations: { summary: "The fee reserve is down to {{ printf \"%.0f\" $value }} sat" }
 
       # The early warning. Once payments wait for the limit, the alarm fee_limit is raised.
       - alert: LarkspurFeeLimitNear
-        expr: min(larkspur_fee_limit_left_sats / larkspur_fee_limit_sats) < 0.5
+        expr: min(larkspur_fee_limit_left_sats / larkspur_fee_limit_sats unless on (instance) larkspur_basalt_height < scalar(max(larkspur_basalt_height)) - 1) < 0.5
         for: 2m
         labels: { severity: warn }
         annotations: { summary: "Payouts or sweeps have {{ $value | humanizePercentage }} of their daily fee limit left" }
 
       # A week's warning, at 144 blocks a day. Dust is left out.
       - alert: LarkspurDeadlineNear
-        expr: min by (epoch) (larkspur_address_deadline_blocks and larkspur_address_sats > 1e6) < 1008
+        expr: min by (epoch) (larkspur_address_deadline_blocks and larkspur_address_sats > 1e6 unless on (instance) larkspur_basalt_height < scalar(max(larkspur_basalt_height)) - 1) < 1008
         labels: { severity: warn }
         annotations: { summary: "The address of epoch {{ $labels.epoch }} still holds coins; blocks left to its deadline: {{ $value }}" }

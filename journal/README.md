@@ -463,3 +463,9 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [halt-for-an-old-reorg](bug-halt-for-an-old-reorg.md): a syncing node halted for a reorg that was long over.
 - [memos-around-the-second-rules](bug-memos-around-the-second-rules.md): a deep reorg over the change of rules falsified saved deposits, and the guide promised the new rule too early.
 - [stream-ready-without-deposits](bug-stream-ready-without-deposits.md): a stream said `ready` while it left out an account's deposits.
+- [restart-drops-the-halt](bug-restart-drops-the-halt.md): a halted node that restarted with too few peers showed no alarm.
+- [frozen-books-raise-alerts](bug-frozen-books-raise-alerts.md): one node without Basalt raised false alerts for the whole network.
+- [restarts-without-basalt-hide-accounts](bug-restarts-without-basalt-hide-accounts.md): open: restarting the devices during an outage of Basalt silences every node.
+- [cancellation-with-both-is-unknown](bug-cancellation-with-both-is-unknown.md): open: a request is `not_found` after a cancellation that has both a nonce and its reference.
+- [wallet-keeps-a-dropped-watch](bug-wallet-keeps-a-dropped-watch.md): open: the wallet treats an outbid watch as live after the nodes have dropped it.
+- [sponsor-overspends-at-midnight](bug-sponsor-overspends-at-midnight.md): purchases that waited over midnight did not count against the new day.

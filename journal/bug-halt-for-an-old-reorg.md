@@ -14,7 +14,7 @@ The alarm halts a node only once its peers have confirmed its chain, since its s
 
 ## Cost
 
-A node that restarts during a true halt says `cut_off` or `catching_up` until its peers confirm its chain. One gap is left, which [an earlier review](last-review.md) found: if a second reorg takes the books back before the first rewind's seal arrives, the alarm is missing until they have caught up.
+A node that restarts during a true halt says `catching_up` until its peers confirm its chain, or [it finds itself cut off](bug-restart-drops-the-halt.md). One gap is left, which [an earlier review](last-review.md) found: if a second reorg takes the books back before the first rewind's seal arrives, the alarm is missing until they have caught up.
 
 ## Tests
 

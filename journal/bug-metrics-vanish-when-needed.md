@@ -18,7 +18,7 @@ The tests now scrape real nodes and give the series to `promtool`, for each aler
 
 ## Cost
 
-A node that has lost Basalt serves its last figures, so it can keep an alert raised after its cause has gone. A node that starts without Basalt serves no books. The tests need `promtool`.
+A node that has lost Basalt serves its last figures, which the rules [must leave out](bug-frozen-books-raise-alerts.md). A node that starts without Basalt serves no books. The tests need `promtool`.
 
 ## Tests
 

@@ -405,3 +405,17 @@ fn a_recorded_request_that_loses_a_reorg_to_its_cancellation_is_called_cancelled
 
     assert_eq!(chain.ending(payment.id()), Some(Ending::ReferenceCancelled));
 }
+
+#[test]
+#[should_panic(expected = "it is called unknown")]
+fn a_request_whose_reference_was_cancelled_under_a_nonce_is_called_cancelled() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let held = sign(&net, NAMED, "rent", underpriced(9_000));
+    chain.submit(held.clone()).unwrap();
+    chain.submit(sign(&net, Once::Nonce(0), "rent", Action::Cancel)).unwrap();
+    assert_eq!(mine(&net, &mut chain).len(), 1);
+    seal_tip(&net, &mut chain);
+
+    assert_eq!(chain.ending(held.id()), Some(Ending::ReferenceCancelled), "it is called unknown");
+}

@@ -334,6 +334,27 @@ async fn a_lost_payment_can_still_be_made_after_another_machine_has_made_one() {
     wallet(&network, &[&["resend", &lost]]).await.expect("the other machine has taken its nonce");
 }
 
+/// The proxy plays a price that then rises, and a node that drops the watch.
+#[tokio::test]
+#[should_panic(expected = "the dead watch keeps its nonce")]
+async fn a_watch_that_was_outbid_and_dropped_holds_up_no_payment() {
+    let network = Network::running().await;
+    let loss = |path: &str| if path == "/v1/requests" { Loss::Call } else { Loss::Nothing };
+    let cheap = proxy::start_lossy(network.operator_url("device-1"), loss, |path, _, answer| {
+        if let Some(fee) = answer["fee"].as_u64().filter(|_| path.contains("watch-price")) {
+            answer["fee"] = (fee - 1).into();
+        }
+    })
+    .await;
+    until("it signs", async || {
+        let (_, said) = network.output(network.command(&["wallet", "watch", "1-5", "--node", &cheap])).await;
+        said.contains("wallet cancel").then_some(())
+    })
+    .await;
+
+    withdraw(&network, "1btc", &[]).await.expect("the dead watch keeps its nonce");
+}
+
 #[tokio::test]
 async fn a_payment_with_a_mistyped_nonce_does_not_keep_its_money_for_ever() {
     let network = Network::running().await;

@@ -41,3 +41,22 @@ fn a_node_without_basalt_answers_about_larkspur_after_a_short_pause() {
     };
     assert_eq!(answer_after(pause), [true; 2], "it refuses until Basalt is back");
 }
+
+#[test]
+#[should_panic(expected = "it refuses until Basalt is back")]
+fn nodes_answer_about_larkspur_after_the_devices_have_restarted_in_turn_without_basalt() {
+    let cluster = &mut busy_network(Topology { epoch_blocks: 10_000, ..Topology::default() }).cluster;
+    let follower = cluster.followers().next().unwrap();
+    cluster.hide_basalt(&Vec::from_iter(cluster.hosts()));
+    cluster.run_for(seconds(10));
+    assert!(answers(cluster, follower, Scope::Larkspur));
+
+    for device in Vec::from_iter(cluster.devices()) {
+        cluster.crash(device);
+        cluster.start(device);
+        cluster.run_for(seconds(5));
+    }
+    cluster.run_for(seconds(30));
+
+    assert!(answers(cluster, follower, Scope::Larkspur), "it refuses until Basalt is back");
+}
