@@ -10,6 +10,17 @@ These were each seen once, and not traced:
 - `bad_peers::a_peer_that_floods_with_harmless_messages_is_dropped` did the same at that time.
 - A burst of deposits on starved cores had 9 of 4,711 lookups refused, one for 34 s. On idle cores none was.
 
+Independent tests of the latest fixes left these leads:
+
+- A `ready` status briefly had no `delay` after a wait of five seconds, following reorgs or a split.
+- Announced traces of deposits live only in memory, and those beyond 1,024 are dropped. A slow Basalt server might show that.
+- With 15 devices on overloaded cores, some deposits waited 30 blocks through swings of the market.
+- One hostile last approver might shorten an amendment's notice while the chain's time lags.
+- An order to discard a record may stay armed at a device that has its frontier.
+- Repricing an expired request skips the check of funds. The wallet's reader of pages may reject a restarted list behind a load balancer.
+- `submit` sends nothing at a node without Basalt. A rerun of the second of two outbid watches once waited behind a gap.
+- `Total,,3,5` under a header of four columns passes for a total of 3.
+
 These leads are settled:
 
 | Lead | Outcome |
@@ -36,6 +47,8 @@ Every first fix was checked independently, although for many that check was a re
 - Listing [skipped sets in parts](seed-2004753.md).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
+- [A row's allowed length](bug-row-with-a-cell-too-many.md) in its second form, [the sponsor's budget at midnight](bug-sponsor-overspends-at-midnight.md), [the alarm after a restart](bug-restart-drops-the-halt.md) and [the alerts' rule on old books](bug-frozen-books-raise-alerts.md). Of their tests, only the last was seen to fail without its fix.
+- Checking every old signature, the upgrade's mending of thefts and of an expired epoch, raising a forward that pays every estimate, and the stream's status while its deposits are refused. The slow link's fix and the bound on an old record's emergencies were only read, and no hostile device has tried the new refusals of forwards on real processes.
 
 These were attacked by reading alone, or little more: naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,
 [other hash types](bug-settlement-with-another-hash-type.md) in a settlement, pausing a wait [while Basalt is out of reach](bug-outage-ends-a-refill.md), [the dashboard's two states](bug-dashboard-misreads-two-states.md),
@@ -87,4 +100,4 @@ No record has a `status` event to check promise 69 on. The checks that an act no
 - No run has shown that an overloaded disk alone explains [the void elections](promise-check.md#what-broke) with seed 3802.
 - The `deep_reorg` act's wait for a top-up's address has never been reached in a run.
 - [A stream's repeated status](bug-stream-repeats-ready.md) has no test that stages it.
-- `when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_are_bumped` once gave up waiting for the sweeps of 5,500 coins, on a machine of 32 cores with a load of about 280. It has passed every run since, and we did not establish the cause.
+- `when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_are_bumped` once gave up waiting for the sweeps of 5,500 coins, on a machine of 32 cores with a load of about 280. It did so again when all suites shared 16 cores of a busy machine. Its logs show no stall: 26 sweeps were signed in the two minutes, where about 56 were needed. Starved signing threads are the likely cause, and we changed nothing.
