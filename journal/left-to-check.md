@@ -100,4 +100,4 @@ No record has a `status` event to check promise 69 on. The checks that an act no
 - No run has shown that an overloaded disk alone explains [the void elections](promise-check.md#what-broke) with seed 3802.
 - The `deep_reorg` act's wait for a top-up's address has never been reached in a run.
 - [A stream's repeated status](bug-stream-repeats-ready.md) has no test that stages it.
-- `when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_are_bumped` once gave up waiting for the sweeps of 5,500 coins, on a machine of 32 cores with a load of about 280. It did so again when all suites shared 16 cores of a busy machine. Its logs show no stall: 26 sweeps were signed in the two minutes, where about 56 were needed. Starved signing threads are the likely cause, and we changed nothing.
+- `when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_are_bumped` once gave up waiting for the sweeps of 5,500 coins, on a machine of 32 cores with a load of about 280. It did so twice more, which we [traced to the other suites](bug-suites-starve-the-sweeps.md).
