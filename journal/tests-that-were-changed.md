@@ -352,7 +352,7 @@ Someone who wrote none of these changes checked them, by reading unless a row na
 
 With the product's part of 4ffddb34 to c95bc27d taken out, all nine of their new tests in `named.rs`, `record.rs`, `overriding.rs` and `sheet_tests.rs` failed, and the older ones there passed.
 
-These are the later changes, up to 0efa3145. The golden data were not compared line by line.
+These are the later changes, up to 4e1aade8. The golden data were not compared line by line.
 
 | Change | Verdict |
 |---|---|
@@ -366,3 +366,5 @@ These are the later changes, up to 0efa3145. The golden data were not compared l
 | Fuzzing without the debug assertions of redb (1f7d0285) | Looser for that library alone, which now runs as it does in a node. Our own assertions and all overflow checks stay on. |
 | The tests of dead links (434a683a) and of a late forward (b838184c) | Stricter. The first now really download, and the second waits for the deposit itself. |
 | Two independent cases, of a stuck sponsor and of expired addresses | Their copies only add `emergency_minority = true` to the plan. The thresholds and the verdicts are the same. |
+| `halted_for_two_rewinds` (976dd35c) | As strict. The setup only moved into a helper. |
+| `scripts/test-suites` runs fewer networks at once (4e1aade8) | No test's limit, workload or assertion changed, but the tests now meet less competition for the processor. That load was never staged, so no test shows how sweeps fare on a busy host. We did not check the diagnosis. |
