@@ -25,3 +25,7 @@ At worst the mempool holds 75,000 more signatures, where it held 25,000.
 ## Tests
 
 In `crates/chain/tests/chain/named.rs`: `the_highest_offer_that_has_not_expired_is_the_one_that_waits_in_whatever_order_they_came`, `a_signature_for_which_there_is_no_room_is_refused_but_not_one_that_beats_them_all` and `a_renewal_from_before_or_after_its_block_takes_over_when_a_reorg_undoes_an_expired_signature`.
+
+## Checked independently
+
+The case that first showed it now holds. Another tester repriced requests on real processes and found no fault, but did not try several signatures under reorgs.

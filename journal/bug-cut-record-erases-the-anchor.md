@@ -15,3 +15,7 @@ A disk that holds nothing but pauses counts as empty. It binds the device to not
 ## Tests
 
 `the_anchor_overrules_a_disk_of_which_only_an_old_pause_is_left`, in `crates/signer/tests/signer/record.rs`.
+
+## Checked independently
+
+The case that first showed it now holds. Another tester tried 14 mixes of bad sectors, cuts, pauses and reboots, and found no fault.

@@ -23,3 +23,7 @@ One row of 65 bytes for each cancellation, and one lookup for each request that 
 ## Tests
 
 In `crates/chain/tests/chain/named.rs`: `a_cancelled_request_is_still_called_cancelled_after_a_restart` and `a_recorded_request_that_loses_a_reorg_to_its_cancellation_is_called_cancelled`.
+
+## Checked independently
+
+The case that first showed it now holds. Another tester cancelled requests across kills, and found [one form that is still unknown](bug-cancellation-with-both-is-unknown.md).

@@ -21,3 +21,7 @@ The status is now 413 with `too_large`, not 431 or 414. A web page cannot read t
 ## Tests
 
 `a_call_that_cannot_be_parsed_is_refused_in_the_one_format_also_after_a_sound_one`, in `crates/larkspur/tests/product/http.rs`.
+
+## Checked independently
+
+The test fails on the earlier programs, and the case that first showed it now holds. Another tester tried pipelining, slow readers, `Expect` and malformed calls, and found no fault.
