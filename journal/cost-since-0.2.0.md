@@ -1,0 +1,17 @@
+# What the fixes since release 0.2.0 cost
+
+Each bug's file states its own cost in availability and formats. This page has the effect on the main job. Nothing was tuned.
+
+We ran `larkspur bench hard-hour --epoch-blocks 300 --seed 9101` on the release and on 31ffc919 in turn, on 32 cores that ran nothing else. All six runs kept every promise.
+
+| Measure | cfacc378 | 31ffc919 |
+|---|---|---|
+| Paid in the first block, % | 99.14, 98.79, 99.25 | 98.85, 98.95, 98.89 |
+| p99 wait, blocks | 1, 2, 1 | 2, 2, 2 |
+| p99 signing wait, ms | 75, 88, 69 | 71, 74, 76 |
+| Recycle, blocks | 5, 4, 5 | 5, 5, 5 |
+| CPU time, s | 1,162, 1,177, 1,216 | 1,228, 1,249, 1,230 |
+| Wall time, s | 287, 287, 296 | 317, 318, 302 |
+
+The new code missed the targets of 99% and of one block in all three runs, and the release in one. Its share lies within the release's range, so these runs neither show a regression nor rule one out.
+Its median run took 4.5% more CPU time and 10% longer. We did not trace either, and the lab's way of closing a run has changed too.
