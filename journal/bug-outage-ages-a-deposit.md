@@ -31,3 +31,6 @@ The first case now passes. So does a copy that pays although the figure is 0, wa
 
 An attack on real processes found that the figure stayed nearly full while the members were down. They are the producers, so the 120 blocks never came. The age of the sealed block now counts too, which also gives 0 while the chain's time lags by an hour.
 `an_address_is_good_for_no_time_once_the_members_have_been_down_for_an_hour` stages it.
+
+The control of an independent case about `wallet redeposit` now fails, because nodes forward its aged payment once fees fall, which leaves the wallet nothing to move. A copy demands that the payment is saved instead, and passes.
+A second reader found the copy as strict with its trigger, but weaker without, since a wallet that never redeposits would pass. The product's tests in `reclaims.rs` and `customers.rs` cover that. The wallet's advice in that case still speaks of 864 blocks, which may be out of date.
