@@ -389,7 +389,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [joint-forward-at-twice-the-fee](bug-joint-forward-at-twice-the-fee.md): one device could double the fee of a joint forward.
 - [passed-over-forward](bug-passed-over-forward.md): a forward that paid every estimate, and not the market, was never raised.
 - [wiped-node-lacks-what-a-deposit-paid](bug-wiped-node-lacks-what-a-deposit-paid.md): a wiped node did not know what a deposit with a memo had paid.
-- [swept-deposit-changes-its-height](bug-swept-deposit-changes-its-height.md): a final deposit with a memo takes its sweep's height after a deep reorg, which stays open.
+- [paid-falls-with-the-rules](bug-paid-falls-with-the-rules.md): a saved deposit's `paid` fell a little if a deep reorg undid the change of rules.
+- [swept-deposit-changes-its-height](bug-swept-deposit-changes-its-height.md): a final deposit with a memo took its sweep's height after a deep reorg.
 - [low-reserve-strands-a-deposit](bug-low-reserve-strands-a-deposit.md): a timely deposit was never forwarded while the reserve was under its floor.
 - [second-credit-in-no-deposit](bug-second-credit-in-no-deposit.md): a second credit was in no entry, and hid a new deposit from the statement.
 - [deposit-stolen-before-its-sweep](bug-deposit-stolen-before-its-sweep.md): a deposit that was stolen before its sweep waited for ever.

@@ -19,7 +19,7 @@ An independent attack on [version 2](second-rules.md) amended a network that rel
 
 ## What is left
 
-If such a deposit paid more than its memo by less than the deposit fee, the credit fits both rules, and `paid` can fall by that much after this reorg. No credit changes.
+If such a deposit paid more than its memo by less than the deposit fee, the credit fitted both rules, and `paid` could fall by that much after this reorg. That was [fixed later](bug-paid-falls-with-the-rules.md).
 
 ## Tests
 

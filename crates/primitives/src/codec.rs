@@ -34,6 +34,27 @@ pub fn read_at_most<const MAX_BYTES: usize, T: Decodable, R: Read>(reader: &mut 
     consensus::deserialize(&bytes).map_err(|error| Error::new(ErrorKind::InvalidData, error))
 }
 
+/// Writes `value`, followed by `extra` within the same length. Without one, the bytes are those of [`write()`].
+pub fn write_extended<T: Encodable, W: Write>(value: &T, extra: Option<u32>, writer: &mut W) -> Result<()> {
+    match extra {
+        Some(extra) => write(&(value, extra), writer),
+        None => write(value, writer),
+    }
+}
+
+/// Reads what [`write_extended`] wrote of a value that always takes `BYTES`.
+pub fn read_extended<const BYTES: usize, T: Decodable, R: Read>(reader: &mut R) -> Result<(T, Option<u32>)> {
+    let (length, bytes) = <(u32, [u8; BYTES])>::deserialize_reader(reader)?;
+    let extra = match (length as usize).checked_sub(BYTES) {
+        Some(0) => None,
+        Some(4) => Some(u32::deserialize_reader(reader)?),
+        _ => {
+            return Err(Error::new(ErrorKind::InvalidData, format!("{length} bytes for a value of {BYTES}")));
+        }
+    };
+    Ok((consensus::deserialize(&bytes).map_err(|error| Error::new(ErrorKind::InvalidData, error))?, extra))
+}
+
 /// Reads a `Vec` of no more than `MAX` items. Memory is taken as items arrive, never on the sender's word.
 pub fn bounded<const MAX: usize, T: BorshDeserialize, R: Read>(reader: &mut R) -> Result<Vec<T>> {
     (0..length_up_to(MAX, reader)?).map(|_| T::deserialize_reader(reader)).collect()

@@ -14,7 +14,6 @@ use ledger::basalt::{BasaltBlock, BasaltTx};
 use ledger::books::coins::{Claim, Coin};
 use ledger::books::follower::Follower;
 use ledger::books::ledger::{Books, Entries};
-use ledger::books::stored::deposit_rules_at;
 use ledger::tx::deposit::Deposit;
 use primitives::{BasaltHeight, Height, Key, Sats, codec};
 use store::{SharedStore, Store, Table};
@@ -263,10 +262,8 @@ impl Records {
         let (output, account) = (credit.deposit, Some(credit.account));
         let value = tx.outputs.get(output.vout as usize).map_or(Sats::ZERO, |it| it.value.into());
         let share = |rules| Memo::of(&tx.outputs, rules).shares(value, true).get(&credit.account).copied();
-        // The reorg may have moved the payout that posted the second rules, so the books decide only where the credit fits both.
-        let exact = share(FIRST_RULES).filter(|&named| credit.amount < named && named <= value);
-        let paid =
-            share(if exact.is_some() { deposit_rules_at(&*self.store, mined.height) } else { NEWEST_RULES });
+        // The reorg may have moved the payout that posted the second rules, so the books cannot say which have read it.
+        let paid = share(if credit.arrived_at.is_some() { NEWEST_RULES } else { FIRST_RULES });
         // Only a forward is credited its whole share. A depositor's own transaction pays the deposit fee.
         let arrivals = if share(NEWEST_RULES) == Some(credit.amount) {
             forwarded(output, tx, mined)

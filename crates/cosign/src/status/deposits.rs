@@ -309,7 +309,7 @@ impl Reader<'_> {
         };
         if has_memo {
             return Some(DepositStatus {
-                mined_at: Some(credit.basalt_height),
+                mined_at: credit.arrived_at.or(Some(credit.basalt_height)),
                 is_unsure: kept.paid.is_none(),
                 ..kept
             });

@@ -74,12 +74,29 @@ pub struct FeeOutput {
 }
 
 /// A deposit that waits for its coin and the baton to meet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Claim {
-    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
     pub deposit: OutPoint,
     pub account: Key,
     pub amount: Sats,
+    /// See [`chain::Credit::arrived_at`].
+    pub arrived_at: Option<BasaltHeight>,
+}
+
+/// A claim of the first rules keeps the bytes that the releases have stored.
+impl BorshSerialize for Claim {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        codec::write_extended(&self.deposit, self.arrived_at.map(|it| it.0), writer)?;
+        (self.account, self.amount).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Claim {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (deposit, arrived_at) = codec::read_extended::<36, _, _>(reader)?;
+        let (account, amount) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { deposit, account, amount, arrived_at: arrived_at.map(BasaltHeight) })
+    }
 }
 
 impl Coin {

@@ -167,6 +167,7 @@ fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats, rules: u32) -> 
                 deposit,
                 account,
                 amount: share.saturating_sub(deposit_fee),
+                arrived_at: None,
             };
             coin.claims = shares.into_iter().map(claim).filter(|claim| claim.amount > Sats::ZERO).collect();
             coin.surplus = coin.unclaimed();

@@ -363,8 +363,12 @@ impl Books {
                 Change::Spent(coin) => left_out.extend(coin.claims.iter().map(|claim| claim.deposit)),
             }
         }
-        let logged =
-            on_the_way.map(|Credit { deposit, account, amount, .. }| Claim { deposit, account, amount });
+        let logged = on_the_way.map(|Credit { deposit, account, amount, arrived_at, .. }| Claim {
+            deposit,
+            account,
+            amount,
+            arrived_at,
+        });
         let waiting = self
             .coins
             .special()
@@ -685,10 +689,7 @@ struct BlockConnector<'a> {
 impl BlockConnector<'_> {
     /// Starts to follow the addresses of `rescan`, with the coins that it found there.
     fn adopt(&mut self, rescan: &Rescan) {
-        for coin in rescan.coins.sorted() {
-            self.entries.deposits.push(coin.clone());
-            self.make(coin);
-        }
+        rescan.coins.sorted().into_iter().for_each(|coin| self.make_deposit(coin));
         rescan.addresses.iter().for_each(|it| self.books.addresses.push(it, rescan.addresses.has_lapsed(it)));
         self.entries.named.extend(rescan.addresses.iter());
         self.entries.thefts.extend(rescan.theft);
@@ -735,12 +736,21 @@ impl BlockConnector<'_> {
                 self.make(Coin { fee_output, surplus: Sats::ZERO, ..coin });
             } else if follows_payments || is_next_connector {
                 self.make_connector(coin);
+            } else if spent.is_empty() || is_forward {
+                self.make_deposit(coin);
             } else {
-                self.entries.deposits.extend((spent.is_empty() || is_forward).then(|| coin.clone()));
                 self.make(coin);
             }
         }
         Ok(())
+    }
+
+    /// Takes a coin that is new to the vault.
+    fn make_deposit(&mut self, mut coin: Coin) {
+        let arrived_at = (self.entries.rules >= SECOND_RULES).then_some(self.books.summary.height);
+        coin.claims.iter_mut().for_each(|claim| claim.arrived_at = arrived_at);
+        self.entries.deposits.push(coin.clone());
+        self.make(coin);
     }
 
     /// No address gets a second one, and only the [newest](Addresses::oldest_to_forward) keep theirs.
@@ -846,11 +856,19 @@ impl BlockConnector<'_> {
         let summary = &mut self.books.summary;
         if coin.address == summary.baton.address {
             coin.surplus = Sats::ZERO;
-            for Claim { deposit, account, amount } in std::mem::take(&mut coin.claims) {
+            for Claim { deposit, account, amount, arrived_at } in std::mem::take(&mut coin.claims) {
                 let (number, basalt_height, basalt_block) = (summary.credits, summary.height, summary.block);
                 let previous = summary.last_credit;
-                let credit =
-                    Credit { number, previous, account, amount, deposit, basalt_height, basalt_block };
+                let credit = Credit {
+                    number,
+                    previous,
+                    account,
+                    amount,
+                    deposit,
+                    basalt_height,
+                    basalt_block,
+                    arrived_at,
+                };
                 summary.last_credit = credit.digest();
                 self.entries.credits.push(credit);
                 summary.credits += 1;
