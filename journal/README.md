@@ -472,3 +472,5 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [sponsor-overspends-at-midnight](bug-sponsor-overspends-at-midnight.md): purchases that waited over midnight did not count against the new day.
 - [suites-starve-the-sweeps](bug-suites-starve-the-sweeps.md): the other suites starved the sweeps of a cluster's test.
 - [cost-since-0.2.0](cost-since-0.2.0.md): the hard hour before and after the fixes since release 0.2.0.
+- [full-handover-is-not-replaced](bug-full-handover-is-not-replaced.md): a full payout took the baton to a set that had left office.
+- [one-device-burns-after-a-deadline](bug-one-device-burns-after-a-deadline.md): after a deadline, one device could burn the daily limit.

@@ -18,10 +18,13 @@ The tester suggested fetching only while a withdrawal waits. The stranger can ma
 
 ## Cost
 
-The chains do not show who is online, so signers do not enforce this. A hostile device with such a gift can still cause that fetch while the reserve is spent, and so can old signers who are online and then refuse to sweep.
-The vault then needs a top-up, which `reserve_low` asks for. `signers_refuse_to_fetch_a_gift_from_a_set_that_has_left` is expected to fail.
+The chains do not show who is online, so the policy cannot enforce this. At first only coordinators kept to it, and one hostile device could still cause the fetch.
+Each device now refuses it by its own view of who is online, as it does [needless fees](../docs/signing-policy.md#what-devices-also-refuse). Waiting does not lift that, since a spent reserve makes no progress anyway. Five devices' requests do.
+
+Old signers who are online and then refuse to sweep can still leave the vault short. The vault then needs a top-up, which `reserve_low` asks for.
 
 ## Tests
 
 We saw `a_gift_to_a_set_that_has_left_is_not_fetched_during_a_spike` fail without the fix.
+So did `devices_refuse_to_fetch_a_gift_from_a_set_that_has_left_however_long_four_of_them_ask`. It replaces an expected failure that asked the policy alone, and asks a running device.
 The tester's case now passes on real processes, as does its control. Nobody has attacked this fix.

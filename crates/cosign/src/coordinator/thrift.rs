@@ -9,20 +9,22 @@
 //!
 //! - It accepts a high fee that more devices have asked for than can be hostile.
 //! - It accepts anything once two Basalt blocks have brought no progress on what it refused, but for a forward that charges a deposit's
-//!   higher limit for the script, or that is a [trap](traps). That many devices must always have asked for one.
-//! - In a halt it judges only the first of those. It judges nothing after the address's deadline, or while it knows of no quorum itself.
+//!   higher limit for the script, or that is a [trap](traps), and for a fetch from signers who are away. That many devices must always
+//!   have asked for one.
+//! - In a halt it judges only the first of those. It judges nothing while it knows of no quorum itself.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
 use ledger::basalt::{PackageStats, PendingPayout};
+use ledger::tx::payout::Payout;
 use ledger::tx::proposal::Terms;
 use ledger::tx::refusal::{Refusal, require};
 use ledger::tx::spend::Spend;
-use ledger::tx::{forward, joint};
+use ledger::tx::{forward, joint, top_ups};
 use ledger::view::chains::View;
 use ledger::view::mempool::MempoolView;
-use primitives::{BasaltHeight, FeeRate, Key, Millis, Sats, VBytes};
+use primitives::{BasaltHeight, BlockId, FeeRate, Key, Millis, Sats, VBytes};
 use vault::{SpendPath, Tier};
 
 use super::ages::Ages;
@@ -94,9 +96,7 @@ impl Thrift {
             history.follow(view, duty);
             // A hostile device could otherwise ask in a quiet time, and pass that off as a stall.
             history.refused_at.take_if(|_| match duty {
-                Duty::Payout => {
-                    mempool.pending.is_none() && !plan::is_due(view, mempool, view.chain.sealed())
-                }
+                Duty::Payout => mempool.pending.is_none() && !plan::is_due(view, mempool, view.payable()),
                 Duty::Forward(_) => !mempool.has_deposits,
                 Duty::Sweep(_) => false,
             });
@@ -137,16 +137,16 @@ impl Thrift {
         terms: &Terms,
         spend: &Spend,
     ) -> Result<(), Refusal> {
-        let (tiers, height) = (view.open_tiers(&spend.vault), view.books.height());
+        let ((basis, tiers), height) = (basis(view, terms, spend), view.books.height());
         // Both halves of a joint forward count for the set whose connector it spends, so that no device need ask twice.
         let partner = view.home().filter(|_| matches!(terms, Terms::Joint(_)));
         let duty = partner.map_or(Duty::of(terms), |home| Duty::Forward(home.epoch()));
-        let can_judge = tiers == [Tier::Normal] && mempool.estimate.is_some();
         let own = Unresponsive::default().spend_paths(cx, &spend.vault, tiers, &[]);
-        let Some(own) = own.filter(|_| can_judge) else { return Ok(()) };
+        let Some(own) = own.filter(|_| mempool.estimate.is_some()) else { return Ok(()) };
         let is_costly_script = forward::is_costly_script(spend);
         let is_costly_joint = is_costly_joint(cx, view, mempool, terms, spend);
-        let trap = traps::check(view, mempool, spend, |it| deposits.is_mined(view, it.outpoint));
+        let trap = traps::check(view, mempool, spend, |it| deposits.is_mined(view, it.outpoint))
+            .and_then(|()| check_fetch(cx, view, terms, spend));
 
         let history =
             self.duties.entry(duty).or_insert_with(|| History { began: height, ..History::default() });
@@ -200,8 +200,7 @@ impl Thrift {
         {
             // A payout can seem due for many blocks in which an honest coordinator would make none, and those are no stall either.
             if duty == Duty::Payout && history.refused_at.is_none() && mempool.pending.is_none() {
-                let own_plan =
-                    plan::best(view, mempool, plan::Task::up_to(view.chain.sealed()), own.cheapest);
+                let own_plan = plan::best(view, mempool, plan::Task::up_to(basis), own.cheapest);
                 require(own_plan.is_ok(), Refusal::Wasteful)?;
             }
             let (since, at) = *history.refused_at.get_or_insert((height, cx.now));
@@ -215,6 +214,28 @@ impl Thrift {
         }
         conduct.grant(duty, spend, excess, height);
         Ok(())
+    }
+}
+
+/// The block that this device would pay up to in the coordinator's place, and the leaves that it could spend by.
+fn basis(view: &View, terms: &Terms, spend: &Spend) -> (BlockId, &'static [Tier]) {
+    match terms {
+        Terms::Payout(it) if it.relies_on.height > view.chain.sealed().height => {
+            (view.chain.deep(), &[Tier::Emergency])
+        }
+        _ => (view.chain.sealed(), view.open_tiers(&spend.vault)),
+    }
+}
+
+/// A vault that is whole is left short if it fetches a gift that nobody is there to sweep.
+fn check_fetch(cx: &Context, view: &View, terms: &Terms, spend: &Spend) -> Result<(), Refusal> {
+    match terms {
+        Terms::Payout(terms) if top_ups::budget(view).is_some() => {
+            let (payout, in_reach) =
+                (Payout::build(view, terms)?, Unresponsive::default().top_ups_in_reach(cx, view));
+            require(!plan::may_leave_short(view, &payout, spend.fee, in_reach), Refusal::Wasteful)
+        }
+        _ => Ok(()),
     }
 }
 

@@ -6,7 +6,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use ledger::timer::Timer;
-use primitives::Key;
+use ledger::tx::top_ups;
+use ledger::view::chains::View;
+use primitives::{Key, Sats};
 use vault::{Seat, SpendPath, Tier, Vault};
 
 use crate::protocol::context::Context;
@@ -79,6 +81,18 @@ impl Unresponsive {
             }
         }
         Some(best)
+    }
+
+    /// What the top-ups at old addresses are worth whose signers are there to sweep them.
+    pub(super) fn top_ups_in_reach(&self, cx: &Context, view: &View) -> Sats {
+        let in_reach = |from: &Vault| {
+            let worth: Sats =
+                top_ups::at(view.genesis, view.books, from.into()).iter().map(|&(_, gift)| gift).sum();
+            let has_quorum = || self.spend_paths(cx, from, view.open_tiers(from), &[]).is_some();
+            if worth > Sats::ZERO && has_quorum() { worth } else { Sats::ZERO }
+        };
+        let holds_gifts = |from: &&Vault| view.books.at((*from).into()).connector.is_some();
+        view.retired().filter(holds_gifts).map(in_reach).sum()
     }
 }
 

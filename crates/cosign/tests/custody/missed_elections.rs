@@ -143,12 +143,14 @@ fn holder_after_a_late_block(waiting: usize) -> u32 {
     assert_eq!(bench.chain.office().epoch().0, 4);
     bench.mine(1);
     assert!(!bench.paid().is_empty());
-    bench.witness().basalt().baton().unwrap().holder.0
+    let holder = bench.witness().basalt().baton().unwrap().holder.0;
+    bench.mine_slowly(3);
+    assert_eq!(bench.paid(), bench.requested);
+    holder
 }
 
-/// Listing the skipped sets leaves room for fewer payments, and a replacement never pays fewer.
+/// Listing the skipped sets leaves room for fewer payments.
 #[test]
-#[should_panic(expected = "the baton goes to a set that has left office")]
 fn a_full_payout_that_hands_over_is_replaced_once_a_later_set_takes_office() {
     assert_eq!(holder_after_a_late_block(10), 4);
     assert_eq!(holder_after_a_late_block(3_000), 4, "the baton goes to a set that has left office");

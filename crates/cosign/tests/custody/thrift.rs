@@ -1,14 +1,14 @@
 //! A hostile minority makes withdrawals neither late nor dear, and the devices' refusals shut no honest coordinator out.
 
 use chain::testing::{Network, device, producer};
-use chain::{Genesis, Params, SAVED_DEPTH};
+use chain::{BURIED_DEPTH, Genesis, Params, SAVED_DEPTH};
 use cosign::hostile::Attack;
 use cosign::{ForwardTerms, Message, PayoutTerms, Refusal, SweepTerms, Terms};
 use primitives::{FeeRate, Millis, Sats};
 use store::MemoryStore;
 use vault::{SpendPath, Tier};
 
-use crate::bench::{Bench, COIN, TICK, devices, open_script};
+use crate::bench::{Bench, COIN, TICK, devices, members, open_script};
 use crate::burning::BY_SCRIPT;
 use crate::forwarding::{mine, most_expensive_forward, pay};
 use crate::hostile::{POOLS, compromise};
@@ -313,14 +313,64 @@ fn nor_if_there_was_nothing_to_pay_while_dust_lay_at_an_old_address() {
     }
 }
 
-#[test]
-fn nothing_is_refused_as_wasteful_after_the_deadline() {
+/// The deadline has passed, and no coordinator is heard.
+fn past_the_deadline() -> Bench {
     let params = Params { emergency_delay_blocks: 20, ..Params::default() };
     let mut bench = Bench::with_committee(&POOLS, &[10 * COIN; 5], COIN, params);
     bench.mine(20);
     bench.mute = devices(0..15);
+    bench
+}
+
+#[test]
+fn one_device_gets_no_wasteful_payout_after_the_deadline() {
+    let mut bench = past_the_deadline();
     bench.save(&[50_000]);
-    assert_eq!(answer(&mut bench, 0, 2, 20_000), Ok(()));
+    assert_eq!(answer(&mut bench, 0, 2, 20_000), Err(Refusal::Wasteful));
+    assert_eq!(answer(&mut bench, 0, 2, 0), Ok(()));
+}
+
+#[test]
+fn a_wasteful_emergency_payout_is_refused_until_two_blocks_have_paid_nothing() {
+    let mut bench = past_the_deadline();
+    bench.record(&[50_000]);
+    let answer = |bench: &mut Bench, coordinator, fee| {
+        let spend_path = SpendPath::Script { tier: Tier::Emergency, members: 2 };
+        let terms = PayoutTerms { spend_path, fee, relies_on: bench.chain.deep(), ..bench.payout_terms() };
+        verdict(bench, coordinator, Terms::Payout(terms))
+    };
+    assert_eq!(answer(&mut bench, 0, Sats(20_000)), Err(Refusal::Wasteful));
+    assert_eq!(answer(&mut bench, 1, Sats::ZERO), Ok(()));
+
+    bench.mine_slowly(1);
+    assert_eq!(answer(&mut bench, 0, Sats(20_000)), Err(Refusal::Wasteful));
+    bench.mine_slowly(1);
+    bench.run(Millis(3_000));
+    assert_eq!(answer(&mut bench, 0, Sats(20_000)), Ok(()));
+}
+
+/// The old set's heaviest member has left, so users' money would be spent on a gift that cannot arrive.
+#[test]
+fn devices_refuse_to_fetch_a_gift_from_a_set_that_has_left_however_long_four_of_them_ask() {
+    let params = Params { reserve_target: Sats(COIN), ..Params::default() };
+    let mut bench = Bench::with_committee(&[10, 10, 10, 10, 60], &[COIN], 200_000, params);
+    bench.hand_over();
+    bench.down = members([4]);
+    bench.set_market(400);
+    bench.send(&[bench.vault(0).output(Sats(COIN))]);
+    bench.mine_slowly(2 * BURIED_DEPTH);
+    bench.save(&[100_000]);
+    assert_eq!(bench.witness().reserve().deficit(&bench.chain), Sats::ZERO);
+    let fetch =
+        |bench: &mut Bench, coordinator| verdict(bench, coordinator, Terms::Payout(bench.payout_terms()));
+
+    for coordinator in 0..4 {
+        assert_eq!(fetch(&mut bench, coordinator), Err(Refusal::Wasteful));
+        bench.mine_slowly(2);
+    }
+    (bench.down, bench.mute) = (members([]), devices(0..15));
+    bench.run(Millis(3_000));
+    assert_eq!(fetch(&mut bench, 0), Ok(()));
 }
 
 #[test]

@@ -46,7 +46,8 @@ impl<'a> View<'a> {
         self.books.limit().under(self.params().daily_fee_limit)
     }
 
-    fn payable(&self) -> BlockId {
+    /// The newest block that a payout can rely on.
+    pub fn payable(&self) -> BlockId {
         if self.is_emergency() { self.chain.deep() } else { self.chain.sealed() }
     }
 
