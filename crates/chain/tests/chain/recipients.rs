@@ -108,13 +108,66 @@ fn under_any_rules_the_mempool_drops_such_a_withdrawal_and_takes_it_neither_agai
 }
 
 #[test]
-#[should_panic(expected = "its owner loses it to the reserve")]
 fn a_block_cannot_record_a_withdrawal_to_winners_that_the_baton_has_yet_to_reach() {
     let net = founded(CHAIN_VERSION, 1);
     let mut chain = net.chain();
     net.grow(&mut chain, run(0, net.genesis.params.epoch_blocks as usize + 12));
     net.seal_deep(&mut chain);
-    let winners = vault::testing::derived(&chain.office().signers).script_pubkey().to_owned();
+    let winners = vault::testing::derived(&chain.office().signers);
+    chain.refuse_derived(&winners);
 
+    let winners = winners.script_pubkey().to_owned();
     assert!(is_parked(&net, &mut chain, winners), "its owner loses it to the reserve");
+}
+
+/// A chain whose first election is `depth` deep, and the winners' vault.
+fn with_winners(net: &Network, depth: usize) -> (Chain, vault::Vault) {
+    let mut chain = net.chain();
+    net.grow(&mut chain, run(0, net.genesis.params.epoch_blocks as usize + depth - 1));
+    let winners = vault::testing::derived(chain.newest_election(chain.tip()).unwrap());
+    (chain, winners)
+}
+
+/// If an earlier block counted, any miner could make nodes reorganize while they derive.
+#[test]
+fn a_node_that_derives_an_address_late_leaves_a_block_that_paid_it_once_its_set_could_be_in_office() {
+    for (version, depth, leaves) in [(CHAIN_VERSION, 12, true), (CHAIN_VERSION, 11, false), (4, 12, false)] {
+        let net = founded(version, 1);
+        let (mut chain, winners) = with_winners(&net, depth);
+        let before = chain.tip();
+        assert!(!is_parked(&net, &mut chain, winners.script_pubkey().to_owned()));
+        net.grow(&mut chain, run(0, 2));
+
+        chain.refuse_derived(&winners);
+        chain.retry(Network::LATE, &net.peg);
+
+        assert_eq!(chain.tip() == before, leaves);
+    }
+}
+
+#[test]
+fn the_address_of_winners_that_lost_a_reorg_splits_no_nodes() {
+    let net = founded(CHAIN_VERSION, 1);
+    let ((_, losers), mut chain) = (with_winners(&net, 4), net.chain());
+    chain.refuse_derived(&losers);
+    net.grow(&mut chain, run(1, net.genesis.params.epoch_blocks as usize + 12));
+    net.seal_deep(&mut chain);
+
+    assert!(!is_parked(&net, &mut chain, losers.script_pubkey().to_owned()));
+}
+
+#[test]
+fn overtaken_winners_count_again_once_a_later_set_is_in_office() {
+    let net = founded(CHAIN_VERSION, 1);
+    let (mut chain, overtaken) = with_winners(&net, 12);
+    chain.refuse_derived(&overtaken);
+    net.grow(&mut chain, run(0, net.genesis.params.epoch_blocks as usize));
+    chain.retry(Network::LATE, &net.peg);
+    let before = chain.tip();
+    assert!(!is_parked(&net, &mut chain, overtaken.script_pubkey().to_owned()));
+
+    net.seal_deep(&mut chain);
+    chain.retry(Network::LATE, &net.peg);
+
+    assert_eq!(chain.tip(), before);
 }

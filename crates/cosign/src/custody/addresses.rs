@@ -111,9 +111,9 @@ impl<'a> Addresses<'a> {
             || self.follower.books().is_some_and(|books| books.has_named(address))
     }
 
-    /// Keeps withdrawals to every address that this node knows out of the mempool. `named` counts those on Basalt that earlier calls have covered.
+    /// Keeps withdrawals to every address that this node knows out of the mempool and the chain. `named` counts those on Basalt that earlier calls have covered.
     pub fn refuse_as_recipients(self, chain: &mut Chain, named: &mut usize) {
-        self.vaults.with_winners().for_each(|vault| chain.refuse_recipient(vault.script_pubkey()));
+        self.vaults.with_winners().for_each(|vault| chain.refuse_derived(vault));
         if let Some(books) = self.follower.books().filter(|books| books.named() != *named) {
             books.addresses().for_each(|address| chain.refuse_recipient(&address.script_pubkey()));
             *named = books.named();

@@ -1,8 +1,8 @@
 //! Both layers change the fee settings and the rules of a network that goes on paying.
 
-use chain::testing::{TEST_RULES, account};
-use chain::{Action, Amended, Amendment, FeeSettings, Params, Request};
-use primitives::{FeeRate, Height, Millis, Sats, Seq};
+use chain::testing::{Network, TEST_RULES, account};
+use chain::{Action, Amended, Amendment, Chain, FeeSettings, Hashrate, Params, Request};
+use primitives::{FeeRate, Height, Millis, Sats, Seq, Slot};
 use rayon::prelude::*;
 use replica::{Read, Scope, Unapprovable, Unready};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
@@ -240,6 +240,41 @@ fn even_under_the_first_rules_no_mempool_takes_a_withdrawal_to_the_vault() {
         let outcome = cluster.call(host, |replica, _| replica.submit(request)).unwrap();
         assert_eq!(outcome, Err(chain::RequestError::RecipientIsVault));
     }
+}
+
+#[test]
+fn under_the_second_rules_no_miner_gets_a_withdrawal_to_a_new_address_of_the_vault_saved() {
+    let mut trial = busy_network(Topology::default());
+    let (seer, change) = (observer(&trial.cluster), Amended::Rules(chain::SECOND_RULES));
+    let amendment = Amendment { change, ..of_fees(&trial.cluster, |_| ()) };
+    pass(&mut trial, amendment);
+    let cluster = &mut trial.cluster;
+    let before = chain(cluster, seer).office().epoch();
+    crate::run_until(cluster, |cluster| chain(cluster, seer).office().epoch() > before);
+
+    // No honest block competes with the miner's.
+    cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
+    cluster.run_for(Millis(200));
+    let (ours, (rig, owner)) = (chain(cluster, seer), cluster.topology().spare_rig());
+    let (parent, network) = (ours.tip_header(), ours.network());
+    assert!(parent.holder < ours.office().epoch());
+    let vault = vault::testing::derived(&ours.office().signers).script_pubkey().to_owned();
+    let nonce = ours.account(account(0).key()).nonce;
+    let request = Request::withdraw(network, &account(0), nonce, vault, Sats(50_000));
+    let ticket = ours.lottery().next_win(rig, Hashrate::MAX, parent.slot.next()..=Slot::MAX).unwrap();
+    let mut own_software = Chain::open(cluster.genesis().clone(), store::MemoryStore::shared()).unwrap();
+    let peg = cluster.replica(seer).unwrap().custody().peg();
+    ours.blocks_from(Height(1)).for_each(|it| _ = own_software.add_block(it, Network::LATE, peg).unwrap());
+    own_software.submit(request.clone()).unwrap();
+    let block = own_software.build_block(ticket, cluster.genesis().advertised[0], &owner, peg).unwrap();
+    assert_eq!(block.body.requests, std::slice::from_ref(&request));
+    cluster.call(seer, |replica, now| replica.submit_block(block, now).unwrap());
+    cluster.run_for(seconds(1));
+    cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::from_share(0.25)), None));
+
+    crate::run_until(cluster, |cluster| chain(cluster, seer).sealed().height > parent.height);
+    assert!(!chain(cluster, seer).is_saved(request.id()), "its owner loses it to the reserve");
+    trial.finish().unwrap();
 }
 
 /// To the hosts, clocks that stay ahead are just what a late first start or an outage leaves. Blocks then come at double speed.
