@@ -440,6 +440,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [second-rules](second-rules.md): how new and running networks come under version 2 of the rules, and how the books learn of it.
 - [short-memo-deposit](bug-short-memo-deposit.md): a deposit that paid less than its memo named was lost whole.
 - [mined-withdrawal-to-the-vault](bug-mined-withdrawal-to-the-vault.md): a withdrawal to the vault that came by gossip or in a block was lost.
+- [undoing-was-unchecked](bug-undoing-was-unchecked.md): the check of the supply did not read the values for undoing a block.
 - [lab-reads-two-moments](bug-lab-reads-two-moments.md): the lab failed sound runs, because it read Basalt and the balances after its closing state.
 - [tests-brought-back](tests-brought-back.md): an assertion and a staging that had been dropped, and an input that failed the fuzzer.
 - [slips-that-look-sound](bug-slips-that-look-sound.md): five faults of the wallet that stay open, since it cannot tell them from sound use.

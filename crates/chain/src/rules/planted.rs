@@ -17,6 +17,8 @@ pub enum Bug {
     BalanceIsOff(Key, i64),
     /// A credit does not see its account's advance.
     AdvanceIsForgotten,
+    /// The balance that is kept for undoing each write of this account is off by so many satoshis.
+    UndoIsOff(Key, i64),
 }
 
 thread_local! {
@@ -40,11 +42,20 @@ pub(super) fn payee(right: Account, state: &State, to: &Key) -> Account {
 
 pub(super) fn account(right: Account, key: Key) -> Account {
     match planted() {
-        Some(Bug::BalanceIsOff(of, by)) if of == key => {
-            Account { balance: Sats(right.balance.0.saturating_add_signed(by)), ..right }
-        }
+        Some(Bug::BalanceIsOff(of, by)) if of == key => off(right, by),
         _ => right,
     }
+}
+
+pub(super) fn kept_for_undoing(right: Account, key: Key) -> Account {
+    match planted() {
+        Some(Bug::UndoIsOff(of, by)) if of == key => off(right, by),
+        _ => right,
+    }
+}
+
+fn off(right: Account, by: i64) -> Account {
+    Account { balance: Sats(right.balance.0.saturating_add_signed(by)), ..right }
 }
 
 pub(super) fn advance(right: Sats) -> Sats {

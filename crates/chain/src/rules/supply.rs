@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use primitives::{Height, Key, Sats};
 
-use crate::state::{Delta, State};
+use crate::state::{Change, Delta, State};
 use crate::types::{Action, Block, Credit, Request};
 
 /// Money that a block would make or destroy. Only a bug in this build gives one.
@@ -46,7 +46,7 @@ impl<'a> Flows<'a> {
     }
 }
 
-/// Whether `delta` changes the money in `before` by exactly `flows`. It reads only the accounts that those two name.
+/// Whether `delta` changes the money in `before` by exactly `flows`, and whether undoing it restores that money. It reads only the accounts that those two name.
 pub(crate) fn check(before: &State, flows: Flows, delta: &Delta, height: Height) -> Result<(), Imbalance> {
     // Sums of `Sats` stop at their limits, which could hide a difference.
     let wide = |amount: Sats| i128::from(amount.0);
@@ -54,6 +54,16 @@ pub(crate) fn check(before: &State, flows: Flows, delta: &Delta, height: Height)
         0 => Ok(()),
         excess => Err(Imbalance { height, excess }),
     };
+
+    // A reorg goes back by these values, and executes nothing that could show them wrong.
+    errors_of_undoing(&delta.accounts, |key| before.account(key), |it| wide(it.balance))
+        .try_for_each(require)?;
+    errors_of_undoing(&delta.advances, |key| before.advance(key), wide).try_for_each(require)?;
+    // With another last credit, a deposit would be credited twice or never.
+    if let Some((restored, _)) = delta.last_credit.as_ref().filter(|(it, _)| *it != before.last_credit) {
+        let at_stake = restored.iter().chain(&before.last_credit).map(|it| wide(it.amount));
+        require(at_stake.fold(1, i128::max))?;
+    }
 
     let advance_before = |key: &Key| wide(before.advance(key));
     let (mut advances, mut new_money) = (BTreeMap::new(), 0);
@@ -82,5 +92,18 @@ pub(crate) fn check(before: &State, flows: Flows, delta: &Delta, height: Height)
     advances.keys().chain(written.keys()).try_for_each(|key| {
         let is = written.get(key).map_or_else(|| advance_before(key), |&it| wide(it));
         require(is - advances.get(key).copied().unwrap_or_else(|| advance_before(key)))
+    })
+}
+
+/// For each write, how much more money undoing it would leave than there was before it.
+fn errors_of_undoing<V: Copy + Default>(
+    writes: &[Change<Key, V>],
+    at_first: impl Fn(&Key) -> V,
+    money: impl Fn(V) -> i128,
+) -> impl Iterator<Item = i128> {
+    let mut written = BTreeMap::new();
+    writes.iter().map(move |Change { key, before, after }| {
+        let was = written.insert(*key, after.unwrap_or_default()).unwrap_or_else(|| at_first(key));
+        money(before.unwrap_or_default()) - money(was)
     })
 }

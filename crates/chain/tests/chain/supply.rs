@@ -97,3 +97,19 @@ fn a_deposit_that_is_mined_again_is_not_paid_twice_by_a_build_that_forgets_its_a
         (Sats(7_000), Sats(7_000), Some(7_000))
     );
 }
+
+#[test]
+fn a_reorg_mints_nothing_in_a_build_that_keeps_a_wrong_balance_for_undoing_a_block() {
+    let (net, key) = (Network::default(), account(1).key());
+    for by in [-1, 1] {
+        let (mut chain, mut rival) = (net.chain(), net.chain());
+        plant(Some(Bug::UndoIsOff(key, by)));
+        let block = net.block(&chain.tip_header(), 0, body([net.withdrawal(1, 0, Sats(7_000))]));
+        _ = offer(&net, &mut chain, &block);
+        net.grow(&mut chain, [0]);
+        net.feed(&mut chain, &net.grow(&mut rival, run(1, 3)));
+
+        assert_eq!((chain.tip(), chain.account(key)), (rival.tip(), rival.account(key)));
+        assert_eq!(excess(&chain), Some(by));
+    }
+}
