@@ -1,5 +1,6 @@
 //! The one format of every error.
 
+use primitives::RequestId;
 use serde::{Deserialize, Serialize};
 use strum::{EnumIter, EnumMessage};
 use utoipa::ToSchema;
@@ -24,6 +25,9 @@ pub struct Error {
     /// Whether the code is `nonce_used` or `reference_used` because the account cancelled the request.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cancelled: bool,
+    /// With `not_ready`, the id of a request that the node has kept and relays, although it cannot tell whether a saved one has ended it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<RequestId>,
 }
 
 /// Why a call failed.
@@ -94,7 +98,15 @@ impl Error {
             retryable: code.is_retryable(),
             is_final: matches!(code, ErrorCode::NonceUsed | ErrorCode::ReferenceUsed),
             cancelled: false,
+            id: None,
         }
+    }
+
+    /// The error for a request that a node has kept with no word from the devices.
+    pub fn unconfirmed(id: RequestId) -> Self {
+        let message = "this node relays the request, but has no word from the federation, and so cannot tell whether a saved one has ended it";
+        let what_to_do = "It may be recorded and paid, so keep its nonce or reference. Send the same request again later, or to another node.".into();
+        Self { what_to_do, id: Some(id), ..Self::new(ErrorCode::NotReady, message) }
     }
 
     /// The error for a request whose nonce a saved cancellation has used.

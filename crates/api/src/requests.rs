@@ -44,9 +44,6 @@ pub enum State {
 pub struct Submitted {
     /// The id to follow it by.
     pub id: RequestId,
-    /// The node has no word from the devices, so it cannot tell whether a saved cancellation or rival has ended the request.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub may_be_behind: bool,
 }
 
 /// What became of one request of a batch.

@@ -92,6 +92,7 @@ impl Signer {
             Some((assurance.min(most), state.basalt.height))
         })?;
         let sealed = chain.sealed().height;
+        let reach = lock.map(|it| it.block).filter(|it| it.height > sealed).unwrap_or(chain.sealed());
         // In an emergency that seal may never come, so a settlement ends the wait for it, as it does for any other lock.
         let seating = lock.filter(|it| it.changes_office() && chain.settled_height() < Some(it.block.height));
         let term = Term::new(chain.network(), secret.key(), chain.office().epoch(), basalt);
@@ -102,7 +103,8 @@ impl Signer {
                 office: chain.office().epoch(),
                 seal: chain.last_seal_number(),
                 sealed,
-                height: lock.map_or(sealed, |it| it.block.height.max(sealed)),
+                height: reach.height,
+                block: reach.hash,
                 seating: seating.map_or(SealNumber::ZERO, |it| it.number),
                 basalt,
                 certificate: hot_key.certificate,

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Chain;
-use primitives::{BasaltHeight, Digest, Epoch, GenesisHash, Height, SealNumber, Signature};
+use primitives::{BasaltHeight, BlockHash, Digest, Epoch, GenesisHash, Height, SealNumber, Signature};
 
 use crate::hot_key::{Certificate, Term};
 
@@ -22,6 +22,8 @@ pub struct Word {
     pub sealed: Height,
     /// That, or the height of the block that it has precommitted.
     pub height: Height,
+    /// The hash of the block at `height`.
+    pub block: BlockHash,
     /// The number of the change of office that it has precommitted, or else 0. That seal need not raise the height.
     pub seating: SealNumber,
     /// How far it has read Basalt.
@@ -46,10 +48,10 @@ pub enum Assurance {
 impl Word {
     /// What its signature covers.
     pub fn digest(&self, network: GenesisHash, challenge: Digest) -> Digest {
-        let Self { assurance, office, seal, sealed, height, seating, basalt, .. } = *self;
+        let Self { assurance, office, seal, sealed, height, block, seating, basalt, .. } = *self;
         Digest::of(
             "roll call/word",
-            &(network, challenge, assurance, office, seal, sealed, height, seating, basalt),
+            &(network, challenge, assurance, office, seal, sealed, height, block, seating, basalt),
         )
     }
 

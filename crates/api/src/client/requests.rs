@@ -3,7 +3,7 @@
 use primitives::{Bech32Key, Height, Key, RequestId, Seq};
 
 use super::connection::Client;
-use super::error::Result;
+use super::error::{ClientError, Result};
 use crate::{
     Account, AccountRequest, EntriesQuery, Entry, ErrorCode, Lookup, Outcome, Page, PageQuery, Quote,
     QuoteQuery, References, RequestQuery, RequestStatus, RequestsQuery, SearchQuery, Submitted,
@@ -14,6 +14,14 @@ impl Client {
     /// the request may still be recorded.
     pub async fn submit(&self, request: &chain::Request) -> Result<Submitted> {
         self.json(self.post("requests").json(request)).await
+    }
+
+    /// Like [`submit`](Self::submit), but it is enough that the node has kept the request. It may be dead already, so look it up next.
+    pub async fn relay(&self, request: &chain::Request) -> Result<RequestId> {
+        match self.submit(request).await {
+            Ok(Submitted { id }) | Err(ClientError::Api(crate::Error { id: Some(id), .. })) => Ok(id),
+            Err(error) => Err(error),
+        }
     }
 
     /// Submits up to [`MAX_PAGE`](crate::MAX_PAGE) requests in order, and says what became of each.

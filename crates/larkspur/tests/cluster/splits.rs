@@ -27,7 +27,7 @@ async fn send_once(stage: &Stage, node: NodeId, nonces: std::ops::Range<u64>) ->
     let requests: Vec<_> =
         nonces.map(|nonce| Request::transfer(network, &secret, nonce, secret.key(), Sats(1))).collect();
     for request in &requests {
-        stage.ask(async || stage.api(node).submit(request).await).await;
+        stage.ask(async || stage.api(node).relay(request).await).await;
     }
     requests
 }

@@ -43,7 +43,7 @@ async fn two_workers_that_pick_the_same_nonce_at_different_nodes_each_pay_once()
     // Each request reaches one side. The second worker's retry then meets the first one's request.
     let requests = [0, 1].map(|worker| sign(&stage, 0, recipient(worker)));
     for (node, request) in [near, far].into_iter().zip(&requests) {
-        stage.ask(async || stage.api(node).submit(request).await).await;
+        stage.ask(async || stage.api(node).relay(request).await).await;
     }
     stage.until_at(near, "it can judge a request", crate::stage::is_well).await;
     let [first, second] = requests;

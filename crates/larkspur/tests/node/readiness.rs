@@ -100,7 +100,7 @@ async fn restart_without_basalt(network: &mut Network, node: NodeId) {
 }
 
 #[tokio::test]
-async fn a_node_that_is_cut_off_with_its_peers_only_takes_requests() {
+async fn a_node_that_is_cut_off_with_its_peers_only_relays_requests() {
     let mut network = Network::with_producers(&[0.6, 0.37, 0.01, 0.01, 0.01]).await;
     let (examples, nodes) = (examples(&network).await, Vec::from_iter(network.cluster.nodes()));
     let (rest, island) = nodes.split_at(6);
@@ -109,9 +109,11 @@ async fn a_node_that_is_cut_off_with_its_peers_only_takes_requests() {
     network.cluster.faults_in_force().await;
     until(&network, island[0], "it is cut off", |it| it.sync_state == SyncState::CutOff).await;
     let there = network.cluster.client(island[0]).unwrap();
-    eventually("it has found the other two", async || there.submit(&network.withdrawal()).await.ok()).await;
+    eventually("it has found the other two", async || there.relay(&network.withdrawal()).await.ok()).await;
 
-    let exceptions = ["post /v1/requests", "post /v1/requests/batch"];
+    let outcomes = there.submit_batch(&[network.withdrawal()]).await.unwrap();
+    assert_eq!(outcomes, [api::Outcome::Refused(api::Error::unconfirmed(network.withdrawal().id()))]);
+    let exceptions = ["post /v1/requests/batch"];
     assert_eq!(wrong_answers(&network, island[0], &examples, &exceptions).await, [""; 0]);
 }
 

@@ -6,7 +6,7 @@
 use primitives::{BasaltHeight, Epoch, Height, Millis, Now};
 
 use super::Replica;
-use crate::sync::TipChecks;
+use crate::sync::{Locks, TipChecks};
 use crate::timeouts::ROLL_CALL_PATIENCE;
 use crate::{SyncState, Ticket};
 
@@ -54,6 +54,7 @@ type Look<T> = Box<dyn FnOnce(&mut Replica, Now, bool) -> T + Send>;
 pub struct Read<T> {
     /// What its roll calls must cover.
     scope: Scope,
+    locks: Locks,
     stage: Stage<T>,
 }
 
@@ -86,6 +87,7 @@ pub struct Answer<T> {
 #[derive(Clone, Copy, Debug)]
 pub struct Awaited {
     ticket: Ticket,
+    locks: Locks,
     /// The check of Basalt's tip that goes with it, or 0.
     tip_check: u64,
     /// When the read gives up, on the steady clock.
@@ -98,6 +100,7 @@ pub struct Confirmations {
     begun: Ticket,
     ticket: Ticket,
     ticket_on_basalt: Ticket,
+    ticket_on_best_chain: Ticket,
     tip_asked: u64,
     tip_passed: u64,
     tip_failed: u64,
@@ -114,17 +117,17 @@ struct Finality {
 impl<T> Read<T> {
     /// A read that looks at the replica in any case, and tells `look` whether the node has caught up on Larkspur.
     pub fn anyway(look: impl FnOnce(&mut Replica, Now, bool) -> T + Send + 'static) -> Self {
-        Self { scope: Scope::Larkspur, stage: Stage::New(Box::new(look)) }
+        Self { scope: Scope::Larkspur, locks: Locks::Sealed, stage: Stage::New(Box::new(look)) }
     }
 
     /// Goes as far as it can without waiting. The replica must be flushed afterwards.
     pub fn advance(self, replica: &mut Replica, now: Now) -> Progress<T> {
-        let (scope, so_far) = (self.scope, replica.confirmations());
+        let (scope, locks, so_far) = (self.scope, self.locks, replica.confirmations());
         let covered_by = |it: Awaited| it.outcome(so_far).unwrap_or(Scope::Node);
-        let waits = |stage, awaited| Progress::Waits(Self { scope, stage }, awaited);
+        let waits = |stage, awaited| Progress::Waits(Self { scope, locks, stage }, awaited);
         let done = |value, covered| Progress::Done(Answer { value, needed: scope, covered });
         match self.stage {
-            Stage::New(look) => match replica.await_roll_call(now) {
+            Stage::New(look) => match replica.await_roll_call(locks, now) {
                 Some(awaited) => waits(Stage::FirstRollCall(look, awaited, replica.finality()), awaited),
                 None => done(look(replica, now, false), Scope::Node),
             },
@@ -140,7 +143,7 @@ impl<T> Read<T> {
                 if !has_caught_up || replica.finality() == finality {
                     return done(value, covered);
                 }
-                match replica.await_roll_call(now) {
+                match replica.await_roll_call(locks, now) {
                     Some(awaited) => waits(Stage::SecondRollCall(value, awaited, covered), awaited),
                     None => done(value, Scope::Node),
                 }
@@ -158,6 +161,12 @@ impl<T> Read<Result<T, Unready>> {
             has_caught_up.then(|| look(replica, now)).ok_or(Unready::NoWord)
         });
         Self { scope: scope.max(read.scope), ..read }
+    }
+
+    /// A read that looks only at a node whose best chain holds every final block. It succeeds in the middle of a seal too, so
+    /// **`look` must not take the node's word for what is unsealed.**
+    pub fn of_best_chain(look: impl FnOnce(&Replica, Now) -> T + Send + 'static) -> Self {
+        Self { locks: Locks::OnBestChain, ..Self::of(Scope::Larkspur, look) }
     }
 }
 
@@ -190,7 +199,11 @@ impl Awaited {
 
     /// What it covers, once that is known. One that has failed covers nothing but the node itself.
     pub fn outcome(self, so_far: Confirmations) -> Option<Scope> {
-        if so_far.ticket < self.ticket {
+        let confirmed = match self.locks {
+            Locks::Sealed => so_far.ticket,
+            Locks::OnBestChain => so_far.ticket_on_best_chain,
+        };
+        if confirmed < self.ticket {
             None
         } else if so_far.tip_passed < self.tip_check {
             (so_far.tip_failed >= self.tip_check).then_some(Scope::Node)
@@ -235,6 +248,7 @@ impl Replica {
             begun: self.roll_calls.begun(),
             ticket: self.confirmed(),
             ticket_on_basalt: self.roll_calls.confirmed_on_basalt(),
+            ticket_on_best_chain: self.roll_calls.confirmed_on_best_chain(&self.cx),
             tip_asked,
             tip_passed,
             tip_failed,
@@ -242,8 +256,13 @@ impl Replica {
     }
 
     /// A node that is out of touch with the devices keeps no client waiting for them.
-    fn await_roll_call(&mut self, now: Now) -> Option<Awaited> {
-        self.has_lease(now).then(|| Awaited {
+    fn await_roll_call(&mut self, locks: Locks, now: Now) -> Option<Awaited> {
+        let is_in_touch = match locks {
+            Locks::Sealed => self.has_lease(now),
+            Locks::OnBestChain => self.roll_calls.hears_devices(now),
+        };
+        is_in_touch.then(|| Awaited {
+            locks,
             ticket: self.call_roll(now),
             tip_check: if self.is_emergency() { self.tip_checks.issue() } else { 0 },
             until: now.steady + ROLL_CALL_PATIENCE,

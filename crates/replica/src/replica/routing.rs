@@ -170,7 +170,7 @@ impl Replica {
             self.presence.prove_keys(&mut self.cx, from);
         }
         if status.wants_reply {
-            let has_lease = self.has_lease(now);
+            let has_lease = self.roll_calls.hears_devices(now);
             let local = LocalStatus { tracker: &self.tracker, presence: &self.presence, has_lease };
             local.send(&mut self.cx, from, false, now);
         }

@@ -102,7 +102,7 @@ impl Replica {
         }
         let speak = |cx: &Context, challenge| word(cx, &self.sealing, challenge);
         self.roll_calls.step(&mut self.cx, &speak, now);
-        let has_lease = self.has_lease(now);
+        let has_lease = self.roll_calls.hears_devices(now);
         let local = LocalStatus { tracker: &self.tracker, presence: &self.presence, has_lease };
         self.heartbeat.step(&mut self.cx, &local, now);
 

@@ -3,12 +3,13 @@
 use chain::testing::{device, producer};
 use chain::{Block, Body, Hashrate, Header, Request, RequestStatus};
 use primitives::{BlockId, Height, Millis, Sats, SecretKey, Slot};
+use replica::{Read, Scope};
 use sim::{Cluster, FederationSize, HostId, LinkConditions, Operators, Topology, Trial};
 use store::MemoryStore;
 
 use crate::loss::{Loss, let_them_try};
 use crate::lost_disks::{is_saved_at, quiet_network};
-use crate::{busy_network, chain, run_until, seconds};
+use crate::{await_answer, busy_network, chain, run_until, seconds};
 
 const LOCKED: HostId = HostId(0);
 const WIPED: HostId = HostId(1);
@@ -103,6 +104,24 @@ fn assert_that_payments_go_on_from(block: BlockId, mut trial: Trial) {
     assert!(paid(&trial) > halfway, "payments have stopped");
     let chain = chain(&trial.cluster, PRODUCER);
     assert!(chain.on_best_chain(block) && chain.sealed().height > block.height, "its fork is not final");
+}
+
+#[test]
+fn in_the_middle_of_a_seal_a_node_vouches_for_its_best_chain() {
+    let (Trial { mut cluster, .. }, _) = with_a_seal_undecided();
+    let height = cluster.ledger().height() + 1;
+    cluster.hosts().for_each(|host| cluster.hold_server_at(host, Some(height)));
+    let vouches =
+        |cluster: &mut Cluster, host| await_answer(cluster, host, Read::of_best_chain(|_, _| ())).is_ok();
+
+    // The leases have ended by the second time.
+    for _ in 0..2 {
+        for host in [LOCKED, PRODUCER] {
+            assert!(vouches(&mut cluster, host), "{host} cannot tell that a request is open");
+            assert!(await_answer(&mut cluster, host, Read::of(Scope::Larkspur, |_, _| ())).is_err());
+        }
+        cluster.run_for(seconds(10));
+    }
 }
 
 #[test]

@@ -29,7 +29,7 @@ impl Stage {
         self.withdraw(count);
         for request in numbers.map(|number| self.play.signed(number, self.cluster())) {
             for &node in nodes {
-                self.ask(async || self.api(node).submit(&request).await).await;
+                self.ask(async || self.api(node).relay(&request).await).await;
             }
         }
     }

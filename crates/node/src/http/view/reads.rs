@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use api::{BehindQuery, ErrorCode};
 use p2p::inbox::Priority;
-use primitives::Now;
+use primitives::{Now, RequestId};
 use replica::{Read, Replica, Scope, Unready};
 use tokio::sync::SemaphorePermit;
 
@@ -75,6 +75,15 @@ impl Shared {
             return self.read_larkspur(look).await;
         }
         self.mutate(|replica, now| look(OnLarkspur(&View::new(replica, now)))).await
+    }
+
+    /// Whether each request is recorded or waits here, once the node has shown that its best chain holds every final block.
+    pub(in crate::http) async fn holds_on_best_chain(&self, ids: Vec<RequestId>) -> Result<Vec<bool>> {
+        self.check_signer()?;
+        let read = Read::of_best_chain(|replica, _| {
+            ids.into_iter().map(|id| replica.chain().request_status(id).is_some()).collect()
+        });
+        Ok(self.node.read(Priority::Client, read).await?.if_current()?)
     }
 
     /// Like [`read`](Self::read), for an answer about deposits. It gives the node a moment to judge the sightings of a new seal.

@@ -94,7 +94,7 @@ impl Wallet {
             let mut records = None;
             let outcomes = with_retries(async || self.node.submit_batch(&requests).await).await?;
             for (payment, outcome) in batch.iter_mut().zip(outcomes) {
-                let Outcome::Refused(refusal) = outcome else {
+                let Outcome::Refused(refusal @ api::Error { id: None, .. }) = outcome else {
                     (payment.is_sent, payment.refusal) = (true, None);
                     continue;
                 };
