@@ -12,7 +12,7 @@ The books find such a deposit without its transaction. [An earlier fix](bug-memo
 
 A claim is its share less the deposit fee of the block that names the address, so every node now adds the two. That follows from the best chain alone, and replaces the earlier fix.
 
-A row that release 0.2.0 stored without `paid` stays so until the node is wiped. The store keeps each block's price and not its deposit fee, and the one does not always give the other.
+A row that release 0.2.0 stored without `paid` was [mended later](bug-upgrade-leaves-paid-unknown.md).
 
 ## Tests
 

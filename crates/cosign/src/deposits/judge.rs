@@ -251,7 +251,7 @@ impl Judge {
                 }
                 self.traces.add_hearsay(&undone, tracker);
             }
-            Purpose::Traces => self.traces.search(block, source),
+            Purpose::Traces => self.traces.search(block, source, &tracker.records),
             Purpose::OldThefts(_) => self.old_thefts.read(block, books, &tracker.records),
             Purpose::LookBack => {
                 let found = block.transactions.iter().flat_map(|tx| tracker.watchlist.payments(tx));

@@ -149,6 +149,11 @@ impl Arrival {
         }
     }
 
+    /// Whether it has a memo, and waits to be [filled in](Records::fill_in_paid).
+    pub(crate) fn lacks_paid(&self) -> bool {
+        self.deposit == self.output && self.paid.is_none()
+    }
+
     fn credited_account(&self) -> Option<Key> {
         self.account.filter(|_| self.credited.is_ok())
     }
@@ -276,6 +281,17 @@ impl Records {
             let known = ARRIVALS.get(&*self.store, &undone.key());
             self.add_arrival(&known.map_or(*undone, |it| Arrival { paid: undone.paid, ..it }), true);
             note_share(&*self.store, undone, true);
+        }
+    }
+
+    /// Earlier releases did not store what `output` paid if `tx` was mined ahead of the handover to its address.
+    pub(super) fn fill_in_paid(&self, output: OutPoint, tx: &BasaltTx) {
+        let named = chain::memo_amounts(&tx.outputs);
+        let lacking = ARRIVALS.under(&*self.store, output_key(output)).filter(Arrival::lacks_paid);
+        for arrival in Vec::from_iter(lacking) {
+            // Only that address's own keys can have moved a deposit to an output without its memo.
+            let paid = arrival.account.and_then(|it| named.get(&it).copied()).or(arrival.credited.ok());
+            ARRIVALS.put(&*self.store, &arrival.key(), &Arrival { paid, ..arrival });
         }
     }
 

@@ -16,7 +16,7 @@ use store::SharedStore;
 
 use super::announcement::{Announcement, MAX_POOLED};
 use super::evidence::pays;
-use super::records::{Payment, Source};
+use super::records::{Payment, Records, Source};
 use super::sets::Sets;
 use super::signed;
 use super::tracker::Tracker;
@@ -161,12 +161,13 @@ impl Traces {
     }
 
     /// Takes a block of the best chain.
-    pub(super) fn search(&mut self, block: &BasaltBlock, source: Source) {
+    pub(super) fn search(&mut self, block: &BasaltBlock, source: Source, records: &Records) {
         for tx in &block.transactions {
             let outputs = OutPoint::new(tx.txid, 0)..=OutPoint::new(tx.txid, u32::MAX);
             for (outpoint, trace) in self.open.range_mut(outputs) {
                 let output = tx.outputs.get(outpoint.vout as usize).cloned();
                 trace.progress = Progress::Found { output, mined: Some(source) };
+                records.fill_in_paid(*outpoint, tx);
             }
         }
         self.open.retain(|_, trace| match &mut trace.progress {

@@ -390,6 +390,9 @@ impl Reader<'_> {
             Some(theft) => DepositState::Stolen { by: theft.by, height: theft.mined.height },
             None => DepositState::Arrived { output, height: mined.height, amount, credit },
         };
+        if let Some(account) = account.filter(|_| arrival.lacks_paid()) {
+            self.log.judge.traces.ask(deposit, account);
+        }
         DepositStatus {
             outpoint: deposit,
             account,
@@ -400,8 +403,9 @@ impl Reader<'_> {
             announcement: None,
             sighted_in: None,
             is_provisional: awaits_sighting,
-            is_unsure: theft.is_none()
-                && waits_for.is_some_and(|it| self.log.judge.old_thefts.may_include(output, it)),
+            is_unsure: arrival.lacks_paid()
+                || (theft.is_none()
+                    && waits_for.is_some_and(|it| self.log.judge.old_thefts.may_include(output, it))),
             state: credited.map_or_else(DepositState::Uncredited, arrived),
         }
     }

@@ -26,7 +26,6 @@ fn a_payment_to_the_last_set_is_credited_however_small_the_reserve_is() {
 }
 
 #[test]
-#[should_panic(expected = "the upgrade leaves it unknown")]
 fn the_upgrade_fills_in_what_a_deposit_paid_ahead_of_the_handover_to_its_address() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let (fork, paid) = (bench.ledger.height(), Sats(500_000));
