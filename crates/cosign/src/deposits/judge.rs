@@ -45,7 +45,7 @@ pub(crate) struct Judge {
     pub(crate) hearsay: Hearsay,
     pub(crate) traces: Traces,
     pub(crate) old_thefts: OldThefts,
-    look_back: LookBack,
+    pub(super) look_back: LookBack,
     /// Sealed sightings are judged from this height downwards, and then from the top again. It is `None` once none is left.
     next_height: Option<BasaltHeight>,
     /// The false sightings of unsealed blocks, each with the Basalt block that refutes it, oldest first.

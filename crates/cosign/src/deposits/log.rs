@@ -70,6 +70,9 @@ impl DepositLog {
 
     /// Has the sealed sightings at the books' height judged by the block that has just been connected there.
     pub(crate) fn block_connected(&mut self, chain: &Chain, books: &Books, tracker: &Tracker) {
+        if let Some(sealed) = chain.header(chain.sealed()) {
+            self.judge.look_back.prune(sealed.basalt_height.min(books.height()));
+        }
         for height in tracker.sightings.blocks_naming(books.height()) {
             let sightings = chain.address_records(height.minus(1)).take(1).flat_map(|block| block.sightings);
             for sighting in sightings.filter(|it| it.height == books.height()) {

@@ -1,7 +1,7 @@
 //! Finding the payments that were mined before their addresses were indexed.
 //!
 //! A watch is sealed some minutes after its address was given out, and a new node reads Basalt before it derives any. So a node keeps the
-//! tags of what the last week's blocks paid, matches new pages against them, and reads again the blocks that match.
+//! tags of what blocks have paid since a week before the last seal, matches new pages against them, and reads again the blocks that match.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::basalt::BasaltBlock;
@@ -20,6 +20,9 @@ const MATCHED: Table<(), u32> = Table::new("deposits/matched-pages");
 
 /// A step ends after the block that takes it over this many tags, which take a few milliseconds.
 const TAGS_PER_STEP: usize = 20_000;
+
+/// Each new block drops the tags of at most this many old ones. The seal that ends a long outage so leaves hours for matching its watches.
+const DROPPED_PER_BLOCK: u32 = 16;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Paid {
@@ -40,11 +43,14 @@ pub(super) struct LookBack {
     store: SharedStore,
     matched: u32,
     pass: Option<Pass>,
+    /// No row lies below this height.
+    oldest: Option<BasaltHeight>,
 }
 
 impl LookBack {
     pub(super) fn open(store: SharedStore) -> Self {
-        Self { matched: MATCHED.get(&*store, &()).unwrap_or_default(), store, pass: None }
+        let oldest = PAID.scan(&*store, &0, 1).pop().map(|it| it.height);
+        Self { matched: MATCHED.get(&*store, &()).unwrap_or_default(), store, pass: None, oldest }
     }
 
     pub(super) fn is_done(&self, watches: &SealedWatches) -> bool {
@@ -52,27 +58,38 @@ impl LookBack {
     }
 
     /// Notes that `block` has just been searched for all of `watches`.
-    pub(super) fn searched(&self, height: BasaltHeight, block: &BasaltBlock, watches: &SealedWatches) {
+    pub(super) fn searched(&mut self, height: BasaltHeight, block: &BasaltBlock, watches: &SealedWatches) {
         let outputs = block.transactions.iter().flat_map(|tx| &tx.outputs);
         let tags = Vec::from_iter(outputs.filter_map(|it| Address::of(&it.script_pubkey)).map(Tag::of));
-        let forget = |height: u32| {
-            if PAID.get(&*self.store, &height.into()).is_some() {
-                PAID.remove(&*self.store, &height.into());
-            }
-        };
-        height.0.checked_sub(RECLAIM_AFTER_BLOCKS.into()).into_iter().for_each(forget);
         if tags.is_empty() {
-            forget(height.0);
+            self.forget(height.0);
         } else {
             PAID.put(&*self.store, &height.0.into(), &Paid { height, pages: watches.pages(), tags });
+            self.oldest = Some(self.oldest.map_or(height, |it| it.min(height)));
+        }
+    }
+
+    /// Drops old tags. `sealed` is the Basalt height of the sealed block, after which any watch may still be waiting for its seal.
+    pub(super) fn prune(&mut self, sealed: BasaltHeight) {
+        let Some(oldest) = self.oldest else { return };
+        let end = sealed
+            .0
+            .saturating_sub(RECLAIM_AFTER_BLOCKS.into())
+            .clamp(oldest.0, oldest.plus(DROPPED_PER_BLOCK).0);
+        (oldest.0..end).for_each(|height| self.forget(height));
+        self.oldest = Some(BasaltHeight(end));
+    }
+
+    fn forget(&self, height: u32) {
+        if PAID.get(&*self.store, &height.into()).is_some() {
+            PAID.remove(&*self.store, &height.into());
         }
     }
 
     /// Goes on for one step. It stops at a block that must be [searched](Self::searched) again, and returns its height.
     pub(super) fn step(&mut self, watches: &SealedWatches, tip: BasaltHeight) -> Option<BasaltHeight> {
         if self.pass.is_none() && watches.is_done() && !self.is_done(watches) {
-            let first = BasaltHeight(tip.0.saturating_sub(RECLAIM_AFTER_BLOCKS.into()));
-            self.pass = Some(Pass { next: first, pages: watches.pages() });
+            self.pass = Some(Pass { next: self.oldest.unwrap_or(tip), pages: watches.pages() });
         }
         let (pass, mut tags) = (self.pass.as_mut()?, 0);
         while tags < TAGS_PER_STEP {

@@ -515,3 +515,21 @@ fn the_upgrade_watches_again_the_last_epoch_that_release_0_2_0_had_dropped() {
 
     assert!(is_watched(&bench, &missed) && is_watched(&bench, &later));
 }
+
+/// A block has recorded the watch, and the only node that looked for its payments has lost its disk.
+#[test]
+fn a_payment_is_found_although_its_watch_waits_over_a_week_for_a_seal() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay(&mut bench, 0, 1, 400_000, LIMIT);
+    let watch = offer(&mut bench, shop());
+    bench.grow_with(watch);
+    wipe_all(&mut bench);
+    (0..RECLAIM_AFTER_BLOCKS + 100).for_each(|_| _ = bench.ledger.mine());
+    bench.run(Millis(60_000));
+
+    bench.save(&[]);
+    mine(&mut bench, 3);
+
+    let told = said_by(&bench, shop(), &deposit);
+    assert!(matches!(told[..], [DepositStatus { state: DepositState::Arrived { .. }, .. }]), "{told:?}");
+}
