@@ -95,7 +95,6 @@ The second also showed a weakness of the simulation's checker, which is now fixe
 ## What stays open
 
 - Strangers can take all free watches, and a buyer can raise the price of paid ones for one epoch.
-- A theft is known only to the nodes that knew the payment by then, until its sighting is sealed. If there is none, or all lose their disks, the payment shows as lying at its address.
 - While seals have stopped, every new payment stays provisional until it is forwarded.
 - A node whose Basalt server lacks an old block cannot judge the sightings at that height, and refuses answers about their accounts and transactions until it gets the block.
 - After the upgrade, stored addresses enter the log at 32 a block, and stored payments at four old heights a block.

@@ -5,12 +5,12 @@ use chain::{Chain, Extension, Peg};
 use ledger::books::coins::{Address, FORWARDING_SETS};
 use ledger::priority::Priority;
 use ledger::sender::Sender;
-use ledger::tx::deposit::Deposit;
-use primitives::{Epoch, Sats};
+use primitives::Epoch;
 use vault::{AddressTerms, SignerSet, Vault};
 
 use super::Custody;
 use crate::deposits::announcement::Announcement;
+use crate::deposits::guesses::Guess;
 use crate::deposits::records::Payment;
 use crate::protocol::context::{Action, Context};
 use crate::protocol::job::{Job, Task};
@@ -44,21 +44,21 @@ impl Custody {
         epoch: Option<Epoch>,
         terms: &[AddressTerms],
     ) -> bool {
-        let forward = self.follower.books().zip(terms.first());
-        let forward = forward.and_then(|(books, it)| self.tracker.forward_of(books, outpoint, it.account));
-        let Some(forward) = forward.map(|it| it.mined) else { return true };
+        let Some((books, &AddressTerms { account, .. })) = self.follower.books().zip(terms.first()) else {
+            return true;
+        };
+        let Some(forward) = self.tracker.forward_of(books, outpoint, account).map(|it| it.mined) else {
+            return true;
+        };
         let last_deadline = forward.height.plus(self.genesis.params.emergency_delay_blocks);
         let is_meant =
             |set: &&SignerSet| epoch.map_or(set.deadline() <= last_deadline, |it| it == set.epoch());
         // Some of them may never have taken office, and so not count among those that forward.
         let sets = Vec::from_iter(chain.elected_from(0).rev().filter(is_meant).take(2 * FORWARDING_SETS));
-        // The last guess is tried first.
-        sets.into_iter().rev().all(|set| {
-            terms.iter().all(|&terms| {
-                let deposit = Deposit::new(outpoint, Sats::ZERO, terms);
-                self.log.judge.traces.add_guess(Announcement { epoch: set.epoch(), deposit }, forward)
-            })
-        })
+        // The last is tried first.
+        let epochs = sets.into_iter().rev().map(SignerSet::epoch).collect();
+        let terms = terms.iter().map(|it| (it.max_fee, it.customer)).collect();
+        self.log.judge.traces.add_guess(&Guess { outpoint, account, epochs, terms }, forward)
     }
 
     /// Takes a transaction from a peer, if it is [wanted](super::Deposits::wanted_transactions).
@@ -101,6 +101,7 @@ impl Custody {
         if follower.current(cx.now).is_none() {
             return;
         }
+        tracker.look_up_late_payments(books, &mut self.pool);
         let pages = tracker.watchlist.sealed.next_derivation(cx.chain, &mut log.judge.sets);
         cx.actions.extend(log.judge.step(books, tracker, cx.now).map(Action::Basalt));
         let mut set = None;

@@ -1,7 +1,7 @@
 //! Reading Basalt's blocks again, one at a time: for sealed sightings, for [hearsay](super::hearsay), to [look back](super::look_back),
-//! for [traces](super::traces), and for [old thefts](super::old_thefts).
+//! for [traces](super::traces), for [old thefts](super::old_thefts), and for those of payments that were [learnt of late](super::learnt_late).
 //!
-//! The five take turns, so none can starve another. Only a block refutes a sighting. A read that fails is made again.
+//! They take turns, so none can starve another. Only a block refutes a sighting. A read that fails is made again.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -38,6 +38,7 @@ enum Purpose {
     LookBack,
     Traces,
     OldThefts(Source),
+    MissedThefts,
 }
 
 pub(crate) struct Judge {
@@ -115,8 +116,8 @@ impl Judge {
         if self.asked.is_some() || self.retry.is_running(now) {
             return None;
         }
-        for _ in 0..5 {
-            self.turn = (self.turn + 1) % 5;
+        for _ in 0..6 {
+            self.turn = (self.turn + 1) % 6;
             let next = match self.turn {
                 0 => self.next_sealed(books, tracker),
                 1 => self.next_hearsay(books, tracker, now),
@@ -125,6 +126,7 @@ impl Judge {
                     .old_thefts
                     .wanted(books, &tracker.records)
                     .map(|it| (it.height, Purpose::OldThefts(it))),
+                5 => tracker.next_to_search(books).map(|it| (it, Purpose::MissedThefts)),
                 _ => self
                     .look_back
                     .step(&tracker.watchlist.sealed, books.height())
@@ -253,6 +255,11 @@ impl Judge {
             }
             Purpose::Traces => self.traces.search(block, source, &tracker.records),
             Purpose::OldThefts(_) => self.old_thefts.read(block, books, &tracker.records),
+            Purpose::MissedThefts => {
+                for (outpoint, spending) in tracker.learnt_late.search(block, source) {
+                    tracker.learn(books, outpoint, &Fact::Spent(spending));
+                }
+            }
             Purpose::LookBack => {
                 let found = block.transactions.iter().flat_map(|tx| tracker.watchlist.payments(tx));
                 for announcement in Vec::from_iter(found) {

@@ -7,7 +7,7 @@ use ledger::books::coins::Address;
 use store::{Store, rewrite_table};
 
 use super::records::{self, PAYMENTS, Payment};
-use super::{feed, old_thefts, spenders, unsighted, waiting, watches, watchlist};
+use super::{feed, learnt_late, old_thefts, spenders, unsighted, waiting, watches, watchlist};
 
 /// An address's epoch, account and fee limit.
 const WATCHED_BYTES: usize = 4 + 32 + 8;
@@ -47,11 +47,12 @@ pub fn migrate(store: &dyn Store) {
 
 /// Release 0.2.0 kept no claims, and after a deep reorg its feed could lack rows. Both follow from the sealed blocks.
 /// It also kept what release 0.1.0 had made of reclaims, and gave up on aged payments and, too early, on expired epochs.
-/// It did not record whose deposits a theft had taken before their sweep.
+/// It did not record whose deposits a theft had taken before their sweep, and missed the theft of a payment that it learnt of later.
 pub fn migrate_from_0_2_0(store: &dyn Store) {
     feed::start_over(store);
     spenders::doubt_reclaims(store);
     waiting::reopen_unspent(store);
+    learnt_late::doubt_unspent(store);
     old_thefts::look_for_them(store);
     watches::bring_back_an_epoch(store);
 }

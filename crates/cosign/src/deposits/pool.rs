@@ -54,6 +54,16 @@ pub(crate) struct Pool {
     checked: BTreeMap<OutPoint, (Announcement, u32)>,
     /// What was checked when the newest block came.
     earlier: BTreeSet<OutPoint>,
+    others: OtherLookups,
+}
+
+/// Outputs that are not for the pool. They share its questions to Basalt, since only one may be outstanding.
+#[derive(Default)]
+struct OtherLookups {
+    wanted: BTreeSet<OutPoint>,
+    asked: BTreeSet<OutPoint>,
+    answers: Vec<(OutPoint, Option<bool>)>,
+    retry: Timer,
 }
 
 impl Pool {
@@ -67,6 +77,16 @@ impl Pool {
     pub(crate) fn add(&mut self, from: Sender, announcements: Vec<Announcement>) {
         let is_new = |it: &Announcement| !self.checked.contains_key(&it.deposit.outpoint);
         self.from_peers.add(from, announcements.into_iter().filter(is_new));
+    }
+
+    /// Has Basalt asked whether an output is unspent.
+    pub(super) fn look_up(&mut self, outpoint: OutPoint) {
+        self.others.wanted.insert(outpoint);
+    }
+
+    /// What Basalt has said of those. It is `None` if the lookup failed.
+    pub(super) fn take_answers(&mut self) -> Vec<(OutPoint, Option<bool>)> {
+        std::mem::take(&mut self.others.answers)
     }
 
     /// A new block may have spent any deposit. A coordinator checks them all again and passes them on, since another may have
@@ -90,10 +110,19 @@ impl Pool {
         // Several peers announce the same deposit, and the first of them may have been answered by now.
         let news = std::iter::from_fn(|| self.from_peers.pop());
         let news = news.filter(|it| !self.checked.contains_key(&it.deposit.outpoint));
-        let next =
-            BTreeSet::from_iter(std::iter::from_fn(|| self.own.pop_first()).chain(news).take(MAX_ASKED));
-        self.asked = Some(next).filter(|next| !next.is_empty());
-        Some(Request::Outputs(self.asked.as_ref()?.iter().map(|it| it.deposit.outpoint).collect()))
+        if !self.others.retry.is_running(now) {
+            self.others.asked = std::mem::take(&mut self.others.wanted);
+        }
+        let room = MAX_ASKED.saturating_sub(self.others.asked.len());
+        let next = BTreeSet::from_iter(std::iter::from_fn(|| self.own.pop_first()).chain(news).take(room));
+        let outpoints = Vec::from_iter(
+            next.iter().map(|it| it.deposit.outpoint).chain(self.others.asked.iter().copied()),
+        );
+        if outpoints.is_empty() {
+            return None;
+        }
+        self.asked = Some(next);
+        Some(Request::Outputs(outpoints))
     }
 
     /// What [`ask`](Self::ask) waits for.
@@ -103,6 +132,10 @@ impl Pool {
 
     /// Takes the outputs that Basalt could not look up, ahead of its answer for the others.
     pub(crate) fn handle_failures(&mut self, outpoints: &[OutPoint], now: Millis) {
+        for outpoint in outpoints.iter().filter_map(|it| self.others.asked.take(it)) {
+            self.others.answers.push((outpoint, None));
+            self.others.retry.start(now, timeouts::LOOKUP_RETRY_AFTER);
+        }
         if self.failed.is_empty() && !outpoints.is_empty() {
             self.retry.start(now, timeouts::LOOKUP_RETRY_AFTER);
         }
@@ -115,6 +148,8 @@ impl Pool {
     /// Takes Basalt's answer, and returns the announcements to pass on.
     pub(crate) fn handle_outputs(&mut self, view: Option<&View>, unspent: &[Utxo]) -> Vec<Announcement> {
         let unspent: BTreeMap<_, _> = unspent.iter().map(|utxo| (utxo.outpoint, utxo)).collect();
+        let others = std::mem::take(&mut self.others.asked);
+        self.others.answers.extend(others.into_iter().map(|it| (it, Some(unspent.contains_key(&it)))));
         let mut confirmed = Vec::new();
         for announcement in self.asked.take().unwrap_or_default() {
             let Announcement { epoch, deposit } = announcement;

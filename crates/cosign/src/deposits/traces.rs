@@ -16,6 +16,7 @@ use store::SharedStore;
 
 use super::announcement::{Announcement, MAX_POOLED};
 use super::evidence::pays;
+use super::guesses::{self, Guess, GuessId};
 use super::records::{Payment, Records, Source};
 use super::sets::Sets;
 use super::signed;
@@ -30,6 +31,8 @@ const MOST_LEADS: usize = 1_024;
 struct Trace {
     /// What has been said of the payment's address besides its claims. Their amounts do not count.
     leads: Vec<Sighting>,
+    /// The stored guesses that gave some of those.
+    guesses: Vec<GuessId>,
     progress: Progress,
 }
 
@@ -82,19 +85,39 @@ impl Traces {
         }
     }
 
-    /// Has a payment that the best chain has forwarded checked against an address that a client names. Returns false if it has no room.
-    pub(crate) fn add_guess(&mut self, announcement: Announcement, forward: Source) -> bool {
-        let lead = Payment { announcement, mined: forward, spent: None }.sighting();
-        let has_room = self.open.len() < MAX_POOLED || self.open.contains_key(&lead.outpoint);
+    /// Has a payment that the best chain has forwarded checked against the addresses that a client names. Returns false if it has no room.
+    pub(crate) fn add_guess(&mut self, guess: &Guess, forward: Source) -> bool {
+        let has_room = self.follow(guess, forward);
         if has_room {
-            self.add(lead.outpoint, Some(lead), Progress::Searching { forward, next: forward.height });
+            guesses::add(&*self.store, guess);
         }
         has_room
     }
 
-    fn add(&mut self, outpoint: OutPoint, lead: Option<Sighting>, progress: Progress) {
-        let leads = &mut self.open.entry(outpoint).or_insert(Trace { leads: Vec::new(), progress }).leads;
-        leads.extend(lead.filter(|it| leads.len() < MOST_LEADS && !leads.contains(it)));
+    /// Takes on all the leads of `guess`, or returns false.
+    fn follow(&mut self, guess: &Guess, forward: Source) -> bool {
+        if self.open.len() >= MAX_POOLED && !self.open.contains_key(&guess.outpoint) {
+            return false;
+        }
+        let trace = self.add(guess.outpoint, None, Progress::Searching { forward, next: forward.height });
+        if trace.guesses.contains(&guess.id()) {
+            return true;
+        }
+        let has_room =
+            trace.leads.len().max(trace.guesses.len()) + guess.announcements().count() < MOST_LEADS;
+        if has_room {
+            let lead = |announcement| Payment { announcement, mined: forward, spent: None }.sighting();
+            trace.leads.extend(guess.announcements().map(lead));
+            trace.guesses.push(guess.id());
+        }
+        has_room
+    }
+
+    fn add(&mut self, outpoint: OutPoint, lead: Option<Sighting>, progress: Progress) -> &mut Trace {
+        let trace =
+            self.open.entry(outpoint).or_insert(Trace { leads: Vec::new(), guesses: Vec::new(), progress });
+        trace.leads.extend(lead.filter(|it| trace.leads.len() < MOST_LEADS && !trace.leads.contains(it)));
+        trace
     }
 
     /// Does a bounded part of the work, and returns the height of the block that it must [search](Self::search) next.
@@ -105,23 +128,40 @@ impl Traces {
         sets: &mut Sets,
     ) -> Option<BasaltHeight> {
         if self.tip.replace(books.block()) != Some(books.block()) {
+            self.open.retain(|_, trace| match trace.progress {
+                Progress::Searching { forward, .. } => tracker.records.is_on_best_chain(books, forward),
+                Progress::Found { .. } => true,
+            });
             self.add_signed(books, tracker);
+            self.add_stored_guesses(books, tracker);
         }
         self.add_asked(books, tracker);
         let mut checks = CHECKS_PER_STEP;
-        self.open.retain(|&outpoint, trace| match trace.progress {
-            _ if tracker.payment(books, outpoint).is_some() => false,
-            Progress::Searching { forward, next } => {
-                tracker.records.is_on_best_chain(books, forward)
-                    && tracker.records.source_at(books, next).is_some()
+        self.open.retain(|&outpoint, trace| {
+            let is_over = match trace.progress {
+                _ if tracker.payment(books, outpoint).is_some() => true,
+                Progress::Searching { next, .. } => tracker.records.source_at(books, next).is_none(),
+                Progress::Found { .. } => trace.check(outpoint, books, tracker, sets, &mut checks).is_some(),
+            };
+            if is_over {
+                trace.guesses.iter().for_each(|it| guesses::remove(&*self.store, it));
             }
-            Progress::Found { .. } => trace.check(outpoint, books, tracker, sets, &mut checks).is_none(),
+            !is_over
         });
         let heights = self.open.values().filter_map(|it| match it.progress {
             Progress::Searching { next, .. } => Some(next),
             Progress::Found { .. } => None,
         });
         heights.max()
+    }
+
+    /// A restart or a reorg may have ended their traces.
+    fn add_stored_guesses(&mut self, books: &Books, tracker: &Tracker) {
+        for guess in guesses::all(&*self.store.clone()) {
+            if let Some(forward) = tracker.forward_of(books, guess.outpoint, guess.account) {
+                self.follow(&guess, forward.mined);
+            }
+        }
     }
 
     fn add_signed(&mut self, books: &Books, tracker: &Tracker) {

@@ -372,7 +372,7 @@ impl Reader<'_> {
             announcement: Some(announcement),
             sighted_in,
             is_provisional: !is_sealed,
-            is_unsure: false,
+            is_unsure: spent.is_none() && self.tracker.learnt_late.is_missing(deposit.outpoint),
             state,
         }
     }

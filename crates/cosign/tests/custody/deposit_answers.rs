@@ -545,3 +545,51 @@ fn a_new_node_has_a_feed_although_no_server_has_a_payment_that_was_undone_under_
 
     assert_eq!(whole_feed(&mut bench, peer()), feed);
 }
+
+/// The payment's sighting is sealed. Its theft is in no block, and all who saw that have lost their disks.
+fn with_a_forgotten_theft() -> (Bench, Deposit, DepositState) {
+    let (mut bench, deposit) = with_a_ripe_payment();
+    bench.run(Millis(2_000));
+    seal_offers(&mut bench, shop());
+    let by = steal(&mut bench, &deposit);
+    let stolen = DepositState::Stolen { by, height: BasaltHeight(bench.ledger.height()) };
+    bench.mine(2);
+    bench.failing_lookups.insert(deposit.outpoint);
+    // They then read all of Basalt before they can judge the sighting.
+    bench.slow_to_derive = bench.nodes.keys().copied().collect();
+    bench.restart_all(|_| MemoryStore::shared());
+    bench.run(Millis(2_000));
+    bench.slow_to_derive.clear();
+    bench.run(Millis(2_000));
+    (bench, deposit, stolen)
+}
+
+#[test]
+fn a_node_that_learns_of_a_payment_after_its_theft_finds_that_theft_by_itself() {
+    let (mut bench, deposit, stolen) = with_a_forgotten_theft();
+    bench.restart(producer(3), bench.stores[&shop()].clone());
+    bench.run(Millis(1_000));
+
+    (bench.failing_lookups, bench.fails_old_blocks) = (Default::default(), true);
+    bench.run(Millis(10_000));
+    assert!(statuses(&bench, &deposit)[0].is_unsure, "it says that the payment lies at its address");
+    bench.fails_old_blocks = false;
+    bench.run(Millis(10_000));
+    assert_eq!(state(&bench, &deposit), stolen);
+
+    seal_offers(&mut bench, shop());
+    let told = statuses(&bench, &deposit).remove(0);
+    assert!(!told.is_provisional && !told.is_unsure);
+    assert!(bench.stores[&shop()].rows().iter().all(|(table, ..)| *table != "deposits/learnt-late"));
+}
+
+#[test]
+fn the_upgrade_finds_a_theft_that_release_0_2_0_had_missed() {
+    let (mut bench, deposit, stolen) = with_a_forgotten_theft();
+
+    upgrade_the_shop(&mut bench, &["deposits/learnt-late"]);
+    bench.failing_lookups.clear();
+    bench.run(Millis(10_000));
+
+    assert_eq!(state(&bench, &deposit), stolen);
+}
