@@ -14,6 +14,7 @@ use super::judge::Judge;
 use super::sightings::{self, Subject};
 use super::tracker::Tracker;
 use super::unsealed_blocks::UnsealedBlocks;
+use super::vouching::Vouching;
 
 /// The last sealed block whose watches and sightings have been taken in.
 const READ: Table<(), Height> = Table::new("deposits/log-read");
@@ -30,6 +31,7 @@ pub(crate) struct DepositLog {
     unsealed: UnsealedBlocks,
     pub(crate) judge: Judge,
     pub(crate) feed: Feed,
+    pub(crate) vouching: Vouching,
 }
 
 impl DepositLog {
@@ -39,6 +41,7 @@ impl DepositLog {
             read,
             unsealed: UnsealedBlocks::default(),
             feed: Feed::open(store.clone()),
+            vouching: Vouching::default(),
             judge: Judge::open(store.clone()),
             store,
         }

@@ -33,6 +33,7 @@ mod unchecked;
 pub(crate) mod undone;
 mod unsealed_blocks;
 mod unsighted;
+mod vouching;
 mod waiting;
 pub(crate) mod watches;
 pub(crate) mod watchlist;

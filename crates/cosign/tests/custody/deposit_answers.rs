@@ -11,7 +11,7 @@ use store::{MemoryStore, Store};
 use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
 
 use crate::attribution::{feed_so_far, rival_of, send_undone_transactions, whole_feed};
-use crate::bench::{Bench, COIN, EPOCH_BLOCKS, open_script};
+use crate::bench::{Bench, COIN, EPOCH_BLOCKS, devices, members, open_script};
 use crate::deposit_log::{of_sightings, paid, seal_offers, tell_of};
 use crate::deposits::{sign_as_old_signers, spend_as_old_signers};
 use crate::feed::pay_as;
@@ -521,7 +521,6 @@ fn an_upgraded_node_reads_again_the_blocks_that_could_hold_a_reclaim_from_a_numb
 
 /// That release kept the forward, but not the payment, which alone shows whose the deposit was.
 #[test]
-#[should_panic(expected = "the feed is stuck")]
 fn a_new_node_has_a_feed_although_no_server_has_a_payment_that_was_undone_under_release_0_2_0() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let (fork, deposit) = (bench.ledger.height(), pay_as(&mut bench, 7, 400_000));
@@ -542,6 +541,25 @@ fn a_new_node_has_a_feed_although_no_server_has_a_payment_that_was_undone_under_
     assert!(is_whole && !feed.is_empty());
 
     send_undone_transactions(&mut bench, shop(), peer());
+    let truth = bench.nodes[&shop()].vouch_for(deposit.outpoint.txid);
+    let lie = vec![cosign::Announcement { deposit: Deposit { customer: Some(666), ..deposit }, ..truth[0] }];
+    let say = |bench: &mut Bench, keys: std::collections::BTreeSet<Key>, word: &Vec<_>| {
+        for key in keys {
+            bench.nodes.get_mut(&peer()).unwrap().hear_vouching(&bench.chain, key, word.clone());
+        }
+        bench.run(Millis(1_000));
+    };
+    // Nobody is believed while the transaction may still come.
+    say(&mut bench, devices(8..15), &lie);
+    assert!(
+        bench.nodes.get_mut(&peer()).unwrap().do_without_transaction(&bench.chain, deposit.outpoint.txid)
+    );
+    for _ in 0..2 {
+        say(&mut bench, &devices(11..15) | &members(0..4), &lie);
+        say(&mut bench, devices(0..4), &truth);
+        assert_eq!(feed_so_far(&bench, peer()), (vec![], false));
+    }
+    say(&mut bench, devices([4]), &truth);
 
     assert_eq!(whole_feed(&mut bench, peer()), feed);
 }

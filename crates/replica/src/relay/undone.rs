@@ -43,6 +43,23 @@ impl UndoneRelay {
                 }
             }
             Undone::Transaction(tx) => cx.custody.add_undone_transaction(&tx),
+            Undone::WantPayments(txids) => {
+                for Wanted(txid) in txids {
+                    let payments = cx.custody.vouch_for(txid);
+                    peer.rate_limit.charge(1 + payments.len(), now.steady);
+                    for part in payments.chunks(MAX_WANTED) {
+                        cx.outbox.send([from], &Direct::Undone(Undone::Payments(part.to_vec())));
+                    }
+                    if !peer.rate_limit.has_room_for_requests(now.steady) {
+                        break;
+                    }
+                }
+            }
+            Undone::Payments(payments) => {
+                if let Some(&device) = cx.chain.federation().devices().iter().find(|key| peer.holds(key)) {
+                    cx.custody.hear_vouching(&cx.chain, device, payments);
+                }
+            }
         }
     }
 
@@ -50,9 +67,13 @@ impl UndoneRelay {
     ///
     /// No peer says that it lacks a transaction, so the node stops expecting them once it has asked for all and none has come.
     pub(crate) fn expects_more(&self) -> bool {
+        self.lacking.0 > 0 && self.waited < WANT_PATIENCE && !self.has_asked_in_vain()
+    }
+
+    fn has_asked_in_vain(&self) -> bool {
         let (lacking, since) = self.lacking;
         let time_to_ask = WANT_INTERVAL.times(lacking.div_ceil(MAX_WANTED) as u64);
-        lacking > 0 && self.waited < WANT_PATIENCE.min(since + time_to_ask + WANT_SILENCE)
+        self.waited >= since + time_to_ask + WANT_SILENCE
     }
 
     pub(crate) fn step(&mut self, cx: &mut Context, is_caught_up: bool, now: Now) {
@@ -74,6 +95,18 @@ impl UndoneRelay {
             (self.next_want_at, self.wanted_until) = (now.steady + WANT_GAP, now.steady + WANT_INTERVAL);
             let txids = Vec::from_iter(self.last_wanted.iter().copied().map(Wanted));
             cx.outbox.send(cx.peers.keys().copied(), &Direct::Undone(Undone::Want(txids)));
+            if self.has_asked_in_vain() {
+                self.ask_the_devices(cx);
+            }
+        }
+    }
+
+    fn ask_the_devices(&self, cx: &mut Context) {
+        let lost = self.last_wanted.iter().filter(|&&it| cx.custody.do_without_transaction(&cx.chain, it));
+        let txids = Vec::from_iter(lost.copied().map(Wanted));
+        if !txids.is_empty() {
+            let devices = cx.peers.iter().filter(|(_, peer)| peer.device.is_some()).map(|(&id, _)| id);
+            cx.outbox.send(devices, &Direct::Undone(Undone::WantPayments(txids)));
         }
     }
 
