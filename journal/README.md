@@ -389,6 +389,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [joint-forward-at-twice-the-fee](bug-joint-forward-at-twice-the-fee.md): one device could double the fee of a joint forward.
 - [passed-over-forward](bug-passed-over-forward.md): a forward that paid every estimate, and not the market, was never raised.
 - [wiped-node-lacks-what-a-deposit-paid](bug-wiped-node-lacks-what-a-deposit-paid.md): a wiped node did not know what a deposit with a memo had paid.
+- [final-reclaim-becomes-provisional](bug-final-reclaim-becomes-provisional.md): a late sighting changed a final reclaim.
 - [feed-stuck-at-an-old-undone-payment](bug-feed-stuck-at-an-old-undone-payment.md): a new node's feed stopped at a payment that was undone under release 0.2.0.
 - [stolen-payment-shown-at-its-address](bug-stolen-payment-shown-at-its-address.md): a stolen payment was shown as lying at its address.
 - [announcement-dropped](bug-announcement-dropped.md): the announcement of a forwarded payment was accepted and then dropped.

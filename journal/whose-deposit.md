@@ -42,7 +42,6 @@ We first meant to judge every claim as soon as it is sealed. That cannot be done
 
 - A payment whose customer 0.2.0 had already lost stays `unattributed`, and is now provisional, until its owner announces it with the right number. Nothing that survives names that customer.
 - A deposit that release 0.1.0 credited stays final, as that release said. Its `paid` and `epoch` can be null at a new node until its sighting is sealed. It has no customer.
-- A reclaim of a payment that no node knows is final with null fields. A miner that sights the payment later fills them in.
 - Release 0.2.0 kept no transactions of undone payments. If no Basalt server has those stale blocks any more, a new node needs [the word of five devices](bug-feed-stuck-at-an-old-undone-payment.md).
 - A miner can give an undone deposit a false `basalt_height`, by a claim that is true in all else.
 - A client whose cursor lay between an `unattributed` entry and its `saved` one during the upgrade can miss the customer, if a reorg had moved that payment. The mended feed names the customer in the first entry, and has no second. The changelog gives the step.

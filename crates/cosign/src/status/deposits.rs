@@ -193,7 +193,20 @@ impl Reader<'_> {
             .or_else(|| self.of_reclaim(outpoint, account))
     }
 
-    /// A payment that this node knows only from its reclaim.
+    /// Whether the sealed blocks have buried its reclaim without a sighting. One may never come, so the entry is then final with what
+    /// the reclaim shows, and no later sighting may add to it.
+    fn is_sighted_too_late(&self, status: &DepositStatus) -> bool {
+        let DepositState::Reclaimed { height, .. } = status.state else { return false };
+        let last_without = status.sighted_in.map_or(self.chain.sealed().height, |it| it.minus(1));
+        // Release 0.1.0 has shown such payments in full, and could not sight them.
+        self.has_buried(last_without, height) && self.chain.buried_before_the_upgrade() < Some(height)
+    }
+
+    fn has_buried(&self, block: Height, height: BasaltHeight) -> bool {
+        self.chain.header_at(block).is_some_and(|it| it.basalt_height >= height)
+    }
+
+    /// A payment that is known only from its reclaim.
     fn of_reclaim(&self, outpoint: OutPoint, account: Key) -> Option<DepositStatus> {
         let Reclaim { spent, .. } = self.tracker.spenders.reclaim(outpoint).filter(|it| {
             it.account == account && self.books.has_named(it.vault) && self.is_on_best_chain(it.spent.mined)
@@ -207,7 +220,7 @@ impl Reader<'_> {
             repaid: Sats::ZERO,
             announcement: None,
             sighted_in: None,
-            is_provisional: false,
+            is_provisional: !self.has_buried(self.chain.sealed().height, spent.mined.height),
             is_unsure: false,
             state: DepositState::Reclaimed { by: spent.by, height: spent.mined.height },
         })
@@ -248,7 +261,7 @@ impl Reader<'_> {
             return Some(kept);
         }
         let mined = payment.filter(|it| self.is_on_best_chain(it.mined)).map(|it| self.of_payment(&it));
-        let Some(arrival) = arrived else { return mined };
+        let Some(arrival) = arrived else { return mined.filter(|it| !self.is_sighted_too_late(it)) };
         let status = self.of_arrival(arrival);
         let Some(mined) = mined else {
             if let Some(account) = arrival.account.filter(|_| status.is_provisional)

@@ -9,7 +9,7 @@ use store::{MemoryStore, Store};
 use vault::{RECLAIM_AFTER_BLOCKS, SpendPath};
 
 use crate::bench::{Bench, COIN};
-use crate::deposit_answers::{peer, statuses, wipe_the_shop};
+use crate::deposit_answers::{peer, statuses, upgrade_the_shop, wipe_the_shop, with_a_ripe_payment};
 use crate::deposit_log::{of_sightings, offer, paid, seal_offers, tell_of};
 use crate::feed::pay_as;
 use crate::forwarding::{mine, most_expensive_forward, pay, reclaim, shop};
@@ -244,6 +244,31 @@ fn a_wiped_node_knows_what_a_deposit_paid_that_a_reorg_put_ahead_of_the_handover
 }
 
 #[test]
+fn the_upgrade_fills_in_what_a_deposit_paid_ahead_of_the_handover_to_its_address() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let (fork, paid) = (bench.ledger.height(), Sats(500_000));
+    bench.hand_over();
+    let deposit = bench.deposit(1, &account(1), paid.0);
+    let payment = bench.ledger.transaction(&deposit.txid).unwrap().clone();
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.mine_privately([payment]);
+    bench.mine_slowly(2 * BURIED_DEPTH);
+    bench.save(&[]);
+    assert_eq!(whole_feed(&mut bench, shop())[0].paid, Some(paid));
+
+    // Release 0.2.0 stored `None` in the place of this `Some`.
+    let (disk, some) = (&bench.stores[&shop()], [&[1][..], &paid.0.to_le_bytes()].concat());
+    let (table, key, row) = disk.rows().into_iter().find(|it| it.0 == "deposits/arrivals").unwrap();
+    let at = row.windows(some.len()).position(|it| it == some).unwrap();
+    disk.put(table, key, Some([&row[..at], &[0], &row[at + some.len()..]].concat()));
+    assert_eq!(entry(&bench, shop(), deposit).unwrap().paid, None);
+    upgrade_the_shop(&mut bench, &[]);
+    mine(&mut bench, 2);
+
+    assert_eq!(whole_feed(&mut bench, shop())[0].paid, Some(paid), "the upgrade leaves it unknown");
+}
+
+#[test]
 fn a_reclaimed_payment_is_provisional_while_it_shows_what_only_its_node_knows() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let deposit = pay(&mut bench, 0, 1, 400_000, Sats(256));
@@ -257,6 +282,34 @@ fn a_reclaimed_payment_is_provisional_while_it_shows_what_only_its_node_knows() 
     seal_offers(&mut bench, shop());
 
     assert!(!statuses(&bench, &deposit)[0].is_provisional);
+}
+
+/// Only the shop knows the payment, and it is heard either just before the other nodes' entries become final, or after.
+#[test]
+fn a_late_sighting_changes_no_final_reclaim() {
+    for is_in_time in [true, false] {
+        let (mut bench, deposit) = with_a_ripe_payment();
+        bench.save(&[]);
+        bench.ledger.submit(reclaim(&bench, 0, 1, &deposit)).unwrap();
+        bench.mine(BURIED_DEPTH);
+        bench.run(Millis(10_000));
+        assert!(entry(&bench, peer(), deposit.outpoint).unwrap().is_provisional);
+        if is_in_time {
+            seal_offers(&mut bench, shop());
+        }
+        bench.save(&[]);
+        let told = entry(&bench, peer(), deposit.outpoint).unwrap();
+        assert_eq!((told.is_provisional, told.paid.is_some()), (false, is_in_time));
+
+        let sighting = paid(&bench, &deposit);
+        tell_of(&mut bench, peer(), &[sighting]);
+        assert_eq!(entry(&bench, peer(), deposit.outpoint).unwrap(), told);
+        seal_offers(&mut bench, shop());
+        for node in [peer(), shop()] {
+            let listed = bench.nodes[&node].deposits().of_account(&bench.chain, deposit.account, None, 9).0;
+            assert_eq!(listed, std::slice::from_ref(&told));
+        }
+    }
 }
 
 #[test]
