@@ -15,7 +15,7 @@ use crate::Outcome;
 const LISTS: [&str; 8] = [
     "reference,address,amount\n007,@,0.0005 BTC\nb,&,125000000sat",
     "Reference , Address , Amount (BTC)\r\n 007 , @ , 5E-05 \r\n\r\n,,\r\n\"b\",\"@\",\"1.250\"\r\n",
-    "sep=;\nreference;address;amount in BTC\n#7;@;0,0005\n#8;@;1,250\n",
+    "sep=;\nreference;address;amount in BTC\n\"#7\";@;0,0005\n\"#8\";@;1,250\n",
     "amount_sat\tnote\taddress\tref\r50,000\t\"two\nlines\"\t@\t=\"007\"\r125,000,000\t\tbitcoin:@?amount=1.25\tb\r",
     "reference;address;amount [sats]\n007;@;50.000\nb;@;125.000.000,00\n",
     "reference|address|amountSat|currency\n007|@|50\u{a0}000|BTC\nb|@|125’000’000.0|BTC\n",

@@ -21,6 +21,7 @@ mod shifts;
 mod spelling;
 mod totals;
 mod twins;
+mod words;
 
 use std::path::PathBuf;
 

@@ -79,12 +79,14 @@ pub(super) fn read(text: &str) -> Result<Vec<Row>, api::Error> {
         rows: Vec::new(),
         unit: None,
         sums: Sums::default(),
+        doubts: BTreeMap::new(),
     };
     for (record, kind) in kinds {
         if let Err(why) = kind.and_then(|kind| reader.take(record, kind)) {
             problems.add(record.line, why);
         }
     }
+    reader.doubts.into_values().for_each(|(line, why)| problems.add(line, why));
     find_comments(&payments, &columns, &mut problems);
     find_repeats(&reader.rows, &mut problems);
     problems.into_result()?;
@@ -184,6 +186,8 @@ struct Reader<'a> {
     /// That of the last payment. A total is rarely given one in the column for units.
     unit: Option<Denomination>,
     sums: Sums,
+    /// The lines whose amounts no total has borne out yet, and why they need one, by how many payments come before them.
+    doubts: BTreeMap<usize, (u64, String)>,
 }
 
 impl Reader<'_> {
@@ -195,12 +199,18 @@ impl Reader<'_> {
                 self.layout.check_total(record)?;
                 let unit = columns.unit(record)?.or(self.unit);
                 // A total may name a unit of its own.
-                self.sums.check(&total, |it| amount_in(it, None, mark).or_else(|_| amount_in(it, unit, mark)))
+                let read = |it: &str| amount_in(it, None, mark).or_else(|_| amount_in(it, unit, mark));
+                let borne_out = self.sums.check(&total, read)?;
+                self.doubts.split_off(&(self.sums.count() - borne_out));
+                Ok(())
             }
             Kind::Payment => {
                 self.layout.check(record)?;
                 self.unit = columns.unit(record)?;
                 let amount = amount_in(record.cell(columns.amount), self.unit, mark)?;
+                if let Some(why) = self.layout.doubt(record) {
+                    self.doubts.insert(self.sums.count(), (record.line, why));
+                }
                 self.sums.add(amount);
                 self.rows.push(Row {
                     line: record.line,
@@ -260,8 +270,8 @@ pub(super) fn payment(payee: &str, amount: Sats) -> Result<Action, String> {
     Ok(action)
 }
 
-/// Shops number their orders as `#1001`, so that is no comment if the whole first column is like that. Nor is a mark that every reference has, unless it
-/// also begins the line.
+/// Shops number their orders as `#1001`, but only quotation marks or a column before it tell that from a comment. A mark that every
+/// reference has is none either, unless it begins the line.
 fn find_comments(payments: &[&Record], columns: &Columns, problems: &mut Problems) {
     let mark_of = |cell: &str| COMMENT_MARKS.into_iter().find(|it| cell.starts_with(it));
     let filled = Vec::from_iter(payments.iter().map(|it| it.cell(0)).filter(|it| !it.is_empty()));
@@ -270,11 +280,16 @@ fn find_comments(payments: &[&Record], columns: &Columns, problems: &mut Problem
     let are_all_marked = payments.iter().all(|it| mark_of(it.cell(columns.reference)).is_some());
     for record in payments {
         let (first, reference) = (record.cell(0), record.cell(columns.reference));
-        let mark =
-            mark_of(first).filter(|_| !are_numbered).or(mark_of(reference).filter(|_| !are_all_marked));
+        let is_an_order = are_numbered && record.text.split('#').next().is_some_and(|it| it.contains('"'));
+        let mark = mark_of(first).filter(|_| !is_an_order).or(mark_of(reference).filter(|_| !are_all_marked));
         if let Some(mark) = mark.map(str::trim) {
-            let remedy = "delete the row, or put a column before it if the mark belongs to the cell";
-            let remedy = if are_all_marked { remedy } else { "delete the row or the mark" };
+            let remedy = if are_numbered && !is_an_order {
+                "delete the row, or if the mark belongs to the cell, put quotation marks around that or a column before it"
+            } else if are_all_marked {
+                "delete the row, or put a column before it if the mark belongs to the cell"
+            } else {
+                "delete the row or the mark"
+            };
             problems.add(record.line, format!("it begins with {mark}, so it may be commented out; {remedy}"));
         }
     }

@@ -183,18 +183,20 @@ fn a_row_whose_cells_may_have_moved_is_refused() {
 #[test]
 fn a_number_beside_the_amount_or_a_comma_at_the_end_is_no_slip() {
     for (rest, rows) in [
-        (",customer", "a,@,1,25\nb,@,0.5,26"),
-        (",customer id", "a,@,1,25\nb,@,0.5,26"),
+        (",customer", "a,@,1,25\nb,@,0.5,26\nTotal,,1.5"),
+        (",customer id", "a,@,1,25\nb,@,0.5,26\nTotal,,1.5"),
+        (",customer,name", "a,@,1,25,Al\nb,@,0.5,26,Bo"),
+        (",customer,fee,name", "a,@,1,25,300,Al\nb,@,0.5,26,300,Bo"),
         (",note", "a,@,\"1\",25\nb,@,0.5,rent"),
         (",date", "a,@,1,2027-01-05,\nb,@,0.5,2027-01-06,"),
-        (",customer", "a,@,1,25,\nb,@,0.5,26,"),
+        (",customer", "a,@,1,25,\nb,@,0.5,26,\nTotal,,1.5,,"),
     ] {
         assert_amounts(&format!("reference,address,amount (BTC){rest}\n{rows}"), &[100_000_000, 50_000_000]);
     }
-    assert_amounts("reference,address,amount (BTC),customer_id\na,@,1,25", &[100_000_000]);
+    assert_amounts("reference,address,amount (BTC),customer_id\na,@,1,25\nTotal,,1", &[100_000_000]);
     for file in [
         "address,amount (BTC),reference,name\n@,1,1001,Alice\n@,2,1002,Bob",
-        "reference,address,amount (BTC),customer id\na,@,1,1042\nb,@,2.0,",
+        "reference,address,amount (BTC),customer id\na,@,1,1042\nb,@,2.0,\nTotal,,3",
         "reference,address,date,amount (BTC),usd\na,@,2027-01-05,1.0,95000.50\nb,@,2027-01-05,2,",
         "address;amount (BTC);name;reference;date\n@;1;Al;rent;2027-01-05\n@;2;Bo;wage-jan;2027-01-05",
     ] {
@@ -270,8 +272,8 @@ fn a_row_that_is_commented_out_is_not_paid() {
         assert_refused(&format!("name,reference,address,amount (BTC)\nal,a,@,1\n{row}"), 3, "commented out");
     }
     assert_refused("reference,address,amount (BTC)\n#order-1,@,1", 2, "commented out");
-    assert_amounts("reference,address,amount (sat)\n#1001,@,1000\n#1002,@,2000", &[1_000, 2_000]);
-    assert_amounts("order,reference,address,amount (sat)\n#1001,a,@,1000\n,b,@,2000", &[1_000, 2_000]);
+    assert_amounts("reference,address,amount (sat)\n\"#1001\",@,1000\n\"#1002\",@,2000", &[1_000, 2_000]);
+    assert_amounts("order,reference,address,amount (sat)\n\"#1001\",a,@,1000\n,b,@,2000", &[1_000, 2_000]);
     assert_amounts("address,reference,amount (sat)\n@,#a,1000\n@,#b,2000", &[1_000, 2_000]);
 }
 
@@ -314,14 +316,40 @@ fn a_total_that_a_comma_has_cut_and_a_comment_over_several_rows_are_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the amount is cut short")]
 fn an_amount_with_a_comma_is_not_cut_short_in_a_row_that_omits_its_last_column() {
     let rows = paid("reference,address,amount (BTC),customer\na,@,0.5,26\nb,@,1,25");
     assert!(rows.ok().is_none_or(|it| it[1].1 == 125_000_000), "the amount is cut short");
 }
 
 #[test]
-#[should_panic(expected = "the comments are paid")]
 fn a_list_of_numbered_rows_that_are_all_commented_out_is_not_paid() {
     assert!(paid("reference,address,amount (sat)\n#1,@,1000\n#2,@,2000").is_err(), "the comments are paid");
+}
+
+#[test]
+fn an_order_number_that_begins_the_line_may_be_a_comment_in_any_column() {
+    assert_refused("order,reference,address,amount (sat)\n#1001,a,@,1000\n,b,@,2000", 2, "quotation marks");
+}
+
+#[test]
+fn a_row_that_is_as_sound_without_its_last_cell_is_refused() {
+    for (rest, rows, cause) in [
+        ("amount (BTC),customer id", "a,@,0.5,26\nb,@,1,25", "`1` or `1,25`"),
+        ("amount (BTC),customer", "a,@,0.5,17,\nb,@,1,25,", "`1` or `1,25`"),
+        ("amount (BTC),customer,fee", "a,@,0.5,26,30\nb,@,1,25,27", "`1` or `1,25`"),
+        ("amount (BTC),customer,name,note", "a,@,0.5,26,Al,rent\nb,@,1,25,,Bo", "`1` or `1,25`"),
+        ("amount (sat),customer", "a,@,5000,234\nb,@,750,500", "`750` or `750,500`"),
+        ("usd,amount (BTC),customer", "a,@,900,0.01,26\nb,@,1,250,0.02", "`250` or `0.02`"),
+    ] {
+        assert_refused(&format!("reference,address,{rest}\n{rows}"), 3, cause);
+    }
+}
+
+#[test]
+fn a_total_bears_out_only_its_own_rows_and_only_if_it_cannot_have_been_cut() {
+    let list = |rows| format!("reference,address,amount (BTC),customer id\n{rows}");
+    assert_refused(&list("a,@,1,25\nTotal,,1\nb,@,2,26"), 4, "`2` or `2,26`");
+    assert_refused(&list("a,@,1,25\nSubtotal\nb,@,2,26\nSubtotal,,2"), 2, "`1` or `1,25`");
+    assert_refused(&list("a,@,1,25\nTotal payments: 1"), 2, "`1` or `1,25`");
+    assert_refused(&list("a,@,1.0,25\nb,@,2.0,26\nTotal,,3,5"), 4, "`3` or `3,5`");
 }

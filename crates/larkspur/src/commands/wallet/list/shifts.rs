@@ -2,7 +2,8 @@
 //!
 //! A row may leave out its last cells. So one with a comma too many, as in `750,000` or `Smith,John`, or with a cell too few, can
 //! still fit under the header. An address shows by its checksum that it is in place, but an amount or a reference does not. A row that
-//! could have such a slip is taken as it stands only if the other rows show that its cells are like theirs.
+//! could have such a slip is taken as it stands only if the other rows show that its cells are like theirs. If they
+//! would be like theirs either way, only a total can show what its amount is.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +15,10 @@ use super::spelling::{could_rewrite, is_digits, shape};
 use crate::amount::{self, DecimalMark, is_in_thousands, is_number};
 use crate::commands::wallet::names;
 
+const MARK_IT: &str = "put quotation marks around it, or write it with a decimal point";
 const QUOTE_IT: &str = "put quotation marks around a cell that has a comma";
+/// How many columns from the amount's on are searched for numbers.
+const MAX_NUMBERS: usize = 16;
 
 /// What the payments of a file show about the columns around the amount and the reference.
 pub(super) struct Layout<'a> {
@@ -57,7 +61,7 @@ impl<'a> Layout<'a> {
             forms: BTreeSet::new(),
         };
         for record in payments {
-            for column in amount.saturating_sub(1)..=amount + 2 {
+            for column in amount.saturating_sub(1)..width.max(amount + 3).min(amount + MAX_NUMBERS) {
                 let (numbers, empty) = layout.numbers.entry(column).or_default();
                 *numbers += usize::from(is_number(record.cell(column)));
                 *empty += usize::from(record.cell(column).is_empty());
@@ -85,9 +89,35 @@ impl<'a> Layout<'a> {
         Ok(())
     }
 
-    /// A total may have a remark beyond the last column, but not the rest of its amount.
+    /// Why a row that has passed the [check](Self::check) may still have another amount: it is just as sound if one of its commas
+    /// belongs to a number, and it leaves out its last cell.
+    pub(super) fn doubt(&self, record: &Record) -> Option<String> {
+        let Columns { address, amount, reference, .. } = *self.columns;
+        let is_text = |column: &usize| !record.cell(*column).is_empty() && !is_number(record.cell(*column));
+        let cannot_move_left = address > amount
+            || reference > amount && names::reference(record.cell(reference + 1)).is_err()
+            || (amount + 2..record.cells.len())
+                .filter(is_text)
+                .any(|it| is_number(record.cell(it - 1)) && self.is_for_numbers(it - 1));
+        let (readings, remedy) = if cannot_move_left {
+            return None;
+        } else if self.may_be_cut(record) {
+            (cut_or_whole(record, amount), MARK_IT)
+        } else if self.may_end_a_number(record, amount) {
+            (either(record, amount), "put quotation marks around it and around a cell that has a comma")
+        } else {
+            return None;
+        };
+        Some(format!("the amount could be {readings}; {remedy}, or end the list with its total"))
+    }
+
+    /// A total may have a remark after it, but not what could be the rest of its amount.
     pub(super) fn check_total(&self, record: &Record) -> Result<(), String> {
-        if self.may_be_cut(record) { self.check_length(record) } else { Ok(()) }
+        if !self.may_be_cut(record) {
+            return Ok(());
+        }
+        self.check_length(record)?;
+        Err(format!("the total could be {}; {MARK_IT}", cut_or_whole(record, self.columns.amount)))
     }
 
     /// An empty cell beyond the header does no harm, unless a stray comma before it may have cut or moved what is read.
@@ -107,9 +137,9 @@ impl<'a> Layout<'a> {
     fn check_amount(&self, record: &Record) -> Result<(), String> {
         let Columns { address, amount, width, .. } = *self.columns;
         if self.may_be_cut(record) && !self.is_next_cell_in_place(record) {
-            let (head, tail) = (record.cell(amount), record.cell(amount + 1));
             return Err(format!(
-                "the amount could be `{head}` or `{head},{tail}`, which would give the row more cells than it should have; put quotation marks around it, or write it with a decimal point"
+                "the amount could be {}, which would give the row more cells than it should have; {MARK_IT}",
+                cut_or_whole(record, amount)
             ));
         }
         let is_stray = |column| is_number(record.cell(column)) && !self.is_numeric(column);
@@ -169,8 +199,6 @@ impl<'a> Layout<'a> {
         if is_reference && names::reference(beyond).is_err() {
             return true;
         }
-        let (numbers, empty) = self.numbers[&column];
-        let is_for_numbers = numbers == self.rows || numbers + empty == self.rows && !self.has_short_rows;
         // Whole amounts of BTC are common, so less will do for them than for an amount under 1,000 sat.
         let is_in_btc = self.columns.unit(record) != Ok(Some(Denomination::Satoshi));
         let is_alike = |&(other, is_other_padded): &(usize, bool)| {
@@ -180,7 +208,9 @@ impl<'a> Layout<'a> {
             || is_reference && self.rows > 1 && !shape(beyond).contains('9');
         // Had the amount been cut, this column's number would stand one further on.
         let has_moved = is_number(beyond) && !self.is_numeric(column + 1);
-        is_for_numbers && !has_moved && (self.forms.iter().any(is_alike) || is_in_btc && is_named)
+        self.is_for_numbers(column)
+            && !has_moved
+            && (self.forms.iter().any(is_alike) || is_in_btc && is_named)
     }
 
     /// Whether the cell in `column` could be the end of a number that begins in the one before, and the next cell a number too.
@@ -200,6 +230,12 @@ impl<'a> Layout<'a> {
     /// Whether a slip in the cell before `column` would leave the address in place.
     fn follows_an_ignored_column(&self, column: usize) -> bool {
         column > self.columns.address + 1 && !self.columns.is_read(column - 1)
+    }
+
+    fn is_for_numbers(&self, column: usize) -> bool {
+        self.numbers.get(&column).is_some_and(|&(numbers, empty)| {
+            numbers == self.rows || numbers + empty == self.rows && !self.has_short_rows
+        })
     }
 
     fn is_numeric(&self, column: usize) -> bool {
@@ -228,6 +264,11 @@ impl<'a> Layout<'a> {
     fn count(&self, column: usize, shape: &str) -> usize {
         self.shapes.get(&(column, shape.into())).copied().unwrap_or_default()
     }
+}
+
+/// The cell in `column`, alone or joined to the next, for a message.
+fn cut_or_whole(record: &Record, column: usize) -> String {
+    format!("`{0}` or `{0},{1}`", record.cell(column), record.cell(column + 1))
 }
 
 /// The cell in `column` or the next, for a message.

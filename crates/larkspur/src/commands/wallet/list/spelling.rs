@@ -5,8 +5,11 @@ use std::collections::BTreeMap;
 
 use jiff::civil::{Date, date};
 
+use super::words::Words;
+
 /// The names of the months in English, German, French, Spanish, Italian, Portuguese, Dutch, the Scandinavian languages,
-/// Polish, Turkish and Indonesian, as far as a reference can spell them.
+/// Polish, Turkish and Indonesian, as far as a reference can spell them. [Any other word](super::words) may be any month, so this only
+/// tells `JAN-01` from `FEB-01`.
 const MONTHS: [&str; 12] = [
     "january januar janvier enero gennaio janeiro januari styczen ocak",
     "february februar fevrier febrero febbraio fevereiro februari luty",
@@ -24,7 +27,9 @@ const MONTHS: [&str; 12] = [
 const FALSE_AND_TRUE: [&str; 2] =
     ["false falsch faux falso onwaar", "true wahr vrai verdadero vero verdadeiro waar"];
 /// A spreadsheet gives a date without a year the one in which it opens the file.
-const YEARS: std::ops::RangeInclusive<i16> = 2020..=2060;
+pub(super) const YEARS: std::ops::RangeInclusive<i16> = 2020..=2060;
+/// The orders in which a date can have its year, month and day.
+pub(super) const ORDERS: [&str; 7] = ["ymd", "dmy", "mdy", "dm", "md", "my", "ym"];
 const SECOND: u128 = 1_000_000_000;
 /// The day that spreadsheets number 0.
 const DAY_ZERO: Date = date(1899, 12, 30);
@@ -82,11 +87,18 @@ pub(super) struct Spellings {
     texts: BTreeMap<usize, String>,
     exact: BTreeMap<Value, Vec<usize>>,
     rough: BTreeMap<Value, Vec<usize>>,
+    words: Words,
 }
 
 impl Spellings {
+    /// For some of a list that has these `references`.
+    pub(super) fn among<'a>(references: impl Iterator<Item = &'a str>) -> Self {
+        Self { words: Words::among(references), ..Self::default() }
+    }
+
     /// Adds `text` under the number `place`, unless no spreadsheet would change it or make it of another text.
     pub(super) fn add(&mut self, place: usize, text: &str) {
+        self.words.add(place, text);
         let Readings { exact, rough } = Readings::of(text);
         if exact.is_empty() {
             return;
@@ -96,12 +108,13 @@ impl Spellings {
         rough.into_iter().for_each(|it| self.rough.entry(it).or_default().push(place));
     }
 
+    /// Whether that text is a value without any guess at a word.
     pub(super) fn has(&self, place: usize) -> bool {
         self.texts.contains_key(&place)
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.texts.is_empty()
+        self.texts.is_empty() && self.words.is_empty()
     }
 
     /// The places of the texts that a spreadsheet could have made of `other`, or `other` of them. If `other` `is_listed` beside
@@ -109,7 +122,7 @@ impl Spellings {
     pub(super) fn twins_of(&self, other: &str, is_listed: bool) -> Vec<usize> {
         let Readings { exact, rough } = Readings::of(other);
         let pairs = [(&exact, &self.exact, true), (&exact, &self.rough, false), (&rough, &self.exact, false)];
-        let mut twins = Vec::new();
+        let mut twins = self.words.twins_of(other, is_listed);
         for (values, places, is_exact) in pairs {
             for (value, places) in values.iter().filter_map(|it| places.get_key_value(it)) {
                 let is_a_date = matches!(value, Value::Date(_) | Value::FarDate(..) | Value::Day { .. });
@@ -165,12 +178,14 @@ impl Readings {
             self.rough.extend(last.and_then(|(_, it)| number.rounded_to(it)).map(Value::Number));
             self.exact.push(Value::Number(number));
         }
-        if let Some(truth) = FALSE_AND_TRUE.iter().position(|names| names.split(' ').any(|it| it == text)) {
-            self.exact.push(Value::Truth(truth == 1));
-            self.rough.push(Value::Number(Number::whole(truth as i128)));
+        if let Some(truth) = truth_named(text) {
+            self.exact.push(Value::Truth(truth));
+            self.rough.push(Value::Number(Number::whole(truth.into())));
         }
         dates(text).into_iter().for_each(|(_, it)| self.add_date(it));
         self.add_time(None, text);
+        // Some languages write a time as `9.30.00`.
+        self.rough.extend(nanoseconds(&text.replace('.', ":")).map(|it| Value::Time(None, it)));
         if let Some((day, time)) = text.split_once('t')
             && let Some((_, Value::Date(day))) = dates(day).first()
         {
@@ -295,8 +310,8 @@ fn sum(text: &str) -> Option<Number> {
 }
 
 /// The numbers and words of a text that has nothing else but the marks of dates.
-fn fields(text: &str) -> Vec<&str> {
-    Vec::from_iter(runs(text).filter(|it| !["-", "/", ".", ",", ".-"].contains(it)))
+pub(super) fn fields(text: &str) -> Vec<&str> {
+    Vec::from_iter(runs(text).filter(|it| !["-", "/", ".", ",", ".-", "./", ".."].contains(it)))
 }
 
 /// Each date that `text` could be, with the order in which it has year, month and day.
@@ -316,11 +331,14 @@ fn dates(text: &str) -> Vec<(&'static str, Value)> {
         let is_near = year < 100 || (1_900..2_100).contains(&year);
         Some((order, if is_near { Value::Date(date) } else { Value::FarDate(date, year) }))
     };
-    let orders = ["ymd", "dmy", "mdy", "dm", "md", "my", "ym"];
-    orders.into_iter().filter(|it| it.len() == fields.len()).filter_map(read).collect()
+    ORDERS.into_iter().filter(|it| it.len() == fields.len()).filter_map(read).collect()
 }
 
-fn month_named(word: &str) -> Option<i8> {
+pub(super) fn truth_named(word: &str) -> Option<bool> {
+    FALSE_AND_TRUE.iter().position(|names| names.split(' ').any(|it| it == word)).map(|it| it == 1)
+}
+
+pub(super) fn month_named(word: &str) -> Option<i8> {
     let is_it = |names: &&str| word.len() >= 3 && names.split(' ').any(|name| name.starts_with(word));
     MONTHS.iter().position(is_it).map(|it| it as i8 + 1)
 }
@@ -453,9 +471,32 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the row is paid again")]
     fn a_month_in_any_language_is_a_twin_of_its_number() {
         assert!(are_twins("touko.27", "2027-05"), "the row is paid again");
+        for (opened, saved) in [
+            ("2027-05", "touko.27 V.27 Thg5-27 geg.-27"),
+            ("2027-06-05", "5.lip 05-iun.-27 2027-Meh-05"),
+            ("Jun-27", "iun-27"),
+            ("TOUKO-15", "15.touko 15.05.2027 01.05.15 touko/15/2027"),
+            ("toukokuu-2027", "touko.27 2027/05/01"),
+            ("iun-2027", "iun-27"),
+            ("5-touko-27", "2027-touko-05"),
+            ("true", "TOSI"),
+            ("9:30", "9.30 09.30.00"),
+        ] {
+            for saved in saved.split(' ') {
+                assert!(are_twins(saved, opened) && are_twins(opened, saved), "{opened} and {saved}");
+            }
+        }
+        assert!(are_twins("01.05.50", "TOUKO-450") && are_twins("TOSI", "tosi"));
+    }
+
+    #[test]
+    fn a_word_that_the_list_has_with_a_running_number_is_no_month() {
+        let references = ["order-27", "order-2027", "order-2061", "rent"];
+        let mut spellings = Spellings::among(references.into_iter());
+        references.into_iter().enumerate().for_each(|(place, it)| spellings.add(place, it));
+        assert!(spellings.is_empty());
     }
 
     #[test]
@@ -477,6 +518,8 @@ mod tests {
             "2027-01-05T10:00:00 2027-01-05T10:00:01 2027-01-06T10:00:00",
             "2027-01-05T09:13:33.217797 2027-01-05T09:13:33.217798",
             "#1001 #1002",
+            "order-1 order-2 order-101 order-2001 order-1-2 order-2-1 order-1b refund-1 1 46388",
+            "touko-27 huhti-27 touko-28 listA-1 listB-1 1-lot-2 2-lot-1 RENT WAGE",
         ] {
             for (one, other) in references.split(' ').flat_map(|a| references.split(' ').map(move |b| (a, b)))
             {

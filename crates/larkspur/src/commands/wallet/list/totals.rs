@@ -104,46 +104,58 @@ fn has_word(text: &str, words: &[&str]) -> bool {
     text.split(|it: char| !it.is_alphabetic()).any(|word| words.contains(&word.to_lowercase().as_str()))
 }
 
-/// What the payments so far add up to, for each kind of label.
+/// What some payments in a row add up to.
+#[derive(Clone, Copy, Default)]
+struct Sum {
+    amount: Sats,
+    count: usize,
+}
+
+/// The sums of the payments so far, for each kind of label.
 #[derive(Default)]
 pub(super) struct Sums {
-    subtotal: Sats,
-    total: Sats,
-    grand_total: Sats,
-    count: usize,
+    subtotal: Sum,
+    total: Sum,
+    grand_total: Sum,
 }
 
 impl Sums {
     pub(super) fn add(&mut self, amount: Sats) {
-        self.count += 1;
         for sum in [&mut self.subtotal, &mut self.total, &mut self.grand_total] {
-            *sum = sum.saturating_add(amount);
+            *sum = Sum { amount: sum.amount.saturating_add(amount), count: sum.count + 1 };
         }
     }
 
-    /// Ends the section that `total` covers. One of its figures must be right, since the others may be counts or fees.
+    /// How many payments there have been.
+    pub(super) fn count(&self) -> usize {
+        self.grand_total.count
+    }
+
+    /// Ends the section that `total` covers, and returns how many of the last payments it bears out. One of its figures must be right,
+    /// since the others may be counts or fees.
     pub(super) fn check(
         &mut self,
         total: &Total,
         read: impl Fn(&str) -> Result<Sats, String>,
-    ) -> Result<(), String> {
-        if total.may_count && total.figures == [self.count.to_string()] {
-            return Ok(());
+    ) -> Result<usize, String> {
+        if total.may_count && total.figures == [self.count().to_string()] {
+            return Ok(0);
         }
         let subtotal = std::mem::take(&mut self.subtotal);
-        let Some(first) = total.figures.first() else { return Ok(()) };
+        let Some(first) = total.figures.first() else { return Ok(0) };
         let sum = match total.label {
             Label::Subtotal => subtotal,
             Label::Total => std::mem::take(&mut self.total),
             Label::GrandTotal => {
-                self.total = Sats::ZERO;
+                self.total = Sum::default();
                 self.grand_total
             }
         };
-        if total.figures.iter().any(|it| read(it).is_ok_and(|it| it == sum || it == self.grand_total)) {
-            return Ok(());
+        let is_stated = |sum: &Sum| total.figures.iter().any(|it| read(it) == Ok(sum.amount));
+        if let Some(stated) = [self.grand_total, sum].into_iter().find(is_stated) {
+            return Ok(if total.figures.len() == 1 { stated.count } else { 0 });
         }
-        let sum = if sum == Sats::ZERO { self.grand_total } else { sum };
+        let sum = if sum.amount == Sats::ZERO { self.grand_total.amount } else { sum.amount };
         Err(format!("the total is {}, but the rows above add up to {}", Amount(read(first)?), Amount(sum)))
     }
 }

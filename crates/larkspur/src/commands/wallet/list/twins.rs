@@ -41,7 +41,8 @@ pub(super) struct Twins<'a> {
 
 impl<'a> Twins<'a> {
     pub(super) fn among(payments: &'a [Payment]) -> Self {
-        let mut spellings = Spellings::default();
+        let listed = BTreeSet::from_iter(payments.iter().map(|it| it.reference.to_string()));
+        let mut spellings = Spellings::among(listed.iter().map(String::as_str));
         let mut by_terms = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
         for (place, it) in payments.iter().enumerate().filter(|(_, it)| it.is_open() && !it.is_recorded()) {
             spellings.add(place, &it.reference.to_string());
@@ -51,7 +52,6 @@ impl<'a> Twins<'a> {
                 by_terms.entry(terms).or_default().entry(shape(&reference)).or_default().push(place);
             }
         }
-        let listed = payments.iter().map(|it| it.reference.to_string()).collect();
         Self { payments, listed, spellings, by_terms, found: BTreeMap::new() }
     }
 
@@ -81,7 +81,7 @@ impl<'a> Twins<'a> {
                 (Some(_), Place::Line(line)) => format!("line {line} has the same payment as {other}"),
                 (None, _) => format!("{other} was cancelled"),
             };
-            let why = "a spreadsheet may have rewritten it. Restore it, or give a new payment a reference that begins with a word";
+            let why = "a spreadsheet may have rewritten it. Restore it, or give a new payment a reference such as order-1001";
             self.found
                 .entry(place)
                 .or_insert_with(|| format!("the reference is {reference}, and {fact}; {why}"));
