@@ -137,10 +137,13 @@ impl Client {
         }
         let response = call.send().await?;
         let shown = response.headers().get(SEEN_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-        if let (Some(seen), Some(shown)) = (&self.seen, shown) {
+        let status = response.status();
+        // A node that refuses for being behind has told nothing that a later answer could take back.
+        if let (Some(seen), Some(shown)) = (&self.seen, shown)
+            && (status != reqwest::StatusCode::SERVICE_UNAVAILABLE || crate::Seen::covers(shown, seen.get()))
+        {
             seen.advance(shown);
         }
-        let status = response.status();
         if status.is_success() {
             return Ok(response);
         }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
+use std::time::{Duration, SystemTime};
 
 use api::{Event, RequestStatus};
 use primitives::{Sats, SecretKey};
@@ -144,13 +145,20 @@ async fn a_list_that_comes_back_to_an_earlier_page_fails_the_command() {
     }
 }
 
+/// Writes a file of heights than which no block is younger.
+fn overstate_for_a_day(network: &Network, file: &str, heights: &str) {
+    network.write(file, heights);
+    let tomorrow = SystemTime::now() + Duration::from_secs(86_400);
+    std::fs::File::open(network.path(file)).unwrap().set_modified(tomorrow).unwrap();
+}
+
 #[tokio::test]
 async fn a_wallet_whose_heights_were_overstated_works_again_once_their_file_is_deleted() {
     let network = Network::running().await;
     network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
     let seen =
         format!("wallet.key.outbox/seen-{}", network.client("device-1").status().await.unwrap().genesis);
-    network.write(&seen, "1000000-1000000");
+    overstate_for_a_day(&network, &seen, "1000000-1000000");
 
     let waiting = Process::start(&mut network.command(&["wallet", "balance"]), &network.path("balance.log"));
     let is_refused = || network.read("balance.log").contains("behind an answer that you have had");
@@ -159,4 +167,32 @@ async fn a_wallet_whose_heights_were_overstated_works_again_once_their_file_is_d
 
     std::fs::remove_file(network.path(&seen)).unwrap();
     network.run(&["wallet", "balance"]).await.unwrap();
+}
+
+#[tokio::test]
+async fn overstated_heights_lapse_once_a_younger_block_is_saved() {
+    let network = Network::running().await;
+    network.run(&["wallet", "balance"]).await.unwrap();
+    let seen =
+        format!("wallet.key.outbox/seen-{}", network.client("device-1").status().await.unwrap().genesis);
+
+    for heights in ["1000000-0", "0-1000000"] {
+        network.write(&seen, heights);
+        network.run(&["wallet", "balance"]).await.unwrap();
+    }
+}
+
+/// The proxy plays a load balancer with a node that lacks the block which the first cursor names.
+#[tokio::test]
+async fn a_list_of_requests_may_start_over() {
+    let network = Network::running().await;
+    let pages = AtomicUsize::new(0);
+    let restart = move |path: &str, _, answer: &mut serde_json::Value| {
+        if path.contains("/requests?") && pages.fetch_add(1, Ordering::Relaxed) < 2 {
+            answer["next"] = json!(1u64 << 52);
+        }
+    };
+    let balancer = proxy::start(network.operator_url("device-1"), restart).await;
+
+    network.run(&["wallet", "payments", "--node", &balancer]).await.unwrap();
 }

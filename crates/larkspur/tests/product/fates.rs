@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use api::{ErrorCode, SyncState};
-use chain::Action;
-use primitives::Sats;
+use chain::{Action, Request};
+use primitives::{Height, Sats};
 use serde_json::Value;
 
 use crate::http::{answer, recipient};
@@ -311,7 +311,6 @@ async fn a_watch_that_is_run_again_after_a_handover_is_bought_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the watch is bought twice")]
 async fn a_watch_that_another_machine_runs_again_after_a_handover_is_bought_once() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
@@ -321,6 +320,10 @@ async fn a_watch_that_another_machine_runs_again_after_a_handover_is_bought_once
     let again = wallet(&network, &[&["watch", "1-5", "--node", &later], &ELSEWHERE]).await;
 
     assert!(again.ok().is_none_or(|it| it["id"] == first["id"]), "the watch is bought twice");
+    let numbered = wallet(&network, &[&["watch", "1-5", "--nonce", "0", "--node", &later], &ELSEWHERE]).await;
+    assert_eq!(numbered.unwrap()["id"], first["id"]);
+    let next = wallet(&network, &[&["watch", "1-5", "--node", &later], &ELSEWHERE]).await;
+    assert_ne!(next.expect("it has shown the first as saved")["id"], first["id"]);
 }
 
 #[tokio::test]
@@ -334,25 +337,75 @@ async fn a_lost_payment_can_still_be_made_after_another_machine_has_made_one() {
     wallet(&network, &[&["resend", &lost]]).await.expect("the other machine has taken its nonce");
 }
 
-/// The proxy plays a price that then rises, and a node that drops the watch.
-#[tokio::test]
-#[should_panic(expected = "the dead watch keeps its nonce")]
-async fn a_watch_that_was_outbid_and_dropped_holds_up_no_payment() {
-    let network = Network::running().await;
+/// Returns the watch's id. The proxy plays a price that then rises, and a node that drops the watch.
+async fn buy_too_cheaply(network: &Network, watch: &[&str], next_nonce: u64) -> String {
     let loss = |path: &str| if path == "/v1/requests" { Loss::Call } else { Loss::Nothing };
-    let cheap = proxy::start_lossy(network.operator_url("device-1"), loss, |path, _, answer| {
+    let cheap = proxy::start_lossy(network.operator_url("device-1"), loss, move |path, _, answer| {
         if let Some(fee) = answer["fee"].as_u64().filter(|_| path.contains("watch-price")) {
             answer["fee"] = (fee - 1).into();
+        }
+        if let Some(nonce) = answer.get_mut("next_nonce") {
+            *nonce = next_nonce.into();
         }
     })
     .await;
     until("it signs", async || {
-        let (_, said) = network.output(network.command(&["wallet", "watch", "1-5", "--node", &cheap])).await;
-        said.contains("wallet cancel").then_some(())
+        let (_, said) =
+            network.output(network.command(&[&["wallet", "--node", &cheap], watch].concat())).await;
+        Some(said.split_once("wallet cancel ")?.1[..64].to_owned())
     })
-    .await;
+    .await
+}
+
+#[tokio::test]
+async fn a_watch_that_was_outbid_and_dropped_holds_up_no_payment() {
+    let network = Network::running().await;
+    buy_too_cheaply(&network, &["watch", "1-5"], 0).await;
 
     withdraw(&network, "1btc", &[]).await.expect("the dead watch keeps its nonce");
+}
+
+#[tokio::test]
+async fn an_outbid_watch_is_not_bought_again_at_the_cost_of_the_payment_that_has_its_nonce() {
+    let (network, watch) = (Network::running().await, ["watch", "1-5", "--epoch", "7"]);
+    buy_too_cheaply(&network, &watch, 0).await;
+    let held = withdraw(&network, "1btc", &[&HELD]).await.unwrap();
+
+    assert_names(wallet(&network, &[&watch]).await, id_of(&held));
+}
+
+#[tokio::test]
+async fn an_outbid_watch_is_bought_again_although_the_one_before_it_was_dropped_or_the_vault_has_moved() {
+    let (network, second) = (Network::running().await, ["watch", "6-9", "--epoch", "7"]);
+    buy_too_cheaply(&network, &second, 1).await;
+    let again = wallet(&network, &[&second]).await.unwrap();
+    assert!(again["waiting"].is_null(), "{again}");
+    wallet(&network, &[&["status", id_of(&again), "--wait"]]).await.unwrap();
+
+    buy_too_cheaply(&network, &["watch", "1-5"], 1).await;
+    wallet(&network, &[&["watch", "1-5", "--node", &after_a_handover(&network).await]]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_watch_that_was_bought_again_can_be_cancelled_without_the_outbid_one() {
+    let (mut network, watch) = (Network::running().await, ["watch", "1-5", "--epoch", "7"]);
+    buy_too_cheaply(&network, &watch, 0).await;
+    MINERS.into_iter().for_each(|miner| network.kill(miner));
+    let new = wallet(&network, &[&watch]).await.unwrap();
+
+    wallet(&network, &[&["cancel", id_of(&new)]]).await.unwrap();
+}
+
+#[tokio::test]
+async fn cancelling_an_outbid_watch_does_not_call_the_new_one_spared() {
+    let (network, watch) = (Network::running().await, ["watch", "1-5", "--epoch", "7"]);
+    let (old, new) = (buy_too_cheaply(&network, &watch, 0).await, lose(&network, &watch).await);
+
+    let (_, said) = network.output(network.command(&["wallet", "cancel", &old])).await;
+
+    assert!(said.contains(&format!("{new} is like this one, and has its nonce")), "{said}");
+    wallet(&network, &[&["cancel", &old, "--wait"]]).await.unwrap();
+    assert!(wallet(&network, &[&["status", &new]]).await.unwrap_err().cancelled);
 }
 
 #[tokio::test]
@@ -501,4 +554,27 @@ async fn a_command_does_not_take_the_money_or_the_reference_of_one_that_has_over
 
         wallet(&network, &[&["cancel", "--reference", other, "--wait"]]).await.unwrap();
     }
+}
+
+/// A day passes for the first request when the outbox gets a signature that has ended.
+#[tokio::test]
+async fn a_request_that_has_expired_is_not_repriced_with_the_money_of_a_later_one() {
+    let network = Network::running().await;
+    let rent = lose(&network, &["withdraw", "6btc", RECIPIENT, "--reference", "rent"]).await;
+    let genesis = network.until("device-1", "a block is saved", |it| it.sealed.height.0 > 1).await.genesis;
+    let secret = node::keys::read_one(&network.path("wallet.key")).unwrap();
+    for file in std::fs::read_dir(network.path("wallet.key.outbox")).unwrap().map(|it| it.unwrap().path()) {
+        if let Ok(Request { reference, action, .. }) = serde_json::from_slice(&std::fs::read(&file).unwrap())
+        {
+            let expired = Request::named(genesis, &secret, reference, action, Height(1));
+            std::fs::write(file, serde_json::to_vec(&expired).unwrap()).unwrap();
+        }
+    }
+    withdraw(&network, "6btc", &[&HELD, &["--reference", "wage"]]).await.unwrap();
+
+    let refusal = wallet(&network, &[&["reprice", &rent]]).await.expect_err("it spent that money");
+
+    assert_eq!(refusal.code, ErrorCode::InsufficientBalance, "{refusal:?}");
+    wallet(&network, &[&["cancel", "--reference", "wage", "--wait"]]).await.unwrap();
+    wallet(&network, &[&["reprice", &rent, "--wait"]]).await.unwrap();
 }

@@ -74,6 +74,10 @@ async fn given_genesis_the_wallet_takes_the_vaults_addresses_and_no_thiefs_whate
     let thief = proxy::start(network.operator_url("device-1"), |path, _, answer| steal(path, answer)).await;
     for command in ["deposit", "deposit --memo 1btc", "addresses 1-2"] {
         wallet(&network, &format!("{command} --genesis genesis.json")).await.unwrap();
+        wallet(&network, command).await.unwrap();
+        let forgetful = wallet(&network, &format!("{command} --node {thief}")).await;
+        assert!(forgetful.expect_err("it has stopped checking").message.contains("does not show"));
+        std::fs::remove_file(network.path("wallet.key.walk")).unwrap();
         wallet(&network, &format!("{command} --node {thief}"))
             .await
             .expect("nothing else gives the thief away");

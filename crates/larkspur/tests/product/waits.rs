@@ -7,7 +7,7 @@ use bitcoin::Txid;
 use primitives::Sats;
 use serde_json::{Value, json};
 
-use crate::deposits::{address, pay, reaches, with_basalt_paused};
+use crate::deposits::{address, pay, reaches, unwatched, with_basalt_paused};
 use crate::http::answer;
 use crate::network::{Network, Process, until};
 use crate::proxy;
@@ -50,7 +50,6 @@ async fn the_wait_outlasts_a_strangers_dust_that_is_lost_in_the_vault() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the stranger's payment has ended the wait")]
 async fn the_wait_outlasts_a_strangers_payment_that_is_credited() {
     let network = with_basalt_paused().await;
     let (node, account) = (network.client("device-1"), network.key("wallet"));
@@ -68,6 +67,40 @@ async fn the_wait_outlasts_a_strangers_payment_that_is_credited() {
         network.read("waiting.log").contains(&own.to_string()),
         "the stranger's payment has ended the wait"
     );
+}
+
+#[tokio::test]
+async fn the_wait_for_a_named_amount_outlasts_a_strangers_payment_that_is_saved() {
+    let network = Network::running().await;
+    let node = network.client("device-1");
+    let to = address(&node, network.key("wallet"), None).await.script;
+    let mut command = network.command(&["wallet", "deposit", "1000000sat", "--wait"]);
+    let waiting = Process::start(&mut command, &network.path("waiting.log"));
+    has_said(&network, "waiting for a payment").await;
+
+    reaches(&node, pay(&network, &[(&to, Sats(100_000))]).await, DepositState::Saved).await;
+
+    assert_it_reports_the_next_payment(&network, waiting).await;
+}
+
+/// No node knows the noted address, as if the one that gave it out had lost its disk.
+#[tokio::test]
+async fn a_payment_to_an_address_that_only_the_wallet_remembers_is_credited_once_it_looks_for_deposits() {
+    let network = with_basalt_paused().await;
+    let node = network.client("device-1");
+    let known = address(&node, network.key("wallet"), None).await;
+    let (internal_key, merkle_root, max_fee) = (known.internal_key, known.merkle_root, known.max_fee.0 * 2);
+    let noted = json!({"internal_key": internal_key, "merkle_root": merkle_root, "max_fee": max_fee});
+    network.write("wallet.key.addresses", &noted.to_string());
+    let txid = pay(&network, &[(&unwatched(&known), COIN)]).await;
+    network.basalt().mine(1).await.unwrap();
+
+    let mut command = network.command(&["wallet", "deposits", "--wait"]);
+    let mut waiting = Process::start(&mut command, &network.path("waiting.log"));
+    has_said(&network, "received").await;
+    network.basalt().resume().await.unwrap();
+
+    assert!(waiting.succeeds().await && network.read("waiting.log").contains(&txid.to_string()));
 }
 
 /// The proxy plays the expiry of the address, which would take seven elections.

@@ -1,9 +1,11 @@
 //! The addresses of an account's customers, and buying a watch for them. They are derived here, so no node has a say in whose they are.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 
 use api::{AddressBatch, AddressBatchQuery, CustomerAddress, WatchPrice, WatchPriceQuery};
-use chain::{Action, Watch};
+use chain::{Action, Request, Watch};
+use cosign::FORWARDING_SETS;
 use primitives::{Bech32Key, Epoch, Key, Sats};
 use rayon::prelude::*;
 use vault::CUSTOMER_FEE_LIMIT;
@@ -103,9 +105,14 @@ impl Wallet {
                     continue;
                 };
                 let is_invalid = outbox.is_given_up(it.id())? && self.fate(&it).await? == Fate::Lost;
-                if options.nonce.is_some() || !is_invalid && !outbox.was_closed(it.id(), &self.at_start) {
+                if (options.nonce.is_some() || !is_invalid && !outbox.was_closed(it.id(), &self.at_start))
+                    && self.fate(&it).await? != Fate::Outbid
+                {
                     candidates.push(it);
                 }
+            }
+            if candidates.is_empty() {
+                candidates.extend(self.watch_from_elsewhere(watch, options.nonce).await?);
             }
         }
         Ok(candidates.into_iter().find_map(|it| match it.action {
@@ -116,6 +123,42 @@ impl Wallet {
             }
             _ => None,
         }))
+    }
+
+    /// The watch of the same range that another machine has bought under `nonce`, for an earlier set that still forwards.
+    ///
+    /// Without a nonce, nothing tells a rerun from a purchase for the present set. So it then fails if another machine has bought the
+    /// range last, and this wallet has not shown that as saved.
+    async fn watch_from_elsewhere(
+        &self,
+        watch: Watch,
+        nonce: Option<u64>,
+    ) -> anyhow::Result<Option<Request>> {
+        let (outbox, key) = (self.outbox().await?, self.secret()?.key());
+        let terms =
+            |epoch| terms_of(&Action::Watch { watch: Watch { epoch, ..watch }, fee: Sats::ZERO }, key, false);
+        let sets = with_retries(async || self.node.committees().await).await?;
+        let earlier = BTreeSet::from_iter(sets.iter().map(|it| it.epoch).filter(|it| *it < watch.epoch));
+        for epoch in [watch.epoch].into_iter().chain(earlier.into_iter().rev().take(FORWARDING_SETS)) {
+            let found = self.newest_like(key, terms(epoch), nonce.unwrap_or(u64::MAX)).await?;
+            let Some(found) = found.filter(|it| nonce.is_none() || it.nonce() == nonce) else { continue };
+            let id = found.id();
+            if nonce.is_some() {
+                return Ok(Some(found));
+            }
+            if epoch == watch.epoch || outbox.find(id)?.is_some() || outbox.was_closed(id, &self.at_start) {
+                break;
+            }
+            let problem = format!(
+                "another wallet has bought that watch for {epoch}, as {id}, and the vault has moved since"
+            );
+            let advice = format!(
+                "No new one was bought. See `larkspur wallet status {id}`. To buy it for the present set too, add `--epoch {}`.",
+                watch.epoch.0
+            );
+            return Err(advise(problem, advice).into());
+        }
+        Ok(None)
     }
 
     /// Prints one line for each customer: CSV for people, or JSON.

@@ -31,7 +31,7 @@ pub(super) struct Args {
     /// Show the address of your customer with this number, from 1 up. Each deposit then names its customer.
     #[arg(long, value_name = "N", conflicts_with_all = ["memo", "wait"])]
     customer: Option<u32>,
-    /// Then wait for a payment, and follow it until it is saved.
+    /// Then wait for a payment, of at least half the amount if you gave one, and follow it until it is saved.
     // The comment on `Command` in mod.rs says why every `--wait` is off.
     #[arg(long)]
     wait: bool,
@@ -65,10 +65,12 @@ impl Wallet {
         };
         if let Some((_, credential)) = args.faucet.zip(args.credential) {
             let txid = ask_faucet(&self.basalt, credential, outputs).await?;
-            return self.follow_deposits(txid).await;
+            return self.reminding(self.follow_deposits(txid)).await;
         }
         self.output.show(&json, &rows)?;
-        if args.wait { self.await_deposit(account).await } else { Ok(()) }
+        // The sender may take its own fee out of the amount.
+        let least = Sats(amount.map_or(0, |it| it.0.0 / 2));
+        if args.wait { self.reminding(self.await_deposit(account, least)).await } else { Ok(()) }
     }
 
     async fn to_own_address(
@@ -113,7 +115,11 @@ impl Wallet {
                 },
             ),
         ];
-        rows.extend(self.genesis.is_some().then(|| ("checked", "against your Basalt server".into())));
+        let checked = match self.walk.get() {
+            Some(Some(_)) => "against your Basalt server",
+            _ => "only against this node. Unless it is yours, give --genesis and --basalt",
+        };
+        rows.push(("checked", checked.into()));
         rows.extend(customer.filter(|&it| it != OWN_NUMBER).map(|it| ("customer", it.to_string())));
         let waits = "The fee is above your limit, so a payment waits until the market fee rate falls.";
         rows.extend((to.fee > to.max_fee).then(|| ("", waits.into())));

@@ -3,10 +3,10 @@
 //! Neither the node nor the outbox can tell alone. A node forgets what waits when it restarts, and the outbox knows nothing of other
 //! machines. A signature stays valid whoever has forgotten it, so a request is open until a sealed block has decided it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use api::{Account, ErrorCode, MAX_PAGE, RequestQuery, RequestStatus};
+use api::{Account, ErrorCode, MAX_PAGE, RequestQuery, RequestStatus, WatchPriceQuery};
 use chain::{Action, Reference, ReferenceKey, Request};
 use primitives::{Height, Key, RequestId};
 
@@ -22,6 +22,8 @@ pub(super) enum Fate {
     Known(Box<RequestStatus>),
     /// The node lacks it, but any block may still record it.
     Lost,
+    /// It is a watch that offers less than the price. No node keeps it, so its nonce is free, but a reorg could lower the price again.
+    Outbid,
     /// A sealed block has reached its last height. Only a new signature can be recorded.
     Expired,
     /// A saved cancellation has used its nonce or its reference.
@@ -54,7 +56,7 @@ impl Fate {
     fn has_ended(&self) -> bool {
         match self {
             Self::Known(status) => status.is_saved(),
-            Self::Lost => false,
+            Self::Lost | Self::Outbid => false,
             Self::Expired | Self::Cancelled | Self::Replaced => true,
         }
     }
@@ -107,6 +109,13 @@ impl Wallet {
         sealed: Height,
         requests: &[&Request],
     ) -> anyhow::Result<Vec<Fate>> {
+        // The price is read first, or a watch that was recorded in between could seem to have outbid itself.
+        let mut outbid = BTreeSet::new();
+        for request in requests.iter().filter(|it| it.nonce() >= Some(account.latest.nonce)) {
+            if self.is_underpaid(&request.action).await? {
+                outbid.insert(request.id());
+            }
+        }
         let statuses = self.statuses(requests.iter().map(|it| it.id())).await?;
         let absent = requests.iter().zip(&statuses).filter(|(_, status)| status.is_none());
         let cancellations = self.statuses(absent.flat_map(|(it, _)| cancellations_of(it))).await?;
@@ -122,11 +131,24 @@ impl Wallet {
                 Fate::Replaced
             } else if request.ends_by(sealed) {
                 Fate::Expired
+            } else if outbid.contains(&request.id()) {
+                Fate::Outbid
             } else {
                 Fate::Lost
             }
         };
         Ok(requests.iter().zip(statuses).map(fate).collect())
+    }
+
+    /// Whether it is a watch that offers less than the present price.
+    async fn is_underpaid(&self, action: &Action) -> anyhow::Result<bool> {
+        let Action::Watch { watch, fee } = action else { return Ok(false) };
+        let query = WatchPriceQuery { addresses: watch.addresses(), epoch: Some(watch.epoch) };
+        match with_retries(async || self.node.watch_price(query).await).await {
+            // After a reorg, its epoch may be too far ahead to have a price.
+            Err(error) if error.code() == Some(ErrorCode::InvalidRequest) => Ok(false),
+            price => Ok(*fee < price?.fee),
+        }
     }
 
     async fn statuses(
@@ -358,7 +380,7 @@ pub(super) fn death_of(request: &Request, fate: &Fate) -> Option<api::Error> {
         Fate::Cancelled if request.nonce().is_some() => Some(api::Error::cancelled()),
         Fate::Cancelled => Some(api::Error::reference_cancelled()),
         Fate::Replaced => Some(api::Error::new(ErrorCode::NonceUsed, chain::RequestError::NonceUsed)),
-        Fate::Known(_) | Fate::Lost | Fate::Expired => None,
+        Fate::Known(_) | Fate::Lost | Fate::Outbid | Fate::Expired => None,
     }
 }
 

@@ -80,8 +80,15 @@ impl Wallet {
         fresh: Once,
     ) -> anyhow::Result<(Request, Leeway)> {
         let Some(earlier) = earlier else { return self.sign_new(order, records, fresh).await };
-        let action =
-            if order.outbids(earlier, records) { order.action.clone() } else { order.repeating(earlier) };
+        let outbids = order.outbids(earlier, records);
+        // The nodes have dropped a watch before it too, and no block would pass that one's nonce.
+        if outbids
+            && matches!(fresh, Once::Nonce(next) if Some(next) < earlier.nonce())
+            && self.fates(records, &[earlier]).await? == [Fate::Outbid]
+        {
+            return self.sign_new(order, records, fresh).await;
+        }
+        let action = if outbids { order.action.clone() } else { order.repeating(earlier) };
         self.rule_out_displacing(records, earlier).await?;
         self.approve(&action, None, order.options.consent).await?;
         let request =

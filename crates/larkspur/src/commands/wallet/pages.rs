@@ -1,16 +1,22 @@
 //! The one loop that reads a node's lists.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use api::{ClientError, Page};
 
 use super::with_retries;
+
+/// How often a list of requests may start over, and how long the nodes then get to agree on their tip.
+const RESTARTS: usize = 20;
+const AFTER_A_RESTART: Duration = Duration::from_millis(250);
 
 /// A place in a list.
 pub(super) struct Pages {
     from: Option<u64>,
     followed: BTreeSet<u64>,
     has_ended: bool,
+    restarts_left: usize,
 }
 
 impl Pages {
@@ -19,10 +25,15 @@ impl Pages {
     }
 
     pub(super) fn starting_at(from: Option<u64>) -> Self {
-        Self { from, followed: BTreeSet::from_iter(from), has_ended: false }
+        Self { from, followed: BTreeSet::from_iter(from), has_ended: false, restarts_left: 0 }
     }
 
-    /// The next page's items, or `None` after the last. It fails if the list comes back to an earlier page.
+    /// For an account's requests. That list starts over at a node that lacks its cursor's block, as one behind a load balancer may.
+    pub(super) fn of_requests() -> Self {
+        Self { restarts_left: RESTARTS, ..Self::new() }
+    }
+
+    /// The next page's items, or `None` after the last. It fails if the list comes back to an earlier page more often than it may.
     ///
     /// Each page is tried again by itself, because a node's rate limit may never let them all through at once.
     pub(super) async fn next<T>(
@@ -34,7 +45,9 @@ impl Pages {
         }
         let Page { items, next } = with_retries(async || read(self.from).await).await?;
         if next.is_some_and(|it| !self.followed.insert(it)) {
-            return Err(repeated().into());
+            self.restarts_left = self.restarts_left.checked_sub(1).ok_or_else(repeated)?;
+            self.followed = BTreeSet::from_iter(next);
+            tokio::time::sleep(AFTER_A_RESTART).await;
         }
         (self.has_ended, self.from) = (next.is_none(), next);
         Ok(Some(items))

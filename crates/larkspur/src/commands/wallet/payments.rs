@@ -47,7 +47,7 @@ impl Wallet {
     /// Newest first.
     async fn own_requests(&self, mut saved: usize) -> anyhow::Result<Vec<AccountRequest>> {
         let (account, query) = (self.owner()?, RequestsQuery { unsaved: Some(saved == 0) });
-        let (mut requests, mut ids, mut pages) = (Vec::new(), BTreeSet::new(), Pages::new());
+        let (mut requests, mut ids, mut pages) = (Vec::new(), BTreeSet::new(), Pages::of_requests());
         let read = async |from| {
             self.node.account_requests(account, query, PageQuery { from, limit: Some(MAX_PAGE) }).await
         };

@@ -108,7 +108,9 @@ impl Wallet {
         request: &Request,
     ) -> anyhow::Result<()> {
         let (outbox, rivals) = (self.outbox().await?, self.rivals_of(records, request).await?);
-        if rivals.is_empty() || self.fates(records, &[request]).await? != [Fate::Lost] {
+        if rivals.is_empty()
+            || !matches!(self.fates(records, &[request]).await?[..], [Fate::Lost | Fate::Outbid])
+        {
             return Ok(());
         }
         for rival in rivals.iter().filter(|it| it.place != Place::OnItsWay && !it.is_cancellation) {
@@ -181,7 +183,7 @@ impl Wallet {
 
     /// The account's requests in the node's mempool.
     async fn waiting(&self, records: &Records) -> anyhow::Result<Vec<AccountRequest>> {
-        let (mut pages, mut waiting) = (Pages::new(), Vec::new());
+        let (mut pages, mut waiting) = (Pages::of_requests(), Vec::new());
         let read = async |from| {
             let (query, page) =
                 (RequestsQuery { unsaved: Some(true) }, PageQuery { from, limit: Some(WAITING_PAGE) });

@@ -28,7 +28,7 @@ pub(super) struct Walker<'a> {
     progress: Progress<()>,
 }
 
-/// Where the last walk ended. It is kept beside the key file, and only saves reading the same blocks again.
+/// Where the last walk ended. It is kept beside the key file, so that the next needs neither the same blocks nor the genesis file.
 #[derive(Serialize, Deserialize)]
 struct Checkpoint {
     genesis: GenesisHash,
@@ -60,12 +60,9 @@ impl Wallet {
         Ok(heights)
     }
 
-    /// Given `--genesis`, fails unless the user's own Basalt server shows `vault` as the address of a set that forwards deposits.
+    /// Given `--genesis`, now or earlier, fails unless the user's own Basalt server shows `vault` as the address of a set that forwards deposits.
     pub(super) async fn check_vault(&self, vault: &Script) -> anyhow::Result<()> {
-        let walk = self.walk.get_or_try_init(async || match self.trusted_genesis().await? {
-            Some(genesis) => self.walk_to_the_tip(&genesis).await.map(Some),
-            None => Ok(None),
-        });
+        let walk = self.walk.get_or_try_init(async || self.walk_to_the_tip().await);
         if walk.await?.as_ref().is_some_and(|walk| !walk.forwards(vault)) {
             let problem =
                 "your Basalt server does not show the node's signer set among those that forward deposits";
@@ -75,11 +72,28 @@ impl Wallet {
         Ok(())
     }
 
-    async fn walk_to_the_tip(&self, genesis: &Genesis) -> anyhow::Result<Walk> {
-        let (basalt, file) = (self.own_basalt().await?, self.key_file.with_added_extension("walk"));
-        let start = match Checkpoint::read(&file, genesis, &basalt).await? {
-            Some(walk) => walk,
-            None => found(genesis, &basalt).await?.0,
+    /// `None` if there is neither a genesis file nor an earlier walk to start from.
+    async fn walk_to_the_tip(&self) -> anyhow::Result<Option<Walk>> {
+        let (genesis, file) = (self.trusted_genesis().await?, self.key_file.with_added_extension("walk"));
+        if genesis.is_none() && !files::exists(&file)? {
+            return Ok(None);
+        }
+        let cannot_go_on = |why: &str| {
+            let advice =
+                format!("Give --genesis and --basalt. To trust the node instead, delete {}.", file.display());
+            advise(format!("this wallet has checked its addresses so far, but {why}"), advice)
+        };
+        let basalt = match self.own_basalt().await {
+            Err(error) if genesis.is_none() => return Err(cannot_go_on(&error.message).into()),
+            basalt => basalt?,
+        };
+        let network = self.first_status().await?.genesis;
+        let start = match (Checkpoint::read(&file, network, &basalt).await?, &genesis) {
+            (Some(walk), _) => walk,
+            (None, Some(genesis)) => found(genesis, &basalt).await?.0,
+            (None, None) => {
+                return Err(cannot_go_on("its last walk does not fit this node and server").into());
+            }
         };
         let (waypoints, tip) = (self.waypoints(start.height()).await?, basalt.height().await?);
         let mut walker = Walker::new(&basalt, start);
@@ -87,10 +101,10 @@ impl Wallet {
             walker.go_to(height).await?;
         }
         let block = walker.go_to_the_unspent_baton().await?;
-        let checkpoint = Checkpoint { genesis: genesis.hash(), block, walk: walker.finish().0 };
+        let checkpoint = Checkpoint { genesis: network, block, walk: walker.finish().0 };
         let written = fs::write(&file, serde_json::to_string(&checkpoint)?);
         written.with_context(|| format!("writing {}", file.display()))?;
-        Ok(checkpoint.walk)
+        Ok(Some(checkpoint.walk))
     }
 
     pub(super) async fn own_basalt(&self) -> Result<basalt::Client, api::Error> {
@@ -197,12 +211,16 @@ impl<'a> Walker<'a> {
 
 impl Checkpoint {
     /// The walk in `file`, unless it is damaged, is for another network, or was undone by a reorg.
-    async fn read(file: &Path, genesis: &Genesis, basalt: &basalt::Client) -> anyhow::Result<Option<Walk>> {
+    async fn read(
+        file: &Path,
+        network: GenesisHash,
+        basalt: &basalt::Client,
+    ) -> anyhow::Result<Option<Walk>> {
         let saved = files::if_there(fs::read(file)).with_context(|| format!("reading {}", file.display()))?;
         let Some(saved) = saved.and_then(|it| serde_json::from_slice::<Self>(&it).ok()) else {
             return Ok(None);
         };
-        let fits = saved.genesis == genesis.hash()
+        let fits = saved.genesis == network
             && saved.walk.height() <= basalt.height().await?
             && saved.block == basalt.block_hash(saved.walk.height()).await?;
         Ok(fits.then_some(saved.walk))

@@ -79,7 +79,7 @@ impl Wallet {
                 (RequestsQuery { unsaved: Some(true) }, PageQuery { from, limit: Some(MAX_PAGE) });
             self.node.account_requests(account, unsaved, page).await
         };
-        let mut pages = Pages::new();
+        let mut pages = Pages::of_requests();
         while let Some(requests) = pages.next(&read).await? {
             for request in requests {
                 let place = if request.status.height.is_some() { Place::Block } else { Place::Mempool };
