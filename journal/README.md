@@ -449,7 +449,17 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [undoing-was-unchecked](bug-undoing-was-unchecked.md): the check of the supply did not read the values for undoing a block.
 - [lab-reads-two-moments](bug-lab-reads-two-moments.md): the lab failed sound runs, because it read Basalt and the balances after its closing state.
 - [tests-brought-back](tests-brought-back.md): an assertion and a staging that had been dropped, and an input that failed the fuzzer.
-- [slips-that-look-sound](bug-slips-that-look-sound.md): five faults of the wallet that stay open, since it cannot tell them from sound use.
+- [slips-that-look-sound](bug-slips-that-look-sound.md): five faults of the wallet that we first left open, since they look like sound use.
+- [amount-cut-before-a-number](bug-amount-cut-before-a-number.md): `1,25` before a column of numbers was paid as 1 BTC.
+- [all-rows-commented-out](bug-all-rows-commented-out.md): a list whose numbered rows were all commented out was paid.
+- [month-in-another-language](bug-month-in-another-language.md): a month in an unknown language hid a rewritten reference.
+- [two-machines-one-key](bug-two-machines-one-key.md): another machine bought a watch again, and can still take a lost payment's nonce.
+- [stranger-ends-the-wait](bug-stranger-ends-the-wait.md): a stranger's payment ended `wallet deposits --wait`.
+- [overstated-heights](bug-overstated-heights.md): heights that one node had overstated stopped a wallet at every node.
+- [unchecked-deposit-address](bug-unchecked-deposit-address.md): one command without `--genesis` took a thief's address.
+- [wallet-keeps-a-lost-address-to-itself](bug-wallet-keeps-a-lost-address-to-itself.md): the wallet did not tell nodes of an address that they had lost.
+- [reprice-skips-the-funds](bug-reprice-skips-the-funds.md): repricing an expired request took another payment's money.
+- [restarted-list-fails-the-wallet](bug-restarted-list-fails-the-wallet.md): a list of requests that started over failed the command.
 - [outbid-watch](bug-outbid-watch.md): a watch that the price had overtaken held up its account, and a sponsor.
 - [sponsor-forgets](bug-sponsor-forgets.md): a sponsor forgot its addresses at a restart.
 - [checks-of-readiness](checks-of-readiness.md): a route gets a view only together with the checks that it needs.
@@ -475,7 +485,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [frozen-books-raise-alerts](bug-frozen-books-raise-alerts.md): one node without Basalt raised false alerts for the whole network.
 - [restarts-without-basalt-hide-accounts](bug-restarts-without-basalt-hide-accounts.md): open: restarting the devices during an outage of Basalt silences every node.
 - [cancellation-with-both-is-unknown](bug-cancellation-with-both-is-unknown.md): open: a request is `not_found` after a cancellation that has both a nonce and its reference.
-- [wallet-keeps-a-dropped-watch](bug-wallet-keeps-a-dropped-watch.md): open: the wallet treats an outbid watch as live after the nodes have dropped it.
+- [wallet-keeps-a-dropped-watch](bug-wallet-keeps-a-dropped-watch.md): the wallet treated an outbid watch as live after the nodes had dropped it.
 - [sponsor-overspends-at-midnight](bug-sponsor-overspends-at-midnight.md): purchases that waited over midnight did not count against the new day.
 - [suites-starve-the-sweeps](bug-suites-starve-the-sweeps.md): the other suites starved the sweeps of a cluster's test.
 - [cost-since-0.2.0](cost-since-0.2.0.md): the hard hour before and after the fixes since release 0.2.0.

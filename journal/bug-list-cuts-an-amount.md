@@ -30,4 +30,4 @@ They fail without the fix. The run that first showed the bug is now right, with 
 It showed that the first fix was both too lax and too strict. `750,000` was still paid 750 sat before a column of ids, and `1,800` in a column of dollars made `800` the reference. And ten well-formed lists that 0.2.0 took were refused,
 such as one with hex ids before a customer's number. Now the cell after the amount must also be written like the column's other numbers, and a cell that has its column's usual shape is taken to be in place. All ten are paid.
 
-`1,25` before a column of two-digit ids, in a row that leaves its id out, cannot be told from a well-formed row. It is paid as 1 BTC, which only a total would show.
+`1,25` before a column of two-digit ids, in a row that leaves its id out, cannot be told from a well-formed row. It was paid as 1 BTC, and is [now refused](bug-amount-cut-before-a-number.md).

@@ -14,7 +14,7 @@ It tests the first cell too, for `#`, `//` and other such marks. Shops number th
 
 ## Cost
 
-A list whose lines all begin like `#order-1` needs another column in front. And if every row of a list with numbers for references is commented out, those that were never paid are paid.
+A list whose lines all begin like `#order-1` needs another column in front. And if every row of a list with numbers for references is commented out, those that were never paid were paid, until [a later fix](bug-all-rows-commented-out.md).
 
 ## Tests
 

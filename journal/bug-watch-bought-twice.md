@@ -23,4 +23,4 @@ In `product/fates.rs`, `a_watch_that_is_run_again_at_a_higher_price_is_bought_on
 ## Checked independently
 
 An independent test of the clients found a second way. Without `--epoch` the set comes from the node, so a rerun after a handover bought the next set's watch. The command now goes on with an earlier set's watch of the same range, if that is unfinished or has its reference or nonce.
-`a_watch_that_is_run_again_after_a_handover_is_bought_once` shows it. Without a reference, another machine cannot tell such a rerun from a purchase for the new set.
+`a_watch_that_is_run_again_after_a_handover_is_bought_once` shows it. Without a reference, another machine cannot tell such a rerun from a purchase for the new set, so it [now fails](bug-two-machines-one-key.md).

@@ -16,9 +16,6 @@ Independent tests of the latest fixes left these leads:
 - With 15 devices on overloaded cores, some deposits waited 30 blocks through swings of the market.
 - One hostile last approver might shorten an amendment's notice while the chain's time lags.
 - An order to discard a record may stay armed at a device that has its frontier.
-- Repricing an expired request skips the check of funds. The wallet's reader of pages may reject a restarted list behind a load balancer.
-- `submit` sends nothing at a node without Basalt. A rerun of the second of two outbid watches once waited behind a gap.
-- `Total,,3,5` under a header of four columns passes for a total of 3.
 
 These leads are settled:
 
@@ -34,6 +31,8 @@ These leads are settled:
 | `larkspur audit` could not reach a node over HTTPS. | It was real. The audit now has the wallet's TLS and `--ca-cert`. |
 | A truncated store made its library log a panic. | It was real. The log now has a warning about a damaged file. |
 | `wallet deposits --wait` missed a payment that was saved before its first look succeeded. | It was real, and is fixed and tested. |
+| Repricing skipped the check of funds, a restarted list failed the wallet, a rerun of an outbid watch waited behind a gap, and `Total,,3,5` passed for 3. | All four were real, and are fixed: [the funds](bug-reprice-skips-the-funds.md), [the list](bug-restarted-list-fails-the-wallet.md), [the watch](bug-wallet-keeps-a-dropped-watch.md) and [the total](bug-amount-cut-before-a-number.md). |
+| `submit` sends nothing at a node without Basalt. | It does fail there with `not_ready`, and so does 0.2.0's. Such a node shows no request's state, so the wallet can neither count the held requests nor report its own. We left that. |
 | Two seeds with reboots failed. | The fault was in [the simulated operators](seed-2101909.md). |
 | A device with a founding mark might vote before it has its frontier. | By reading, the mark makes a device warm only while neither chain shows a signature. Afterwards it waits for its frontier like any other, and the tests notice [every mutant](mutants.md#the-signer) of that rule. |
 | A scan might succeed at a node that is behind Basalt. | By reading, it fails unless `--through` names a height that the wallet's server has reached. |

@@ -1,0 +1,20 @@
+# A stranger's payment ended `deposits --wait`
+
+An independent test of the clients paid an account 10,000 sat while its owner waited for a deposit. The command reported that payment, and ended.
+
+## Cause
+
+The wallet followed the first payment that it saw, and never looked at the list again. `deposit AMOUNT --wait` did not use its amount.
+
+## Fix
+
+Once a payment has stopped, the wallet looks for a larger one that is new or on its way. It reports the largest. With an amount, it passes over payments of less than half of that, which leaves room for a sender's fee.
+We did not wait for every payment, since a stranger could then keep the command running cheaply.
+
+## What no fix can do
+
+Given neither a txid nor an amount, the command ends on a payment that is saved or lost before any larger one is mined. The wallet then sees exactly what it would see if the owner had made that payment, and in that case it must end. What it reports is true of the txid that it names.
+
+## Tests
+
+`the_wait_outlasts_a_strangers_payment_that_is_credited` was expected to fail, and now passes. `the_wait_for_a_named_amount_outlasts_a_strangers_payment_that_is_saved` is new.
