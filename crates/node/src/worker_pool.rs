@@ -12,23 +12,17 @@ use tokio::runtime::{Builder, Runtime};
 #[derive(Clone, Copy)]
 pub(crate) enum CpuShare {
     Equal,
-    /// About a tenth as much. They let a payout pass, and still finish on a machine that is always busy.
-    Reduced,
     /// They run only when no other thread wants the processor.
     Idle,
 }
 
 impl CpuShare {
     /// Only Linux has a niceness for each thread.
-    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
     fn apply(self) {
-        let added = match self {
-            Self::Equal => return,
-            Self::Reduced => 10,
-            Self::Idle => 19,
-        };
         #[cfg(target_os = "linux")]
-        if let Err(error) = rustix::process::nice(added) {
+        if let Self::Idle = self
+            && let Err(error) = rustix::process::nice(19)
+        {
             tracing::warn!(%error, "could not lower a background thread's priority");
         }
     }
