@@ -173,11 +173,14 @@ impl Pool {
         self.checked.is_empty()
     }
 
-    /// A set that the baton has skipped, and whose deposits wait for a connector.
+    /// The oldest skipped set whose deposits wait for a connector. Those of later sets could end its forwarding.
     pub(crate) fn awaiting_connector(&self, view: &View) -> Option<Epoch> {
         let lacking =
             view.retired().filter(|&it| view.forwards(it) && view.books.at(it.into()).connector.is_none());
-        lacking.map(Vault::epoch).find(|&epoch| self.checked.values().any(|(it, _)| it.epoch == epoch))
+        lacking
+            .map(Vault::epoch)
+            .filter(|&epoch| self.checked.values().any(|(it, _)| it.epoch == epoch))
+            .min()
     }
 
     pub(crate) fn confirmations(&self, outpoint: &OutPoint) -> u32 {

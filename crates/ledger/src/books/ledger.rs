@@ -352,7 +352,7 @@ impl Books {
             let set = chain.elected_from(self.addresses.place(address) as usize).next();
             !self.has_lapsed(address) || set.is_some_and(|set| chain.office_of(set.epoch()).is_some())
         };
-        let is_guarded = |coin: &Coin| self.forwards(coin.address) && is_seated(coin.address);
+        let is_guarded = |coin: &Coin| self.is_recent(coin.address) && is_seated(coin.address);
         // The books may know a deposit that is ahead, and it must not count twice.
         let mut left_out = BTreeSet::from_iter(ahead.iter().map(|claim| claim.deposit));
         for change in self.unburied_changes() {
@@ -507,7 +507,14 @@ impl Books {
         }
         // A skipped address has no coin until it gets a connector, and a shallow reorg can bring it back among the newest.
         let buried = self.baton_at_depth(BURIED_DEPTH as usize).map_or(0, |baton| self.place_of(baton));
-        for place in *self.newest_places_up_to(buried).start()..self.place_of(self.baton()) {
+        let ended = self.unburied_changes().filter_map(|change| match change {
+            Change::Spent(coin) if coin.is_connector => Some(self.addresses.place(coin.address) as usize),
+            _ => None,
+        });
+        let newest = *self.newest_places_up_to(buried).start();
+        let oldest = self.connected_places().chain(ended).fold(newest, usize::min);
+        let seated = (oldest..newest).filter(|&place| !self.addresses.has_lapsed_at(place as u32));
+        for place in seated.chain(newest..self.place_of(self.baton())) {
             at_risk.entry(place).or_default();
         }
         at_risk
@@ -526,10 +533,8 @@ impl Books {
     ///
     /// That covers a skipped address too, which may have taken deposits before a reorg undid the handover to it.
     pub fn oldest_guarded(&self) -> usize {
-        let forwarding = self.holdings().filter(|(_, holding)| holding.connector.is_some());
-        let forwarding = forwarding.map(|(address, _)| self.addresses.place(address) as usize);
         let stopped = self.awaiting_reclaims().map(|(place, _)| place);
-        forwarding.chain(stopped).fold(self.place_of(self.baton()), usize::min)
+        self.connected_places().chain(stopped).fold(self.place_of(self.baton()), usize::min)
     }
 
     /// The addresses that the baton has named, oldest first. Honest signers name each elected set's, in order.
@@ -591,6 +596,17 @@ impl Books {
 
     /// Whether payments to the deposit addresses of the set at `address` are forwarded.
     pub fn forwards(&self, address: Address) -> bool {
+        let place = self.addresses.place(address) as usize;
+        self.is_recent(address) || (place < self.place_of(self.baton()) && self.may_forward_at(place))
+    }
+
+    fn connected_places(&self) -> impl Iterator<Item = usize> {
+        let connected = self.holdings().filter(|(_, holding)| holding.connector.is_some());
+        connected.map(|(address, _)| self.addresses.place(address) as usize)
+    }
+
+    /// Whether `address` has a connector or is among the newest.
+    fn is_recent(&self, address: Address) -> bool {
         self.at(address).connector.is_some()
             || self.newest_places().contains(&(self.addresses.place(address) as usize))
     }
@@ -613,10 +629,12 @@ impl Books {
     }
 
     /// The same as [`forwards`](Self::forwards) for the address at `place`, or whether the baton has yet to reach it.
+    ///
+    /// A set that took office forwards for as long as any older one does. A late handover would otherwise end that before it began.
     pub fn may_forward_at(&self, place: usize) -> bool {
-        let mut connected = self.holdings().filter(|(_, holding)| holding.connector.is_some());
+        let is_seated = || !self.addresses.has_lapsed_at(place as u32);
         place >= *self.newest_places().start()
-            || connected.any(|(it, _)| self.addresses.place(it) as usize == place)
+            || self.connected_places().any(|it| it == place || (it < place && is_seated()))
     }
 
     /// The coins that `tx` would pay to the vault in the next block, unless it is one of the vault's own transactions.

@@ -50,7 +50,9 @@ impl Scan {
         let Some(holder) = self.holders.last() else { return true };
         let named = || self.offices.iter().rev().skip_while(|&office| office != holder);
         let with_connectors = named().filter(|&office| self.connected.contains(office));
-        let mut forwarding = named().take(FORWARDING_SETS).chain(with_connectors.take(FORWARDING_SETS));
+        let oldest = with_connectors.take(FORWARDING_SETS).last();
+        let since_oldest = named().position(|office| Some(office) == oldest).map_or(0, |it| it + 1);
+        let mut forwarding = named().take(since_oldest.max(FORWARDING_SETS));
         // Basalt may show a handover before the lab has heard of its set.
         !self.offices.contains(holder) || forwarding.any(|office| office == set)
     }

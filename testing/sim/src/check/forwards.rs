@@ -51,7 +51,7 @@ impl Checker {
         users.depositors.payments.iter().filter(is_due).count()
     }
 
-    /// The newest sets that got a connector, and the newest that the baton has reached or skipped.
+    /// The newest sets that got a connector, and every office among them that the baton has skipped.
     fn forwarding_sets(&self, cluster: &Cluster) -> BTreeSet<Epoch> {
         let payouts = mined(cluster).filter(|(_, tx)| Commitment::of(tx).is_some());
         let outputs = payouts.flat_map(|(_, tx)| tx.output.iter().enumerate());
@@ -60,7 +60,11 @@ impl Checker {
             given.filter_map(|(_, it)| self.epoch_of(&it.script_pubkey)).chain([Epoch::ZERO]),
         );
         let named = self.offices().rev().map(|it| it.epoch()).filter(|epoch| Some(epoch) <= given.last());
-        given.iter().rev().copied().take(FORWARDING_SETS).chain(named.take(FORWARDING_SETS)).collect()
+        let connected = BTreeSet::from_iter(given.iter().rev().copied().take(FORWARDING_SETS));
+        let named = named
+            .enumerate()
+            .filter(|(newer, epoch)| *newer < FORWARDING_SETS || Some(epoch) >= connected.first());
+        named.map(|(_, epoch)| epoch).chain(connected.clone()).collect()
     }
 
     /// The forwards mined above `height` and not yet credited, in which no deposit could pay for a forward of its own. Hostile devices
