@@ -492,3 +492,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [full-handover-is-not-replaced](bug-full-handover-is-not-replaced.md): a full payout took the baton to a set that had left office.
 - [one-device-burns-after-a-deadline](bug-one-device-burns-after-a-deadline.md): after a deadline, one device could burn the daily limit.
 - [late-handover-retires-a-skipped-set](bug-late-handover-retires-a-skipped-set.md): a handover that was a week late ended a set's forwarding before it began.
+- [backups-never-see-a-forward](bug-backups-never-see-a-forward.md): on a sped-up network, later devices never stepped in for forwards.

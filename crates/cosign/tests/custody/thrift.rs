@@ -10,7 +10,8 @@ use vault::{SpendPath, Tier};
 
 use crate::bench::{Bench, COIN, TICK, devices, members, open_script};
 use crate::burning::BY_SCRIPT;
-use crate::forwarding::{mine, most_expensive_forward, pay};
+use crate::forwarding::{LIMIT, mine, most_expensive_forward, pay};
+use crate::forwards_attacked::has_arrived;
 use crate::hostile::{POOLS, compromise};
 
 /// Six members with 40% of the weight.
@@ -311,6 +312,20 @@ fn nor_if_there_was_nothing_to_pay_while_dust_lay_at_an_old_address() {
         bench.mine(1);
         bench.run(Millis(3_000));
     }
+}
+
+#[test]
+fn the_fifth_device_steps_in_for_a_forward_although_blocks_come_faster_than_its_turn() {
+    let mut bench = sped_up(Bench::new(&[COIN; 5]), 100);
+    bench.save(&[50_000]);
+    bench.mine_slowly(1);
+    bench.mute = devices(11..15);
+    let deposit = pay(&mut bench, 0, 1, COIN, LIMIT);
+    for _ in 0..10 {
+        bench.ledger.mine();
+        bench.run(Millis(4_000));
+    }
+    assert!(has_arrived(&bench, &deposit));
 }
 
 /// The deadline has passed, and no coordinator is heard.
