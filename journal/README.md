@@ -486,6 +486,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [restarts-without-basalt-hide-accounts](bug-restarts-without-basalt-hide-accounts.md): open: restarting the devices during an outage of Basalt silences every node.
 - [cancellation-with-both-is-unknown](bug-cancellation-with-both-is-unknown.md): open: a request is `not_found` after a cancellation that has both a nonce and its reference.
 - [wallet-keeps-a-dropped-watch](bug-wallet-keeps-a-dropped-watch.md): the wallet treated an outbid watch as live after the nodes had dropped it.
+- [cancellation-with-both-is-unknown](bug-cancellation-with-both-is-unknown.md): a request was `not_found` after a cancellation that had both a nonce and its reference.
+- [wallet-keeps-a-dropped-watch](bug-wallet-keeps-a-dropped-watch.md): open: the wallet treats an outbid watch as live after the nodes have dropped it.
 - [sponsor-overspends-at-midnight](bug-sponsor-overspends-at-midnight.md): purchases that waited over midnight did not count against the new day.
 - [suites-starve-the-sweeps](bug-suites-starve-the-sweeps.md): the other suites starved the sweeps of a cluster's test.
 - [cost-since-0.2.0](cost-since-0.2.0.md): the hard hour before and after the fixes since release 0.2.0.

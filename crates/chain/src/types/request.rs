@@ -207,11 +207,11 @@ impl Request {
         (self.account, self.nonce().map_or_else(by_reference, Claim::Nonce))
     }
 
-    /// The id of the request that cancels it: one with only its nonce or, if it is named, with its reference.
-    pub fn cancellation_id(&self) -> RequestId {
-        match self.once {
-            Once::Nonce(nonce) => Action::Cancel.id(self.account, nonce),
-            Once::Named { .. } => Action::Cancel.named_id(self.account, &self.reference),
+    /// The id of the cancellation that has this request's reference, and `nonce` unless it is named.
+    pub(crate) fn cancellation_id(&self, nonce: Option<u64>) -> RequestId {
+        match nonce {
+            Some(nonce) => with_reference(Action::Cancel.id(self.account, nonce), &self.reference),
+            None => Action::Cancel.named_id(self.account, &self.reference),
         }
     }
 

@@ -407,7 +407,6 @@ fn a_recorded_request_that_loses_a_reorg_to_its_cancellation_is_called_cancelled
 }
 
 #[test]
-#[should_panic(expected = "it is called unknown")]
 fn a_request_whose_reference_was_cancelled_under_a_nonce_is_called_cancelled() {
     let net = Network::default();
     let mut chain = net.chain();
@@ -418,4 +417,22 @@ fn a_request_whose_reference_was_cancelled_under_a_nonce_is_called_cancelled() {
     seal_tip(&net, &mut chain);
 
     assert_eq!(chain.ending(held.id()), Some(Ending::ReferenceCancelled), "it is called unknown");
+    assert!(chain.is_cancelled(&sign(&net, NAMED, "rent", withdraw(8_000))), "a node need not have held it");
+}
+
+#[test]
+fn a_cancellation_of_its_nonce_cancels_a_request_whatever_reference_it_has() {
+    for reference in ["", "rent", "other"] {
+        let net = Network::default();
+        let mut chain = net.chain();
+        let held = sign(&net, Once::Nonce(0), "rent", underpriced(9_000));
+        chain.submit(held.clone()).unwrap();
+        chain.submit(sign(&net, Once::Nonce(0), reference, Action::Cancel)).unwrap();
+        mine(&net, &mut chain);
+        assert!(!chain.is_cancelled(&held));
+        seal_tip(&net, &mut chain);
+
+        assert!(chain.is_cancelled(&held), "{reference:?}");
+        assert_eq!(chain.ending(held.id()), Some(Ending::NonceCancelled));
+    }
 }
