@@ -50,7 +50,9 @@ impl Recovery {
             // Only Basalt's word or a seal ends it. A node that is reading a second reorg cannot say yet what is undone.
             Some(_) if follower.holds(firm) && follower.backs(chain) => return None,
             // The books of a node that syncs stay behind its seals, so they cannot vouch for the newest credit.
-            Some(earlier) if earlier.is_rewound_by_a_seal(chain) && undone().is_none() => return None,
+            Some(earlier) if earlier.is_rewound_by_a_seal(chain, follower) && undone().is_none() => {
+                return None;
+            }
             Some(earlier) => (earlier.alarm, undone().unwrap_or(earlier.cause), earlier.accepted),
             None => {
                 let (credit, sealed) = undone().filter(|_| follower.can_read())?;
@@ -73,9 +75,12 @@ impl Recovery {
         Some(Self { awaits, accepted, deficit: deficit(chain, follower), alarm, cause })
     }
 
-    fn is_rewound_by_a_seal(&self, chain: &Chain) -> bool {
+    /// A rewind may leave older credits for the next. Books that have seen the cause undone can judge those, unless a reorg has set them back.
+    fn is_rewound_by_a_seal(&self, chain: &Chain, follower: &Follower) -> bool {
         let (credit, sealed) = &self.cause;
-        chain.undone_credit(credit.deposit, credit.account).is_some_and(|it| it.undone_at > *sealed)
+        let older = chain.last_firm_credit().filter(|it| it.basalt_height <= credit.basalt_height);
+        follower.holds(older)
+            && chain.undone_credit(credit.deposit, credit.account).is_some_and(|it| it.undone_at > *sealed)
     }
 
     pub(super) fn alarm(&self) -> Option<&Alarm> {
