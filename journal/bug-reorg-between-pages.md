@@ -11,7 +11,7 @@ The cursor was a position in the chain, and we had assumed that a request only m
 Above the sealed block, the cursor also has 17 bits of a hash of the highest block that the reader has yet to finish. If that block has left the best chain, the list starts over.
 Ordering the unsaved requests by id would have needed no hash, but the list is documented as newest first, and the wallet relies on the mempool's coming first.
 
-We left the other lists as they are. `/withdrawals` and `/blocks` go by number and skip none. A deposit that Basalt mines again is listed above the reader, like any that is mined after the first page.
+`/withdrawals` and `/blocks` go by number and skip none. We first left the list of deposits alone, and [mended it later](bug-reorg-hides-a-deposit-from-its-list.md).
 
 ## Cost
 

@@ -46,7 +46,7 @@ type AccountKey = ([u8; 32], (u64, OutputKey));
 const MOST_ROWS: usize = 16_384;
 
 /// How many bits of a [`position`] order the outputs of one block. The rest is the height, and the whole fits a JSON number.
-const ORDER_BITS: u32 = 28;
+pub(crate) const ORDER_BITS: u32 = 28;
 
 /// A place in an account's list, which is the same at every node. Two outputs of one block seldom share one.
 fn position(height: BasaltHeight, outpoint: OutPoint) -> u64 {
