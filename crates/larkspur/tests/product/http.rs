@@ -376,12 +376,15 @@ async fn a_payment_that_basalt_mines_again_while_its_stream_is_closed_is_told_ag
     basalt.mine(chain::BURIED_DEPTH).await.unwrap();
     network.until("device-1", "it is confirmed", |status| status.withdrawals.confirmed == 1).await;
 
-    let mut stream = answer(async || node.events(cursor.clone()).await).await.unwrap();
-    loop {
-        match stream.next().await.unwrap().unwrap() {
-            Event::Status(_) => {}
-            event => return assert!(matches!(event, Event::Paid(_)), "its client keeps the first block"),
-        }
+    for cursor in [cursor, "1-1-0".parse().ok(), "1-1".parse().ok()] {
+        let mut stream = answer(async || node.events(cursor.clone()).await).await.unwrap();
+        let first = loop {
+            match stream.next().await.unwrap().unwrap() {
+                Event::Status(status) if status.sync_state != SyncState::Ready => {}
+                event => break event,
+            }
+        };
+        assert!(matches!(first, Event::Paid(_)), "the client of {cursor:?} keeps the first block");
     }
 }
 

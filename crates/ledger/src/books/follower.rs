@@ -24,6 +24,7 @@ use super::records::PayoutRecord;
 use super::rescan::{Reorganized, Rescan};
 use super::settlement::Settlement;
 use super::stored::StoredBooks;
+use super::undone::UndonePayouts;
 use crate::basalt::{BasaltBlock, Fetched, Request};
 use crate::timeouts;
 use crate::timer::Timer;
@@ -284,7 +285,7 @@ impl Follower {
             None if block.parent == books.block() => (block.clone(), books.rescan_for(&self.genesis, &block)),
             None => {
                 self.set_winner(Some(tip));
-                self.step_back();
+                self.step_back(tip.height);
                 return Ok(());
             }
         };
@@ -342,11 +343,26 @@ impl Follower {
 
     /// Our newest block has lost a reorg. The logs are about to be overwritten from here on, so the snapshot must
     /// not stay on the losing branch.
-    fn step_back(&mut self) {
+    fn step_back(&mut self, winner: BasaltHeight) {
+        let lost = self.books().map(|books| (books.height(), *books.baton()));
         self.noticed_at = None;
         self.counts.get_mut().clear();
         self.books = self.books.take().and_then(|mut books| books.disconnect_block().then_some(books));
         self.stored.disconnected(self.books.as_ref());
+        if let Some((height, baton)) = lost {
+            self.note_undone(baton, height.plus(BURIED_DEPTH) <= winner);
+        }
+    }
+
+    /// Notes the payouts that lie between the books and the baton that they have just `lost`.
+    fn note_undone(&self, lost: Baton, was_buried: bool) {
+        let (store, kept) = (&*self.store, self.books().map(Books::baton));
+        if kept.is_some_and(|kept| kept.outpoint == lost.outpoint) {
+            return;
+        }
+        let (first, end) = (kept.map_or(Seq::ZERO, |kept| kept.paid), lost.paid);
+        let txid = PayoutRecord::mined(store, end, first).map_or(lost.outpoint.txid, |it| it.txid);
+        UndonePayouts { number: UndonePayouts::count(store), txid, first, end, was_buried }.save(store);
     }
 
     /// How many coins at `address` are worth at least `least`. However often clients ask, they are counted once for each block.

@@ -18,4 +18,5 @@ pub mod records;
 pub mod rescan;
 pub mod settlement;
 pub mod stored;
+pub mod undone;
 pub mod waypoints;

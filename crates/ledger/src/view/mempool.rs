@@ -2,20 +2,17 @@
 //!
 //! Coordinators plan by it and the status shows it. A signer takes nothing from it but the estimate.
 
-use std::collections::VecDeque;
-
 use bitcoin::{OutPoint, Txid};
 use primitives::{BasaltHeight, Epoch, FeeRate};
+use store::Store;
 
 use crate::basalt::{Estimate, MempoolSnapshot, PendingPayout};
 use crate::books::baton::Baton;
 use crate::books::ledger::Books;
+use crate::books::undone::UndonePayouts;
 
 /// An estimate expires once a poll has failed this many Basalt blocks after it, or none has come by the next. Each block makes a node poll.
 const ESTIMATE_LASTS_BLOCKS: u32 = 2;
-
-/// How many mined payouts are remembered, which is a day's worth.
-const MINED_REMEMBERED: usize = 144;
 
 /// The pending payout was replaced by a more expensive one, so that it need not wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,8 +48,6 @@ pub struct Mempool {
     /// Counts changes, so that work which depends on the snapshot is not repeated.
     version: u64,
     spends: Option<Spends>,
-    /// The batons of the blocks that this node has lately read, on any branch, by their transactions.
-    mined: VecDeque<Txid>,
 }
 
 /// What was seen of the payouts that have replaced each other as spends of one baton.
@@ -152,14 +147,6 @@ impl Mempool {
         self.spends.as_ref().filter(|spends| spends.baton == baton)?.bump
     }
 
-    pub fn block_connected(&mut self, books: &Books) {
-        let payout = books.baton().outpoint.txid;
-        if self.mined.front() != Some(&payout) {
-            self.mined.push_front(payout);
-            self.mined.truncate(MINED_REMEMBERED);
-        }
-    }
-
     pub fn poll_begun(&mut self) {
         self.overtaken = false;
     }
@@ -168,7 +155,13 @@ impl Mempool {
         self.failed_at = Some(height);
     }
 
-    pub fn update(&mut self, mut snapshot: MempoolSnapshot, lists_sweeps: bool, height: BasaltHeight) {
+    pub fn update(
+        &mut self,
+        mut snapshot: MempoolSnapshot,
+        lists_sweeps: bool,
+        height: BasaltHeight,
+        store: &dyn Store,
+    ) {
         (self.taken_at, self.failed_at) = (height, None);
         if let Some(known) = &self.snapshot {
             if self.overtaken {
@@ -178,18 +171,18 @@ impl Mempool {
                 snapshot.sweeps.clone_from(&known.sweeps);
             }
         }
-        self.replace(snapshot);
+        self.replace(snapshot, |txid| UndonePayouts::since(store, 0).iter().any(|it| it.txid == txid));
     }
 
     /// Notes a payout of our own that Basalt has accepted, so that the next one need not wait for a snapshot.
     pub fn add_payout(&mut self, payout: PendingPayout) {
         if let Some(known) = &self.snapshot {
-            self.replace(MempoolSnapshot { payout: Some(payout), ..known.clone() });
+            self.replace(MempoolSnapshot { payout: Some(payout), ..known.clone() }, |_| false);
             self.overtaken = true;
         }
     }
 
-    fn replace(&mut self, snapshot: MempoolSnapshot) {
+    fn replace(&mut self, snapshot: MempoolSnapshot, was_mined: impl Fn(Txid) -> bool) {
         let baton = snapshot.payout.as_ref().and_then(|payout| payout.tx.inputs.first());
         self.spends = snapshot.payout.as_ref().zip(baton).map(|(new, &baton)| {
             let old = self.snapshot.as_ref().and_then(|known| known.payout.as_ref());
@@ -204,10 +197,7 @@ impl Mempool {
                     first_entered: new.entered,
                     left_out: FeeRate::ZERO,
                     bump: None,
-                    returned: self
-                        .mined
-                        .contains(&new.tx.txid)
-                        .then_some((new.tx.txid, new.with_descendants.count)),
+                    returned: was_mined(new.tx.txid).then_some((new.tx.txid, new.with_descendants.count)),
                 },
             }
         });

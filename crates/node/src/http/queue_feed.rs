@@ -32,7 +32,8 @@ pub(super) fn page(
 ) -> Page {
     let queue = view.queue();
     let end = stream_position::end(queue.counts);
-    position.rewind_after_reorg(end, view.status.basalt_height, |seq| queue.payment(seq));
+    let undone = view.undone_payouts(position.next_undone);
+    position.rewind_after_reorg(end, view.status.basalt_height, |seq| queue.payment(seq), &undone);
 
     let (mut events, mut has_more, mut rows) = (Vec::new(), false, 0);
     let mut read = |seqs: Range<u64>, event: fn(RequestStatus) -> Event| {

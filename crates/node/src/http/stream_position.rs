@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use api::{Counts, Cursor, Event, EventId, Payment, Status, ToldPayout, WithdrawalStatus};
 use bitcoin::hashes::Hash;
 use chain::BURIED_DEPTH;
+use cosign::UndonePayouts;
 use primitives::{BasaltHeight, Digest, Seq};
 
 /// How many payouts are remembered. It is far more than a reorg is expected to undo.
@@ -21,6 +22,8 @@ pub(super) struct StreamPosition {
     sent: VecDeque<ToldPayout>,
     /// The payouts before this payment were buried when the subscriber was told of one of them.
     buried_before: Seq,
+    /// The first of the node's [`UndonePayouts`] that the subscriber may not have heard of.
+    pub(super) next_undone: u64,
 }
 
 /// The furthest that a stream may advance. In an emergency a payout is mined before its withdrawals are saved, but a
@@ -33,7 +36,7 @@ pub(super) fn end(counts: Counts) -> Cursor {
 impl StreamPosition {
     pub(super) fn new(EventId { cursor, payouts }: EventId, end: Cursor) -> Self {
         let sent = payouts.iter().rev().take(PAYOUTS_KEPT).rev().copied().collect();
-        Self { cursor, end, basalt_height: None, sent, buried_before: Seq::ZERO }
+        Self { cursor, end, basalt_height: None, sent, buried_before: Seq::ZERO, next_undone: 0 }
     }
 
     /// The id of the last event that was sent. A cursor of two numbers stays as it is.
@@ -95,12 +98,17 @@ impl StreamPosition {
     /// Rewinds to the first payment that Basalt has undone since the last call. The payment may have been mined again
     /// by now, so the count alone does not show a reorg. Each payout spends the one before it, so if one is still
     /// mined, all earlier ones are too.
+    ///
+    /// If none is, only the counts say what the subscriber has heard. It then gets again all that it may have heard from an `undone` block.
     pub(super) fn rewind_after_reorg(
         &mut self,
         end: Cursor,
         basalt_height: Option<BasaltHeight>,
         payment: impl Fn(Seq) -> Option<Payment>,
+        undone: &[UndonePayouts],
     ) {
+        let unaffected = undone.iter().fold(self.cursor, before);
+        self.next_undone = undone.last().map_or(self.next_undone, |it| it.number + 1);
         if end.paid < self.end.paid {
             self.cursor.paid = self.cursor.paid.min(end.paid);
         }
@@ -108,10 +116,23 @@ impl StreamPosition {
         while let Some(undone) = self.sent.pop_back_if(is_undone) {
             self.cursor.paid = self.cursor.paid.min(undone.seq.0);
         }
+        if self.sent.is_empty() {
+            self.cursor.paid = self.cursor.paid.min(unaffected.paid);
+        }
         self.buried_before = self.buried_before.min(Seq(self.cursor.paid));
         // A payment that is reported again is confirmed again.
         self.cursor.confirmed = self.cursor.confirmed.map(|next| next.min(self.cursor.paid));
         (self.end, self.basalt_height) = (end, basalt_height);
+    }
+}
+
+/// The cursor before the `undone` payments, if it could have come from their branch.
+fn before(cursor: Cursor, undone: &UndonePayouts) -> Cursor {
+    let UndonePayouts { first: Seq(first), end: Seq(end), was_buried, .. } = *undone;
+    if first < cursor.paid && cursor.paid <= end && (was_buried || cursor.confirmed <= Some(first)) {
+        Cursor { paid: first, confirmed: cursor.confirmed.min(Some(first)), ..cursor }
+    } else {
+        cursor
     }
 }
 
@@ -142,9 +163,9 @@ mod tests {
         let mut position = StreamPosition::new(Cursor { saved: 4, paid: 0, confirmed: Some(0) }.into(), ALL);
         (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| position.advance_past_payment(payment));
 
-        position.rewind_after_reorg(ALL, None, paid_by([1, 2, 2, 3]));
+        position.rewind_after_reorg(ALL, None, paid_by([1, 2, 2, 3]), &[]);
         assert_eq!(position.cursor(), Cursor { confirmed: Some(0), ..ALL });
-        position.rewind_after_reorg(ALL, None, paid_by([1, 7, 7, 7]));
+        position.rewind_after_reorg(ALL, None, paid_by([1, 7, 7, 7]), &[]);
         assert_eq!(position.cursor().paid, 1);
     }
 
@@ -154,7 +175,7 @@ mod tests {
         (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| position.advance_past_payment(payment));
         let resumed_at = |payouts| {
             let mut resumed = StreamPosition::new(position.id().to_string().parse().unwrap(), ALL);
-            resumed.rewind_after_reorg(ALL, None, paid_by(payouts));
+            resumed.rewind_after_reorg(ALL, None, paid_by(payouts), &[]);
             resumed.cursor().paid
         };
 
@@ -163,13 +184,39 @@ mod tests {
 
     /// The first payment that is told on resuming `position`, once a reorg has moved the last three.
     fn resumed_after_a_reorg(position: &StreamPosition) -> u64 {
-        let mut resumed = StreamPosition::new(position.id().to_string().parse().unwrap(), ALL);
-        resumed.rewind_after_reorg(ALL, None, paid_by([1, 7, 7, 7]));
+        resumed_from(&position.id().to_string(), &last_three(true))
+    }
+
+    fn resumed_from(id: &str, undone: &[UndonePayouts]) -> u64 {
+        let mut resumed = StreamPosition::new(id.parse().unwrap(), ALL);
+        resumed.rewind_after_reorg(ALL, None, paid_by([1, 7, 7, 7]), undone);
         resumed.cursor().paid
     }
 
+    fn last_three(was_buried: bool) -> [UndonePayouts; 2] {
+        [(0, 3, 4), (1, 1, 3)].map(|(number, first, end)| UndonePayouts {
+            number,
+            txid: Txid::all_zeros(),
+            first: Seq(first),
+            end: Seq(end),
+            was_buried,
+        })
+    }
+
     #[test]
-    #[should_panic(expected = "the subscriber keeps a dead txid")]
+    fn nothing_is_repeated_for_a_cursor_that_cannot_be_from_the_undone_branch() {
+        let corrected = format!("4-4-0-1.{:08x}", paid_by([7; 4])(Seq(1)).map(tag_of).unwrap());
+        let resumed = [&corrected, "4-4-4", "5-5", "4-1"].map(|id| resumed_from(id, &last_three(false)));
+        assert_eq!(resumed, [4, 4, 5, 1]);
+    }
+
+    #[test]
+    #[should_panic(expected = "nothing corrects its txid")]
+    fn a_node_that_never_read_the_undone_block_corrects_a_cursor_of_counts_alone() {
+        assert_eq!(resumed_from("4-4", &[]), 1, "nothing corrects its txid");
+    }
+
+    #[test]
     fn a_resumed_stream_corrects_a_payment_that_was_undone_after_it_was_confirmed() {
         let mut position = StreamPosition::new("4-0-0".parse().unwrap(), ALL);
         (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| position.advance_past_payment(payment));
@@ -180,7 +227,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the subscriber keeps a dead txid")]
     fn a_stream_that_is_resumed_from_two_numbers_corrects_an_undone_payment() {
         let mut position = StreamPosition::new("4-0".parse().unwrap(), ALL);
         (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| position.advance_past_payment(payment));
@@ -202,9 +248,9 @@ mod tests {
     fn a_cursor_goes_back_when_the_count_falls_but_not_because_this_node_lags_the_last() {
         let mut position = StreamPosition::new(ALL.into(), Cursor { saved: 4, paid: 3, confirmed: Some(3) });
 
-        position.rewind_after_reorg(Cursor { saved: 4, paid: 3, confirmed: Some(3) }, None, |_| None);
+        position.rewind_after_reorg(Cursor { saved: 4, paid: 3, confirmed: Some(3) }, None, |_| None, &[]);
         assert_eq!(position.cursor(), ALL);
-        position.rewind_after_reorg(Cursor { saved: 4, paid: 2, confirmed: Some(2) }, None, |_| None);
+        position.rewind_after_reorg(Cursor { saved: 4, paid: 2, confirmed: Some(2) }, None, |_| None, &[]);
         assert_eq!(position.cursor(), Cursor { saved: 4, paid: 2, confirmed: Some(2) });
     }
 }

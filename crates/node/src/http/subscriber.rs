@@ -56,11 +56,14 @@ impl Subscriber {
         after: Option<EventId>,
         topics: Topics,
     ) -> Result<Self> {
-        let present = app.look(|it| (stream_position::end(it.status.withdrawals), it.sealed()));
-        let (now, sealed) = present.await?;
+        let present =
+            app.look(|it| (stream_position::end(it.status.withdrawals), it.sealed(), it.undone_count()));
+        let (now, sealed, undone) = present.await?;
         let mut statuses = app.monitor.subscribe();
         statuses.mark_changed();
-        let position = StreamPosition::new(after.unwrap_or(now.into()), now);
+        let next_undone = if after.is_some() { 0 } else { undone };
+        let mut position = StreamPosition::new(after.unwrap_or(now.into()), now);
+        position.next_undone = next_undone;
         let (unsent, page_end, unsent_status) = Default::default();
         Ok(Self {
             app,

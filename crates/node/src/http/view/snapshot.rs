@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use api::{Alarm, RoleKind, Status, SyncState};
 use chain::Ending;
+use cosign::UndonePayouts;
 use primitives::{Key, RequestId, Seq};
 use replica::{Scope, Unready};
 
@@ -84,6 +85,14 @@ impl Snapshot {
         self.has_read_deposits
             && self.status.basalt_height >= Some(height)
             && cosign::has_no_deposit_since(self.chain.store(), account, height, block)
+    }
+
+    pub(in crate::http) fn undone_payouts(&self, from: u64) -> Vec<UndonePayouts> {
+        UndonePayouts::since(self.chain.store(), from)
+    }
+
+    pub(in crate::http) fn undone_count(&self) -> u64 {
+        UndonePayouts::count(self.chain.store())
     }
 
     pub(in crate::http) fn ending(&self, id: RequestId) -> Option<Ending> {
