@@ -30,3 +30,8 @@ Two things remain by that reading, and neither skips an event or sends a wrong o
 
 - A failed read of an account's deposits still repeats the last status, but only when that counts no withdrawal which the stream has yet to send.
 - If a second `ready` status is published just before the cut, while the stream's read waits for a roll call that then fails, the stream sends it without its withdrawals. The checker would call that a stall too.
+
+## The second fix
+
+The rule behind both was that a stream sent a status first, and read its withdrawals afterwards. It now holds a `ready` status until they are sent, and drops it if the read fails and a newer one has come.
+That delays a status by one roll call. It also makes the order testable without a cut: see `a_stream_sends_a_ready_status_only_after_the_withdrawals_that_it_counts`.

@@ -318,6 +318,21 @@ async fn an_event_stream_that_is_resumed_just_after_a_payment_does_not_tell_it_a
 }
 
 #[tokio::test]
+async fn a_stream_sends_a_ready_status_only_after_the_withdrawals_that_it_counts() {
+    let network = Network::running().await;
+    let (node, request) = (network.client("device-1"), signer(&network).await(0, recipient(), 1_000));
+    let mut stream = answer(async || node.events(None).await).await.unwrap();
+    answer(async || node.submit(&request).await).await.unwrap();
+
+    loop {
+        match tokio::time::timeout(crate::network::TIMEOUT, stream.next()).await.unwrap().unwrap().unwrap() {
+            Event::Status(it) => assert!(it.sync_state != SyncState::Ready || it.withdrawals.saved == 0),
+            event => return assert!(matches!(event, Event::Saved(_))),
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_payment_that_basalt_undoes_and_mines_again_is_told_again() {
     let network = Network::running().await;
     let (node, basalt) = (network.client("device-1"), network.basalt());

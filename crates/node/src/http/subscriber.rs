@@ -41,7 +41,7 @@ pub(super) struct Subscriber {
     unsent: VecDeque<Event>,
     /// The cursor after those.
     page_end: Option<Cursor>,
-    /// It follows them.
+    /// It follows them, and all other events that it counts.
     unsent_status: Option<Arc<StatusEvent>>,
     /// The memory charge for the last page, which is held until all of it is sent.
     charge: Charge,
@@ -82,10 +82,8 @@ impl Subscriber {
 
     /// The text of at least one event.
     pub(super) async fn next(&mut self) -> Option<String> {
-        while self.unsent.is_empty() && self.unsent_status.is_none() {
-            self.page_end.take().into_iter().for_each(|end| self.position.skip_to(end));
-            self.unsent.shrink_to_fit();
-            self.charge_for(0);
+        while self.unsent.is_empty() && (self.unsent_status.is_none() || self.must_read) {
+            self.end_page();
             if self.must_read {
                 self.read().await;
             } else if let Some((account, query)) =
@@ -96,6 +94,9 @@ impl Subscriber {
             } else {
                 self.await_status().await?;
             }
+        }
+        if self.unsent.is_empty() {
+            self.end_page();
         }
         let mut text = String::new();
         while text.len() < WRITE_BYTES
@@ -108,6 +109,12 @@ impl Subscriber {
             Some(status) => Some(self.text_of(&status.json)),
             None => Some(text),
         }
+    }
+
+    fn end_page(&mut self) {
+        self.page_end.take().into_iter().for_each(|end| self.position.skip_to(end));
+        self.unsent.shrink_to_fit();
+        self.charge_for(0);
     }
 
     /// A stream has its headers only once, so each event repeats `Larkspur-Seen` in a comment.
@@ -133,9 +140,11 @@ impl Subscriber {
         let Self { app, position, topics, .. } = self;
         let page = app.look(|it| queue_feed::page(it, position, topics.account, &app.owners));
         let Ok(page) = page.await else {
-            // A newer status says whether to read again. The last one is not repeated, since it may still say `ready`.
+            // A newer status says whether to read again. The last one is then dropped, since it may still say `ready`.
             tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
-            self.must_read = matches!(self.statuses.has_changed(), Ok(false));
+            if !matches!(self.statuses.has_changed(), Ok(false)) {
+                (self.must_read, self.unsent_status) = (false, None);
+            }
             return;
         };
         self.charge_for(page.events.capacity());
