@@ -64,7 +64,7 @@ impl BlockRelay {
         if self.is_unwanted(cx, route, &compact.rest) || (cx.compactor.has_sent(id) && cx.chain.knows(id)) {
             return Ok(());
         }
-        let held = cx.chain.block(id).map(|block| block.body.requests).unwrap_or_default();
+        let held = load(cx, from, id, now).map(|block| block.body.requests).unwrap_or_default();
         let scan = (compact.tags.len() + held.len() + cx.chain.pending_count()) / SCANNED_PER_UNIT;
         cx.peers.charge(from, scan, now);
         match compact::rebuild(&compact, cx.chain.pending().chain(&held)) {
@@ -89,8 +89,7 @@ impl BlockRelay {
 
     /// Answers a peer that could not rebuild a compact block, with the requests at `places` filled in, or else with the whole block.
     pub(crate) fn send_again(cx: &mut Context, to: PeerId, id: BlockId, places: Option<Vec<u16>>, now: Now) {
-        if let Some(block) = cx.chain.block(id) {
-            cx.peers.charge(to, 1 + encoded_len(&block) / BYTES_PER_UNIT, now);
+        if let Some(block) = load(cx, to, id, now) {
             let bytes = match places {
                 Some(places) => Direct::FilledBlock(compact::fill(block, places)).encode(),
                 None => Direct::Block(block).encode(),
@@ -141,6 +140,11 @@ impl BlockRelay {
     }
 }
 
+/// Reads a block on a peer's account. A short message can name a long block, so the peer pays for its bytes.
+fn load(cx: &mut Context, peer: PeerId, id: BlockId, now: Now) -> Option<Block> {
+    cx.chain.block(id).inspect(|block| cx.peers.charge(peer, 1 + encoded_len(block) / BYTES_PER_UNIT, now))
+}
+
 /// The peers that get each block directly, but for the one that it came `from`.
 fn ahead_of_gossip(cx: &Context, presence: &Presence, from: PeerId) -> Vec<PeerId> {
     let members = presence.assigned_members(cx);
@@ -153,7 +157,7 @@ fn validate(cx: &mut Context, from: PeerId, block: &Block, now: Now) -> Result<V
     if cx.chain.knows(id) {
         // It came directly or in a download, and others may still be waiting for it.
         let is_unsealed = id.height > cx.chain.sealed().height;
-        let is_identical = is_unsealed && cx.chain.block(id).is_some_and(|ours| ours == *block);
+        let is_identical = is_unsealed && load(cx, from, id, now).is_some_and(|ours| ours == *block);
         return Ok(if is_identical { Verdict::Accept } else { Verdict::Ignore });
     }
     cx.peers.charge(from, 1 + block.body.orphans.len() + block.body.requests.len() / 4, now);

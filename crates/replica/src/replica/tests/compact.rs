@@ -116,3 +116,18 @@ fn a_compact_block_that_is_padded_reordered_or_forged_is_not_passed_on_and_the_r
         assert_eq!(passed_on, [false, false, false, true]);
     }
 }
+
+#[test]
+fn a_short_message_that_names_a_long_block_is_charged_for_that_blocks_bytes() {
+    let (_, block, _) = mine();
+    let bare = Block { body: Body::default(), ..block.clone() };
+    let compact = CompactBlock { rest: bare.clone(), tags: Vec::new() };
+    for message in [Direct::CompactBlock(compact), Direct::Block(bare)] {
+        let mut node = holding(&[]);
+        node.replica.cx.add_block(block.clone(), node.now).unwrap();
+        for _ in 0..1_000 {
+            node.replica.handle(Event::Direct { from: PEER, bytes: message.encode() }, node.now);
+        }
+        assert!(!node.replica.cx.peers[&PEER].rate_limit.has_room_for_requests(node.now.steady));
+    }
+}
