@@ -471,6 +471,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [second-reorg-hides-the-alarm](bug-second-reorg-hides-the-alarm.md): `credit_undone` vanished while a node read a second reorg.
 - [reorg-hides-a-deposit-from-its-list](bug-reorg-hides-a-deposit-from-its-list.md): a reorg between two pages hid an account's deposit.
 - [long-block-costs-a-peer-nothing](bug-long-block-costs-a-peer-nothing.md): a peer was not charged for the blocks that it made a node read.
+- [spoiler-shows-as-signed](bug-spoiler-shows-as-signed.md): a signer that spoiled a session was shown as having signed.
 - [reorg-between-pages](bug-reorg-between-pages.md): a reorg between two pages hid an account's requests.
 - [resumed-stream-keeps-a-dead-txid](bug-resumed-stream-keeps-a-dead-txid.md): a resumed stream never corrected a `paid`.
 - [metrics-vanish-when-needed](bug-metrics-vanish-when-needed.md): the vault's metrics vanished when their alerts were needed.

@@ -43,5 +43,4 @@ A device's `/v1/signers` answers when the node is not ready, and says so in `may
 ## What remains
 
 Each device knows only the answers to its own proposals, so one that is late in line can take a minute to name the cause.
-A node that is no device has no `deposit_delay`, so its front page does not show that forwards have stalled, although each deposit's own page does.
-A signer that spoils only MuSig2 sessions with bad partial signatures shows as `signed`. It delays a payout by one round and not by a block.
+A node that is no device cannot see signers refuse. It used to say that a passed-over payout's fee was being raised, and now says only that the signers must raise it.

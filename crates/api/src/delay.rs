@@ -45,7 +45,7 @@ pub enum DelayCause {
     AwaitingBasalt,
     /// A recipient has spent from the pending payout. Basalt mines it, or it is replaced after at most four blocks.
     Pinned,
-    /// Basalt's blocks have left the pending payout out, and its fee is being raised.
+    /// Basalt's blocks have left the pending payout out, and the signers must raise its fee.
     PassedOver,
     /// Nothing that this node can see stands in the way, yet Basalt has no payout, or no forward for the deposit.
     AwaitingSignatures,

@@ -41,7 +41,7 @@ pub enum Delay {
     )]
     Pinned,
     /// Basalt is not mining the pending payout.
-    #[error("Basalt has left the pending payout out of {blocks} blocks, and its fee is being raised")]
+    #[error("Basalt has left the pending payout out of {blocks} blocks, and the signers must raise its fee")]
     PassedOver {
         /// How many blocks have left it out.
         blocks: u32,
