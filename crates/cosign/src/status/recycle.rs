@@ -1,15 +1,17 @@
 //! How far the newest recycle has come. No rule reads it.
 //!
-//! What is left to sweep can grow, through a late deposit, a lower price or a reorg. So the furthest point is kept, and on disk.
+//! What is left to sweep can grow, through a late deposit or a lower price. So the furthest point is kept, and on disk.
 //! It is counted from the books at every block, so a node that catches up later gets the same figures.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{BasaltHeight, Epoch};
-use store::Table;
+use store::{Store, Table};
 
 pub(crate) const RECYCLE: Table<(), Recycle> = Table::new("recycle");
+/// The same after each block that changed it, so that a reorg can undo that. Rows above the books' height are never read.
+const BY_HEIGHT: Table<u64, Recycle> = Table::new("recycle_by_height");
 
-/// The progress of a recycle, from its handover on. It never goes back.
+/// The progress of a recycle, from its handover on. Only a reorg sets it back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Recycle {
     /// The set that got the baton.
@@ -25,6 +27,20 @@ pub struct Recycle {
 }
 
 impl Recycle {
+    /// Stores what `next` makes of the progress before the block at `height`.
+    pub(crate) fn note(store: &dyn Store, height: BasaltHeight, next: impl FnOnce(Option<Self>) -> Self) {
+        let (height, shown) = (u64::from(height.0), RECYCLE.get(store, &()));
+        let before = BY_HEIGHT.floor(store, &height.saturating_sub(1));
+        // Release 0.2.0 kept only the newest.
+        let after = next(before.or(shown));
+        if BY_HEIGHT.floor(store, &height) != Some(after) {
+            BY_HEIGHT.put(store, &height, &after);
+        }
+        if shown != Some(after) {
+            RECYCLE.put(store, &(), &after);
+        }
+    }
+
     /// What follows `before` at `height`, with the baton at the set `to` and `coins` still worth sweeping.
     pub(crate) fn after(
         before: Option<Self>,
