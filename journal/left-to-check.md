@@ -12,7 +12,6 @@ These were each seen once, and not traced:
 
 Independent tests of the latest fixes left these leads:
 
-- A `ready` status briefly had no `delay` after a wait of five seconds, following reorgs or a split.
 - With 15 devices on overloaded cores, some deposits waited 30 blocks through swings of the market.
 - One hostile last approver might shorten an amendment's notice while the chain's time lags.
 - An order to discard a record may stay armed at a device that has its frontier.

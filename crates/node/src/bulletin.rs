@@ -57,7 +57,11 @@ pub(crate) fn with_signer(own: Status, bulletin: Option<&Bulletin>) -> Status {
         role: signer.role.clone(),
         alarms: signer.alarms.iter().chain(own_alarms).cloned().collect(),
         basalt_problem: signer.basalt_problem.clone().or(own.basalt_problem.clone()),
-        delay: signer.delay.clone(),
+        // The signer's word may be from before a reorg that the node's queue already shows.
+        delay: signer
+            .delay
+            .clone()
+            .or(own.delay.clone().filter(|_| own.withdrawals.accepted < signer.withdrawals.accepted)),
         deposit_delay: signer.deposit_delay.clone(),
         bump: signer.bump.clone(),
         costly_payouts: signer.costly_payouts.clone(),

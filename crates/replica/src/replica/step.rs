@@ -158,6 +158,7 @@ impl Replica {
             halt_reason: self.halt_reason(),
         };
         let old = std::mem::replace(&mut self.last_step, new.clone());
+        self.waits.note(&self.cx.chain, old.sync_state == SyncState::Ready, self.stepped_at);
         if new.sealed != old.sealed {
             self.cx.outbox.report(Report::Sealed { block, number, office });
         }

@@ -9,6 +9,11 @@ use crate::peers::Peer;
 use crate::timeouts::PAUSE_THRESHOLD;
 
 impl Replica {
+    /// How long blocks have been waiting.
+    pub fn waits(&self) -> &crate::Waits {
+        &self.waits
+    }
+
     pub(super) fn advance_clock(&mut self, now: Now) {
         let Context { chain, custody, genesis, .. } = &mut self.cx;
         let sealed = chain.header(chain.sealed()).map_or(Millis::ZERO, |it| genesis.start_of(it.slot));

@@ -54,7 +54,7 @@ impl View<'_> {
 
     pub(super) fn late_seal(&self) -> Option<Delay> {
         let header_at_saved_depth = self.chain.header_at(self.chain.sealed().height.plus(SAVED_DEPTH))?;
-        (self.age(&header_at_saved_depth) > timeouts::DELAY_GRACE).then(|| Delay {
+        (self.wait_since(&header_at_saved_depth) > timeouts::DELAY_GRACE).then(|| Delay {
             cause: DelayCause::AwaitingSeal,
             message: format!(
                 "the seal is {} blocks behind: too few signers may be online, or this node cannot reach them",
@@ -68,7 +68,7 @@ impl View<'_> {
         let usual = self
             .genesis
             .real_time(self.genesis.params.block_seconds.saturating_mul(STOPPED_AFTER_BLOCK_TIMES));
-        (self.age(&self.chain.tip_header()) > usual + timeouts::DELAY_GRACE).then(|| Delay {
+        (self.wait_since(&self.chain.tip_header()) > usual + timeouts::DELAY_GRACE).then(|| Delay {
             cause: DelayCause::AwaitingBlocks,
             message:
                 "Larkspur's blocks have stopped: its producers may be offline, or this node cannot reach them"

@@ -62,7 +62,7 @@ impl View<'_> {
 
     /// Whether a withdrawal is late in getting a payout.
     pub(super) fn is_unsigned(&self, counts: Counts) -> bool {
-        self.header_at_saved_depth(counts.accepted).is_some_and(|it| self.age(&it) > timeouts::DELAY_GRACE)
+        self.wait_of(counts.accepted) > timeouts::DELAY_GRACE
     }
 
     /// Whether a withdrawal has missed more Basalt blocks than chance explains.

@@ -7,6 +7,7 @@ use primitives::{Millis, Seq};
 use replica::{Scope, Unready};
 
 use super::View;
+use super::delay::BLOCKS_OF_GRACE;
 use crate::basalt::{self, Need};
 use crate::http::error::HttpError;
 use crate::role::Roles;
@@ -133,7 +134,7 @@ impl View<'_> {
             at_ms: self.now.wall,
             office: self.chain.office().epoch(),
             withdrawals,
-            oldest_wait_seconds: oldest.map_or(0.0, |since| self.age(&since).0 as f64 / 1000.0),
+            oldest_wait_seconds: self.wait_of(withdrawals.paid).0 as f64 / 1000.0,
             oldest_wait_blocks: oldest.map_or(0, |since| self.basalt_blocks_since(&since)),
             coins_to_sweep: self.custody.addresses().statuses().iter().map(|it| it.worth_sweeping).sum(),
         }
@@ -243,6 +244,23 @@ alarm("key_in_use_elsewhere", message, false)
         self.chain.header_at(withdrawal.height.plus(SAVED_DEPTH - 1))
     }
 
+    /// How long withdrawal `seq` has been due. A reorg above its seal does not shorten that.
+    pub(super) fn wait_of(&self, seq: u64) -> Millis {
+        let Some(withdrawal) = self.chain.withdrawals(Seq(seq), 1).pop() else { return Millis::ZERO };
+        let deep = self.header_at_saved_depth(seq).map_or(Millis::ZERO, |it| self.wait_since(&it));
+        deep.max(self.replica.waits().since_sealed(withdrawal.height, self.now))
+    }
+
+    /// The time since a block was made. The chain's lag is no excuse for a block that has sat through the outage, as Basalt's blocks show.
+    pub(super) fn wait_since(&self, header: &Header) -> Millis {
+        if self.basalt_blocks_since(header) >= BLOCKS_OF_GRACE {
+            self.age(header)
+        } else {
+            self.replica.waits().since_made(self.chain, header, self.now)
+        }
+    }
+
+    /// The same by the chain's time.
     pub(super) fn age(&self, header: &Header) -> Millis {
         self.now.wall.since(self.genesis.start_of(header.slot))
     }
