@@ -1,0 +1,45 @@
+//! What the API makes of states that real processes reach only by chance.
+
+use bitcoin::OutPoint;
+use chain::testing::Network;
+use replica::{Config, PeerId, Replica, Storage};
+use store::MemoryStore;
+
+use super::*;
+
+#[test]
+fn a_saved_deposit_is_final_only_once_it_is_not_provisional() {
+    let config = Config {
+        genesis: Network::default().genesis,
+        id: PeerId([0; 32]),
+        keys: vec![],
+        rigs: vec![],
+        self_vote_seconds: None,
+        entropy: [0; 32],
+    };
+    let store = MemoryStore::shared();
+    let record = Storage::in_stores(store.clone(), MemoryStore::shared());
+    let replica = Replica::open(config, store, record, Network::LATE).unwrap();
+    let view = View::new(&replica, Network::LATE);
+    let deposits = Deposits { view: &view, fees: None, delays: DepositDelays::new(&view) };
+
+    for is_provisional in [false, true] {
+        let shown = deposits.describe(&DepositStatus {
+            outpoint: OutPoint::null(),
+            account: None,
+            paid: None,
+            mined_at: None,
+            changed_at: BasaltHeight::ZERO,
+            repaid: Sats::ZERO,
+            announcement: None,
+            sighted_in: None,
+            is_provisional,
+            is_unsure: false,
+            state: DepositState::Kept { output: OutPoint::null(), amount: Sats(1), height: None },
+        });
+        assert_eq!(
+            (shown.state, shown.provisional, shown.is_final),
+            (State::Saved, is_provisional, !is_provisional)
+        );
+    }
+}
