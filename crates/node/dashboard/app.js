@@ -118,8 +118,8 @@ function show({ status, content, signers }) {
 
   // A halted node gives one of its alarms as the reason.
   const alarms = (status.alarms ?? []).filter(({ message }) => !status.reason?.includes(message));
-  // Who is missing now matters more than an old page that says that all is well.
-  if (signers) shownAt = undefined;
+  // A halt, or who is missing now, matters more than an old page that says that all is well.
+  if (signers || status.sync_state === "halted") shownAt = undefined;
   const age = shownAt && ` What you see is ${duration((Date.now() - shownAt) / 1000)} old.`;
   render(
     notices,

@@ -119,12 +119,13 @@ function progress(deposit) {
   );
 }
 
-function outlook({ state, problem, delay, amount, expected_seconds, final }) {
+function outlook({ state, problem, delay, amount, repaid, expected_seconds, final }) {
   const late = delay ? `It is held up: ${delay.message}.` : "";
   if (problem) return `${sentence(problem.message)} ${problem.what_to_do} ${late}`;
   if (delay) return late;
   if (state === "reclaimed")
     return `Its owner has taken it back on Basalt${final ? "" : ", in a block that a reorg could still undo"}.`;
+  if (state === "saved" && repaid) return `Of its ${btc(amount)}, ${btc(repaid)} repaid the account's advance.`;
   if (state === "saved") return `The account got exactly ${btc(amount)}.`;
   if (state === "credited") return `The account has ${btc(amount)} more, which is final once that block is sealed.`;
   return `It should be credited in about ${duration(expected_seconds)}.`;
@@ -139,7 +140,7 @@ const note = ({ state, confirmations }, step) =>
         ? `${Math.min(confirmations, CONFIRMED_DEPTH)} of ${CONFIRMED_DEPTH} confirmations`
         : plural(CONFIRMED_DEPTH, "confirmation"),
     credited: "in a Larkspur block",
-    saved: "sealed; it cannot be undone",
+    saved: "sealed; no reorg takes the credit back",
   })[step];
 
 function details(deposit) {
