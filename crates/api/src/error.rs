@@ -15,7 +15,7 @@ pub struct Error {
     pub message: String,
     /// What to do about it, for people.
     pub what_to_do: String,
-    /// Whether the very same call may succeed later, or at another node. If not, that does not mean that the
+    /// Whether to repeat the very same call, later or at another node. If not, that does not mean that the
     /// request is dead: only `final` says so.
     pub retryable: bool,
     /// Whether a sealed block has given this request's nonce to another or, if it has none, its reference. While this is
