@@ -39,7 +39,7 @@ pub enum DelayCause {
     EstimatesDiffer,
     /// Basalt's market fee rate is above the fee cap.
     FeesTooHigh,
-    /// The UTXOs for the next payment are still on their way from an old address, or are being gathered.
+    /// A deposit, or the UTXOs for the next payment, are still on their way from an old address, or are being gathered.
     AwaitingCoins,
     /// The next payout cannot be made until Basalt has mined the pending one, which is full, or Basalt cannot be reached.
     AwaitingBasalt,

@@ -661,6 +661,11 @@ impl Books {
         self.coins.special().values().flat_map(|coin| &coin.claims)
     }
 
+    /// The coins that carry those claims.
+    pub fn claimed_coins(&self) -> impl Iterator<Item = &Coin> {
+        self.coins.special().values().filter(|coin| !coin.claims.is_empty())
+    }
+
     pub fn holdings(&self) -> impl Iterator<Item = (Address, &Holding)> {
         self.coins.holdings()
     }

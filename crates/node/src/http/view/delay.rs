@@ -2,7 +2,7 @@
 
 use api::{Counts, Delay, DelayCause};
 use chain::SAVED_DEPTH;
-use cosign::{Duty, LastAnswer, Refusal, Response};
+use cosign::{Address, Duty, LastAnswer, Refusal, Response};
 use primitives::{Epoch, Key, Weight};
 use vault::{SignerSet, Tier};
 
@@ -122,6 +122,24 @@ impl View<'_> {
             let Duty::Forward(epoch) = duty else { return None };
             Some((epoch, self.obstacle(&self.chain.office_of(epoch)?.signers, duty)?))
         }))
+    }
+
+    /// What holds up the sweeps of an old address, as far as this node can see. Only a payout can make their fee outputs.
+    pub(super) fn sweep_obstacle(&self, address: Address) -> Option<Delay> {
+        let mut sets = self.chain.offices().iter().zip(self.custody.addresses().of_offices(self.chain));
+        if let Some((office, _)) = sets.find(|&(_, it)| it == address)
+            && let Some(delay) = self.obstacle(&office.signers, Duty::Sweep(office.epoch()))
+        {
+            return Some(delay);
+        }
+        let cap = self.fee_settings().fee_cap;
+        if let Some(market) = self.custody.basalt().market_rate().filter(|&market| market > cap) {
+            let message = cosign::Delay::MarketAboveCap { market, cap }.to_string();
+            return Some(Delay { cause: DelayCause::FeesTooHigh, message });
+        }
+        let message = "sweeps have stopped at the reserve's floor; a plain payment to the vault tops it up";
+        let at_floor = || Delay { cause: DelayCause::ReserveEmpty, message: message.into() };
+        self.custody.reserve().is_at_floor(self.chain).then(at_floor)
     }
 
     /// What keeps the transactions of `set` for `duty` out of Basalt's mempool.

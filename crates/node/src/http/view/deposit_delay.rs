@@ -1,8 +1,11 @@
 //! Why a deposit is late, although nothing is wrong with the deposit itself.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use api::{Delay, DelayCause, DepositState};
+use bitcoin::OutPoint;
+use cosign::{Address, LateSweeps};
 use primitives::Epoch;
 
 use super::View;
@@ -14,6 +17,8 @@ pub(super) struct DepositDelays {
     /// In an emergency, seals may have stopped while forwards and credits go on.
     of_credits: Option<Delay>,
     of_forwards: BTreeMap<Epoch, Delay>,
+    late_sweeps: Arc<LateSweeps>,
+    of_sweeps: BTreeMap<Address, Delay>,
     /// Whether this is a device that proposes no forward, for want of a fee estimate.
     lacks_estimate: bool,
 }
@@ -31,13 +36,25 @@ impl View<'_> {
             delays.of_seals.clone().filter(|_| self.custody.basalt().credits() > saved)
         };
         let stalled = delays.of_forwards.values().next().cloned();
-        stalled.or_else(of_a_forward).or_else(|| self.unsaved_credits()).or_else(of_a_credit)
+        let of_a_sweep = || delays.of_sweeps.values().next().cloned();
+        stalled
+            .or_else(of_a_forward)
+            .or_else(|| self.unsaved_credits())
+            .or_else(of_a_credit)
+            .or_else(of_a_sweep)
     }
 }
 
 impl DepositDelays {
     pub(super) fn new(view: &View) -> Self {
+        let late_sweeps = view.custody.late_sweeps();
         Self {
+            of_sweeps: late_sweeps
+                .addresses
+                .iter()
+                .map(|&it| (it, unswept(view.sweep_obstacle(it))))
+                .collect(),
+            late_sweeps,
             of_seals: view.missing_quorum().or_else(|| view.missing_seal()).or_else(|| view.missing_blocks()),
             of_credits: view.late_seal(),
             of_forwards: view.stalled_forwards().collect(),
@@ -58,6 +75,12 @@ impl DepositDelays {
         self.of_seals.clone().or(own)
     }
 
+    /// For a deposit that came to the vault in `output`, if its sweep is late.
+    pub(super) fn of_sweep(&self, output: OutPoint) -> Option<Delay> {
+        let address = self.late_sweeps.deposits.get(&output)?;
+        Some(self.of_sweeps.get(address).cloned().unwrap_or_else(|| unswept(None)))
+    }
+
     /// Any node can see that a forward is late, although only a device can see why.
     fn of_forward(&self, set: Epoch, confirmations: u32) -> Option<Delay> {
         let missed = confirmations.saturating_sub(1);
@@ -71,4 +94,12 @@ impl DepositDelays {
         };
         self.of_forwards.get(&set).cloned().or_else(|| (missed >= BLOCKS_OF_GRACE).then(late))
     }
+}
+
+fn unswept(obstacle: Option<Delay>) -> Delay {
+    let Delay { cause, message } = obstacle.unwrap_or_else(|| Delay {
+        cause: DelayCause::AwaitingCoins,
+        message: "that address's signers may be offline, or Basalt may be leaving their sweep out".into(),
+    });
+    Delay { cause, message: format!("the sweep of a deposit from an old address is late; {message}") }
 }
