@@ -108,3 +108,15 @@ A second check read these repairs and broke none. In two public copies or forks 
 
 The reversed test was wrong before, since it required the rule that lets liars make a fork final. Its replacement refuses the word of two devices where it refused one, and still requires the settlement in the end.
 It had stopped showing that the second device has settled, and now asserts that.
+
+## The stop without stale blocks
+
+The open case raised no alarm, and a device in it said that it was ready. A node now raises `settlement_unconfirmed` while a device claims a signed settlement that its own server has not borne out.
+`a_device_whose_server_lacks_the_stale_blocks_raises_an_alarm_until_it_has_one_with_them` shows that on real processes, and failed before. A liar can raise the alarm until a block that high is final.
+
+**The stop has no safe automatic end.** Our guess was that the wiped device only followed the wrong fork, and that the members' word could steer it back. We printed each host's state in the expected failure. The wiped device takes on the returning device's lock,
+as it must, since it may have precommitted that block. So two of the three devices are locked on the rival, and no fork choice lets them sign.
+
+To pay they must drop that lock. But they would see the same if the payout had been kept back, its signers' pledges had ended with a burial that the reorg undid, and the locked block had then been sealed at a node that is now away.
+Dropping the lock would then pay against a seal. Only the stale blocks, or operators who know what every node holds, separate the two.
+`without_stale_blocks_payments_resume_once_the_locked_devices_discard_their_records` plays the operators' way out, which the runbook now gives.

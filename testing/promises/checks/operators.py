@@ -20,7 +20,16 @@ PAUSE_SECONDS = 3 * 86_400
 FORK_BLOCKS = 2
 ROLL_CALL_SECONDS, BELIEVED_SECONDS = 3, 10
 # The harness has ended the cause of each of these by the end of a run.
-PASSING_ALARMS = {"emergency", "withdrawal_overdue", "signer_paused", "fees_too_high", "fee_limit", "clock_behind", "key_in_use_elsewhere"}
+PASSING_ALARMS = {
+    "emergency",
+    "withdrawal_overdue",
+    "signer_paused",
+    "fees_too_high",
+    "fee_limit",
+    "clock_behind",
+    "key_in_use_elsewhere",
+    "settlement_unconfirmed",
+}
 
 
 def _payouts_between(record: Record, since: float, till: float) -> list[str]:

@@ -473,6 +473,31 @@ fn payments_resume_although_no_stale_blocks_bear_out_the_settlement() {
     assert_that_payments_resume(trial);
 }
 
+#[test]
+fn without_stale_blocks_payments_resume_once_the_locked_devices_discard_their_records() {
+    let mut trial = with_a_settlement_undone_that_rivals_a_polka(10_000);
+    drop_stale_blocks(&mut trial.cluster);
+    trial.cluster.start(LOCKED);
+    trial.work_for(seconds(30)).unwrap();
+
+    let cluster = &mut trial.cluster;
+    for host in [LOCKED, WIPED] {
+        let finality = cluster.replica(host).unwrap().custody().finality();
+        assert!(finality.may_have_missed_a_settlement(chain(cluster, host)));
+        cluster.call(host, |it, _| {
+            it.operator().discard_record();
+            it.sync().unwrap();
+        });
+        cluster.crash(host);
+    }
+    for host in [LOCKED, WIPED] {
+        cluster.start(host);
+        cluster.call(host, |it, _| it.operator().vouch_for_seal(primitives::SealNumber::ZERO));
+    }
+
+    assert_that_payments_resume(trial);
+}
+
 /// The oldest unpaid withdrawal is in a block that only one of the two devices has settled. They must still agree on whether the baton stays.
 #[test]
 fn payments_resume_although_the_reorg_also_undid_a_handover() {

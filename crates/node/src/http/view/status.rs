@@ -209,9 +209,17 @@ alarm("key_in_use_elsewhere", message, false)
             });
         [conflict, custody, copied, twice, fees, limit, floor, emergency, void, clock, overdue]
             .into_iter()
-            .chain(self.alarms_about_this_build())
+            .chain(self.alarms_about_this_build().into_iter().chain([self.unconfirmed_settlement()]))
             .flatten()
             .collect()
+    }
+
+    fn unconfirmed_settlement(&self) -> Option<Alarm> {
+        self.custody.finality().may_have_missed_a_settlement(self.chain).then(|| {
+            let message = "a device says that an emergency payout was buried before a reorg, and this node's Basalt server does not show that; \
+                           payments may stop until it has a server with the stale blocks";
+            Alarm { name: "settlement_unconfirmed".into(), message: message.into(), stops_signing: false }
+        })
     }
 
     fn alarms_about_this_build(&self) -> [Option<Alarm>; 2] {
