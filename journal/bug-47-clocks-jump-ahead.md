@@ -22,7 +22,7 @@ It also moves on by ten minutes for each Basalt block beyond the sixth that has 
 What a node accepts is unchanged. However wrong the clocks were, the chain then waits for at most a minute plus the time for which they were wrong, and a minute more for each further start with a wrong clock. If Basalt ran fast since a producer's first tip, which for an empty disk is genesis, that lead adds to the wait. Meanwhile each node that holds
 such a seal logs the reason and raises the alarm `clock_behind`. A node whose clock was right all along refuses those blocks, and only says that it is catching up.
 
-**Two cases are still open.** That lead is the first. The second needs a hostile miner. While both quorums' clocks are wrong, a miner that deliberately draws tickets for that time can still have them sealed. Tickets cost no work to draw early, so the signers see just what they would if they and Basalt
+**Two cases stayed open,** until [Basalt's time bounded them](#basalts-time). That lead is the first. The second needs a hostile miner. While both quorums' clocks are wrong, a miner that deliberately draws tickets for that time can still have them sealed. Tickets cost no work to draw early, so the signers see just what they would if they and Basalt
 had been down for that long while the miner ran. They could accept blocks only as fast as they mine them. But then every such outage would last twice as long, and every outage of the devices alone up to an hour longer or more, with all clocks right and nobody hostile.
 That is worse than a case which needs two quorums' clocks wrong at their start and a miner that is ready for it.
 
@@ -67,3 +67,23 @@ Neither effect breaks a promise beyond [bug 52](bug-52-void-election-no-recycle.
 - **Void elections.** Skipping uses the lag up, and only an outage of every producer, a late first start or the correction of their clocks makes any. Without the fix, the same gap of a quarter of an epoch made an election void with no miner's help.
   What is new is that a miner can spread one long gap over several elections, which takes a Basalt that stood still or was slow for half a day. Each then renews the holders, so the vault moves and payments go on, and the first election after the lag seats its winners.
   Nor does the usual rate fall, since a member's node does not vote while over a tenth of its own tickets are missing from the chain.
+
+## Basalt's time
+
+We had rejected Basalt's header times as too loose. They cannot make the wait short, but they can bound it by hours where a wrong year had made it a year.
+
+- A node that starts accepts blocks up to ten minutes and 18 Basalt blocks' time after its tip, and that limit rises at double speed. It is never below the time in Basalt's newest header plus those 18 blocks, nor below two minutes after the sealed block.
+  So a real outage of the signers costs nothing while Basalt has run.
+- A producer counts Basalt's blocks as an outage only while the newest header is within those 18 blocks of its clock, and no further than that header's time.
+
+Both expected failures now pass as they stood. For that, the simulation's Basalt stamps its blocks with the true time, as the real server does. It used to stamp each one second after its parent.
+At real speed, an error of one hour is within the slack and still costs that hour.
+
+Two things went wrong on the way.
+
+- Capping the count at the header's time was not enough. The test's 200 quick blocks each add a second, so the headers themselves ran 200 s ahead.
+- `producers_that_come_back_one_by_one_…` failed with 117 of 149 tickets on the chain. We guessed that the limit was too tight and added the ten minutes, which changed nothing. The cause was older. A producer handed its block to the chain with the believed time, and the chain
+  took the doubt off once more and parked the block until the next tick. That is fixed. The ten minutes stay, since each start of a producer moves a lagging chain on by one.
+
+**Cost.** If a quorum was down for over three hours while Basalt stood still and a miner ran, seals of that miner's newer blocks wait for Basalt's next block, or for about as long again. A producer that restarts with its books at Basalt's tip knows no header's time until the next block.
+`devices_that_were_all_down_for_long_seal_at_once_because_basalt_bears_their_clocks_out` guards the ordinary outage.

@@ -14,8 +14,8 @@ A server whose tip was below the books was always taken to be catching up. The n
 We had a halted node follow its server onto a shorter branch. A second independent tester showed on real processes that this also lifts a *true* halt. After a real reorg, the nodes' server came back with a disk from before it.
 Every node stepped back and dropped its alarm, and the signers paid 12 BTC out of a vault that was short, with no operator's consent. The old bug costs only time, so we undid the fix.
 
-**The bug is open.** In both cases a node sees a branch with the credit, then a longer one without it, and then the first again. Nothing on the two chains tells them apart. An operator can, by comparing Basalt's tip with the others,
-and then wipes the node, as the runbook now says.
+In both cases a node sees a branch with the credit, then a longer one without it, and then the first again. Nothing on the two chains tells them apart. An operator can, by comparing Basalt's tip with the others,
+and then wipes the node. That is still the way out if seals have stopped. Otherwise [a new seal ends the halt](#a-new-seal-as-evidence).
 
 ## Tests
 
@@ -29,3 +29,16 @@ The same check found a narrower road to the same harm, which is older than the f
 followed it, and signed a payout, in three runs of three. One Basalt block later they stayed halted. That is [fixed](bug-restart-lifts-a-halt.md).
 
 A second tester ran the two cases with the old server again on real processes, after the fix was undone. All nodes stayed halted, and nothing was signed.
+
+## A new seal as evidence
+
+The argument above overlooked that Larkspur goes on. Halted signers neither attest nor vote, so a seal on a new block shows that both quorums have no alarm. They can pay without this node, whichever branch is true.
+
+A halted node now notes when its server first lacks its branch. Once a block from after that moment is sealed, with no rewind on the best chain, it drops its books and reads the server's chain from the vault's first block.
+We did not step back block by block, because the books keep too little for undoing to know the buried baton after that. The moment is the later of the clock and the tip, so that old seals which a node is still fetching do not count.
+
+`a_false_halt_ends_with_the_repair_of_the_server_while_the_others_go_on_sealing` plays a device, a member and a follower in the simulation, and failed before.
+`servers_that_go_back_to_the_shorter_branch_lift_no_halt_of_either_layer` plays the case that broke the first fix. The simulation's judge now excuses this alarm at a host that has had a false server.
+
+**Cost.** Reading Basalt again takes as long as after a wipe. A device that has stated the false height in a roll call gives no word below it until its operator discards its record.
+The expected failure stays, since all its nodes are halted and no seal comes.

@@ -82,8 +82,12 @@ fn mine(follower: &mut Follower, height: u32, transactions: Vec<BasaltTx>) -> Re
     if !matches!(follower.ask(Millis::ZERO), Some(Request::Block { height, .. }) if height == tip) {
         return Err("the books ask for another block".into());
     }
-    let block =
-        Arc::new(BasaltBlock { hash: tip_hash, parent: hash_at(height.wrapping_sub(1)), transactions });
+    let block = Arc::new(BasaltBlock {
+        hash: tip_hash,
+        parent: hash_at(height.wrapping_sub(1)),
+        time: 0,
+        transactions,
+    });
     follower.handle_block(Fetched::Block { block, tip, tip_hash }, Millis::ZERO)?;
     follower.take_connected();
     Ok(())

@@ -108,6 +108,8 @@ pub struct BasaltBlock {
     pub hash: bitcoin::BlockHash,
     /// Its parent's hash.
     pub parent: bitcoin::BlockHash,
+    /// The Unix time in its header, in seconds. A miner can put that two hours off.
+    pub time: u32,
     /// Its transactions, in order.
     pub transactions: Vec<BasaltTx>,
 }
@@ -117,6 +119,7 @@ impl From<&bitcoin::Block> for BasaltBlock {
         Self {
             hash: block.block_hash(),
             parent: block.header.prev_blockhash,
+            time: block.header.time,
             transactions: block.txdata.iter().map(BasaltTx::from).collect(),
         }
     }

@@ -12,6 +12,9 @@
 //! double speed, and so neither stops the chain nor takes it far ahead. Any producer that has kept running brings it to the present
 //! with its next block. So does Basalt, roughly, if it has grown meanwhile. That keeps the chain's time from lagging by days, in which
 //! any miner could skip the others' tickets, and a delay that is counted in slots would pass too soon.
+//!
+//! Another miner can still draw the tickets of the wrong time. So a node that starts also accepts blocks only up to some hours after its tip, or
+//! after the time in Basalt's newest header. If its clock is right, the first Basalt block that it reads ends that limit.
 
 use chain::{Genesis, Header, MAX_CLOCK_SKEW};
 use primitives::{BasaltHeight, Millis, Now};
@@ -20,8 +23,14 @@ use signer::BelievedTime;
 /// How long after its tip a node can start and still mine by its wall clock at once.
 const SHORT_OUTAGE: Millis = Millis(60_000);
 
+/// While the chain's time lags, each producer that starts moves it on by a short outage. Other nodes follow this many without a seal.
+const STARTS_IN_A_ROW: u64 = 10;
+
 /// So many Basalt blocks can come in quick succession, and are no sign of an outage.
 const LUCKY_BASALT_BLOCKS: u32 = 6;
+
+/// The time in Basalt's newest header lags the present by less than so many of its blocks usually take, unless Basalt has stalled.
+const SLACK_BASALT_BLOCKS: u64 = 18;
 
 #[derive(Debug)]
 pub(crate) struct Clock {
@@ -29,6 +38,12 @@ pub(crate) struct Clock {
     ceiling: Millis,
     /// The latest wall time that it would mine by, given where its chain ended when it started.
     mining_ceiling: Millis,
+    /// The latest wall time that the two chains make credible, whatever the clock said at the start.
+    credible: Millis,
+    /// The time in Basalt's newest header.
+    basalt_time: Millis,
+    /// See [`SLACK_BASALT_BLOCKS`].
+    slack: Millis,
     /// The tip when it started.
     first_tip: Header,
     /// The time of the latest tip that it has had. A clock that is put back takes that tip off the chain.
@@ -37,19 +52,27 @@ pub(crate) struct Clock {
     by_the_chain: Millis,
     /// The steady time at which the ceilings held.
     at: Millis,
+    /// Whether Basalt's time has about reached the wall clock's.
+    is_borne_out: bool,
     is_in_doubt: bool,
     is_behind_the_seal: bool,
 }
 
 impl Clock {
     pub(crate) fn new(now: Now, genesis: &Genesis, tip: Header) -> Self {
+        let slack =
+            genesis.real_time(genesis.params.basalt_block_seconds.saturating_mul(SLACK_BASALT_BLOCKS));
         Self {
+            credible: genesis.start_of(tip.slot) + SHORT_OUTAGE.times(STARTS_IN_A_ROW) + slack,
+            basalt_time: Millis::ZERO,
+            slack,
             ceiling: now.wall + MAX_CLOCK_SKEW,
             mining_ceiling: genesis.start_of(tip.slot) + SHORT_OUTAGE,
             first_tip: tip,
             latest_tip: Millis::ZERO,
             by_the_chain: Millis::ZERO,
             at: now.steady,
+            is_borne_out: false,
             is_in_doubt: false,
             is_behind_the_seal: false,
         }
@@ -62,6 +85,10 @@ impl Clock {
         let borne_out = self.ceiling.min(self.latest_tip + SHORT_OUTAGE);
         self.ceiling = (now.wall + MAX_CLOCK_SKEW).clamp(borne_out, self.ceiling + gain).max(sealed);
         self.mining_ceiling = (self.mining_ceiling + gain).max(tip);
+        // A node that catches up without Basalt's word must still reach the tip.
+        let after_the_seal = sealed + SHORT_OUTAGE.times(2);
+        self.credible = (self.credible + gain).max(after_the_seal).max(self.basalt_time + self.slack);
+        self.is_borne_out = now.wall <= self.basalt_time + self.slack;
         self.by_the_chain = (self.by_the_chain + now.steady.since(self.at)).max(tip).max(sealed);
         self.at = now.steady;
         let doubt = now.wall.since(self.ceiling);
@@ -76,22 +103,30 @@ impl Clock {
         }
     }
 
+    pub(crate) fn note_basalt_time(&mut self, time: Millis) {
+        self.basalt_time = time;
+    }
+
     /// Lets the node mine as far ahead as Basalt usually takes to reach `buried` from where it was at the first tip.
+    ///
+    /// Basalt may have run ahead of its pace, by days if that tip is genesis, so its own time must bear out both the count and the clock.
     pub(crate) fn follow_basalt(&mut self, genesis: &Genesis, buried: BasaltHeight) {
         let blocks = buried.0.saturating_sub(self.first_tip.basalt_height.plus(LUCKY_BASALT_BLOCKS).0);
         let slot =
             self.first_tip.slot.plus(genesis.params.basalt_block_seconds.saturating_mul(blocks.into()));
-        self.mining_ceiling = self.mining_ceiling.max(genesis.start_of(slot));
+        if self.is_borne_out {
+            self.mining_ceiling = self.mining_ceiling.max(genesis.start_of(slot).min(self.basalt_time));
+        }
     }
 
-    /// `now`, without the part of a jump that is not believed yet.
+    /// `now`, without the part of a jump, or of the time since the tip at the start, that is not believed yet.
     pub(crate) fn believed(&self, now: Now) -> Now {
-        Now { wall: now.wall.min(self.ceiling), ..now }
+        Now { wall: now.wall.min(self.ceiling).min(self.credible), ..now }
     }
 
     /// The bounds on the time, for what must last however wrong the wall clock is, even at a start.
     pub(crate) fn bounds(&self, now: Now) -> BelievedTime {
-        let (wall, chain) = (self.believed(now).wall, self.by_the_chain);
+        let (wall, chain) = (now.wall.min(self.ceiling), self.by_the_chain);
         BelievedTime { earliest: wall.min(chain), latest: wall.max(chain), steady: now.steady }
     }
 

@@ -6,7 +6,7 @@ use ledger::books::baton::Baton;
 use ledger::books::ledger::Books;
 use ledger::tx::forward::ForwardFees;
 use ledger::view::places;
-use primitives::{BasaltHeight, FeeRate, Now};
+use primitives::{BasaltHeight, FeeRate, Millis, Now};
 
 use super::Custody;
 
@@ -47,6 +47,11 @@ impl<'a> Basalt<'a> {
     /// The hash of that block.
     pub fn block(self) -> Option<BlockHash> {
         self.custody.follower.books().map(Books::block)
+    }
+
+    /// The time in that block's header. `None` until the node has read a block since it started.
+    pub fn time(self) -> Option<Millis> {
+        self.custody.follower.newest_time
     }
 
     /// The block at `height` of Basalt's best chain, as this node has read it.

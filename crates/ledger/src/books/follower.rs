@@ -80,6 +80,10 @@ pub struct Follower {
     fresh: Timer,
     /// The last request failed.
     pub is_unreachable: bool,
+    /// The last answer showed a server that has not passed the books' branch.
+    pub is_ahead_of_server: bool,
+    /// The time in the header of the last block that the books have connected since the start.
+    pub newest_time: Option<Millis>,
     is_reading_old_blocks: bool,
     /// What `reached` was at the last [`ask`](Self::ask), and the time since it last rose.
     reached_before: BasaltHeight,
@@ -125,6 +129,8 @@ impl Follower {
             retry,
             fresh,
             is_unreachable,
+            is_ahead_of_server: false,
+            newest_time: None,
             is_reading_old_blocks: false,
             reached_before: reached,
             chain_moved: Timer::default(),
@@ -200,6 +206,7 @@ impl Follower {
         let was_fresh = std::mem::take(&mut self.fresh);
         let waiting = self.waiting.take();
         let is_rescanning = waiting.is_some();
+        self.is_ahead_of_server = false;
         let at_tip = match fetched {
             Fetched::Block { block, tip, tip_hash }
                 if self.is_no_loser(Tip { height: tip, hash: tip_hash }) =>
@@ -217,6 +224,7 @@ impl Follower {
             Fetched::NoneYet { tip } if self.books().is_some_and(|books| books.block() == tip) => true,
             // A Basalt whose tip is below ours, or beside it, is itself catching up. So is one that has not passed the winner of a reorg.
             Fetched::Block { .. } | Fetched::NoneYet { .. } | Fetched::Unreachable => {
+                self.is_ahead_of_server = !self.is_unreachable;
                 self.retry.start(now, timeouts::BLOCK_RETRY_AFTER);
                 false
             }
@@ -322,6 +330,7 @@ impl Follower {
             PAYOUTS.put(store, &payout.first.0, payout);
         }
         self.stored.connected(books);
+        self.newest_time = Some(Millis(u64::from(block.time) * 1000));
         self.connected = Some((block.clone(), entries));
         Ok(())
     }
@@ -363,6 +372,17 @@ impl Follower {
         let (first, end) = (kept.map_or(Seq::ZERO, |kept| kept.paid), lost.paid);
         let txid = PayoutRecord::mined(store, end, first).map_or(lost.outpoint.txid, |it| it.txid);
         UndonePayouts { number: UndonePayouts::count(store), txid, first, end, was_buried }.save(store);
+    }
+
+    /// Forgets the books' branch, and reads the server's from the vault's first block, even if it is shorter.
+    ///
+    /// Funds are lost if signers do so while the longer branch may be the true one, since they would pay from a vault that is short.
+    pub fn start_over(&mut self) {
+        (self.books, self.noticed_at, self.is_ahead_of_server) = (None, None, false);
+        // The answer to a request that is out would be taken for the first block.
+        debug_assert!(self.asked_at.is_none());
+        self.stored.replace(None);
+        self.set_winner(None);
     }
 
     /// How many coins at `address` are worth at least `least`. However often clients ask, they are counted once for each block.

@@ -77,7 +77,8 @@ impl Miner {
                 let offer = cx.custody.offer(&cx.chain);
                 let block = cx.chain.with_address_records(block, &rig.owner, offer.watches, offer.sightings);
                 let id = block.id();
-                if cx.submit_block(block, now).is_ok() {
+                // `now` is the believed time already. If the chain took its doubt off again, it would park the node's own block.
+                if cx.submit_block(block, Now { wall: now.wall + cx.chain.clock_doubt(), ..now }).is_ok() {
                     cx.outbox.report(Report::Mined(id));
                 }
             }

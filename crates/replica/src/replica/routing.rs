@@ -43,6 +43,7 @@ impl Replica {
             Event::Basalt(reply) => {
                 let is_block = matches!(reply, cosign::basalt::Reply::Block(_));
                 self.tell_custody(cosign::Event::Basalt(reply), now);
+                self.clock.note_basalt_time(self.cx.custody.basalt().time().unwrap_or_default());
                 if is_block {
                     self.cx.update_best_chain(
                         &self.relay.polkas.preferred,
