@@ -24,6 +24,8 @@ pub(super) struct StreamPosition {
     buried_before: Seq,
     /// The first of the node's [`UndonePayouts`] that the subscriber may not have heard of.
     pub(super) next_undone: u64,
+    /// Counts up to here could have come from an undone block.
+    undone_end: Seq,
 }
 
 /// The furthest that a stream may advance. In an emergency a payout is mined before its withdrawals are saved, but a
@@ -36,7 +38,15 @@ pub(super) fn end(counts: Counts) -> Cursor {
 impl StreamPosition {
     pub(super) fn new(EventId { cursor, payouts }: EventId, end: Cursor) -> Self {
         let sent = payouts.iter().rev().take(PAYOUTS_KEPT).rev().copied().collect();
-        Self { cursor, end, basalt_height: None, sent, buried_before: Seq::ZERO, next_undone: 0 }
+        Self {
+            cursor,
+            end,
+            basalt_height: None,
+            sent,
+            buried_before: Seq::ZERO,
+            next_undone: 0,
+            undone_end: Seq::ZERO,
+        }
     }
 
     /// The id of the last event that was sent. A cursor of two numbers stays as it is.
@@ -44,7 +54,10 @@ impl StreamPosition {
         let is_unconfirmed = |it: &&ToldPayout| {
             it.seq >= self.buried_before && self.cursor.confirmed.is_some_and(|next| it.seq.0 >= next)
         };
-        EventId { cursor: self.cursor, payouts: self.sent.iter().filter(is_unconfirmed).copied().collect() }
+        // Counts alone would have the correction repeated.
+        let needs_proof = self.cursor.confirmed.is_some() && self.cursor.paid <= self.undone_end.0;
+        let is_named = |it: &&ToldPayout| is_unconfirmed(it) || (needs_proof && self.sent.back() == Some(it));
+        EventId { cursor: self.cursor, payouts: self.sent.iter().filter(is_named).copied().collect() }
     }
 
     pub(super) fn cursor(&self) -> Cursor {
@@ -108,6 +121,7 @@ impl StreamPosition {
         undone: &[UndonePayouts],
     ) {
         let unaffected = undone.iter().fold(self.cursor, before);
+        self.undone_end = undone.iter().map(|it| it.end).fold(self.undone_end, Ord::max);
         self.next_undone = undone.last().map_or(self.next_undone, |it| it.number + 1);
         if end.paid < self.end.paid {
             self.cursor.paid = self.cursor.paid.min(end.paid);
@@ -208,6 +222,16 @@ mod tests {
         let corrected = format!("4-4-0-1.{:08x}", paid_by([7; 4])(Seq(1)).map(tag_of).unwrap());
         let resumed = [&corrected, "4-4-4", "5-5", "4-1"].map(|id| resumed_from(id, &last_three(false)));
         assert_eq!(resumed, [4, 4, 5, 1]);
+    }
+
+    #[test]
+    fn a_stream_that_has_had_its_correction_is_resumed_without_another() {
+        let mut position = StreamPosition::new(ALL.into(), ALL);
+        position.rewind_after_reorg(ALL, None, paid_by([1, 7, 7, 7]), &last_three(true));
+        (1..4).map(Seq).map(paid_by([1, 7, 7, 7])).for_each(|payment| position.advance_past_payment(payment));
+        position.skip_to(ALL);
+
+        assert_eq!(resumed_after_a_reorg(&position), 4);
     }
 
     #[test]
