@@ -448,3 +448,25 @@ We then played [the new part](judge-passes-too-easily.md) once on the same build
 
 `plant.py` caught every new fault in at least one record. It first missed the one for named cancellations, because that check went by the client's name and not by the header that it sent. We mended the check.
 All 143 faults were tried only on the record of an upgrade from release 0.2.0, which had a place for 104 and caught those. That upgrade broke no promise, and a new withdrawal was signed for 11 s after the stop.
+
+## Seed 9413 at 6dbef38f
+
+An independent tester played the first run that started all four parts by itself, on a machine that other work kept busy. Its clients signed 203,805 requests and were paid 176,137 times, over 161 elections.
+
+**The first verdict was that promises 7, 101 and 203 broke, and that the harness had failed.** 123 held, 60 held in part, 110 are left to tests, and 4 have no check. None was left not exercised. The verdicts stand.
+
+| Promises | Complaint | Cause |
+|---|---|---|
+| 203 | Three of 65,631 answers called a reclaimed payment final without its `paid` or `epoch`. | It is [the product's](bug-final-reclaim-becomes-provisional.md). A node had given out the address just before `restored_quorum` gave it an old disk. |
+| 7, 101 | No set took office for epoch 49 in `fortnight`, "although a quorum was there". | It is the harness's. Killing 16 devices took 5 s, and was logged only afterwards. The quorum had gone 1.4 s before the term began, and the log put that 1.5 s after. With the true time, the tester found no complaint among that part's 54 elections. |
+| The harness | Only 2,303 of 8,000 UTXOs were left to sweep at the upgrade. | Paying them straddled a boundary. The act then waited for the next set, and so waited out the recycle that it was to interrupt. |
+
+The tester played `upgrade` again by itself on six cores, and 8,038 UTXOs were left. That run broke 7 and 101 too: before the upgrade, the release took 44 s to derive an address, and its set never took office. The rule does not excuse that.
+
+We mended both faults of the harness:
+
+- A fault's line now has the time at which each node had been stopped or started. A quorum is away from when the fifth device is dead until the eleventh is started. Before, it was away until the last was started, so that end is stricter.
+  Logging before the loop would have been simpler, but would excuse seconds in which a quorum still ran. A line for each node would have hidden a general reboot from the checks that count its nodes.
+- The upgrade pays all its UTXOs to one set, and waits for that set's successor. If the baton moves while it pays, it fills the next set, up to three times in all. It still demands that more than 4,000 are left.
+
+`test_judge.py` has a test of each, and both failed before. The second plays a made-up network, where the old code left 6,000, 4,000, 2,000 or no UTXOs, by where the boundary fell. The run's record was gone by then, so the mended judge has not read it.

@@ -473,7 +473,7 @@ class Cluster:
     # Faults
 
     def fault(self, do, nodes):
-        """Starts or kills each node, or applies one of its own methods to it, and records that."""
+        """Starts or kills each node, or applies one of its own methods to it, and records when that was done to each."""
         for node in nodes:
             if do == "start":
                 self.start(node)
@@ -485,7 +485,7 @@ class Cluster:
                 getattr(node, do)()
             node.touched = time.time()
         if nodes:
-            self.log("fault", do=do, nodes=[node.name for node in nodes])
+            self.log("fault", do=do, nodes=[node.name for node in nodes], times=[node.touched for node in nodes])
 
     def start(self, node):
         if node in self.nodes:

@@ -1,4 +1,4 @@
-"""The judge's exit code, and that the list of promises names only checks and tests that exist."""
+"""The judge's exit code, the times of faults, the staging of the upgrade, and that the list of promises names only checks and tests that exist."""
 
 import re
 import unittest
@@ -6,11 +6,16 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
+from unittest.mock import MagicMock, patch
 
 import acts
 import judge
 import plant
+from acts import upgrading
+from basalt_format import SEATS
 from checks import CHECKS
+from checks.recycles import _spans_without_quorum
+from cluster import Cluster
 from parts import LANES, PARTS
 
 HERE = Path(__file__).parent
@@ -34,6 +39,63 @@ class ExitCode(unittest.TestCase):
         act, note = [SimpleNamespace(name="deep_reorg")], [SimpleNamespace(check="recovers", ok=True, text="")]
         records = [{"act": act, "note": note}, {"act": act}, {"note": note}]
         self.assertEqual([self.code(is_whole=False, programme=programme, **lines) for lines in records], [0, 3, 3])
+
+
+class Outages(unittest.TestCase):
+    DEVICES = [f"device-{number}" for number in range(SEATS)]
+
+    def outage(self, stop, go):
+        """The harness stops one device each second from 101, and brings one back each second from 201."""
+        lines, clock = [], SimpleNamespace(now=100)
+
+        def tick(*_):
+            clock.now += 1
+
+        nodes = [SimpleNamespace(name=name, pause=tick, resume=tick) for name in self.DEVICES]
+        cluster = SimpleNamespace(kill=tick, start=tick, log=lambda _, **fields: lines.append(SimpleNamespace(t=clock.now, **fields)))
+        with patch("time.time", lambda: clock.now):
+            Cluster.fault(cluster, stop, nodes)
+            clock.now = 200
+            Cluster.fault(cluster, go, nodes)
+        signers = SimpleNamespace(epoch=0, devices=self.DEVICES, members=[("member", 1)])
+        names = {name: name for name in [*self.DEVICES, "member"]}
+        elections = SimpleNamespace(closers=[], sets={0: signers})
+        record = SimpleNamespace(lines={"fault": lines}, names=names, elections=elections, time_of=None)
+        spans = list(_spans_without_quorum(record, 0, 300))
+        return spans[0][0], spans[-1][1]
+
+    def test_a_quorum_is_away_from_when_the_fifth_device_has_stopped_until_the_eleventh_is_back(self):
+        self.assertEqual([self.outage("kill", "start"), self.outage("pause", "resume")], [(105, 211)] * 2)
+
+
+class FillingTheVault(unittest.TestCase):
+    def left(self, boundary):
+        """A set takes office after that many payments, and gets the baton a block later. Other recycles come whenever `fill` waits."""
+        net, stage = SimpleNamespace(office=0, baton=0, coins=Counter()), MagicMock()
+
+        def mine(**_):
+            net.coins = Counter({epoch: count for epoch, count in net.coins.items() if epoch >= net.baton})
+            net.baton = net.office
+            net.office += stage.cluster.pay.call_count == boundary
+
+        def until(_, condition):
+            if not condition():
+                net.baton = net.office
+            if not condition():
+                net.coins = Counter({net.baton: net.coins[net.baton]})
+                net.baton = net.office = net.office + 1
+            return condition()
+
+        stage.mine, stage.office, stage.baton_epoch = mine, lambda: {"epoch": net.office, "script": net.office}, lambda: net.baton
+        stage.cluster.pay.side_effect = lambda *outs: net.coins.update(script for _, script in outs)
+        stage.cluster.get.return_value = {"script": ""}
+        stage.ask = lambda _: {"addresses": [{"coins_worth_sweeping": net.coins.total()}]}
+        with patch.object(upgrading, "until", until), patch("builtins.print"):
+            upgrading.fill(stage)
+        return sum(count for epoch, count in net.coins.items() if epoch < net.baton)
+
+    def test_the_whole_vault_is_left_to_sweep_wherever_a_boundary_falls(self):
+        self.assertEqual([self.left(boundary) for boundary in (None, 1, 2, 3, 4)], [upgrading.VAULT_UTXOS] * 5)
 
 
 class TheList(unittest.TestCase):

@@ -9,20 +9,29 @@ from clients import Depositor
 from cluster import Node
 from stage import Stage, exercises, stops_payments, until
 
-VAULT_UTXOS, UTXOS_AT_ONCE = 8000, 2000
+VAULT_UTXOS, UTXOS_AT_ONCE, FILLS = 8000, 2000, 3
 DEVICES_LEFT_BEHIND, CONFIRMATIONS = 2, 8
+
+
+def pay_one_set(stage: Stage) -> int:
+    """Pays all the UTXOs to one set, and returns its epoch. A recycle would merge them, so they come just after one."""
+    first = stage.office()["epoch"] + 1
+    until(120, lambda: stage.baton_epoch() >= first)
+    office = stage.office()
+    for _ in range(VAULT_UTXOS // UTXOS_AT_ONCE):
+        stage.cluster.pay(*[(500_000, office["script"])] * UTXOS_AT_ONCE)
+        stage.mine(pause=1)
+    return int(office["epoch"])
 
 
 def fill(stage: Stage) -> SimpleNamespace:
     """Grows the vault to full size, and returns in mid-recycle with a deposit address that nobody has paid."""
     cluster, saver = stage.cluster, stage.unused_guests.pop()
-    # A recycle would merge the new UTXOs, so they come just after one.
-    first = stage.office()["epoch"] + 1
-    until(120, lambda: stage.baton_epoch() >= first)
-    for _ in range(VAULT_UTXOS // UTXOS_AT_ONCE):
-        cluster.pay(*[(500_000, stage.office()["script"])] * UTXOS_AT_ONCE)
-        stage.mine(pause=1)
-    epoch = stage.office()["epoch"] + 1
+    for _ in range(FILLS):
+        epoch = pay_one_set(stage) + 1
+        # If the baton has moved on meanwhile, the blocks that held the payments may have held sweeps too.
+        if stage.baton_epoch() < epoch:
+            break
     until(120, lambda: stage.office()["epoch"] >= epoch)
     node = cluster.followers[0]
     reply = until(30, lambda: cluster.get(node, f"/accounts/{saver.text}/deposit-address", {}, timeout=5))

@@ -2,6 +2,7 @@
 
 import bisect
 import math
+from types import SimpleNamespace
 
 from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, signer_set, weight_of
 
@@ -88,7 +89,7 @@ def _until_calm(record, moments):
 def _stops(record, since, till):
     """The moments between two calms at which the harness left the network unable to sign."""
     yield from (line.t for line in record.lines["leap"] + record.lines["refusing"] if since <= line.t < till)
-    yield from (fault.t for fault in record.faults("kill") if since <= fault.t < till and "basalt" in fault.nodes)
+    yield from (fault.t for fault in _node_by_node(record) if since <= fault.t < till and fault.do == "kill" and "basalt" in fault.nodes)
     yield from (fault.t for fault in record.faults("reorg") if since <= fault.t < till and fault.depth >= CREDIT_DEPTH)
     yield from _losses_of_quorum(record, since, till)
 
@@ -98,9 +99,18 @@ def _losses_of_quorum(record, since, till):
     return [began for began, _ in _spans_without_quorum(record, since, till)]
 
 
+def _node_by_node(record):
+    """Stopping or starting many nodes can take seconds, so each counts from the moment at which that was done."""
+    for fault in record.lines["fault"]:
+        if fault.do in ("kill", "pause", "start", "resume") and hasattr(fault, "times"):
+            yield from (SimpleNamespace(t=time, do=fault.do, nodes=[node]) for node, time in zip(fault.nodes, fault.times))
+        else:
+            yield fault
+
+
 def _spans_without_quorum(record, since, till):
     """From each fault that left no quorum until the next fault. A quorum that has rebooted is away until its operators speak."""
-    faults = [fault for fault in record.lines["fault"] if since <= fault.t < till]
+    faults = [fault for fault in _node_by_node(record) if since <= fault.t < till]
     away, side, cold, paused = set(), set(), set(), set()
     for fault, lasts_till in zip(faults, [*(fault.t for fault in faults[1:]), till]):
         if fault.do in ("kill", "pause", "compromise"):
