@@ -72,17 +72,18 @@ Neither effect breaks a promise beyond [bug 52](bug-52-void-election-no-recycle.
 
 We had rejected Basalt's header times as too loose. They cannot make the wait short, but they can bound it by hours where a wrong year had made it a year.
 
-- A node that starts accepts blocks up to ten minutes and 18 Basalt blocks' time after its tip, and that limit rises at double speed. It is never below the time in Basalt's newest header plus those 18 blocks, nor below two minutes after the sealed block.
+- A signer that starts accepts blocks up to ten minutes and 18 Basalt blocks' time after its tip, and that limit rises at double speed. It is never below the time in Basalt's newest header plus those 18 blocks, nor below two minutes after the sealed block.
   So a real outage of the signers costs nothing while Basalt has run.
 - A producer counts Basalt's blocks as an outage only while the newest header is within those 18 blocks of its clock, and no further than that header's time.
 
 Both expected failures now pass as they stood. For that, the simulation's Basalt stamps its blocks with the true time, as the real server does. It used to stamp each one second after its parent.
 At real speed, an error of one hour is within the slack and still costs that hour.
 
-Two things went wrong on the way.
+Three things went wrong on the way.
 
 - Capping the count at the header's time was not enough. The test's 200 quick blocks each add a second, so the headers themselves ran 200 s ahead.
 - `producers_that_come_back_one_by_one_…` failed with 117 of 149 tickets on the chain. We guessed that the limit was too tight and added the ten minutes, which changed nothing. The cause was older. A producer handed its block to the chain with the believed time, and the chain
+- The limit first bound every node, and six unit tests of downloads failed, whose node has neither Basalt nor seals. A node without keys gets nothing sealed, so it now has no such limit.
   took the doubt off once more and parked the block until the next tick. That is fixed. The ten minutes stay, since each start of a producer moves a lagging chain on by one.
 
 **Cost.** If a quorum was down for over three hours while Basalt stood still and a miner ran, seals of that miner's newer blocks wait for Basalt's next block, or for about as long again. A producer that restarts with its books at Basalt's tip knows no header's time until the next block.

@@ -13,7 +13,7 @@
 //! with its next block. So does Basalt, roughly, if it has grown meanwhile. That keeps the chain's time from lagging by days, in which
 //! any miner could skip the others' tickets, and a delay that is counted in slots would pass too soon.
 //!
-//! Another miner can still draw the tickets of the wrong time. So a node that starts also accepts blocks only up to some hours after its tip, or
+//! Another miner can still draw the tickets of the wrong time. So a signer that starts also accepts blocks only up to some hours after its tip, or
 //! after the time in Basalt's newest header. If its clock is right, the first Basalt block that it reads ends that limit.
 
 use chain::{Genesis, Header, MAX_CLOCK_SKEW};
@@ -38,8 +38,9 @@ pub(crate) struct Clock {
     ceiling: Millis,
     /// The latest wall time that it would mine by, given where its chain ended when it started.
     mining_ceiling: Millis,
-    /// The latest wall time that the two chains make credible, whatever the clock said at the start.
-    credible: Millis,
+    /// The latest wall time that the two chains make credible, whatever the clock said at the start. A node without keys can get no block
+    /// sealed, so the limit would only make it lag.
+    credible: Option<Millis>,
     /// The time in Basalt's newest header.
     basalt_time: Millis,
     /// See [`SLACK_BASALT_BLOCKS`].
@@ -59,11 +60,11 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    pub(crate) fn new(now: Now, genesis: &Genesis, tip: Header) -> Self {
+    pub(crate) fn new(now: Now, genesis: &Genesis, tip: Header, signs: bool) -> Self {
         let slack =
             genesis.real_time(genesis.params.basalt_block_seconds.saturating_mul(SLACK_BASALT_BLOCKS));
         Self {
-            credible: genesis.start_of(tip.slot) + SHORT_OUTAGE.times(STARTS_IN_A_ROW) + slack,
+            credible: signs.then(|| genesis.start_of(tip.slot) + SHORT_OUTAGE.times(STARTS_IN_A_ROW) + slack),
             basalt_time: Millis::ZERO,
             slack,
             ceiling: now.wall + MAX_CLOCK_SKEW,
@@ -87,7 +88,8 @@ impl Clock {
         self.mining_ceiling = (self.mining_ceiling + gain).max(tip);
         // A node that catches up without Basalt's word must still reach the tip.
         let after_the_seal = sealed + SHORT_OUTAGE.times(2);
-        self.credible = (self.credible + gain).max(after_the_seal).max(self.basalt_time + self.slack);
+        self.credible =
+            self.credible.map(|it| (it + gain).max(after_the_seal).max(self.basalt_time + self.slack));
         self.is_borne_out = now.wall <= self.basalt_time + self.slack;
         self.by_the_chain = (self.by_the_chain + now.steady.since(self.at)).max(tip).max(sealed);
         self.at = now.steady;
@@ -121,7 +123,7 @@ impl Clock {
 
     /// `now`, without the part of a jump, or of the time since the tip at the start, that is not believed yet.
     pub(crate) fn believed(&self, now: Now) -> Now {
-        Now { wall: now.wall.min(self.ceiling).min(self.credible), ..now }
+        Now { wall: now.wall.min(self.ceiling).min(self.credible.unwrap_or(now.wall)), ..now }
     }
 
     /// The bounds on the time, for what must last however wrong the wall clock is, even at a start.
