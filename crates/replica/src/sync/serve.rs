@@ -1,6 +1,6 @@
 //! Answering a peer that is catching up. That peer validates all that it is sent, so a node serves it in any sync state.
 
-use chain::{Block, Chain};
+use chain::{Amended, Block, Chain};
 use primitives::{BlockId, Now};
 
 use crate::PeerId;
@@ -36,7 +36,11 @@ fn batch(chain: &Chain, request: &GetBlocks) -> Batch {
 
 /// The first blocks on the way from `shared` to its descendant `top`.
 fn blocks_after(chain: &Chain, shared: BlockId, top: BlockId) -> Vec<Block> {
-    let end = chain.ancestor(top, top.height.min(shared.height.plus(BATCH_BLOCKS as u64)));
+    let most = top.height.min(shared.height.plus(BATCH_BLOCKS as u64));
+    // An old build may be unable to decode a block of new rules. It must get the ones before, which tell it to upgrade.
+    let new_rules = chain.amendments().filter(|it| matches!(it.amendment.change, Amended::Rules(_)));
+    let last_of_old_rules = new_rules.filter_map(|it| it.in_force_at).filter(|&it| it > shared.height);
+    let end = chain.ancestor(top, last_of_old_rules.fold(most, Ord::min));
     let lineage = std::iter::successors(end, |&block| chain.header(block).map(|header| header.parent_id()));
     let ids: Vec<BlockId> = lineage.take_while(|block| block.height > shared.height).collect();
     let mut bytes = 0;
@@ -46,4 +50,32 @@ fn blocks_after(chain: &Chain, shared: BlockId, top: BlockId) -> Vec<Block> {
         before < BATCH_BYTES
     };
     ids.into_iter().rev().map_while(|id| chain.block(id)).take_while(has_room).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use chain::testing::{Network, device, producer};
+    use chain::{Amended, Amendment, SECOND_RULES};
+    use primitives::Height;
+
+    use super::blocks_after;
+
+    #[test]
+    fn a_batch_ends_with_the_last_block_of_the_old_rules() {
+        let network = Network::default();
+        let mut chain = network.chain();
+        let change = Amended::Rules(SECOND_RULES);
+        let amendment =
+            Amendment { number: 1, last_height: Height(9), devices: 11, weight_percent: 50, change };
+        for signer in (0..15).map(device).chain((0..4).map(producer)) {
+            chain.submit(chain.sign_amendment(&signer, amendment).unwrap()).unwrap();
+        }
+        network.grow(&mut chain, [0; 30]);
+        let end_after = |shared| blocks_after(&chain, shared, chain.tip()).last().unwrap().id();
+
+        let last_old = end_after(network.genesis.header().id());
+
+        assert_eq!(Some(last_old.height), chain.amendments().next().unwrap().in_force_at);
+        assert_eq!(end_after(last_old), chain.tip());
+    }
 }
