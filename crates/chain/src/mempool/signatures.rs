@@ -63,12 +63,21 @@ impl Signatures {
     /// Keeps a signature of a request that an unsealed block records, if there is room.
     pub(super) fn add_recorded(&mut self, new: CheckedRequest, height: Height) {
         let id = new.id();
-        if self.count < MAX_SIGNATURES / 2 && self.add(&new.into(), None).is_ok() {
-            self.recorded(id, height);
+        if self.count < MAX_SIGNATURES / 2 {
+            _ = self.add(&new.into(), None);
         }
+        self.keep_until_sealed(id, height);
     }
 
-    pub(super) fn recorded(&mut self, id: RequestId, height: Height) {
+    /// A block has `recorded` a request in the place of one that was `waiting`. Its producer may have had only a worse signature.
+    pub(super) fn recorded(&mut self, waiting: &Arc<CheckedRequest>, recorded: &Request, height: Height) {
+        if !covers(recorded, waiting.request()) && waiting.id() == recorded.signed_id() {
+            _ = self.add(waiting, None);
+        }
+        self.keep_until_sealed(waiting.id(), height);
+    }
+
+    fn keep_until_sealed(&mut self, id: RequestId, height: Height) {
         if let Some(signed) = self.by_request.get_mut(&id) {
             signed.recorded_at = Some(height);
         }

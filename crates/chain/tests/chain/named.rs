@@ -371,6 +371,54 @@ fn a_renewal_from_before_or_after_its_block_takes_over_when_a_reorg_undoes_an_ex
 }
 
 #[test]
+fn a_better_signature_outlives_the_block_that_records_a_worse_one() {
+    let net = Network::default();
+    for (worse, better) in [((1_000, 1), (1_000, 100)), ((1_000, 100), (2_000, 100))] {
+        let [worse, better] = [worse, better].map(|(fee, last)| offering(&net, fee, last));
+        for arrivals in [vec![&worse, &better], vec![&better]] {
+            let mut chain = net.chain();
+            arrivals.into_iter().for_each(|it| _ = chain.submit(it.clone()).unwrap());
+            net.feed(&mut chain, [&net.block(&net.genesis.header(), 0, body([worse.clone()]))]);
+
+            net.feed(&mut chain, &net.branch(&net.genesis.header(), run(1, 2)));
+
+            assert_eq!(mine(&net, &mut chain), std::slice::from_ref(&better));
+        }
+    }
+}
+
+#[test]
+fn a_recorded_renewal_outlives_a_branch_that_records_the_first_signature() {
+    let net = Network::default();
+    let (mut chain, short, renewal) = (net.chain(), offering(&net, 1_000, 1), offering(&net, 1_000, 100));
+    chain.submit(renewal.clone()).unwrap();
+    mine(&net, &mut chain);
+    let rival = net.block(&net.genesis.header(), 1, body([short]));
+    net.feed(&mut chain, [&rival, &net.block(&rival.header, 1, body([]))]);
+
+    net.feed(&mut chain, &net.branch(&net.genesis.header(), run(2, 3)));
+
+    assert_eq!(mine(&net, &mut chain), [renewal]);
+}
+
+#[test]
+fn a_renewal_outlives_a_seal_at_the_height_from_which_a_reorg_has_moved_its_request() {
+    let net = Network::default();
+    let (mut chain, short, renewal) = (net.chain(), offering(&net, 1_000, 2), offering(&net, 1_000, 100));
+    chain.submit(short.clone()).unwrap();
+    mine(&net, &mut chain);
+    chain.submit(renewal.clone()).unwrap();
+    let empty = net.block(&net.genesis.header(), 1, body([]));
+    net.feed(&mut chain, [&empty, &net.block(&empty.header, 1, body([short]))]);
+    chain.add_seal(net.seal(&chain, empty.id())).unwrap();
+    mine(&net, &mut chain);
+
+    net.feed(&mut chain, &net.branch(&empty.header, run(2, 3)));
+
+    assert_eq!(mine(&net, &mut chain), [renewal]);
+}
+
+#[test]
 fn a_cancelled_request_is_still_called_cancelled_after_a_restart() {
     let net = Network::default();
     for (once, reference, ending) in
