@@ -2,6 +2,9 @@
 //!
 //! Nobody is evicted and no warm device stops, because a thief could then silence a device that is needed. But a witness helps no
 //! such key to become warm.
+//!
+//! A refused dial shows a second process only if the connection that stood in its way is still alive. A device that has lost its
+//! connection dials too, and is refused until this node has noticed the loss.
 
 use std::collections::BTreeMap;
 
@@ -17,12 +20,15 @@ const RUNS_PER_KEY: usize = 8;
 #[derive(Default)]
 pub(crate) struct KeyCopies {
     processes: BTreeMap<Key, BTreeMap<Process, Heard>>,
+    /// The refused dials that no status has followed yet.
+    unproven: BTreeMap<Key, Heard>,
+    refused_at: BTreeMap<Key, Millis>,
     /// When each key was last known to run twice.
     noticed_at: BTreeMap<Key, Millis>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Process {
+enum Process {
     /// One that sends statuses. Two copies may share a network identity, but never a run.
     Run(u64),
     /// One that dials with the identity of a connected run, and is refused.
@@ -35,13 +41,39 @@ struct Heard {
     last: Millis,
 }
 
+impl Heard {
+    fn at(now: Millis) -> Self {
+        Self { first: now, last: now }
+    }
+}
+
 impl KeyCopies {
-    /// Notes that a process which stands for the key `device` is alive.
-    pub(crate) fn note(&mut self, device: Key, run: Process, now: Millis) {
+    /// Notes that a connected process which stands for the key `device` is alive.
+    pub(crate) fn note_status(&mut self, device: Key, run: u64, now: Millis) {
+        if let Some(dials) = self.unproven.remove(&device) {
+            self.note(device, Process::Refused, dials, now);
+        }
+        self.note(device, Process::Run(run), Heard::at(now), now);
+    }
+
+    /// Notes a dial that was refused because `device` is connected.
+    pub(crate) fn note_refusal(&mut self, device: Key, now: Millis) {
+        self.unproven.entry(device).or_insert(Heard::at(now)).last = now;
+        self.refused_at.insert(device, now);
+    }
+
+    /// Notes that the connection of `device` has ended. The dials since its last status may have been its own.
+    pub(crate) fn note_disconnection(&mut self, device: Key) {
+        self.unproven.remove(&device);
+        // Two dials can cross whenever it reconnects, and those must not add up to one long overlap.
+        self.processes.entry(device).and_modify(|runs| _ = runs.remove(&Process::Refused));
+    }
+
+    fn note(&mut self, device: Key, run: Process, heard: Heard, now: Millis) {
         let runs = self.processes.entry(device).or_default();
         runs.retain(|_, heard| now < heard.last + LEASE);
         if runs.len() < RUNS_PER_KEY || runs.contains_key(&run) {
-            runs.entry(run).or_insert(Heard { first: now, last: now }).last = now;
+            runs.entry(run).or_insert(heard).last = heard.last;
         }
         if is_copied(runs, COPY_SUSPECTED_AFTER, now) {
             self.noticed_at.insert(device, now);
@@ -50,8 +82,8 @@ impl KeyCopies {
 
     /// Whether a cold process with this key may have a rival. That outlasts a stall of the rival, in which the copy takes its connections.
     pub(crate) fn may_run_twice(&self, device: Key, now: Millis) -> bool {
-        let refused = self.processes.get(&device).and_then(|it| it.get(&Process::Refused));
-        self.ran_twice(device, now) || refused.is_some_and(|heard| now < heard.last + REDIAL_MEMORY)
+        self.ran_twice(device, now)
+            || self.refused_at.get(&device).is_some_and(|&at| now < at + REDIAL_MEMORY)
     }
 
     /// Whether the key has lately been in two processes side by side, even too briefly for [the alarm](Self::keys).
@@ -80,7 +112,7 @@ mod tests {
         let mut copies = KeyCopies::default();
         for second in 0..=at_second {
             let live = (0..).zip(&runs).filter(|(_, seconds)| seconds.contains(&second));
-            live.for_each(|(run, _)| copies.note(Key([1; 32]), Process::Run(run), Millis(second * 1_000)));
+            live.for_each(|(run, _)| copies.note_status(Key([1; 32]), run, Millis(second * 1_000)));
         }
         copies.keys(Millis(at_second * 1_000)).next().is_some()
     }

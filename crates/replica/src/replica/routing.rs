@@ -3,7 +3,6 @@
 use primitives::Now;
 
 use super::{Replica, word};
-use crate::key_copies::Process;
 use crate::peers::{Peer, Usage};
 use crate::relay::{BlockRelay, OfferRelay, Route, UndoneRelay, lingering};
 use crate::signing::{Cosigning, Rejoining};
@@ -27,7 +26,7 @@ impl Replica {
             Event::Listed(peer) => _ = self.cx.peers.entry(peer).and_modify(|it| it.is_listed = true),
             Event::Redialled(peer) => {
                 if let Some(device) = self.cx.device_key_of(peer) {
-                    self.key_copies.note(device, Process::Refused, now.steady);
+                    self.key_copies.note_refusal(device, now.steady);
                 }
             }
             Event::Disconnected(peer) => self.remove_peer(peer, now),
@@ -165,7 +164,7 @@ impl Replica {
             own_run
                 .into_iter()
                 .chain([status.timestamp.run])
-                .for_each(|run| self.key_copies.note(device, Process::Run(run), now.steady));
+                .for_each(|run| self.key_copies.note_status(device, run, now.steady));
         }
         if !status.knows_keys {
             self.presence.prove_keys(&mut self.cx, from);
@@ -199,6 +198,9 @@ impl Replica {
     }
 
     fn remove_peer(&mut self, peer: PeerId, now: Now) {
+        if let Some(device) = self.cx.device_key_of(peer) {
+            self.key_copies.note_disconnection(device);
+        }
         self.cx.peers.remove(&peer);
         self.cx.custody.forget_offer(cosign::Sender(peer.0));
         self.downloader.remove_peer(peer, now.steady);

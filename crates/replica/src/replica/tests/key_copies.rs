@@ -76,6 +76,29 @@ fn a_device_that_dials_while_its_dead_connection_lingers_is_no_copy() {
 }
 
 #[test]
+fn a_device_whose_link_is_reset_again_and_again_is_no_copy() {
+    // Its dials are refused while its dead connection lingers. One can also cross the dial that makes the next connection.
+    for (lingers_for_seconds, do_dials_cross) in [(1, false), (10, false), (1, true)] {
+        let mut harness = Harness::new(vec![device(0)]);
+        harness.meet_devices([1]);
+        for _ in 0..5 {
+            for second in 0..5 {
+                let (has_testimony, is_accused) = ask(&mut harness, 1, do_dials_cross && second == 0);
+                assert!(!is_accused && harness.replica.signers().seats_in_use_twice().is_empty());
+                assert!(has_testimony || second < 2);
+            }
+            let peer = peer_of(&harness, 1);
+            for _ in 0..lingers_for_seconds {
+                harness.now = harness.now + Millis(1_000);
+                harness.step(Event::Redialled(peer));
+            }
+            harness.step(Event::Disconnected(peer));
+            harness.meet_devices([1]);
+        }
+    }
+}
+
+#[test]
 fn two_conflicting_votes_convict_their_signer_at_every_device_and_no_forgery_or_nil_vote_does() {
     let [mut first, mut second] = [0, 1].map(|seat| Harness::new(vec![device(seat)]));
     first.meet_devices([2]);
