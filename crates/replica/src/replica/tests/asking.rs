@@ -1,6 +1,7 @@
 //! Which device a busy node asks for the words, and how often devices call.
 
 use super::*;
+use crate::{Progress, Read, Scope};
 
 /// The seats that a node with an eager client asks, if each device answers after the time that `delay` gives for its seat.
 fn seats_asked(harness: &mut Harness, steps: u64, delay: impl Fn(u8) -> Millis) -> Vec<u8> {
@@ -62,6 +63,22 @@ fn it_leaves_a_device_that_slows_down_by_degrees() {
         asked = seats_asked(&mut harness, 100, |seat| if seat == 7 { delay } else { Millis(10) });
     }
     assert!(asked.iter().rev().take(20).filter(|&&seat| seat == 7).count() <= 1, "{asked:?}");
+}
+
+#[test]
+fn a_read_waits_long_enough_for_far_devices_and_no_longer_than_usual_once_they_are_near() {
+    let mut harness = latecomer();
+    let mut patience_with = |delay| {
+        seats_asked(&mut harness, 700, |_| delay);
+        match Read::of(Scope::Larkspur, |_, _| ()).advance(&mut harness.replica, harness.now) {
+            Progress::Waits(_, awaited) => awaited.until.since(harness.now.steady),
+            Progress::Done(_) => panic!("it holds no roll call"),
+        }
+    };
+    for delay in [3_200, 6_000].map(Millis) {
+        assert!((delay + Millis(1_000)..=signer::LEASE).contains(&patience_with(delay)));
+    }
+    assert_eq!(patience_with(Millis(10)), crate::ROLL_CALL_PATIENCE);
 }
 
 /// The seats that each roll call goes to, and when, if one client waits for this long and no device answers.
