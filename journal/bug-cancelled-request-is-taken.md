@@ -27,6 +27,11 @@ No answer keeps both, so the node does what 187 asks and says only what 77 allow
 
 Five devices would be enough to meet every seal. We kept to eight, since one liar among five could hide a seal, and five do not meet every emergency payout.
 
+## Attacked independently
+
+An independent test of this fix sent a request with both a nonce and a reference to a node whose cut was just healing. Its reference had been cancelled, and the node still said `submitted`, in four rounds of five.
+After the roll call we looked only at the nonce, and the mempool keeps such a request to use that up. Both ways of judging now ask about the reference too, as `a_request_that_waits_only_to_use_up_its_nonce_is_not_open` tests.
+
 ## Cost
 
 - With fewer than eight devices, or on the small side of a split, a sender gets `not_ready` where 0.2.0 gave a success. The request is recorded all the same.

@@ -484,3 +484,20 @@ fn a_cancellation_of_its_nonce_cancels_a_request_whatever_reference_it_has() {
         assert_eq!(chain.ending(held.id()), Some(Ending::NonceCancelled));
     }
 }
+
+#[test]
+fn a_request_that_waits_only_to_use_up_its_nonce_is_not_open() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let held = sign(&net, Once::Nonce(1), "rent", withdraw(9_000));
+    chain.submit(held.clone()).unwrap();
+    assert!(chain.is_open(&held));
+
+    let cancellation = sign(&net, NAMED, "rent", Action::Cancel);
+    net.feed(&mut chain, [&net.block(&net.genesis.header(), 1, body([cancellation]))]);
+    assert!(chain.is_pending(&held) && !chain.is_open(&held));
+    assert_eq!(chain.sealed_refusal(&held), None);
+
+    seal_tip(&net, &mut chain);
+    assert_eq!(chain.sealed_refusal(&held), Some(RequestError::ReferenceUsed));
+}

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use api::{BehindQuery, ErrorCode};
 use p2p::inbox::Priority;
-use primitives::{Now, RequestId};
+use primitives::Now;
 use replica::{Read, Replica, Scope, Unready};
 use tokio::sync::SemaphorePermit;
 
@@ -77,11 +77,11 @@ impl Shared {
         self.mutate(|replica, now| look(OnLarkspur(&View::new(replica, now)))).await
     }
 
-    /// Whether each request is recorded or waits here, once the node has shown that its best chain holds every final block.
-    pub(in crate::http) async fn holds_on_best_chain(&self, ids: Vec<RequestId>) -> Result<Vec<bool>> {
+    /// Whether each request is [open](chain::Chain::is_open), once the node has shown that its best chain holds every final block.
+    pub(in crate::http) async fn are_open(&self, requests: Vec<chain::Request>) -> Result<Vec<bool>> {
         self.check_signer()?;
         let read = Read::of_best_chain(|replica, _| {
-            ids.into_iter().map(|id| replica.chain().request_status(id).is_some()).collect()
+            requests.into_iter().map(|it| replica.chain().is_open(&it)).collect()
         });
         Ok(self.node.read(Priority::Client, read).await?.if_current()?)
     }
