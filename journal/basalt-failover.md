@@ -31,5 +31,6 @@ When we hung a device's first server, it moved within 3 s, and each of 24 reques
 `larkspurd` now links a TLS library, which it had been kept free of. The alternative was a tunnel that each operator sets up and watches.
 
 Mempools differ, so after a move a `pending` withdrawal can show as `saved` until the new server has the payout. A restart of a single server always did that.
+We keep that answer, since `saved` is true. The node cannot tell this from a payout that every mempool has lost, for which `pending` and its txid would be false.
 The newest tip is kept in memory. After a restart the books' own checks hold the node back from a server that is behind, and the second survey moves it on.
 If no server is usable at the first survey, the node asks the first in the list, as it would if that were the only one. Chains are compared by height, as the books do, and not by work.
