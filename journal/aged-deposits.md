@@ -31,7 +31,4 @@ So a payment still turns `not_forwarded` once it can be reclaimed, and its advic
 
 The largest payment's lone forward was at once replaced by one of all the aged payments, since a forward gives way to one with twice its deposits. The test with a reclaim in every block showed it. Nothing replaces that forward now while it pays the market.
 
-## What is left
-
-A reclaim that only miners have seen leaves a void forward in the devices' mempools. We expected it to hold the connector until either is mined, or twice as many young payments replace it.
-In `a_reclaim_that_only_miners_see_holds_up_no_other_payment`, which is expected to fail, a single young payment got past it. The other aged payment was still waiting after twelve blocks.
+A reclaim that only miners had seen held up the other aged payments, until [we drew lots](bug-unseen-reclaim-holds-aged-deposits.md). A lot takes one of the backlog's turns, so beside young payments a full forward is sure only in every eighth block.

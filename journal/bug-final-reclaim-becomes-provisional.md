@@ -21,4 +21,4 @@ Such an entry becomes final about six minutes later, and never names its custome
 
 ## Test
 
-`a_late_sighting_changes_no_final_reclaim` has the sighting in the last block that counts, and after it.
+`a_late_sighting_changes_no_final_reclaim` has the sighting in the last block that counts, and after it. It fails without the rule, and the first case now passes on real processes.

@@ -18,7 +18,7 @@ We weighed letting a held deposit evict the forward out of its higher limit. One
 ## Cost
 
 A device that has yet to learn of a payment holds a large forward's proposal for up to a second. Small forwards are signed on the coordinator's word, as before.
-Four hostile devices still succeed if an honest one is refused for the same connector, as after a rise of the market that it has not seen.
+Four hostile devices still succeeded if an honest one was refused for the same connector, until [a later fix](bug-honest-request-backs-a-trap.md).
 
 ## Tests
 

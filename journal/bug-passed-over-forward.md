@@ -16,7 +16,7 @@ Our first fix only allowed the replacement. That passed the seed, but each step 
 
 ## Cost
 
-After three empty blocks, deposits pay a quarter more. Estimates that are over a fifth too low still hold a forward until they are right.
+After three empty blocks, deposits pay a quarter more. Estimates that are over a fifth too low still [hold a forward for hours](bug-low-estimates-hold-a-forward.md).
 
 ## Tests
 

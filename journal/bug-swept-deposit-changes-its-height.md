@@ -29,6 +29,7 @@ A credit and a stored claim take four bytes more under version 2. A reader of ra
 ## What is left
 
 Version 1 cannot change, so a deposit that it has read keeps the bug. `a_swept_deposit_with_a_memo_keeps_its_height_after_a_deep_reorg` runs under version 1, and is still expected to fail.
+We tried showing the height in the node's own row. Both tests then failed. By reading, mining the deposit again overwrites that row, and a new node never had it.
 
 ## Test
 

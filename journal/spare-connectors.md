@@ -66,6 +66,9 @@ We looked again for a way without new rules, on paper only, and found none that 
 | Allow a payout that only makes a spare. | An empty reserve cannot pay for it, and it breaks the promises of the pause and of `fee_cap`. |
 | Count a gift of 330 sat once the handover is very deep. | Somebody must notice and pay, and a deeper reorg loses the deposits. |
 
+We then built one more. A forward with payments that can afford under 10,000 sat was kept to a fee of 16,384 sat, which any newcomer can evict. The marked test passed.
+But 300 tiny payments no longer cleared in time, and in `whatever_the_market_leaves_behind_each_deposit_that_can_pay_alone_arrives` a deposit of 7 BTC was left waiting while payouts ran. That is worse than the bug, so we took it out.
+
 Since [payments no longer age out](aged-deposits.md), and no set retires without a payout, this now delays a deposit and no longer keeps it from being credited.
 
 A hostile device could also put a large deposit into a large forward that underpaid. Devices now [refuse that](bug-hostile-forward-holds-a-deposit.md).

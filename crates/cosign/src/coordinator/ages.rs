@@ -11,7 +11,7 @@ use ledger::tx::deposit::Deposit;
 use ledger::tx::forward::{COSTLY_SCRIPT_AFTER_BLOCKS, ForwardFees};
 use ledger::view::chains::View;
 use ledger::view::mempool::MempoolView;
-use primitives::BasaltHeight;
+use primitives::{BasaltHeight, Digest, FeeRate};
 use vault::Vault;
 
 use super::bid;
@@ -19,9 +19,10 @@ use super::need::ForwardMarket;
 use crate::deposits::pool::{AGED_AFTER_BLOCKS, Pool};
 
 /// How long some deposits have waited.
-#[derive(Clone)]
-pub(super) struct Ages {
+#[derive(Clone, Default)]
+pub(crate) struct Ages {
     height: BasaltHeight,
+    estimate: FeeRate,
     confirmations: BTreeMap<OutPoint, u32>,
     /// Those that a block has passed over, that can pay for a forward of their own, and whose kind has its turn.
     pub(super) overdue: BTreeSet<OutPoint>,
@@ -37,7 +38,12 @@ impl Ages {
     ) -> Self {
         let confirmations =
             deposits.iter().map(|it| (it.outpoint, pool.confirmations(&it.outpoint))).collect();
-        let ages = Self { height: view.books.height(), confirmations, overdue: BTreeSet::new() };
+        let ages = Self {
+            height: view.books.height(),
+            estimate: mempool.market.urgent,
+            confirmations,
+            overdue: BTreeSet::new(),
+        };
         let alone = ForwardFees::at(view, from, bid::forward_rate(mempool)).alone;
         let payers = deposits.iter().filter(|it| it.affordable_fee() >= alone).map(|it| it.outpoint);
         Self { overdue: payers.filter(|it| pool.has_waited(it) && ages.has_its_turn(it)).collect(), ..ages }
@@ -63,25 +69,59 @@ impl Ages {
         self.of(&deposit.outpoint) >= vault::RECLAIM_AFTER_BLOCKS.into()
     }
 
+    /// Whether miners may hold a reclaim that conflicts with `forward`, since a block has left it out although it pays the market.
+    pub(super) fn may_be_void(&self, forward: &PendingSweep) -> bool {
+        forward.entered < self.height
+            && forward.chunk_rate >= self.estimate
+            && forward.coins.iter().any(|it| self.of(it) >= vault::RECLAIM_AFTER_BLOCKS.into())
+    }
+
     /// The groups of `deposits` from which to make a forward, in the order in which to try them.
     ///
-    /// Aged deposits go first at even heights. At every second of those the largest goes by itself, where no other's reclaim can stop it.
+    /// Aged deposits go first at even heights. At every fourth height the largest goes by itself, where no other's reclaim can stop it.
+    /// At every eighth some of the others are drawn by lot, since nobody can tell which have reclaims that only miners see.
     pub(super) fn turns(
         &self,
         deposits: &[Deposit],
         rivals: &[PendingSweep],
         market: ForwardMarket,
     ) -> Vec<Vec<Deposit>> {
-        let (first, second): (Vec<_>, Vec<_>) =
+        let (mut first, mut second): (Vec<Deposit>, Vec<_>) =
             deposits.iter().partition(|it| self.has_its_turn(&it.outpoint));
+        // Each replacement must beat the rate of the last. If a void forward could grow again, its fee would double at every round.
+        if let Some(void) = rivals.iter().find(|it| self.may_be_void(it)) {
+            let (held, holds) =
+                (void.coins.len().saturating_sub(1), |it: &Deposit| void.coins.contains(&it.outpoint));
+            let chosen = self.chosen(&first, held.div_ceil(2));
+            let chosen =
+                chosen.filter(|it| 2 * it.len() >= held && (it.len() < held || !it.iter().all(holds)));
+            for group in [&mut first, &mut second] {
+                group.retain(|it| !self.is_aged(&it.outpoint) || (holds(it) && !market.will_mine(void)));
+            }
+            return chosen.into_iter().chain([first, second]).collect();
+        }
         let mut on_their_way = rivals.iter().filter(|it| market.will_mine(it)).flat_map(|it| &it.coins);
         let is_turn_taken = on_their_way.any(|it| self.has_its_turn(it));
-        let largest = first.iter().copied().max_by_key(|it: &Deposit| it.amount);
-        match largest.filter(|_| self.height.0.is_multiple_of(4)) {
+        match self.chosen(&first, first.len().div_ceil(1 << (self.height.0 / 8 % 4))) {
             Some(_) if is_turn_taken => Vec::new(),
-            Some(largest) if rivals.is_empty() => vec![vec![largest], first, second],
+            Some(chosen) if rivals.is_empty() => vec![chosen, first, second],
             _ if is_turn_taken => vec![first],
             _ => vec![first, second],
+        }
+    }
+
+    /// Those of the `aged` that go by themselves at this height, if any do. A lot draws up to `count`.
+    fn chosen(&self, aged: &[Deposit], count: usize) -> Option<Vec<Deposit>> {
+        let largest = *aged.iter().max_by_key(|it| it.amount)?;
+        match self.height.0 % 8 {
+            0 | 4 => Some(vec![largest]),
+            6 if aged.len() > 1 && aged.iter().any(|it| self.can_be_reclaimed(it)) => {
+                let mut others = Vec::from_iter(aged.iter().copied().filter(|&it| it != largest));
+                others.sort_by_cached_key(|it| Digest::of("aged lot", &(self.height, it)).0);
+                others.truncate(count);
+                Some(others)
+            }
+            _ => None,
         }
     }
 }

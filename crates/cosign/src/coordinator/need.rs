@@ -13,6 +13,7 @@ use ledger::view::mempool::MempoolView;
 use primitives::{BasaltHeight, BlockId, FeeRate, Sats, VBytes};
 use vault::SpendPath;
 
+use super::ages::Ages;
 use super::bid;
 use super::plan::{self, Task};
 
@@ -23,6 +24,10 @@ const UNSEEN_CHILDREN: VBytes = VBytes(500);
 
 /// One or two blocks can leave a forward out by bad luck.
 const PASSED_OVER_AFTER_BLOCKS: u32 = 3;
+/// This many are no run of empty blocks.
+const STUCK_AFTER_BLOCKS: u32 = 18;
+/// A stuck forward is raised to no more than so many times the estimate.
+const MOST_OVER_ESTIMATE: u64 = 4;
 
 /// What it takes for a pending forward to be mined.
 #[derive(Clone, Copy)]
@@ -36,11 +41,18 @@ impl ForwardMarket {
         Self { estimate, height: view.books.height() }
     }
 
-    /// The rate that `forward` needs. Blocks that leave it out show that the estimate is too low, which counts for a quarter and no more,
-    /// since a higher fee may not be what it lacks.
+    /// The rate that `forward` needs. Blocks that leave it out show that the estimate is too low. That counts for a quarter at first, and for
+    /// more only slowly, since a higher fee may not be what it lacks.
     pub(super) fn asks_of(self, forward: &PendingSweep) -> FeeRate {
-        let is_passed_over = self.height >= forward.entered.plus(PASSED_OVER_AFTER_BLOCKS);
-        if is_passed_over { self.estimate.scaled(5, 4) } else { self.estimate }
+        match self.height.0.saturating_sub(forward.entered.0) {
+            0..PASSED_OVER_AFTER_BLOCKS => self.estimate,
+            PASSED_OVER_AFTER_BLOCKS..STUCK_AFTER_BLOCKS => self.estimate.scaled(5, 4),
+            _ => self
+                .estimate
+                .max(forward.chunk_rate)
+                .scaled(5, 4)
+                .min(self.estimate.scaled(MOST_OVER_ESTIMATE, 1)),
+        }
     }
 
     pub(super) fn will_mine(self, forward: &PendingSweep) -> bool {
@@ -79,7 +91,7 @@ pub(crate) fn for_batch(
     mempool: &MempoolView,
     spend: &Spend,
     size: VBytes,
-    overdue: &BTreeSet<OutPoint>,
+    ages: &Ages,
 ) -> Sats {
     let (market, bid) = match spend.is_forward() {
         true => (mempool.highest_urgent, bid::forward_rate(mempool)),
@@ -89,11 +101,11 @@ pub(crate) fn for_batch(
         |it: &&PendingSweep| spend.tx.input.iter().any(|input| it.coins.contains(&input.previous_output));
     let rivals = Vec::from_iter(mempool.snapshot.sweeps.iter().filter(conflicts));
     let will_be_mined = rivals.iter().copied().filter(|it| match spend.is_forward() {
-        true => ForwardMarket::new(view, market).will_mine(it),
+        true => ForwardMarket::new(view, market).will_mine(it) && !ages.may_be_void(it),
         false => it.chunk_rate >= market,
     });
     let coins = Vec::from_iter(spend.tx.input.iter().skip(1).map(|it| it.previous_output));
-    let may_evict = gives_way(will_be_mined, &coins, overdue);
+    let may_evict = gives_way(will_be_mined, &coins, &ages.overdue);
     let evicted =
         rivals.iter().filter(|_| may_evict).map(|it| (it.chunk_rate + ROUNDING, it.with_descendants.fee));
     let raised =

@@ -13,7 +13,7 @@
 //!   have asked for one.
 //! - In a halt it judges only the first of those. It judges nothing while it knows of no quorum itself.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
 use ledger::basalt::{PackageStats, PendingPayout};
@@ -68,6 +68,8 @@ type Progress = (Option<OutPoint>, usize);
 struct Conduct {
     /// The most that it has asked for since the last progress, granted or not, for each baton, connector or fee output.
     most: BTreeMap<OutPoint, Ask>,
+    /// The same for the flaws of its forwards.
+    flaws: BTreeMap<OutPoint, traps::Flaws>,
     /// Its last payout, which its own mempool may show before ours does.
     payout: Option<PendingPayout>,
     /// Its last payouts by the script, with the sizes that their fees were set for.
@@ -84,7 +86,7 @@ struct Ask {
     /// What the fee has beyond the market's.
     surplus: Sats,
     is_costly_script: bool,
-    is_trap: bool,
+    is_futile_fetch: bool,
 }
 
 impl Thrift {
@@ -145,8 +147,8 @@ impl Thrift {
         let Some(own) = own.filter(|_| mempool.estimate.is_some()) else { return Ok(()) };
         let is_costly_script = forward::is_costly_script(spend);
         let is_costly_joint = is_costly_joint(cx, view, mempool, terms, spend);
-        let trap = traps::check(view, mempool, spend, |it| deposits.is_mined(view, it.outpoint))
-            .and_then(|()| check_fetch(cx, view, terms, spend));
+        let flaws = traps::Flaws::of(view, mempool, spend, |it| deposits.is_mined(view, it));
+        let fetch = check_fetch(cx, view, terms, spend);
 
         let history =
             self.duties.entry(duty).or_insert_with(|| History { began: height, ..History::default() });
@@ -159,13 +161,14 @@ impl Thrift {
             rate: rate.max(most.rate),
             surplus: surplus.max(most.surplus),
             is_costly_script: is_costly_script || is_costly_joint || most.is_costly_script,
-            is_trap: trap.is_err() || most.is_trap,
+            is_futile_fetch: fetch.is_err() || most.is_futile_fetch,
         };
         let most = |it: &Conduct| it.most.get(&contested).copied().unwrap_or_default();
         let is_backed = rate <= history.backed(view, |it| most(it).rate)
             && surplus <= history.backed(view, |it| most(it).surplus);
         let needs_script = history.backed(view, |it| most(it).is_costly_script);
-        let needs_trap = history.backed(view, |it| most(it).is_trap);
+        let needs_fetch = history.backed(view, |it| most(it).is_futile_fetch);
+        let trap = history.judge_flaws(view, coordinator, contested, &flaws);
         let spare_witness = history.backed(view, |it| it.excess_witness) + SPARE_WITNESS;
 
         let conduct = history.devices.entry(coordinator).or_default();
@@ -177,8 +180,9 @@ impl Thrift {
         if view.is_halted {
             return Ok(());
         }
-        if !needs_trap {
-            trap?;
+        trap?;
+        if !needs_fetch {
+            fetch?;
         }
         // Only a payout has outputs by which a stranger could pin it.
         let underpays = duty == Duty::Payout && rate < mempool.lowest_urgent;
@@ -186,8 +190,8 @@ impl Thrift {
             Terms::Forward(terms) => deposits.pool.by_set().remove(&terms.from).unwrap_or_default(),
             _ => Vec::new(),
         };
-        let overdue = Ages::new(view, mempool, deposits.pool, &spend.vault, &waiting).overdue;
-        let overpays = !is_backed && !conduct.may_need(view, mempool, terms, spend, &overdue);
+        let ages = Ages::new(view, mempool, deposits.pool, &spend.vault, &waiting);
+        let overpays = !is_backed && !conduct.may_need(view, mempool, terms, spend, &ages);
         if overpays && duty != Duty::Payout {
             // A rival shows only those of its deposits that are asked about.
             let inputs = spend.tx.input.iter().map(|input| input.previous_output);
@@ -248,7 +252,7 @@ fn is_costly_joint(cx: &Context, view: &View, mempool: &MempoolView, terms: &Ter
     let charge = forward::charge(view, spend.deposits.len(), spend.fee);
     let overpays = |own: SpendPaths| {
         let size = joint::size(view, from, home, own.cheapest, spend.deposits.len());
-        spend.fee > need::for_batch(view, mempool, spend, size, &BTreeSet::new())
+        spend.fee > need::for_batch(view, mempool, spend, size, &Ages::default())
     };
     spend.deposits.iter().any(|it| charge > it.affordable_above_market())
         && Unresponsive::default().spend_paths(cx, from, view.open_tiers(from), &[]).is_some_and(overpays)
@@ -271,6 +275,21 @@ impl History {
         }
     }
 
+    /// Notes the `flaws` of a forward of `connector`, and refuses it unless enough devices have asked for them.
+    fn judge_flaws(
+        &mut self,
+        view: &View,
+        coordinator: Key,
+        connector: OutPoint,
+        flaws: &traps::Flaws,
+    ) -> Result<(), Refusal> {
+        self.devices.entry(coordinator).or_default().flaws.entry(connector).or_default().add(flaws);
+        let federation = view.chain.federation();
+        let asked =
+            federation.devices().iter().filter_map(|key| self.devices.get(key)?.flaws.get(&connector));
+        flaws.check(&Vec::from_iter(asked), federation.most_faulty())
+    }
+
     /// The highest `figure` that an honest device must have reached, because more have than can be hostile.
     fn backed<T: Ord + Default>(&self, view: &View, figure: impl Fn(&Conduct) -> T) -> T {
         let federation = view.chain.federation();
@@ -288,10 +307,10 @@ impl Conduct {
         mempool: &MempoolView,
         terms: &Terms,
         spend: &Spend,
-        overdue: &BTreeSet<OutPoint>,
+        ages: &Ages,
     ) -> bool {
         let Terms::Payout(terms) = terms else {
-            return spend.fee <= need::for_batch(view, mempool, spend, spend.size, overdue);
+            return spend.fee <= need::for_batch(view, mempool, spend, spend.size, ages);
         };
         let is_needed_in = |mempool| spend.fee <= need::for_payout(view, &mempool, terms.relies_on, spend);
         is_needed_in(*mempool) || is_needed_in(mempool.with(view.books, self.payout.as_ref()))

@@ -140,7 +140,6 @@ fn the_upgrade_takes_up_the_payments_that_release_0_2_0_gave_up_on() {
 
 /// The reclaim pays too little to be mined, but miners take nothing that conflicts with it.
 #[test]
-#[should_panic(expected = "the void forward holds the connector")]
 fn a_reclaim_that_only_miners_see_holds_up_no_other_payment() {
     let mut bench = without_a_quorum();
     let [reclaimed, aged] = [(1, COIN), (2, 400_000)].map(|it| pay(&mut bench, 0, it.0, it.1, LIMIT));
@@ -159,4 +158,29 @@ fn a_reclaim_that_only_miners_see_holds_up_no_other_payment() {
 
     assert!(has_arrived(&bench, &young));
     assert!(has_arrived(&bench, &aged), "the void forward holds the connector");
+}
+
+/// The void payment is not the largest, so only the lots can find it. Young payments, if any, evict each void forward after one block.
+#[test]
+fn a_crowd_gets_past_a_reclaim_that_only_miners_see_and_the_fee_does_not_run_away() {
+    for has_young_payments in [false, true] {
+        let mut bench = without_a_quorum();
+        let crowd = Vec::from_iter((0..6).map(|it| pay(&mut bench, 0, it, 400_000 + it as u64, LIMIT)));
+        let_pass(&mut bench, RIPE);
+        end_the_outage(&mut bench);
+
+        let have_arrived = (0..300).any(|_| {
+            if has_young_payments {
+                pay(&mut bench, 0, 9, 400_000, LIMIT);
+            }
+            let mempool = bench.ledger.mempool();
+            let void = mempool.spender(&crowd[0].outpoint);
+            assert!(void.is_none_or(|it| it.fee.to_sat() < 15_000));
+            let others = mempool.entries().filter(|it| Some(it.txid) != void.map(|it| it.txid));
+            bench.ledger.mine_privately(Vec::from_iter(others.map(|it| (*it.tx).clone())));
+            bench.run(GATHERING.times(2));
+            crowd[1..].iter().all(|it| bench.ledger.coin(&it.outpoint).is_none())
+        });
+        assert!(have_arrived, "with young payments: {has_young_payments}");
+    }
 }

@@ -96,7 +96,6 @@ fn a_device_that_forwards_two_of_its_own_in_every_block_holds_a_lone_deposit_for
 
 /// Device 4 is honest. It asks for a sound forward, at the market's rate from before a rise.
 #[test]
-#[should_panic(expected = "the honest request counts towards the five")]
 fn four_hostile_devices_get_no_holding_forward_although_an_honest_one_was_refused() {
     let (mut bench, all) = large_deposit_with(|bench| {
         [pay_many(bench, 150, Sats(COIN), Sats(500_000)), pay_many(bench, 300, Sats(1_600), LIMIT)].concat()

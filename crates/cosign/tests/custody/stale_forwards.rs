@@ -183,6 +183,16 @@ fn a_forward_is_raised_to_the_market_although_every_estimate_is_a_quarter_too_lo
 }
 
 #[test]
+fn a_forward_that_stays_out_for_hours_is_raised_further() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.skew = bench.nodes.keys().map(|&node| (node, 55)).collect();
+    let deposits = forwarded(&mut bench, 4, COIN);
+
+    mine(&mut bench, 3 + 2 * 18 + 1);
+    assert!(has_arrived(&bench, &deposits[0]));
+}
+
+#[test]
 fn empty_blocks_raise_a_forward_by_no_more_than_a_quarter() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let deposits = forwarded(&mut bench, 4, COIN);
