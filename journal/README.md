@@ -389,6 +389,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [joint-forward-at-twice-the-fee](bug-joint-forward-at-twice-the-fee.md): one device could double the fee of a joint forward.
 - [passed-over-forward](bug-passed-over-forward.md): a forward that paid every estimate, and not the market, was never raised.
 - [wiped-node-lacks-what-a-deposit-paid](bug-wiped-node-lacks-what-a-deposit-paid.md): a wiped node did not know what a deposit with a memo had paid.
+- [stalls-count-across-addresses](bug-stalls-count-across-addresses.md): stalls at one address had the script asked for at another.
 - [losses-of-a-deep-reorg](bug-losses-of-a-deep-reorg.md): a deep reorg costs the reserve, and a stuck deposit hides part of that, which stays open.
 - [deposits-that-one-node-knows](bug-deposits-that-one-node-knows.md): a payment that only one node knows can be denied, or lost with its disk, which stays open.
 - [unseen-reclaim-holds-aged-deposits](bug-unseen-reclaim-holds-aged-deposits.md): a reclaim that only miners saw held up the other aged deposits.

@@ -247,6 +247,27 @@ fn four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_
     assert!(!forwards.any(|it| matches!(it.terms.spend_path(), SpendPath::Script { .. })));
 }
 
+/// Nobody answers for the old set's sweeps. Four devices then stall one session of the new set.
+#[test]
+fn stalls_at_one_address_use_up_no_patience_at_another() {
+    let mut bench = Bench::new(&[COIN; 20]);
+    bench.elect();
+    bench.run(TICK);
+    bench.unsweepable = Some(primitives::Epoch(0));
+    bench.mine(1);
+    bench.run(primitives::Millis(35_000));
+    let is_by_script = |it: &cosign::Proposal| matches!(it.terms.spend_path(), SpendPath::Script { .. });
+
+    let (deposit, hostile) = (pay(&mut bench, 1, 1, COIN, Sats(30_000)), devices(0..4));
+    bench.intercepts =
+        Box::new(move |from, it| hostile.contains(&from) && matches!(it, Message::PartialSignatures { .. }));
+    mine(&mut bench, 1);
+    bench.run(primitives::Millis(120_000));
+
+    assert!(bench.ledger.mempool().spender(&deposit.outpoint).is_some());
+    assert!(!bench.proposals.iter().any(|it| matches!(it.terms, Terms::Forward(_)) && is_by_script(it)));
+}
+
 /// The key path cannot pay for evicting that forward within the band, and nobody is hostile.
 #[test]
 fn a_forward_that_needed_the_script_is_replaced_when_the_market_leaves_it_behind() {

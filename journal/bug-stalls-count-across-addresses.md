@@ -1,0 +1,25 @@
+# Stalls at one address had the script asked for at another
+
+## How it showed
+
+[An independent attack](attacking-old-payouts-and-flowing-sweeps.md) found it by reading. It made an honest coordinator the fifth device that four hostile ones need, to charge a large deposit for the script.
+
+## Cause
+
+A coordinator had one timer of 30 s for all addresses. While one address's sessions kept failing, a single stall at another went straight to the script.
+
+## Fix
+
+Each set has its own timer.
+
+## Cost
+
+If every session stalls at several addresses, each waits its own 30 s.
+
+## What is left
+
+Hostile signers who stall every session of one address for 30 s still get the script. To the coordinator they look like signers that have hung, and the script is the only way past those. The band and the deposit's limit bound the charge.
+
+## Test
+
+`stalls_at_one_address_use_up_no_patience_at_another` fails without the fix. Our first version passed either way, because its sweeps succeeded, and a pass with nothing to do ends the timer.
