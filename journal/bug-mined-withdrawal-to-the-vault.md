@@ -38,3 +38,12 @@ Whoever works an address out ahead of its election can still pay it with their o
 
 They are in `crates/chain/tests/chain/recipients.rs`. The simulation has `even_under_the_first_rules_no_mempool_takes_a_withdrawal_to_the_vault`.
 `under_the_second_rules_no_miner_gets_a_withdrawal_to_a_new_address_of_the_vault_saved` failed before the second fix. We did not turn off the three limits to see their own tests fail.
+
+## A short fork got round it
+
+An independent test on real processes showed that the start at the twelfth block was wrong. A seating may seal only the election's last block, so the eleven after it can be made again once the address is out. A fork of one block lost 5 BTC that way.
+
+The rule now begins with the block after the election. We accept the reorg that we had tried to avoid: a miner that pays the winners at once is left when the others have derived the address, which signers begin at depth 4. Nothing in those blocks was saved, and they still count in the election.
+The script now passes, and `a_fork_below_the_tip_cannot_pay_a_set_that_has_just_taken_office` tries each depth.
+
+Two cases stay, each with an expected failure. Version 1 cannot change, and an address can be foreseen before its election has closed.

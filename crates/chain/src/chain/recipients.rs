@@ -72,22 +72,24 @@ impl Chain {
             && self.state_at(header.parent_id()).rules() >= SECOND_RULES
     }
 
-    /// Whether `script` pays a set that could have been in office when the block of `header` was made.
+    /// Whether `script` pays a set that was elected below the block of `header`.
     ///
     /// Nodes would split for good over an address that only some of them derive. So it leaves out the winners on another branch,
     /// and those that a later election has overtaken, until a handover is due to name them.
     fn is_of_winners(&self, script: &Script, header: &Header) -> bool {
         self.derived.sets.get(script).is_some_and(|set| {
             let deep = self.ancestor(header.parent_id(), header.height.minus(SAVED_DEPTH));
-            let is_newest = deep.and_then(|it| self.newest_election(it)) == Some(set);
+            let is_newest =
+                deep.into_iter().chain([header.parent_id()]).any(|it| self.newest_election(it) == Some(set));
             let is_to_be_named =
                 set.epoch() <= self.office().epoch() && self.sealed_state.set_of(set.epoch()) == Some(set);
             header.height >= self.first_covered(set.epoch()) && (is_newest || is_to_be_named)
         })
     }
 
-    /// The height of the first block that can be made after the set of `epoch` has taken office.
+    /// The height of the first block that can be made after the set of `epoch` has taken office. A seating may seal no higher
+    /// than the election's last block, so a fork can make all later ones again.
     fn first_covered(&self, epoch: Epoch) -> Height {
-        self.genesis.params.closing_height(epoch).plus(SAVED_DEPTH)
+        self.genesis.params.closing_height(epoch).next()
     }
 }
