@@ -88,3 +88,4 @@ Three things went wrong on the way.
 
 **Cost.** If a quorum was down for over three hours while Basalt stood still and a miner ran, seals of that miner's newer blocks wait for Basalt's next block, or for about as long again. A producer that restarts with its books at Basalt's tip knows no header's time until the next block.
 `devices_that_were_all_down_for_long_seal_at_once_because_basalt_bears_their_clocks_out` guards the ordinary outage.
+`the_chain_goes_on_although_that_wrong_time_is_too_near_for_basalt_to_show` has an error within the slack, and is expected to fail.

@@ -65,3 +65,23 @@ fn servers_that_go_back_to_the_shorter_branch_lift_no_halt_of_either_layer() {
         run_while(&mut trial.cluster, seconds(20), |it| halted.iter().all(|&host| is_halted(it, host)));
     }
 }
+
+#[test]
+#[should_panic(expected = "it waits for the false height")]
+fn a_device_that_has_stated_the_false_height_rejoins_without_its_operator() {
+    let device = HostId(0);
+    let cluster = &mut halt_and_repair(&[device]).cluster;
+    // With another device away, roll calls ask this one too.
+    cluster.pause(HostId(1));
+    cluster.hosts().filter(|&host| host != HostId(1)).for_each(|host| _ = crate::answers(cluster, host));
+    cluster.resume(HostId(1));
+    run_until(cluster, |it| !is_halted(it, device));
+
+    cluster.call(device, |it, _| it.sync().unwrap());
+    cluster.crash(device);
+    cluster.start(device);
+    cluster.run_for(seconds(30));
+
+    let wait = cluster.replica(device).unwrap().signers().absence().map(|it| it.wait);
+    assert!(!matches!(wait, Some(replica::Wait::BelowMarks(_))), "it waits for the false height");
+}
