@@ -453,6 +453,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [short-memo-deposit](bug-short-memo-deposit.md): a deposit that paid less than its memo named was lost whole.
 - [mined-withdrawal-to-the-vault](bug-mined-withdrawal-to-the-vault.md): a withdrawal to the vault that came by gossip or in a block was lost.
 - [undoing-was-unchecked](bug-undoing-was-unchecked.md): the check of the supply did not read the values for undoing a block.
+- [stops-that-stay](stops-that-stay.md): three repairs that we built and dropped, and why four other limits have none.
 - [old-build-catches-up-for-ever](bug-old-build-catches-up-for-ever.md): a batch could span a change of the rules.
 - [amendment-blocks-another](bug-amendment-blocks-another.md): a waiting amendment held every other back for up to a week.
 - [lab-reads-two-moments](bug-lab-reads-two-moments.md): the lab failed sound runs, because it read Basalt and the balances after its closing state.
