@@ -3,6 +3,21 @@
 The fault scenarios had not all been played since the store, gossip, roll calls and the coordinator were reworked. No run of 1,000 nodes on one machine had had the probe, and [none](long-runs.md) could be repeated from the repository.
 So we played the scenarios once before the nodes' code was frozen, to find what to fix, and everything again afterwards. All runs were on one machine of 32 cores, with their stores in memory.
 
+## A part of them again, at 6dbef38f
+
+Nobody had played the scenarios since the peers, the sync and the planner changed. We played eleven once each, with seed 1, on release programs and three cores. From the seventh on, the whole test suite shared those cores, and the machine's load reached 270.
+
+**Nine passed and two failed.** `wipes`, `cut-off`, `island`, `all-killed`, `old-disks`, `reboots`, `silent-cuts`, `changed-minds` and `rising-recycle` passed.
+
+**`recycle-in-flight` failed by the checker's fault.** It called a handover and its committee unelected, while the lab's own judge passed the run. The lab had cut the final chain at block 359, one short of an election, and wrote `end` 5.2 s after that block.
+Since [it reads the books first](bug-lab-reads-two-moments.md), `end` no longer marks the cut. The winners took office in between, and Basalt accepted the handover 1.6 s before `end`. Nine nodes named its address.
+
+The checker now ends the run at the first status that shows a block beyond the final one, if that comes before `end`. A higher tip from before the final block does not count. With that, all 30 checks hold on the same record.
+`test_the_run_ends_as_soon_as_a_node_shows_a_block_after_the_final_one` tests the rule. It would be more exact for the lab to record the moment of its cut, which would also serve a run without the probe.
+
+**`address-burst` failed because sweeps starved.** Nothing was paid wrongly, but 47 coins worth 794 BTC were still at old addresses when the baton had reached epoch 4. The logs show one sweep, of one input, which took 13 s.
+Forwards took up to 63 s, and four devices each signed the same one by the script. That build signed both [at a tenth of the usual share](bug-suites-starve-the-sweeps.md) of a busy processor, which is the likely cause.
+
 ## The last results, at e775409b
 
 Each ran once, beside builds and other tests. The nodes have changed once since, in how they count the memory of messages (b540e4f5).

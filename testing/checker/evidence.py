@@ -76,11 +76,19 @@ class Evidence:
         stop_ms = next((line["ms"] for line in self.history if line["type"] == "stop"), math.inf)
         probe = lines(at / "probe.jsonl") or []
         self.probe = [line for line in probe if line.get("node") not in hostile and line["ms"] <= stop_ms]
-        # Larkspur's final chain is read by then. Basalt stands still, but the nodes run on while the lab reads their books.
-        self.end_ms = next((line["ms"] for line in self.history if line["type"] == "end" and line["finished"]), math.inf)
         for name in ("larkspur", "withdrawals", "committees", "acceptance"):
             if getattr(self, name) is None:
                 raise FileNotFoundError(f"{at} has no record of {name}")
+        self.end_ms = self.time_of_the_cut()
+
+    def time_of_the_cut(self):
+        """When the nodes ran past the final chain. The lab goes on to read their books, and only then writes `end`."""
+        end = next((line["ms"] for line in self.recorded("end") if line["finished"]), math.inf)
+        if end == math.inf or not self.larkspur:
+            return end
+        beyond = (line["ms"] for line in self.recorded("status") if line["tip"] > len(self.larkspur))
+        # An earlier tip can only have been on a fork that lost.
+        return min([end, *(ms for ms in beyond if ms > self.larkspur[-1]["produced_ms"])])
 
     def logged(self, event):
         return [line for line in self.acceptance if line["event"] == event]
