@@ -531,3 +531,28 @@ fn nodes_answer_after_the_deadline_although_the_survivors_are_locked_and_nobody_
     assert!(answers(cluster, follower), "no node answers");
     assert_eq!(payouts(cluster), before + 1, "one payout is enough to end the locks");
 }
+
+/// Every roll call waits for that one lock, so its holder must make the payout that ends it.
+#[test]
+fn nodes_answer_after_the_deadline_although_one_survivor_alone_is_locked_and_nobody_withdraws() {
+    let mut trial = network_of(FederationSize::FIVE);
+    trial.finish().unwrap();
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
+    run_until(cluster, |cluster| cluster.devices().any(|host| is_locked(cluster, host)));
+    let mut devices = Vec::from_iter(cluster.devices());
+    devices.sort_by_key(|&host| !is_locked(cluster, host));
+    devices[1..].iter().for_each(|&host| cluster.crash(host));
+    cluster.run_for(seconds(1));
+    devices[3..].iter().for_each(|&host| cluster.start(host));
+    cluster.keep_back(1.0);
+    cluster.run_for(seconds(10));
+    run_until(cluster, |cluster| cluster.replica(devices[0]).unwrap().is_emergency());
+    assert_eq!([0, 3, 4].map(|place| is_locked(cluster, devices[place])), [true, false, false]);
+    let follower = cluster.followers().next().unwrap();
+    cluster.run_for(seconds(5));
+    assert!(!answers(cluster, follower), "it does not wait for the lock");
+
+    cluster.keep_back(0.0);
+    await_an_answer(cluster, follower);
+}

@@ -177,9 +177,8 @@ fn nor_does_it_when_a_split_leaves_it_with_the_device_that_missed_the_seal() {
     }
 }
 
-/// After the deadline a roll call does without the locks of some of its devices, and the liar is the one signer among the rest.
+/// The one honest signer in the roll call has only its lock to show for that seal.
 #[test]
-#[should_panic(expected = "one liar has hidden a seal")]
 fn in_an_emergency_one_liar_does_not_make_a_node_deny_a_seal() {
     let federation = FederationSize::FIVE;
     let mut trial = quiet_network(Topology { federation, emergency_delay_blocks: 20, ..Topology::default() });
