@@ -501,7 +501,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [stream-ready-without-deposits](bug-stream-ready-without-deposits.md): a stream said `ready` while it left out an account's deposits.
 - [restart-drops-the-halt](bug-restart-drops-the-halt.md): a halted node that restarted with too few peers showed no alarm.
 - [frozen-books-raise-alerts](bug-frozen-books-raise-alerts.md): one node without Basalt raised false alerts for the whole network.
-- [restarts-without-basalt-hide-accounts](bug-restarts-without-basalt-hide-accounts.md): open: restarting the devices during an outage of Basalt silences every node.
+- [restarts-without-basalt-hide-accounts](bug-restarts-without-basalt-hide-accounts.md): restarting the devices during an outage of Basalt silenced every node.
 - [cancellation-with-both-is-unknown](bug-cancellation-with-both-is-unknown.md): open: a request is `not_found` after a cancellation that has both a nonce and its reference.
 - [wallet-keeps-a-dropped-watch](bug-wallet-keeps-a-dropped-watch.md): the wallet treated an outbid watch as live after the nodes had dropped it.
 - [cancellation-with-both-is-unknown](bug-cancellation-with-both-is-unknown.md): a request was `not_found` after a cancellation that had both a nonce and its reference.

@@ -74,6 +74,8 @@ impl State {
         match (self.recovery, act) {
             _ if !self.is_warm() && self.is_key_in_use(own) => Err(Wait::KeyInUse),
             (Recovery::Cold, _) => Err(self.why_cold(chain, own)),
+            // The record holds all that a word rests on, and a node that has Basalt counts none from a lower height than its own.
+            (Recovery::Warm, Act::GiveWord) if self.basalt.is_all_that_it_lacks => Ok(()),
             _ if !self.has_caught_up => Err(Wait::CatchingUp),
             (_, Act::TakePart) | (Recovery::Warm, Act::GiveWord) => Ok(()),
             (Recovery::Informed { .. }, Act::Pledge(txid))

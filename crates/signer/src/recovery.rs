@@ -60,6 +60,8 @@ pub struct Basalt {
     pub paid_from: Option<BlockId>,
     /// Whether neither a block nor the mempool holds any payout. It is false until both have been read.
     pub is_untouched: bool,
+    /// Whether its server does not answer, and nothing else keeps the node from having caught up.
+    pub is_all_that_it_lacks: bool,
 }
 
 /// All that a signer knows besides its keys.

@@ -64,7 +64,7 @@ impl Replica {
         let has_other_signers = self.presence.update_live(&self.cx, now);
         self.tracker.update(&self.cx, now);
         self.sealing.follow_office(&mut self.cx, &mut self.presence);
-        self.rejoining.step(&mut self.cx, &mut self.sealing, self.tracker.is_caught_up(), now);
+        self.rejoining.step(&mut self.cx, &mut self.sealing, &self.tracker, now);
         self.tracker.is_absent = self.rejoining.standing.is_absent;
 
         self.mine(self.clock.for_mining(now));

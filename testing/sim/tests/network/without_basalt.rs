@@ -3,7 +3,8 @@
 use replica::{Read, Scope};
 use sim::{Cluster, HostId, Topology};
 
-use crate::{await_answer, busy_network, seconds};
+use crate::loss::{Loss, for_each_loss};
+use crate::{await_answer, busy_network, chain, seconds};
 
 fn answers(cluster: &mut Cluster, host: HostId, scope: Scope) -> bool {
     await_answer(cluster, host, Read::of(scope, |_, _| ())).is_ok()
@@ -43,7 +44,6 @@ fn a_node_without_basalt_answers_about_larkspur_after_a_short_pause() {
 }
 
 #[test]
-#[should_panic(expected = "it refuses until Basalt is back")]
 fn nodes_answer_about_larkspur_after_the_devices_have_restarted_in_turn_without_basalt() {
     let cluster = &mut busy_network(Topology { epoch_blocks: 10_000, ..Topology::default() }).cluster;
     let follower = cluster.followers().next().unwrap();
@@ -60,3 +60,23 @@ fn nodes_answer_about_larkspur_after_the_devices_have_restarted_in_turn_without_
 
     assert!(answers(cluster, follower, Scope::Larkspur), "it refuses until Basalt is back");
 }
+
+/// No payout can show them the seals that they have lost, so their records must.
+fn devices_with_old_disks_and_no_basalt_deny_no_seal(loss: Loss) {
+    let cluster = &mut busy_network(Topology { epoch_blocks: 10_000, ..Topology::default() }).cluster;
+    let backups = Vec::from_iter(cluster.hosts().map(|host| (host, cluster.backup(host))));
+    cluster.run_for(seconds(10));
+    let saved = chain(cluster, HostId(0)).sealed().height;
+    assert!(answers(cluster, HostId(0), Scope::Larkspur));
+
+    cluster.hide_basalt(&Vec::from_iter(cluster.hosts()));
+    backups.iter().for_each(|(host, disk)| loss.strike(cluster, *host, disk));
+    cluster.hosts().for_each(|host| cluster.start(host));
+    cluster.run_for(seconds(30));
+
+    for host in cluster.hosts() {
+        assert!(chain(cluster, host).sealed().height < saved);
+        assert!(!answers(cluster, host, Scope::Larkspur), "{host} denies a seal");
+    }
+}
+for_each_loss!(devices_with_old_disks_and_no_basalt_deny_no_seal);
