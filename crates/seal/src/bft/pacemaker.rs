@@ -12,7 +12,7 @@ use super::validators::Validators;
 use crate::message::{Phase, Vote};
 use crate::timeouts;
 
-/// Tendermint's three timeouts, by what the device waits for.
+/// Tendermint's three timeouts and one more, by what the device waits for.
 #[derive(Clone, Copy)]
 pub(crate) enum Timeout {
     /// A proposal that it can vote for.
@@ -21,6 +21,8 @@ pub(crate) enum Timeout {
     Prevote,
     /// The precommits that could still turn a split quorum into a commit.
     Precommit,
+    /// The end of its rest after a veto.
+    Rest,
 }
 
 /// How far each device has come in one seal number, and since when we have been waiting in this round.
@@ -30,7 +32,7 @@ pub(crate) struct Pacemaker {
     veto: usize,
     round: u32,
     leader: u8,
-    since: [Option<Millis>; 3],
+    since: [Option<Millis>; 4],
     /// Whether we no longer hope for a quorum of this round's prevotes.
     is_abandoned: bool,
     /// What each timeout allows for slow keys.
@@ -43,12 +45,12 @@ impl Pacemaker {
     pub(crate) fn new(validators: &Validators, round: u32, leader: u8, operation: Millis) -> Self {
         let for_keys = timeouts::for_keys(operation);
         let (reached, quorum, veto) = (vec![None; validators.len()], validators.quorum(), validators.veto());
-        let (since, round_trip) = ([None; 3], Millis::ZERO);
+        let (since, round_trip) = ([None; 4], Millis::ZERO);
         Self { reached, quorum, veto, round, leader, since, is_abandoned: false, for_keys, round_trip }
     }
 
     pub(crate) fn enter(&mut self, round: u32, leader: u8) {
-        (self.round, self.leader, self.since) = (round, leader, [None; 3]);
+        (self.round, self.leader, self.since) = (round, leader, [None; 4]);
         self.is_abandoned = false;
     }
 
@@ -86,13 +88,20 @@ impl Pacemaker {
     /// Starts or stops the timers. `waiting_to_vote` is the phase in which the device has yet to vote.
     ///
     /// The propose timeout runs only while this device, or some honest one, has something to seal.
-    pub(crate) fn watch(&mut self, waiting_to_vote: Option<Phase>, has_work: bool, now: Millis) {
+    pub(crate) fn watch(
+        &mut self,
+        waiting_to_vote: Option<Phase>,
+        has_work: bool,
+        is_vetoed: bool,
+        now: Millis,
+    ) {
         let past = |phase| self.past(phase);
         let running = [
             waiting_to_vote == Some(Phase::Prevote) && (has_work || past(Phase::Prevote) >= self.veto),
             waiting_to_vote == Some(Phase::Precommit)
                 && (self.is_abandoned || past(Phase::Prevote) >= self.quorum),
             past(Phase::Precommit) >= self.quorum,
+            is_vetoed && past(Phase::Prevote) >= self.quorum,
         ];
         for (since, running) in self.since.iter_mut().zip(running) {
             *since = running.then(|| since.unwrap_or(now));
@@ -101,19 +110,26 @@ impl Pacemaker {
 
     /// The timeout that expires first, and when.
     pub(crate) fn next_deadline(&self) -> Option<(Millis, Timeout)> {
-        let timers = self.since.into_iter().zip([Timeout::Propose, Timeout::Prevote, Timeout::Precommit]);
-        let deadlines = timers
-            .filter_map(|(since, timeout)| Some((since? + self.duration(timeout) + self.for_keys, timeout)));
+        let timers = self.since.into_iter().zip([
+            Timeout::Propose,
+            Timeout::Prevote,
+            Timeout::Precommit,
+            Timeout::Rest,
+        ]);
+        let deadlines =
+            timers.filter_map(|(since, timeout)| Some((since? + self.duration(timeout), timeout)));
         deadlines.min_by_key(|&(deadline, _)| deadline)
     }
 
     fn duration(&self, timeout: Timeout) -> Millis {
         // A quorum voted in the last round. A leader that was not among them is most likely down as well.
         let leader_is_absent = self.round > 0 && !self.has_reached(self.leader, self.round - 1);
-        match timeout {
+        let wait = match timeout {
+            Timeout::Rest => return timeouts::rest(self.round),
             Timeout::Propose if leader_is_absent => timeouts::propose_by_absent_leader(self.round),
             Timeout::Propose => timeouts::propose(self.round) + timeouts::for_distance(self.round_trip),
             Timeout::Prevote | Timeout::Precommit => timeouts::vote(self.round),
-        }
+        };
+        wait + self.for_keys
     }
 }

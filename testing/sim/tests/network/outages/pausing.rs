@@ -150,3 +150,16 @@ fn a_pause_outlasts_a_wrong_clock_before_or_after_the_order_with_or_without_a_re
         assert_eq!(trial.cluster.saved(), saved, "{days_before} {days_after} {restarts}");
     }
 }
+
+#[test]
+fn devices_rest_between_the_rounds_that_paused_ones_veto() {
+    let mut trial = network(100_000);
+    let round = |it: &Trial| it.cluster.replica(WATCHER).unwrap().signers().bft_status().unwrap().round;
+    pause(&mut trial.cluster, [HostId(0), HostId(1)]);
+    trial.watch_for(seconds(60)).unwrap();
+    let before = round(&trial);
+    trial.watch_for(seconds(20)).unwrap();
+
+    let rounds = round(&trial) - before;
+    assert!((1..=20).contains(&rounds), "{rounds} rounds in 20 s");
+}
