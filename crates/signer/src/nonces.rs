@@ -4,6 +4,8 @@
 //! printed, and signing destroys them.
 
 use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::tx::spend::{Expanded, Spend};
@@ -36,10 +38,25 @@ pub struct PartialSignatures(
     #[borsh(deserialize_with = "codec::bounded::<MAX_SESSION_INPUTS, _, _>")] pub Vec<PartialSignature>,
 );
 
+/// Shared by all the nonces that a signer has made since it last [voided](crate::Signer::void_nonces) them, wherever they wait.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Generation(Arc<AtomicBool>);
+
+impl Generation {
+    pub(crate) fn void(self) {
+        self.0.store(true, Ordering::SeqCst);
+    }
+
+    pub(crate) fn is_void(&self) -> bool {
+        self.0.load(Ordering::SeqCst)
+    }
+}
+
 /// A nonce that was made before anyone asked for it. It is boxed, so that moving it leaves no copy behind.
 pub struct SpareNonce {
     pub(crate) key: Key,
     pub(crate) pair: Box<(SecretNonce, PublicNonce)>,
+    pub(crate) generation: Generation,
 }
 
 impl fmt::Debug for SpareNonce {
@@ -53,18 +70,23 @@ pub struct SecretNonces {
     key: Key,
     id: NoncesId,
     nonces: Vec<SecretNonce>,
+    generation: Generation,
 }
 
 impl SecretNonces {
     /// Makes `count` of them, and their public halves.
     pub fn new(source: &mut NonceSource, key: &SecretKey, count: usize) -> (Self, Nonces) {
-        Self::of(key.key(), (0..count).map(|_| source.nonce(key, None)))
+        Self::of(key.key(), Generation::default(), (0..count).map(|_| source.nonce(key, None)))
     }
 
-    pub(crate) fn of(key: Key, pairs: impl Iterator<Item = (SecretNonce, PublicNonce)>) -> (Self, Nonces) {
+    pub(crate) fn of(
+        key: Key,
+        generation: Generation,
+        pairs: impl Iterator<Item = (SecretNonce, PublicNonce)>,
+    ) -> (Self, Nonces) {
         let (nonces, public): (_, Vec<_>) = pairs.unzip();
         let public = Nonces(public);
-        (Self { key, id: public.id(), nonces }, public)
+        (Self { key, id: public.id(), nonces, generation }, public)
     }
 
     /// Whose they are.
@@ -77,15 +99,16 @@ impl SecretNonces {
         self.id
     }
 
-    /// How many inputs they can sign.
+    /// How many inputs they can sign, which is none once they are [void](crate::Signer::void_nonces).
     pub fn count(&self) -> usize {
-        self.nonces.len()
+        if self.generation.is_void() { 0 } else { self.nonces.len() }
     }
 
     /// Sets them aside for a transaction with this many inputs.
     pub(crate) fn commit_to(mut self, inputs: usize) -> NoncesInUse {
         self.nonces.truncate(inputs);
-        NoncesInUse { key: self.key, id: self.id, left: self.nonces.into_iter(), signed: Vec::new() }
+        let Self { key, id, nonces, generation } = self;
+        NoncesInUse { key, id, left: nonces.into_iter(), generation, signed: Vec::new() }
     }
 }
 
@@ -95,6 +118,7 @@ pub(crate) struct NoncesInUse {
     pub(crate) key: Key,
     pub(crate) id: NoncesId,
     left: std::vec::IntoIter<SecretNonce>,
+    generation: Generation,
     signed: Vec<Option<PartialSignature>>,
 }
 
@@ -108,6 +132,9 @@ impl NoncesInUse {
     pub(crate) fn sign_next(&mut self, spend: &Spend, expanded: Option<&Expanded>, sums: &[AggregateNonce]) {
         let input = self.signed.len();
         let sign = |nonce: SecretNonce| {
+            if self.generation.is_void() {
+                return None;
+            }
             let (expanded, seat) = (expanded?, spend.vault.signers().seat_of(&self.key)?);
             let group = expanded.input(input).groups().iter().find(|group| group.seats.contains(&seat))?;
             nonce.sign(&group.key, expanded.sighashes.get(input)?, sums.get(input)?).ok()

@@ -11,6 +11,7 @@ use vault::Federation;
 use crate::hot_key::{Certificate, HotKey, Term};
 use crate::keys::Keys;
 use crate::meter::{Hardware, Meter, Purpose};
+use crate::nonces::Generation;
 use crate::permit::{Act, Wait};
 use crate::recovery::State;
 use crate::storage::Storage;
@@ -25,8 +26,9 @@ pub struct Signer {
 
 pub(crate) struct Shared {
     pub(crate) state: State,
-    storage: Storage,
+    pub(crate) storage: Storage,
     pub(crate) hot_key: Option<HotKey>,
+    pub(crate) nonces: Generation,
     /// The last certificate of each seat that was found valid. Every word repeats it.
     pub(crate) certified: BTreeMap<u8, (Term, Certificate)>,
     /// Whether a signature, or a step of the recovery, rests on a change that is not written yet.
@@ -59,6 +61,7 @@ impl Signer {
                 state,
                 storage,
                 hot_key: None,
+                nonces: Generation::default(),
                 certified: BTreeMap::new(),
                 must_commit: false,
                 commits_at_once: false,

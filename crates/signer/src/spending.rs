@@ -66,7 +66,14 @@ impl Signer {
 
     /// `count` nonces for each of `signers` that is ours. They commit to nothing.
     pub fn make_nonces(&self, signers: &[Key], count: usize) -> NonceWork {
-        NonceWork::new(self.meter.clone(), self.keys.select(|key| signers.contains(key)), count)
+        let keys = self.keys.select(|key| signers.contains(key));
+        NonceWork::new(self.meter.clone(), keys, count, self.lock().nonces.clone())
+    }
+
+    /// No nonce that has been made or ordered so far will sign. Call it at any sign that the process was restored from a snapshot, since
+    /// its other self may have used them.
+    pub fn void_nonces(&self) {
+        std::mem::take(&mut self.lock().nonces).void();
     }
 
     /// Signs by the script, with each key that has a seat at the transaction's address.

@@ -10,7 +10,7 @@ use vault::musig::{AggregateNonce, NonceSource, PublicNonce, SecretNonce};
 
 use crate::keys::Selection;
 use crate::meter::{Meter, Purpose};
-use crate::nonces::{Nonces, NoncesId, NoncesInUse, PartialSignatures, SecretNonces, SpareNonce};
+use crate::nonces::{Generation, Nonces, NoncesId, NoncesInUse, PartialSignatures, SecretNonces, SpareNonce};
 
 /// Making nonces.
 #[derive(Debug)]
@@ -19,11 +19,12 @@ pub struct NonceWork {
     keys: Selection,
     count: usize,
     made: Vec<(SecretNonce, PublicNonce)>,
+    generation: Generation,
 }
 
 impl NonceWork {
-    pub(crate) fn new(meter: Meter, keys: Selection, count: usize) -> Self {
-        Self { meter, keys, count, made: Vec::new() }
+    pub(crate) fn new(meter: Meter, keys: Selection, count: usize, generation: Generation) -> Self {
+        Self { meter, keys, count, made: Vec::new(), generation }
     }
 
     /// How many operations remain.
@@ -40,11 +41,12 @@ impl NonceWork {
     pub fn into_spare(mut self, fresh: [u8; 32]) -> Option<SpareNonce> {
         let key = self.next_key()?;
         self.step(fresh);
-        Some(SpareNonce { key, pair: self.made.pop()?.into() })
+        Some(SpareNonce { key, pair: self.made.pop()?.into(), generation: self.generation })
     }
 
     /// Takes as many of `spares` as it can use. Each saves an operation.
     pub fn take_from(&mut self, spares: &mut Vec<SpareNonce>) {
+        spares.retain(|it| !it.generation.is_void());
         self.made.reserve_exact(self.left());
         while let Some(spare) = spares.pop_if(|it| Some(it.key) == self.next_key()) {
             self.made.push(*spare.pair);
@@ -58,7 +60,9 @@ impl NonceWork {
         let mut made = self.made.into_iter();
         self.keys
             .iter()
-            .map(|secret| SecretNonces::of(secret.key(), made.by_ref().take(self.count)))
+            .map(|secret| {
+                SecretNonces::of(secret.key(), self.generation.clone(), made.by_ref().take(self.count))
+            })
             .collect()
     }
 

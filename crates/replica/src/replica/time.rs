@@ -22,6 +22,9 @@ impl Replica {
             self.clock.follow_basalt(genesis, buried);
         }
         chain.doubt_clock(now.wall.since(self.clock.believed(now).wall));
+        if self.was_paused(now) || self.has_clock_jumped(now) {
+            self.cx.keys.signer.void_nonces();
+        }
         if self.was_paused(now) {
             self.resume(now);
         }
@@ -31,6 +34,12 @@ impl Replica {
 
     pub(super) fn was_paused(&self, now: Now) -> bool {
         now.steady.since(self.stepped_at.steady) > PAUSE_THRESHOLD
+    }
+
+    /// A machine that is resumed from a snapshot may show that in its wall clock alone.
+    fn has_clock_jumped(&self, now: Now) -> bool {
+        let expected = self.stepped_at.wall + now.steady.since(self.stepped_at.steady);
+        now.wall.0.abs_diff(expected.0) > PAUSE_THRESHOLD.0
     }
 
     /// After a start or a pause, nothing that the node believed about the present still holds.

@@ -31,3 +31,18 @@ fn it_never_serves_another_key() {
     order.take_from(&mut spares);
     assert_eq!((order.left(), spares.len()), (2, 3));
 }
+
+#[test]
+fn voiding_reaches_the_stock_and_the_orders_under_way_but_no_later_order() {
+    let signer = Signer::from(vec![device(0)]);
+    let order = || signer.make_nonces(&[device(0).key()], 2);
+    let (mut spares, mut earlier) = (spares(&signer, 5), order());
+    earlier.take_from(&mut spares);
+
+    signer.void_nonces();
+
+    let mut later = order();
+    later.take_from(&mut spares);
+    assert_eq!((later.left(), spares.len()), (2, 0));
+    assert_eq!([earlier.run([100; 32]), later.run([101; 32])].map(|made| made[0].0.count()), [0, 2]);
+}

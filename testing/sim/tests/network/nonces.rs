@@ -1,7 +1,8 @@
 //! The simulation signs with aggregated keys, and would notice a nonce that came up twice.
 
-use primitives::Sats;
-use sim::{HostId, Topology, Trial, Violation};
+use cosign::{Refusal, Response};
+use primitives::{Millis, Sats};
+use sim::{Cluster, HostId, Topology, Trial, Violation};
 
 use crate::{run_until, seconds};
 
@@ -36,4 +37,33 @@ fn a_machine_whose_randomness_repeats_after_a_restart_fails_the_run() {
     restart_everyone(&mut trial);
     let violation = trial.finish().unwrap_err();
     assert!(matches!(&violation, Violation::Incident(it) if it.contains("nonce")), "{violation}");
+}
+
+/// Whether a signer refuses to use the nonces that it sent ahead of a payout, if `event` befalls every host in between.
+fn old_nonces_are_refused_after(event: fn(&mut Cluster, HostId)) -> bool {
+    let mut trial = after_a_session();
+    trial.finish().unwrap();
+    let Trial { cluster, users, .. } = &mut trial;
+    let (saved, signatures) = (cluster.saved(), cluster.partial_signatures());
+    users.withdraw(cluster, HostId(0), 0, Sats(100_000));
+    run_until(cluster, |cluster| cluster.saved() > saved);
+    assert_eq!(cluster.partial_signatures(), signatures);
+    cluster.hosts().for_each(|host| event(cluster, host));
+
+    (0..1_000).any(|_| {
+        cluster.run_for(Millis(1));
+        cluster.devices().any(|host| {
+            let was_refused = cluster.call(host, |replica, now| {
+                let mut answers = replica.custody().coordination().last_answers(now);
+                answers.any(|it| it.response == Response::Refused(Refusal::UnknownNonces))
+            });
+            was_refused.unwrap()
+        })
+    })
+}
+
+#[test]
+fn a_signer_whose_clock_jumps_as_after_a_restored_snapshot_uses_no_nonce_from_before() {
+    assert!(!old_nonces_are_refused_after(|_, _| {}));
+    assert!(old_nonces_are_refused_after(|cluster, host| cluster.skew_clock(host, 2_000)));
 }
