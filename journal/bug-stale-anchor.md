@@ -26,7 +26,4 @@ We left the founding mark as it is. Another user's mark also stays behind, but `
 
 With the fix taken out, the tests of the fault failed. The run that first showed it now passes on real processes.
 
-## What stays open
-
-An independent test of the operators' tools deleted a running device's anchor, and a second node with its key then started on the same machine. The lock is on the deleted file. That node is cold, and is held back like [a copy on another machine](bug-copy-with-one-identity.md).
-We built no cure. Making the file again leaves a gap, and a lock on an abstract socket holds only within one network namespace, where any user can take it first. `one_process_holds_it_even_if_its_file_is_deleted` is expected to fail.
+[A deleted anchor](bug-deleted-anchor-frees-the-key.md) is a sibling.

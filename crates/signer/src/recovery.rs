@@ -80,7 +80,7 @@ pub(crate) struct State {
     pub(crate) answers: Answers,
     /// The devices that have lately said that another process holds this one's key, and when.
     pub(crate) reports_of_a_copy: BTreeMap<Key, Millis>,
-    /// Whether those are too many to be all liars.
+    /// Whether those are too many to be all liars, or its own machine says so.
     pub(crate) is_reported_copied: bool,
     /// Whether its key had a founding mark at the start.
     pub(crate) was_unused: bool,

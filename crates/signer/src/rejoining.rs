@@ -13,7 +13,7 @@ use crate::record::Record;
 use crate::recovery::{Basalt, LEASE, Recovery, State, meets_every_seal};
 use crate::rounds::{Awaited, Rounds};
 use crate::sign_state::next_decision;
-use crate::signer::Signer;
+use crate::signer::{Shared, Signer};
 use crate::testimony::Testimony;
 
 /// What an operator runs to confirm a disk.
@@ -178,11 +178,12 @@ impl Signer {
     pub fn follow(&self, chain: &Chain, basalt: Basalt, is_caught_up: bool, now: Millis) -> Standing {
         let Some(own) = self.device_key(chain) else { return Standing::default() };
         let is_due = {
-            let state = &mut self.lock().state;
+            let Shared { state, storage, .. } = &mut *self.lock();
             state.basalt = basalt;
             state.answers.forget_before(now.since(LEASE));
             state.reports_of_a_copy.retain(|_, at| now < *at + LEASE);
-            state.is_reported_copied = state.reports_of_a_copy.len() >= meets_every_seal(chain.federation());
+            state.is_reported_copied = state.reports_of_a_copy.len() >= meets_every_seal(chain.federation())
+                || storage.anchor.has_another_holder();
             let is_level = is_caught_up && state.unreached_marks(chain).is_none();
             state.has_caught_up |= is_level;
             is_level && state.is_asking()

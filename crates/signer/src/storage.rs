@@ -21,6 +21,11 @@ pub trait Medium: Send {
 
     /// Replaces the value, and returns once that will last as long as the medium does.
     fn write(&mut self, value: &[u8]) -> Result<(), StoreError>;
+
+    /// Whether another process that still runs had this place first.
+    fn has_another_holder(&mut self) -> bool {
+        false
+    }
 }
 
 /// Where a signer keeps its record.

@@ -10,6 +10,7 @@ use primitives::{GenesisHash, Key};
 use signer::{Medium, only_pauses};
 use store::StoreError;
 
+use super::claim::Claim;
 use super::memory::{Memory, is_fresh, touch};
 use super::slots::Slots;
 use crate::{Error, timeouts};
@@ -29,6 +30,8 @@ pub(crate) struct Anchor {
 pub(crate) enum AnchorError {
     #[error("another node on this machine holds {}", .0.display())]
     InUse(PathBuf),
+    #[error("another node on this machine has its key, and holds an anchor that has been deleted")]
+    Claimed(Vec<Claim>),
     #[error("cannot use {path}: {1}", path = .0.display())]
     Unusable(PathBuf, io::Error),
     #[error("a device can have at most {MAX_KEYS} signing keys")]
@@ -46,11 +49,17 @@ impl Anchor {
         }
         let opened = keys.iter().map(|&key| open_one(memory, memory.anchor_of(key, network)));
         let (files, copies): (Vec<_>, _) = opened.collect::<Result<_, _>>()?;
+        let claims = keys.iter().map(|&key| Claim::to(&memory.anchor_of(key, network)));
+        let mut claims: Vec<_> = claims.collect::<Result<_, _>>().map_err(AnchorError::System)?;
+        if claims.iter_mut().any(Claim::has_a_rival) {
+            return Err(AnchorError::Claimed(claims));
+        }
         let (stop, stopped) = mpsc::channel();
         let keep = move || {
             while stopped.recv_timeout(timeouts::ANCHOR_TOUCH_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 // If this fails, the anchor only expires too soon.
                 files.iter().for_each(|file| _ = touch(file));
+                claims.iter().for_each(Claim::tend);
             }
         };
         let thread = thread::Builder::new().name("anchor".into()).spawn(keep).map_err(AnchorError::System)?;
@@ -59,7 +68,10 @@ impl Anchor {
 }
 
 /// Stands in for an anchor that cannot be used, so that every start is cold.
-pub(crate) struct NoAnchor;
+pub(crate) struct NoAnchor {
+    /// Those of its keys, if another process held one at the start.
+    claims: Vec<Claim>,
+}
 
 impl NoAnchor {
     /// Deletes the files, which would be out of date by the time that they could be used again.
@@ -74,7 +86,12 @@ impl NoAnchor {
                 return Err(Error::AnchorInTheWay(path, error));
             }
         }
-        Ok(Self)
+        Ok(Self { claims: Vec::new() })
+    }
+
+    /// If the reason is another process, the device stays cold until that has ended.
+    pub(crate) fn because(self, why: AnchorError) -> Self {
+        if let AnchorError::Claimed(claims) = why { Self { claims } } else { self }
     }
 }
 
@@ -85,6 +102,10 @@ impl Medium for NoAnchor {
 
     fn write(&mut self, _: &[u8]) -> Result<(), StoreError> {
         Ok(())
+    }
+
+    fn has_another_holder(&mut self) -> bool {
+        self.claims.iter_mut().any(Claim::has_a_rival)
     }
 }
 
@@ -139,7 +160,7 @@ mod tests {
     use std::os::unix::fs::{PermissionsExt, symlink};
 
     use primitives::Millis;
-    use signer::{Signer, Storage};
+    use signer::{Act, Basalt, Signer, Storage, Wait};
 
     use super::super::memory::backdate;
     use super::*;
@@ -192,12 +213,31 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "a second process has the key"]
     fn one_process_holds_it_even_if_its_file_is_deleted() {
         let (_directory, memory, path) = machine();
         let _first = Anchor::open(&memory, NETWORK, &[KEY]).unwrap();
         fs::remove_file(path).unwrap();
         assert!(read(&memory, &[KEY]).is_err(), "a second process has the key");
+    }
+
+    /// No other device need have noticed the first process, which may have stalled long ago.
+    #[test]
+    fn the_second_process_is_then_held_back_until_the_first_has_ended() {
+        let (network, (_directory, memory, _)) = (chain::testing::Network::default(), machine());
+        let first = Anchor::open(&memory, network.id(), &[KEY]).unwrap();
+        fs::remove_file(memory.anchor_of(KEY, network.id())).unwrap();
+        let why = Anchor::open(&memory, network.id(), &[KEY]).err().unwrap();
+        let anchor = Box::new(NoAnchor::new(&memory, network.id(), &[KEY]).unwrap().because(why));
+        let (keys, storage) = (vec![chain::testing::device(0)], Storage { anchor, ..Storage::default() });
+        let signer = Signer::open(network.id(), keys, storage, [1; 32], Millis::ZERO).unwrap();
+        let is_held_back = || {
+            signer.follow(&network.chain(), Basalt::default(), true, Millis::ZERO);
+            signer.permits(&network.chain(), Act::TakePart) == Err(Wait::KeyInUse)
+        };
+
+        assert!(is_held_back());
+        drop(first);
+        assert!(!is_held_back());
     }
 
     #[test]

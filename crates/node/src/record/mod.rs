@@ -1,6 +1,7 @@
 //! The files in which a real signer keeps its record: one in the data directory, and the anchor in the machine's memory.
 
 mod anchor;
+mod claim;
 mod memory;
 mod slots;
 
@@ -37,7 +38,10 @@ pub(crate) fn open(
         match Anchor::open(&memory, network, keys) {
             Ok(anchor) => Ok((Box::new(anchor), None)),
             Err(AnchorError::InUse(path)) => Err(Error::KeyInUse(path)),
-            Err(why) => Ok((Box::new(NoAnchor::new(&memory, network, keys)?), Some(why.to_string()))),
+            Err(why) => {
+                let message = why.to_string();
+                Ok((Box::new(NoAnchor::new(&memory, network, keys)?.because(why)), Some(message)))
+            }
         }
     })
 }
