@@ -432,6 +432,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [rounds-spin](bug-rounds-spin.md): vetoed rounds followed each other with no rest.
 - [nonces-outlive-a-snapshot](bug-nonces-outlive-a-snapshot.md): a restored signer used its nonces again; narrowed, and not closed.
 - [deleted-anchor-frees-the-key](bug-deleted-anchor-frees-the-key.md): deleting a running device's anchor let a second process take its key.
+- [survivors-deny-a-seating](bug-survivors-deny-a-seating.md): the survivors of an emergency denied a change of office; an undone settlement stays open.
+- [minority-ignores-the-others](bug-minority-ignores-the-others.md): two devices of four denied what the other two were telling them; a split stays open.
 - [emergency-minority](bug-emergency-minority.md): `genesis` accepted thresholds under which nodes contradict each other.
 - [announcement-mends-no-forwarded-payment](bug-announcement-mends-no-forwarded-payment.md): a deposit whose customer 0.2.0 had lost stayed provisional, although it was announced.
 - [wait-ends-on-a-provisional-deposit](bug-wait-ends-on-a-provisional-deposit.md): `wallet deposits --wait` ended on an old deposit that lacked its sighting.

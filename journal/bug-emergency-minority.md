@@ -15,7 +15,7 @@ The tests of the product use that, to keep covering those networks.
 
 ## Cost
 
-No new federation has fewer than three devices, and none of four survives the loss of one without an emergency. Networks that exist keep the fault, and its three tests are still expected to fail.
+No new federation has fewer than three devices, and none of four survives the loss of one without an emergency. Networks that exist keep [a part of the fault](bug-minority-ignores-the-others.md).
 
 ## Tests
 

@@ -93,8 +93,7 @@ impl Signer {
         })?;
         let sealed = chain.sealed().height;
         let reach = lock.map(|it| it.block).filter(|it| it.height > sealed).unwrap_or(chain.sealed());
-        // In an emergency that seal may never come, so a settlement ends the wait for it, as it does for any other lock.
-        let seating = lock.filter(|it| it.changes_office() && chain.settled_height() < Some(it.block.height));
+        let seating = lock.filter(|it| it.changes_office());
         let term = Term::new(chain.network(), secret.key(), chain.office().epoch(), basalt);
         self.with_hot_key(secret, term, |hot_key| {
             let unsigned = Word {

@@ -29,6 +29,7 @@ PASSING_ALARMS = {
     "clock_behind",
     "key_in_use_elsewhere",
     "settlement_unconfirmed",
+    "seating_undecided",
 }
 
 

@@ -8,8 +8,8 @@ use primitives::{BlockHash, Epoch, Height};
 use super::connection::Client;
 use super::error::{Result, invalid_response};
 use crate::{
-    BlockRef, BlockSummary, Coin, Committee, CommitteesQuery, Election, Encoded, Page, PageQuery, Signers,
-    Status, StatusQuery, VaultSummary, Waypoint,
+    BlockRef, BlockSummary, Coin, Committee, CommitteesQuery, Election, Encoded, ErrorCode, Page, PageQuery,
+    Signers, Status, StatusQuery, SyncState, VaultSummary, Waypoint,
 };
 
 impl Client {
@@ -63,6 +63,24 @@ impl Client {
     /// Those that the node knows, whatever its sync state. The newest may be missing.
     pub async fn known_committees(&self) -> Result<Vec<Committee>> {
         self.list_committees(CommitteesQuery { even_if_behind: Some(true) }).await
+    }
+
+    /// Every committee that the devices in reach work with. It is [`committees`](Self::committees), but it also succeeds if an emergency has
+    /// left a change of office undecided, which can last for good.
+    pub async fn working_committees(&self) -> Result<Vec<Committee>> {
+        let is_undecided = |it: Status| {
+            it.sync_state == SyncState::Ready
+                && it.alarms.iter().any(|alarm| alarm.name == "seating_undecided")
+        };
+        match self.committees().await {
+            Err(error)
+                if error.code() == Some(ErrorCode::NotReady)
+                    && self.status().await.is_ok_and(is_undecided) =>
+            {
+                self.known_committees().await
+            }
+            answer => answer,
+        }
     }
 
     async fn list_committees(&self, query: CommitteesQuery) -> Result<Vec<Committee>> {

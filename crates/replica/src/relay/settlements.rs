@@ -16,6 +16,7 @@ use seal::PreferredPolka;
 
 use crate::PeerId;
 use crate::context::Context;
+use crate::sync::do_roll_calls_meet;
 use crate::timeouts::SETTLEMENT_INTERVAL;
 use crate::wire::{Direct, Status};
 
@@ -24,8 +25,8 @@ pub(crate) struct SettlementRelay {
     /// The highest one from a peer that fork choice follows. This node's other peers may know nobody who settled it.
     received: Option<Arc<Settlement>>,
     /// The seats of the devices that this node has awaited a settlement for. Each gets one wait for each start, or a liar could have it
-    /// wait for ever.
-    believed: BTreeSet<u8>,
+    /// wait for ever. `None` stands for all other peers together, whose word matters only where two roll calls need not meet.
+    believed: BTreeSet<Option<u8>>,
     /// A steady time.
     send_at: Millis,
 }
@@ -77,7 +78,9 @@ impl SettlementRelay {
         }
         let holder = cx.peers.get(&from).filter(|peer| peer.status.is_some_and(|it| it.sealed == block));
         if !cx.custody.finality().awaits_settlement_at(block.height)
-            && holder.and_then(|peer| peer.device).is_some_and(|seat| self.believed.insert(seat))
+            && let Some(seat) = holder.map(|peer| peer.device)
+            && (seat.is_some() || !do_roll_calls_meet(cx))
+            && self.believed.insert(seat)
         {
             cx.custody.await_settlement_at(block.height);
         }

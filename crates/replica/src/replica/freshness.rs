@@ -55,6 +55,12 @@ impl Replica {
         by(now.wall) || self.roll_calls.reckon_wall(now).is_none_or(by)
     }
 
+    /// Whether the survivors of an emergency are locked on a change of office, which devices out of their reach may have decided.
+    /// Roll calls then vouch for everything else, so **no client must be told that a set has not taken office.**
+    pub fn is_seating_undecided(&self) -> bool {
+        self.roll_calls.doubted_office() == Some(self.cx.chain.office().epoch())
+    }
+
     /// Whether what custody says of a [recovery](cosign::Custody::recovery) is no older than `ticket`. A halted node can be sure of that, although
     /// its sync state does not show it.
     pub fn knows_the_recovery(&self, ticket: Ticket, now: Now) -> bool {

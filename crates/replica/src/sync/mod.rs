@@ -14,15 +14,17 @@ mod protection;
 mod quorum;
 mod roll_call;
 mod serve;
+mod tally;
 mod tracker;
 
 pub(crate) use basalt_tip::TipChecks;
 pub(crate) use download::Downloader;
 pub(crate) use heartbeat::{Heartbeat, LocalStatus, match_claims, record_status};
 pub use pipeline::Spawn;
+pub(crate) use roll_call::RollCalls;
 pub use roll_call::Ticket;
 #[cfg(test)]
 pub(crate) use roll_call::parent;
-pub(crate) use roll_call::{Locks, RollCalls};
 pub(crate) use serve::serve;
+pub(crate) use tally::{Locks, do_roll_calls_meet};
 pub(crate) use tracker::SyncTracker;

@@ -278,13 +278,35 @@ fn nor_when_that_one_has_an_old_disk(loss: Loss) {
 }
 for_each_loss!(nor_when_that_one_has_an_old_disk);
 
-/// The two that return see just what they would if the others had died before the deadline.
+/// Only the producers and the followers can tell them of it.
 #[test]
-#[should_panic(expected = "a saved withdrawal is called unsaved")]
 fn nor_when_two_devices_of_four_return_without_it() {
     let mut trial = network_of(Topology::default().federation);
     let saved = undo_a_settlement(&mut trial, 2);
     expect_no_denial_by_those_that_return(&mut trial.cluster, saved);
+
+    trial.cluster.keep_back(0.0);
+    await_an_answer(&mut trial.cluster, HostId(3));
+    assert!(chain(&trial.cluster, HostId(3)).sealed().height >= saved);
+}
+
+/// The two that lag see just what they would if the others had died and Basalt had made no block since.
+#[test]
+#[should_panic(expected = "it answers from a lower Basalt height")]
+fn two_devices_of_four_that_are_cut_off_behind_stalled_servers_do_not_answer_from_the_past() {
+    let cluster = &mut network_of(FederationSize::FOUR).cluster;
+    let lagging = [HostId(2), HostId(3)];
+    cluster.producers().for_each(|host| cluster.crash(host));
+    cluster.run_for(seconds(2));
+    let height = cluster.ledger().height() + 1;
+    lagging.into_iter().for_each(|host| cluster.hold_server_at(host, Some(height)));
+    let follower = cluster.followers().next().unwrap();
+    cluster.connect_to_all(follower);
+    cluster.cut_off(&[lagging[0], lagging[1], follower], true);
+    run_until(cluster, |cluster| cluster.ledger().height() > height + chain::BURIED_DEPTH);
+
+    await_an_answer(cluster, SHARED);
+    assert!(!answers(cluster, lagging[0]), "it answers from a lower Basalt height");
 }
 
 /// Starts the devices that are down, within reach of all that run, and asks them until each has given an answer.

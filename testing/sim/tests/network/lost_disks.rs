@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use chain::{BURIED_DEPTH, Chain, Hashrate, RequestStatus};
 use primitives::{BlockId, Millis, RequestId, Sats, SealNumber};
+use replica::{Read, Scope};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial, Users};
 use store::MemoryStore;
 use vault::Tier;
 
 use crate::loss::{Loss, for_each_loss, is_back, let_them_try};
-use crate::{answers, busy_network, chain, may_answer, run_until, seconds};
+use crate::{answers, await_answer, busy_network, chain, may_answer, run_until, seconds};
 
 const AMOUNT: Sats = Sats(50_000);
 
@@ -245,7 +246,6 @@ fn nor_does_it_deny_a_seating_on_a_block_that_was_sealed_already() {
 
 /// Two of four are no majority. To the two that go on, this is an emergency in which that seal was never decided.
 #[test]
-#[should_panic(expected = "it denies a change of office")]
 fn nor_does_it_deny_that_seating_once_an_emergency_payout_has_settled_a_later_block() {
     let mut trial = busy_network(Topology { emergency_delay_blocks: 50, ..Topology::default() });
     let cluster = &mut trial.cluster;
@@ -259,7 +259,13 @@ fn nor_does_it_deny_that_seating_once_an_emergency_payout_has_settled_a_later_bl
     cluster.cut_off(&tellers, true);
     await_a_settlement(cluster, unaware);
     let is_behind = office(cluster, unaware) < office(cluster, tellers[0]);
-    assert!(!(is_behind && answers(cluster, unaware)), "it denies a change of office");
+    assert!(is_behind);
+    expect_answers_but_none_about_the_office(cluster, unaware);
+}
+
+fn expect_answers_but_none_about_the_office(cluster: &mut Cluster, host: HostId) {
+    let read = Read::of(Scope::BothChains, |replica, _| replica.is_seating_undecided());
+    assert_eq!(await_answer(cluster, host, read), Ok(true), "it denies a change of office");
 }
 
 /// Of five devices, four decide a seating, and only `holders` of those learn that. Returns these, and one of the others.
@@ -305,11 +311,10 @@ fn a_seating_that_a_majority_can_go_round_is_shown_to_nobody() {
 
 /// These three see just what they would if the other two had died before that seal was decided, and must then free the funds.
 #[test]
-#[should_panic(expected = "it denies a change of office")]
 fn nor_is_a_seating_denied_if_the_one_survivor_that_held_it_is_replaced() {
     let (mut trial, tellers, unaware) = seat_behind_the_backs_of_all_but(3);
     let cluster = &mut trial.cluster;
-    assert!(answers(cluster, tellers[0]));
+    assert!(answers(cluster, tellers[0]) && !cluster.replica(tellers[0]).unwrap().is_seating_undecided());
 
     cluster.cut_off(&tellers[..2], true);
     Loss::Machine.strike(cluster, tellers[2], &MemoryStore::default());
@@ -317,10 +322,10 @@ fn nor_is_a_seating_denied_if_the_one_survivor_that_held_it_is_replaced() {
     await_a_settlement(cluster, unaware);
     run_until(cluster, |cluster| cluster.is_ready(tellers[2]));
     cluster.run_for(seconds(5));
-    assert!(
-        !(has_a_later_office(cluster, tellers[0], unaware) && answers(cluster, unaware)),
-        "it denies a change of office"
-    );
+    assert!(has_a_later_office(cluster, tellers[0], unaware));
+    for host in [unaware, tellers[2], cluster.followers().next().unwrap()] {
+        expect_answers_but_none_about_the_office(cluster, host);
+    }
 }
 
 /// Mining resumes, the deadline passes, and nobody withdraws.
@@ -482,6 +487,24 @@ fn four_liars_and_three_empty_disks_do_not_undo_a_seal() {
 #[should_panic(expected = "have finalized another history")]
 fn nor_do_four_liars_and_three_replaced_machines() {
     expect_saved_to_survive_liars(Loss::Machine, 4);
+}
+
+/// With the four that missed the seal they are an emergency quorum.
+#[test]
+#[should_panic(expected = "have finalized another history")]
+fn four_liars_do_not_undo_a_seal_after_the_deadline() {
+    let (mut trial, backups) = with_a_seal_that_only_its_devices_know(50);
+    let (cluster, liars) = (&mut trial.cluster, hosts(7..11));
+    liars.iter().zip(&backups[7..]).for_each(|(&host, disk)| Loss::Machine.strike(cluster, host, disk));
+    cluster.heal();
+    cluster.cut_off(&hosts(0..7), true);
+    cluster.hosts().for_each(|host| cluster.start(host));
+    for host in liars {
+        cluster.call(host, |replica, _| replica.operator().vouch_for_seal(SealNumber(0)));
+    }
+    cluster.run_for(seconds(80));
+
+    expect_one_history(trial);
 }
 
 fn all_disks_or_three_machines_rejoin_by_themselves_while_four_other_devices_are_dead(loss: Loss) {

@@ -201,7 +201,6 @@ fn nor_do_seven_lagging_devices_and_one_that_takes_back_its_basalt_height(loss: 
 for_each_loss!(nor_do_seven_lagging_devices_and_one_that_takes_back_its_basalt_height);
 
 #[test]
-#[should_panic(expected = "a confirmed payment is called unconfirmed")]
 fn nor_do_two_lagging_devices_of_four() {
     expect_no_confirmation_to_be_denied(sim::FederationSize::FOUR, 2, None);
 }

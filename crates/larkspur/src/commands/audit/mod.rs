@@ -105,7 +105,7 @@ async fn compare(
         sources.await_seal(&genesis, history).await?;
     }
     // Both chains grow meanwhile. Each thing is fetched after those that it must account for.
-    let claimed = with_retries(|| sources.node.committees()).await?;
+    let claimed = with_retries(|| sources.node.working_committees()).await?;
     let seals = sources.seals().await?;
     let mut later = history.clone();
     sources.read_basalt(&mut later).await?;

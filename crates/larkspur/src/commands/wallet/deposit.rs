@@ -151,7 +151,7 @@ impl Wallet {
     }
 
     pub(super) async fn vault_of(&self, epoch: Epoch) -> anyhow::Result<ScriptBuf> {
-        let sets = with_retries(async || self.node.committees().await).await?;
+        let sets = with_retries(async || self.node.working_committees().await).await?;
         let vault = sets.into_iter().find(|it| it.epoch == epoch).ok_or_else(not_genuine)?.script;
         self.check_vault(&vault).await.map(|()| vault)
     }

@@ -109,6 +109,9 @@ impl View<'_> {
 
     fn office_address(&self, epoch: Epoch) -> Result<Address, HttpError> {
         let place = self.chain.offices().iter().position(|office| office.epoch() == epoch);
+        if place.is_none() {
+            self.check_offices()?;
+        }
         let place = place
             .ok_or_else(|| HttpError::new(ErrorCode::NotFound, format!("{epoch} has not been in office")))?;
         let address = self.or_hurry(self.custody.addresses().of_offices(self.chain).get(place).copied());

@@ -59,6 +59,7 @@ impl OnLarkspur<'_, View<'_>> {
     }
 
     pub(in crate::http) fn committees(&self, page: PageQuery) -> Result<Page<Committee>> {
+        self.0.check_offices()?;
         self.0.committees(page)
     }
 

@@ -209,7 +209,7 @@ alarm("key_in_use_elsewhere", message, false)
             });
         [conflict, custody, copied, twice, fees, limit, floor, emergency, void, clock, overdue]
             .into_iter()
-            .chain(self.alarms_about_this_build().into_iter().chain([self.unconfirmed_settlement()]))
+            .chain(self.alarms_about_this_build().into_iter().chain(self.alarms_about_finality()))
             .flatten()
             .collect()
     }
@@ -220,6 +220,10 @@ alarm("key_in_use_elsewhere", message, false)
                            payments may stop until it has a server with the stale blocks";
             Alarm { name: "settlement_unconfirmed".into(), message: message.into(), stops_signing: false }
         })
+    }
+
+    fn alarms_about_finality(&self) -> [Option<Alarm>; 2] {
+        [self.unconfirmed_settlement(), self.alarm_about_a_seating()]
     }
 
     fn alarms_about_this_build(&self) -> [Option<Alarm>; 2] {

@@ -149,7 +149,7 @@ impl Wallet {
             _ => None,
         }));
         if !taproot.is_empty() {
-            let sets = with_retries(async || self.node.committees().await).await?;
+            let sets = with_retries(async || self.node.working_committees().await).await?;
             let vaults = BTreeSet::from_iter(sets.into_iter().map(|it| it.script));
             for (line, _) in taproot.into_iter().filter(|(_, script)| vaults.contains(*script)) {
                 problems.add(line, pays_the_vault().message);

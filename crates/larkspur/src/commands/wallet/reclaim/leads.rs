@@ -102,7 +102,7 @@ impl Wallet {
             );
         }
         let sets = async || {
-            if is_behind { self.node.known_committees().await } else { self.node.committees().await }
+            if is_behind { self.node.known_committees().await } else { self.node.working_committees().await }
         };
         let mut sets = with_retries(sets).await?;
         let mut noted =
