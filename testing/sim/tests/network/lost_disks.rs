@@ -1488,7 +1488,11 @@ fn a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk(loss: Loss) {
     away.into_iter().for_each(|host| cluster.crash(host));
     cluster.keep_back(1.0);
     users.withdraw(cluster, intact, 0, AMOUNT).unwrap();
-    run_until(cluster, |cluster| !pledges(cluster, intact).is_empty() && !pledges(cluster, wiped).is_empty());
+    // A pledge for the locked block itself would end with its seal.
+    let locked = lock(cluster, intact).unwrap().height;
+    run_until(cluster, |cluster| {
+        [intact, wiped].iter().all(|&host| pledges(cluster, host).iter().any(|it| it.height > locked))
+    });
     // The seal that they had begun ends the emergency. With no attestations, none follows it.
     cluster.producers().for_each(|host| cluster.crash(host));
     // The two that stayed still hold some in memory.
