@@ -435,6 +435,9 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [survivors-deny-a-seating](bug-survivors-deny-a-seating.md): the survivors of an emergency denied a change of office; an undone settlement stays open.
 - [minority-ignores-the-others](bug-minority-ignores-the-others.md): two devices of four denied what the other two were telling them; a split stays open.
 - [silence-in-the-middle-of-a-seal](bug-silence-in-the-middle-of-a-seal.md): a quorum that was lost in the middle of a seal silenced every route.
+- [founders-ignore-votes](bug-founders-ignore-votes.md): restored founders ignored the votes that they were told of; narrowed, and not closed.
+- [liars-fill-the-overlap](bug-liars-fill-the-overlap.md): open: seven faulty devices, or four after a deadline, can make two histories final.
+- [power-cut-needs-operators](bug-power-cut-needs-operators.md): open: after a power cut at eight or more devices, operators must confirm their disks.
 - [emergency-minority](bug-emergency-minority.md): `genesis` accepted thresholds under which nodes contradict each other.
 - [announcement-mends-no-forwarded-payment](bug-announcement-mends-no-forwarded-payment.md): a deposit whose customer 0.2.0 had lost stayed provisional, although it was announced.
 - [wait-ends-on-a-provisional-deposit](bug-wait-ends-on-a-provisional-deposit.md): `wallet deposits --wait` ended on an old deposit that lacked its sighting.

@@ -34,3 +34,8 @@ A record of 0.1.0 has no marks, and still counts for the set in office. Both end
 
 In the simulation, `reboots_stop_no_seals_if_the_batons_address_passes_its_deadline_after_the_upgrade` failed under the old rule. `an_emergency_from_before_the_upgrade_keeps_rebooted_devices_cold` guards the other side.
 The run that first showed it now passes on real processes.
+
+## A further attempt at what is left
+
+We let a witness deny an emergency of any set whose successor's seating states a Basalt height below its deadline. Rebooted devices then became warm in `reboots_stop_no_seals_if_the_batons_address_passed_its_deadline_before_the_upgrade`, and stayed cold in its twin.
+But the model's `an_upgraded_witness_hides_no_emergency` failed. That height is from when the seating was proposed, and a witness can state the deadline before the seal reaches it. Release 0.2.0 stored nothing that dates the arrival, so we took the rule out.

@@ -66,3 +66,9 @@ That round is now a field of its own. `a_reboot_in_a_late_round_costs_only_the_f
 An independent review found that the simulation kept the record in the chain's store, so that every vote synced the store. No story could fail if the record got ahead of the blocks that it names. Each host now has a second store for its record, and `scripts/removals/record.patch` takes that rule out. With it applied, two stories of `lost_disks` on power cuts and two of `clocks` failed.
 
 That moved the schedule of `new_rules_come_node_by_node_…`, which then accused a payment that was on time. It compared Basalt's own height with what the nodes had read, in the very millisecond of the block that paid. It now reads both from Basalt.
+
+## A further attempt at the stuck quorum
+
+We gave a stuck device the first frontier once all the other devices were its witnesses. The devices of `a_whole_quorum_of_stuck_devices_votes_again_after_the_upgrade` then voted again.
+We took it out on this argument, which we did not stage. Ten devices precommit and reboot in turn, while their witnesses have no lock. The eleventh gets their votes late, decides, tells one follower and reboots too.
+All 15 records then look as they do in the story, and the devices would vote on that number again. The override runs the same risk, but its operator can ask the stopped nodes first.

@@ -28,4 +28,4 @@ Those routes can refuse for good, if the missing devices never return. The statu
 
 In `nor_if_its_whole_machine_is_replaced`, eight devices settle a block, a reorg six deep undoes the payout, seven are cut off and the eighth is replaced. No device, node or Basalt server in the survivors' reach has any trace of it.
 Their inputs are those of a network whose other seven died before the deadline. There they must settle a block of their own to free the funds, and here that block is a rival. So no rule keeps both promises, whatever the nodes answer meanwhile.
-It stays expected to fail.
+We again tried keeping the replaced machine cold after a buried payout. No node then answered again where the seven had really died. The test stays expected to fail.

@@ -310,3 +310,7 @@ The last row is one run of each, and the earlier one just missed a block that wo
 | Back off from offers for the whole node, and not for each peer. A device has 38 peers, so its backoff takes over four minutes to reach its end. | About 4 kB/s until then | Peers were using most of those offers. Repair would be up to eight times slower. |
 | Wait before downloading a block that a status names, in case its compact form is on the way. | 1.8 kB/s | It would delay a node that really has missed the block. |
 | Tags of 6 bytes | 0.6 kB/s in blocks and 1.4 in offers | Hiding a request behind another's tag would take 2^33 tries, and not 2^49. |
+
+## The story that got no seal, played again
+
+After the later repairs to recovery, `a_device_whose_clock_stays_behind_seals_no_rival_while_the_producers_pause` passed in 24 of 24 other draws. We could not repeat its failure, so its cause is still unknown.

@@ -1,0 +1,28 @@
+# Restored founders ignored the votes that they were told of
+
+## How it showed
+
+In the simulation, two of four devices precommitted the first seal, and then got back a memory from before their first start. They founded the network again with the device that had been down, and made a second first seal.
+
+## Cause
+
+We had written that nothing tells such devices from new ones. That was wrong in this story: the fourth device answered them, and said that it had prevoted. Founding looked only for a seal or a payout.
+
+## Fix
+
+A device does not found if another has voted, and as many have a record as it needs witnesses. It becomes warm in the usual way, and so waits for the rounds that it may have voted in.
+
+Our first version counted only witnesses, and the story still failed. We did not keep the simpler rule that any vote stops a founding, since the first founder's prevote could then shut out the rest.
+
+## What stays open
+
+If the other voters are silent, or their answers come last, the restored devices do see what new ones would. We tried demanding answers from all devices, none with a vote. A network with one device absent could then never begin, as two stories showed. That would still fail if every voter were restored.
+
+## Cost
+
+A device that first starts during the first seal's rounds waits for them to end.
+
+## Tests
+
+`two_of_four_devices_whose_founding_marks_come_back_make_no_second_seal` now passes. Like its siblings, it allows that the stalled device abstains and makes no seal at all.
+`restored_founders_make_no_second_seal_although_the_only_other_voter_is_silent` is new, and is expected to fail.

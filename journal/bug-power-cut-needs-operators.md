@@ -1,0 +1,8 @@
+# A power cut at eight or more devices needs operators
+
+This is the known price of [the anchor](anchor.md). Release 0.1.0 went on by itself once all 15 devices had met.
+
+We tried that again: a cold device became warm once it had heard all the others, and each had a record. `the_old_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds` then failed for replaced machines, with "the devices have sealed another history".
+
+No rule can do better. Take a backup of every machine, and let them make one more seal that reaches a single follower. Restoring those backups gives each device the very disk and memory that a power cut at the time of the backup would have left.
+If they go on after the power cut, they go on after the restore, and a saved withdrawal is lost. Only state that no backup holds could tell the two apart, such as a hardware counter, and a device here is a process with its key in a file.
