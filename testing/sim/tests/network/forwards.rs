@@ -82,11 +82,11 @@ fn a_payment_to_a_set_that_the_baton_skipped_is_forwarded() {
     let (cluster, depositors) = (&mut trial.cluster, &mut trial.users.depositors);
     let host = cluster.followers().next().unwrap();
     let home = |cluster: &Cluster| Some(cluster.replica(host)?.custody().addresses().home()?.epoch().0);
-    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(100_000)));
+    cluster.keep_back(1.0);
     run_until(cluster, |cluster| cluster.replica(host).is_some_and(|it| it.chain().office().epoch().0 >= 2));
     let height = cluster.ledger().height();
     run_until(cluster, |cluster| cluster.ledger().height() > height + 1);
-    cluster.fill_unseen(None);
+    cluster.keep_back(0.0);
     run_until(cluster, |cluster| home(cluster) > Some(0) && cluster.is_ready(host));
     let forwarding = |cluster: &Cluster| {
         let replica = cluster.replica(host).unwrap();
@@ -106,4 +106,18 @@ fn a_payment_to_a_set_that_the_baton_skipped_is_forwarded() {
     }
 
     assert_eq!(trial.finish().unwrap().forwarded, 1);
+}
+
+#[test]
+#[should_panic(expected = "the baton goes to a set that has left office")]
+fn a_handover_that_blocks_leave_out_is_replaced_once_a_later_set_takes_office() {
+    for seed in 0..20 {
+        let cluster = &mut Trial::new(Topology::default(), seed).cluster;
+        cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(100_000)));
+        run_until(cluster, |it| it.replica(HostId(0)).is_some_and(|it| it.chain().office().epoch().0 >= 2));
+        cluster.run_for(seconds(15));
+
+        let pending = cluster.replica(HostId(0)).unwrap().custody().payouts().pending_baton().unwrap();
+        assert!(pending.holder.0 >= 2, "the baton goes to a set that has left office");
+    }
 }
