@@ -21,10 +21,18 @@ Giving such addresses a `good_for_seconds` of 0 would not have helped the first 
 
 ## Cost
 
-One payout makes one connector, so the sets are served about two Basalt blocks apart. If more than seven wait, each keeps its connector for about twelve blocks. A deposit that cannot pay for its forward during those must still be reclaimed.
+One payout makes one connector, so the sets are served about two Basalt blocks apart. If more than seven wait, each keeps its connector for six to twelve blocks.
 Nodes keep the addresses of more sets derived after a long stall.
 
 ## Tests
 
 `payments_to_every_set_that_took_office_while_the_baton_stood_still_are_credited` credited 7 of 16 payments without the fix.
 `a_skipped_set_gets_a_connector_only_on_request_and_until_seven_later_ones_have_had_one` had demanded the refusal. It now shows where forwarding does end, and failed without the fix too. The lab and the simulation expect these forwards.
+
+## Attacked independently
+
+The first case passed on real processes, with either cause of the stall. The tester then let the market fall in two steps. Payouts made connectors for deposits that could not pay yet, which retired three sets within seven blocks.
+A coordinator now asks for a connector only once the set's deposits can pay for a forward. `skipped_sets_whose_deposits_cannot_pay_yet_retire_no_older_set` credited 6 of 9 without that. Its first version passed either way, because its deposits were too poor to be announced at all.
+
+Connectors that are of use can still retire a set whose own deposits must wait, and `a_deposit_that_cannot_pay_yet_outlasts_the_forwards_of_seven_skipped_sets` is expected to fail.
+Holding the next connector back would let a stranger's payment block every skipped set. Joint forwards need no connector and could cure it, but outside a halt they would compete with the baton's own forwards. We have not tried that.

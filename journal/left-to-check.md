@@ -7,7 +7,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the bugs tha
 These were each seen once, and not traced:
 
 - `upgrade::a_deposit_to_an_address_from_before…` failed at a load of about 550 on 32 cores, and its message was lost. It has passed every run since.
-- `bad_peers::a_peer_that_floods_with_harmless_messages_is_dropped` did the same at that time.
+- `bad_peers::a_peer_that_floods_with_harmless_messages_is_dropped` did the same at that time, and again at a load of about 290. The second log shows its flood of gossip going on for two minutes with no verdict. A flood is over 4,000 messages a second, which the starved sender probably never reached.
 - A burst of deposits on starved cores had 9 of 4,711 lookups refused, one for 34 s. On idle cores none was.
 
 Independent tests of the latest fixes left these leads:

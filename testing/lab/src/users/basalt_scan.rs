@@ -111,9 +111,10 @@ mod tests {
     }
 
     #[test]
-    fn a_set_that_the_baton_skipped_forwards_while_it_is_among_the_newest_seven() {
+    fn a_set_that_the_baton_skipped_forwards_for_as_long_as_an_older_one_does() {
         assert_eq!(forwarding(&[0, 3], &[]), [0, 1, 2, 3]);
-        assert_eq!(forwarding(&[0, 10], &[]), [0, 4, 5, 6, 7, 8, 9, 10]);
+        assert_eq!(forwarding(&[0, 10], &[]), Vec::from_iter(0..=10));
+        assert_eq!(forwarding(&[0, 4, 5, 6, 7, 8, 9, 10], &[]), [4, 5, 6, 7, 8, 9, 10]);
     }
 
     #[test]
