@@ -24,3 +24,9 @@ The withdrawals that the list displaces, about one for each skipped set, go from
 ## Test
 
 `a_full_payout_that_hands_over_is_replaced_once_a_later_set_takes_office` failed without the fix. It also requires that every withdrawal is then paid once, in order.
+
+## Attacked independently
+
+The replacement worked on real processes. But a recipient who spent its payment in 60,000 vB kept it out, since a coordinator paid for a large pin only if Basalt was not going to mine the payout.
+It now uses the whole allowance for this too, and `a_recipients_pin_does_not_keep_a_handover_to_a_set_that_has_left_office` failed without that.
+The allowance is small right after a mined payout, so a pin can still win then. Raising it would let hostile devices burn more, and the next payout hands over again.

@@ -8,6 +8,7 @@ use store::MemoryStore;
 use vault::Vault;
 
 use crate::bench::{Bench, COIN, EPOCH_BLOCKS, devices};
+use crate::pins::pin;
 use crate::recovery::lose_a_deposit_at;
 
 /// How many sets one payout lists, with the transactions of [`cramped`].
@@ -154,4 +155,19 @@ fn holder_after_a_late_block(waiting: usize) -> u32 {
 fn a_full_payout_that_hands_over_is_replaced_once_a_later_set_takes_office() {
     assert_eq!(holder_after_a_late_block(10), 4);
     assert_eq!(holder_after_a_late_block(3_000), 4, "the baton goes to a set that has left office");
+}
+
+#[test]
+fn a_recipients_pin_does_not_keep_a_handover_to_a_set_that_has_left_office() {
+    let mut bench = Bench::new(&[100 * COIN; 5]);
+    bench.mine(4);
+    bench.elect();
+    bench.save(&[COIN]);
+    pin(&mut bench, 150_000);
+    bench.elect();
+    bench.run(Millis(2_000));
+    bench.mine(1);
+
+    assert_eq!(bench.witness().basalt().baton().unwrap().holder, Epoch(2));
+    assert_eq!(bench.paid(), bench.requested);
 }
