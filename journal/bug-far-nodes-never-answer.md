@@ -8,17 +8,14 @@ An independent test of the core put a round trip of 1.6 s between all nodes. Sea
 
 A node that is no device needs two round trips for a roll call, and a read waited a fixed 3 s.
 
-## Fix
+## What we tried
 
-A read waits twice as long as the newest answered roll call took, but at least 3 s and at most a lease. So does an operator's call about a recovery. A node holds roll calls unasked, so it has that figure before its first client comes.
+We let a read wait twice as long as the newest answered roll call took, between 3 and 8 s. The case then passed on real processes.
 
-We did not simply raise the wait, since every client of a node that has just been cut off would then wait longer before it tried another.
+But promise 69 says `not_ready` after 3 s, and clients that set their timeouts by it would lose their turn at another node. We had reworded that promise to fit, and undid both changes.
 
-## Cost
+No answer can be both fresh and that quick while a roll call takes longer. A node that asked the devices itself would need one round trip and not two, which only moves the limit. The refusal is true, and a nearer node answers.
 
-Just after one slow roll call, a read that fails can take 8 s to say so, where we had promised 3 s. A roll call of over 8 s still never succeeds, because a cold device relies on no word counting later than that.
+## Test
 
-## Tests
-
-`a_read_waits_long_enough_for_far_devices_and_no_longer_than_usual_once_they_are_near` is in the replica.
-The case that first showed it now passes on real processes, as does its control.
+`a_node_whose_roll_calls_take_over_three_seconds_still_answers` is expected to fail.

@@ -7,6 +7,7 @@ use primitives::{BasaltHeight, Epoch, Height, Millis, Now};
 
 use super::Replica;
 use crate::sync::{Locks, TipChecks};
+use crate::timeouts::ROLL_CALL_PATIENCE;
 use crate::{SyncState, Ticket};
 
 /// What an answer rests on. The node must be in sync with that much. Each scope includes those before it.
@@ -254,11 +255,6 @@ impl Replica {
         }
     }
 
-    /// How long to wait for a roll call that begins now.
-    pub fn roll_call_patience(&self) -> Millis {
-        self.roll_calls.patience()
-    }
-
     /// A node that is out of touch with the devices keeps no client waiting for them.
     fn await_roll_call(&mut self, locks: Locks, now: Now) -> Option<Awaited> {
         let is_in_touch = match locks {
@@ -269,7 +265,7 @@ impl Replica {
             locks,
             ticket: self.call_roll(now),
             tip_check: if self.is_emergency() { self.tip_checks.issue() } else { 0 },
-            until: now.steady + self.roll_call_patience(),
+            until: now.steady + ROLL_CALL_PATIENCE,
         })
     }
 
