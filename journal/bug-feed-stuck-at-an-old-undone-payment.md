@@ -24,4 +24,4 @@ The words are not signed, so they cannot be passed on. A follower that never has
 ## Tests
 
 `a_new_node_has_a_feed_although_no_server_has_a_payment_that_was_undone_under_release_0_2_0` now also carries the devices' words, true and false, since its bench has no replicas.
-`a_new_node_learns_from_the_devices_whose_an_undone_payment_was_if_nobody_has_its_transaction` plays the messages in the simulation. We did not run that one without the fix.
+`a_new_node_learns_from_the_devices_whose_an_undone_payment_was_if_nobody_has_its_transaction` plays the messages in the simulation. When we kept the node from asking the devices, it failed at its last wait, for the entry.

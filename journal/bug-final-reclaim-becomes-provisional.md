@@ -17,7 +17,7 @@ A reclaim from before a network left release 0.1.0 still takes a late sighting, 
 
 ## Cost
 
-Such an entry becomes final about six minutes later, and never names its customer. One that 0.2.0 had filled in from a late sighting loses those fields at the upgrade.
+Such an entry becomes final about six minutes later, and never names its customer. At first the upgrade also [emptied entries that 0.2.0 had filled in](bug-upgrade-empties-a-final-reclaim.md), so the rule now differs under version 1.
 
 ## Test
 

@@ -24,4 +24,4 @@ If miners leave a sound forward out for hours, its deposits pay a quarter more f
 
 ## Test
 
-`a_forward_that_stays_out_for_hours_is_raised_further` has estimates at 55% of the market. We did not run it without the fix.
+`a_forward_that_stays_out_for_hours_is_raised_further` has estimates at 55% of the market. With the raise held at a quarter, it failed because the deposit never arrived.

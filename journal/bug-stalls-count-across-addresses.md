@@ -20,6 +20,8 @@ If every session stalls at several addresses, each waits its own 30 s.
 
 Hostile signers who stall every session of one address for 30 s still get the script. To the coordinator they look like signers that have hung, and the script is the only way past those. The band and the deposit's limit bound the charge.
 
+`a_minute_of_stalls_at_its_own_address_does_not_make_a_large_payment_pay_for_the_script` shows it, and is expected to fail. The forward pays 218,280 sat after the stalls, and 54,468 without them.
+
 ## Test
 
 `stalls_at_one_address_use_up_no_patience_at_another` fails without the fix. Our first version passed either way, because its sweeps succeeded, and a pass with nothing to do ends the timer.

@@ -27,4 +27,4 @@ One unlucky block can make reclaimable deposits pay twice their share. The searc
 
 ## Tests
 
-`a_reclaim_that_only_miners_see_holds_up_no_other_payment` now passes unchanged. `a_crowd_gets_past_a_reclaim_that_only_miners_see_and_the_fee_does_not_run_away` hides the void payment in a crowd, with and without young payments. We did not run it without the fix.
+`a_reclaim_that_only_miners_see_holds_up_no_other_payment` now passes unchanged. `a_crowd_gets_past_a_reclaim_that_only_miners_see_and_the_fee_does_not_run_away` hides the void payment in a crowd, with and without young payments. With `may_be_void` and the lots turned off, it failed because the crowd had not arrived after 300 blocks. That was its first half, without young payments.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness};
+use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Txid, Witness};
 use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
 use vault::DepositAddress;
 
@@ -182,15 +182,15 @@ impl BasaltTx {
 pub struct Witnesses {
     /// The block's hash.
     pub block: bitcoin::BlockHash,
-    /// The transaction, the witness and the spent script of each input that looks like a reclaim, by the output that it spends.
-    pub of_inputs: BTreeMap<OutPoint, (Txid, Witness, ScriptBuf)>,
+    /// The transaction, the witness and the spent output of each input that looks like a reclaim, by its outpoint.
+    pub of_inputs: BTreeMap<OutPoint, (Txid, Witness, TxOut)>,
 }
 
 impl Witnesses {
-    /// `None` unless `script_of` knows what every input that [looks like a reclaim](Self::inputs) spends.
-    pub fn of(block: &bitcoin::Block, script_of: impl Fn(OutPoint) -> Option<ScriptBuf>) -> Option<Self> {
+    /// `None` unless `output_of` knows what every input that [looks like a reclaim](Self::inputs) spends.
+    pub fn of(block: &bitcoin::Block, output_of: impl Fn(OutPoint) -> Option<TxOut>) -> Option<Self> {
         let of_input = |(txid, input): (Txid, &TxIn)| {
-            Some((input.previous_output, (txid, input.witness.clone(), script_of(input.previous_output)?)))
+            Some((input.previous_output, (txid, input.witness.clone(), output_of(input.previous_output)?)))
         };
         let of_inputs = Self::inputs(block).map(of_input).collect::<Option<_>>()?;
         Some(Self { block: block.block_hash(), of_inputs })

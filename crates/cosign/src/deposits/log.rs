@@ -141,7 +141,7 @@ impl DepositLog {
         let is_needed =
             |it: &_| !self.unsealed.watches.contains_key(it) && tracker.watchlist.sealed.lacks(it);
         let watches = self.judge.hearsay.watches(own, chain.tip().height.0 as usize, is_needed);
-        let sightings = tracker.unsighted(books, &self.unsealed);
+        let sightings = tracker.unsighted(chain, books, &self.unsealed);
         Extension::fill(watches, sightings, buried, |epoch| chain.sealed_set(epoch).is_some())
     }
 }

@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::Chain;
+use chain::{Chain, SECOND_RULES};
 use ledger::basalt::{Request, Witnesses};
 use ledger::books::coins::Address;
 use ledger::books::ledger::Books;
+use ledger::books::stored::deposit_rules_at;
 use ledger::timeouts;
 use ledger::timer::Timer;
-use primitives::{BasaltHeight, Key, Millis, codec};
+use primitives::{BasaltHeight, Height, Key, Millis, Sats, codec};
 use store::{SharedStore, Store, Table};
 use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
 
@@ -23,6 +24,8 @@ use super::records::{OutputKey, Records, Source, Spending, output_key};
 /// The blocks whose witnesses have yet to be read, by height.
 const UNREAD: Table<u64, Source> = Table::new("deposits/unread-spends");
 const RECLAIMS: Table<OutputKey, Reclaim> = Table::new("deposits/reclaims");
+/// What each reclaimed payment had paid. A reclaim that an earlier release stored has no row.
+const AMOUNTS: Table<OutputKey, Sats> = Table::new("deposits/reclaimed-amounts");
 /// It is there from a migration until the blocks that release 0.1.0 may have misread are among the unread ones.
 const MISREAD: Table<(), ()> = Table::new("deposits/misread-spends");
 /// The spends that true sightings have shown.
@@ -45,6 +48,17 @@ pub(crate) struct Reclaim {
 /// Release 0.1.0 knew no reclaim from a numbered address, and went on reading Basalt after the other nodes were upgraded.
 pub(super) fn doubt_reclaims(store: &dyn Store) {
     MISREAD.put(store, &(), &());
+}
+
+/// Whether a sighting after `block` comes too late for a payment that was reclaimed at `height`.
+///
+/// Release 0.1.0 has shown its reclaimed payments in full and could not sight them, so it is never too late for those.
+pub(crate) fn ends_sightings(chain: &Chain, block: Height, height: BasaltHeight) -> bool {
+    has_buried(chain, block, height) && chain.buried_before_the_upgrade() < Some(height)
+}
+
+pub(crate) fn has_buried(chain: &Chain, block: Height, height: BasaltHeight) -> bool {
+    chain.header_at(block).is_some_and(|it| it.basalt_height >= height)
 }
 
 pub(crate) struct Spenders {
@@ -71,6 +85,17 @@ impl Spenders {
 
     pub(crate) fn reclaim(&self, deposit: OutPoint) -> Option<Reclaim> {
         RECLAIMS.get(&*self.store, &output_key(deposit))
+    }
+
+    /// Whether an earlier release stored `reclaim`, and so has shown it without waiting for a seal.
+    pub(crate) fn is_inherited(&self, reclaim: &Reclaim) -> bool {
+        AMOUNTS.get(&*self.store, &output_key(reclaim.deposit)).is_none()
+    }
+
+    /// What was paid, if `reclaim` was mined under the second rules. Release 0.2.0 may have called any other final without an amount.
+    pub(crate) fn amount_to_show(&self, reclaim: &Reclaim) -> Option<Sats> {
+        let amount = AMOUNTS.get(&*self.store, &output_key(reclaim.deposit));
+        amount.filter(|_| deposit_rules_at(&*self.store, reclaim.spent.mined.height) >= SECOND_RULES)
     }
 
     pub(super) fn add_sighted(&self, deposit: OutPoint, spending: Spending) {
@@ -140,11 +165,14 @@ impl Spenders {
         };
         for (deposit, (by, witness, spent)) in witnesses.of_inputs {
             // Basalt has checked the witness only if the output is Taproot. A miner can spend a later version with any witness.
-            if spent.is_p2tr()
+            if spent.script_pubkey.is_p2tr()
                 && let Some((account, vault)) = DepositAddress::reclaimed_by(&witness)
                 && let Some(vault) = Address::of(&vault)
             {
                 let reclaim = Reclaim { deposit, account, vault, spent: Spending { by, mined } };
+                if self.reclaim(deposit) != Some(reclaim) {
+                    AMOUNTS.put(&*self.store, &output_key(deposit), &spent.value.into());
+                }
                 RECLAIMS.put(&*self.store, &output_key(deposit), &reclaim);
                 records.add_to_account(account, mined.height, deposit);
             }

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Txid};
-use chain::{Chain, Credit, Sighting};
+use chain::{Chain, Credit, SECOND_RULES, Sighting};
 use ledger::basalt::BasaltTx;
+use ledger::books::coins::Address;
 use ledger::books::follower::Follower;
 use ledger::books::ledger::Books;
 use primitives::{BasaltHeight, Epoch, Height, Key, Sats};
@@ -14,7 +15,7 @@ use crate::deposits::announcement::Announcement;
 use crate::deposits::claims::Claim;
 use crate::deposits::log::DepositLog;
 use crate::deposits::records::{self, Arrival, Listed, Payment, Source, Uncredited};
-use crate::deposits::spenders::Reclaim;
+use crate::deposits::spenders::{Reclaim, ends_sightings, has_buried};
 use crate::deposits::tracker::Tracker;
 
 /// One account's part of one output.
@@ -24,7 +25,7 @@ pub struct DepositStatus {
     pub outpoint: OutPoint,
     /// Whose it is, unless it is a payment to the vault that names nobody.
     pub account: Option<Key>,
-    /// What was paid. A node that saw only the forward or the reclaim does not know.
+    /// What was paid. A node that saw only the forward, or a reclaim under the first rules, does not know.
     pub paid: Option<Sats>,
     /// The height at which it was paid, if this node knows.
     pub mined_at: Option<BasaltHeight>,
@@ -34,6 +35,8 @@ pub struct DepositStatus {
     pub repaid: Sats,
     /// What its deposit address was derived from, if this node watches that.
     pub announcement: Option<Announcement>,
+    /// The set whose address was paid, if only its reclaim shows that.
+    pub reclaimed_from: Option<Epoch>,
     /// The first sealed block that holds a true sighting of its being paid.
     pub sighted_in: Option<Height>,
     /// Whether some of this does not follow from the two chains yet, so that another node may not know it, or it may still be filled in.
@@ -117,6 +120,7 @@ pub(crate) fn unconfirmed(
         changed_at: books.height(),
         repaid: Sats::ZERO,
         announcement: Some(announcement),
+        reclaimed_from: None,
         sighted_in: None,
         is_provisional: true,
         is_unsure: false,
@@ -132,6 +136,7 @@ pub(crate) fn unconfirmed(
             changed_at: books.height(),
             repaid: Sats::ZERO,
             announcement: None,
+            reclaimed_from: None,
             sighted_in: None,
             is_provisional: true,
             is_unsure: false,
@@ -195,32 +200,46 @@ impl Reader<'_> {
 
     /// Whether the sealed blocks have buried its reclaim without a sighting. One may never come, so the entry is then final with what
     /// the reclaim shows, and no later sighting may add to it.
+    ///
+    /// Release 0.2.0 counted every sighting, and nothing tells its blocks from other blocks of the first rules. So those all count.
     fn is_sighted_too_late(&self, status: &DepositStatus) -> bool {
         let DepositState::Reclaimed { height, .. } = status.state else { return false };
-        let last_without = status.sighted_in.map_or(self.chain.sealed().height, |it| it.minus(1));
-        // Release 0.1.0 has shown such payments in full, and could not sight them.
-        self.has_buried(last_without, height) && self.chain.buried_before_the_upgrade() < Some(height)
+        match status.sighted_in {
+            Some(block) => {
+                self.chain.rules_at(block) >= SECOND_RULES
+                    && ends_sightings(self.chain, block.minus(1), height)
+            }
+            None => ends_sightings(self.chain, self.chain.sealed().height, height),
+        }
     }
 
-    fn has_buried(&self, block: Height, height: BasaltHeight) -> bool {
-        self.chain.header_at(block).is_some_and(|it| it.basalt_height >= height)
+    fn epoch_of(&self, vault: Address) -> Option<Epoch> {
+        let place = self.books.addresses().position(|it| it == vault)?;
+        self.chain.elected_from(place).next().map(|set| set.epoch())
     }
 
     /// A payment that is known only from its reclaim.
     fn of_reclaim(&self, outpoint: OutPoint, account: Key) -> Option<DepositStatus> {
-        let Reclaim { spent, .. } = self.tracker.spenders.reclaim(outpoint).filter(|it| {
-            it.account == account && self.books.has_named(it.vault) && self.is_on_best_chain(it.spent.mined)
-        })?;
+        let reclaim @ Reclaim { spent, vault, .. } =
+            self.tracker.spenders.reclaim(outpoint).filter(|it| {
+                it.account == account
+                    && self.books.has_named(it.vault)
+                    && self.is_on_best_chain(it.spent.mined)
+            })?;
+        let paid = self.tracker.spenders.amount_to_show(&reclaim);
+        let is_settled = self.tracker.spenders.is_inherited(&reclaim)
+            || has_buried(self.chain, self.chain.sealed().height, spent.mined.height);
         Some(DepositStatus {
             outpoint,
             account: Some(account),
-            paid: None,
+            paid,
             mined_at: None,
             changed_at: spent.mined.height,
             repaid: Sats::ZERO,
             announcement: None,
+            reclaimed_from: paid.and_then(|_| self.epoch_of(vault)),
             sighted_in: None,
-            is_provisional: !self.has_buried(self.chain.sealed().height, spent.mined.height),
+            is_provisional: !is_settled,
             is_unsure: false,
             state: DepositState::Reclaimed { by: spent.by, height: spent.mined.height },
         })
@@ -383,6 +402,7 @@ impl Reader<'_> {
             changed_at: spent.map_or(mined, |it| it.mined).height,
             repaid: Sats::ZERO,
             announcement: Some(announcement),
+            reclaimed_from: None,
             sighted_in,
             is_provisional: !is_sealed,
             is_unsure: spent.is_none() && self.tracker.learnt_late.is_missing(deposit.outpoint),
@@ -414,6 +434,7 @@ impl Reader<'_> {
             changed_at: theft.map_or(mined, |it| it.mined).height,
             repaid: repaid.saturating_sub(ahead).min(credited.unwrap_or_default()),
             announcement: None,
+            reclaimed_from: None,
             sighted_in: None,
             is_provisional: awaits_sighting,
             is_unsure: arrival.lacks_paid()

@@ -370,7 +370,9 @@ fn a_reclaims_witness_on_an_output_that_is_not_taproot_is_no_reclaim() {
     basalt.show(&mut custody, &chain);
 
     let witness = address.reclaim(&owner, outpoints[0], Sats(60_000), TxOut::NULL).input.remove(0).witness;
-    let inputs = outpoints.into_iter().zip(scripts.map(|script| (spend.txid, witness.clone(), script)));
+    let inputs = outpoints.into_iter().zip(scripts.map(|script_pubkey| {
+        (spend.txid, witness.clone(), TxOut { value: Sats(60_000).into(), script_pubkey })
+    }));
     let witnesses = Witnesses { block, of_inputs: inputs.collect() };
     tell(&mut custody, &chain, None, Event::Basalt(Reply::Witnesses(Some(witnesses))));
 
@@ -497,7 +499,7 @@ fn an_upgraded_node_reads_again_the_blocks_that_could_hold_a_reclaim_from_a_numb
                 let reply = match action {
                     cosign::Action::Basalt(cosign::basalt::Request::Witnesses(height)) => {
                         let asked = basalt.blocks[height.0 as usize].hash;
-                        let input = (outpoint, (spend.txid, witness.clone(), address.script_pubkey().into()));
+                        let input = (outpoint, (spend.txid, witness.clone(), address.output(Sats(60_000))));
                         let of_inputs = (asked == block).then_some(input).into_iter().collect();
                         Some(Reply::Witnesses(Some(Witnesses { block: asked, of_inputs })))
                     }

@@ -211,10 +211,8 @@ fn nor_if_its_own_forward_holds_the_large_payment_too() {
     assert!(charge < Sats(20_000), "it paid for the script: {charge}");
 }
 
-/// A block cuts short a session that they have stalled, and their pin then lasts until the market rises. With them, one honest device that
-/// asked for the script would make five.
-#[test]
-fn four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_old() {
+/// A block cuts short a session that four devices have stalled, and their pin then lasts until the market rises.
+fn with_a_large_payment_pinned_until_it_is_old() -> (Bench, Deposit) {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     // They pin every spare connector too, or the payment would go by one of those.
     let spares = [(); MAX_SPARE_CONNECTORS].map(|()| make_spare(&mut bench));
@@ -238,6 +236,13 @@ fn four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_
             .unwrap();
     }
     wait_for_the_script(&mut bench, 6);
+    (bench, large)
+}
+
+/// With them, one honest device that asked for the script would make five.
+#[test]
+fn four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_old() {
+    let (mut bench, large) = with_a_large_payment_pinned_until_it_is_old();
 
     bench.set_market(200);
     bench.run(primitives::Millis(10_000));
@@ -245,6 +250,22 @@ fn four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_
     assert!(bench.ledger.mempool().spender(&large.outpoint).is_some());
     let mut forwards = bench.proposals.iter().filter(|it| matches!(it.terms, Terms::Forward(_)));
     assert!(!forwards.any(|it| matches!(it.terms.spend_path(), SpendPath::Script { .. })));
+}
+
+#[test]
+#[should_panic(expected = "it pays for the script")]
+fn a_minute_of_stalls_at_its_own_address_does_not_make_a_large_payment_pay_for_the_script() {
+    let [usual, after_stalls] = [0, 60_000].map(|stalls| {
+        let (mut bench, large) = with_a_large_payment_pinned_until_it_is_old();
+        bench.stall_every_session();
+        bench.set_market(200);
+        bench.run(primitives::Millis(stalls));
+        bench.intercepts = Box::new(|_, _| false);
+        bench.run(primitives::Millis(60_000));
+        bench.ledger.mempool().spender(&large.outpoint).unwrap().fee
+    });
+
+    assert!(after_stalls <= usual, "it pays for the script: {after_stalls}, and not {usual}");
 }
 
 /// Nobody answers for the old set's sweeps. Four devices then stall one session of the new set.

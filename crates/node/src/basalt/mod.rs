@@ -48,7 +48,7 @@ pub struct Client {
     /// The payout that the last snapshot found. It can be 100 kB, and most snapshots find the same one.
     pending: Mutex<Option<Arc<BasaltTx>>>,
     /// What the reclaims of a block spend, as far as the last try got before it failed.
-    reclaimed: Mutex<witnesses::Scripts>,
+    reclaimed: Mutex<witnesses::Spent>,
 }
 
 impl Client {

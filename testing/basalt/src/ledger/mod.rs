@@ -158,9 +158,9 @@ impl Ledger {
         self.locations.get(txid).copied()
     }
 
-    /// The script of an output, spent or not, of a [transaction](Self::transaction) that is held.
-    pub fn script_of(&self, outpoint: OutPoint) -> Option<bitcoin::ScriptBuf> {
-        Some(self.transaction(&outpoint.txid)?.output.get(outpoint.vout as usize)?.script_pubkey.clone())
+    /// An output, spent or not, of a [transaction](Self::transaction) that is held.
+    pub fn output_of(&self, outpoint: OutPoint) -> Option<bitcoin::TxOut> {
+        self.transaction(&outpoint.txid)?.output.get(outpoint.vout as usize).cloned()
     }
 
     /// A transaction from the mempool, or from a best-chain block whose body is still held.

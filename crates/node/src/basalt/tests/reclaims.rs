@@ -65,7 +65,7 @@ impl Stub {
                 let describe = |TxIn { previous_output: OutPoint { txid, vout }, .. }: &TxIn| {
                     let script = if *vout == 1 { &own } else { &other };
                     let script = json!({"asm": script, "desc": format!("raw({script})"), "hex": script});
-                    json!({"txid": txid, "vout": vout, "prevout": {"scriptPubKey": script}})
+                    json!({"txid": txid, "vout": vout, "prevout": {"value": bitcoin::Amount::from_sat(COIN).to_btc(), "scriptPubKey": script}})
                 };
                 let reads = if self.has_index { inputs.len() } else { 1 };
                 (Some(json!({"vin": Value::from_iter(inputs.iter().map(describe))})), reads)
@@ -92,7 +92,7 @@ impl Stub {
 
     /// A client must have found what every reclaim spends after this many tries.
     async fn expect_it_read_within(self, tries: usize) {
-        let script = self.address.script_pubkey().to_owned();
+        let paid = self.address.output(Sats(COIN));
         let reclaims = Witnesses::inputs(&self.block).count();
         let stub = Arc::new(self);
         let answer = async move |request: String| stub.answer(&request);
@@ -102,7 +102,7 @@ impl Stub {
         for _ in 0..tries {
             if let Reply::Witnesses(Some(found)) = client.serve(Request::Witnesses(BasaltHeight(0))).await {
                 let spent = Vec::from_iter(found.of_inputs.into_values().map(|(_, _, spent)| spent));
-                return assert_eq!(spent, vec![script; reclaims]);
+                return assert_eq!(spent, vec![paid; reclaims]);
             }
         }
         panic!("the block was never read");

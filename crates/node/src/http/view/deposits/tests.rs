@@ -32,6 +32,7 @@ fn a_saved_deposit_is_final_only_once_it_is_not_provisional() {
             changed_at: BasaltHeight::ZERO,
             repaid: Sats::ZERO,
             announcement: None,
+            reclaimed_from: None,
             sighted_in: None,
             is_provisional,
             is_unsure: false,
