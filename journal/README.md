@@ -496,6 +496,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [waits-by-the-chains-time](bug-waits-by-the-chains-time.md): waits were counted by the chain's time alone.
 - [dashboard-after-a-deep-reorg](bug-dashboard-after-a-deep-reorg.md): the dashboard said that all was backed after a deep reorg.
 - [unswept-deposit-has-no-delay](bug-unswept-deposit-has-no-delay.md): nothing reported a deposit that could not be swept.
+- [clients-misread-a-list-of-deposits](bug-clients-misread-a-list-of-deposits.md): a list of deposits repeated items, failed or ended early.
+- [reminders-use-up-the-rate-limit](bug-reminders-use-up-the-rate-limit.md): `wallet deposits` failed on its own calls.
 - [reorg-between-pages](bug-reorg-between-pages.md): a reorg between two pages hid an account's requests.
 - [resumed-stream-keeps-a-dead-txid](bug-resumed-stream-keeps-a-dead-txid.md): a resumed stream never corrected a `paid`.
 - [metrics-vanish-when-needed](bug-metrics-vanish-when-needed.md): the vault's metrics vanished when their alerts were needed.

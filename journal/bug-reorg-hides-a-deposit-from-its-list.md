@@ -14,7 +14,7 @@ A node keeps a deposit's rows of every branch, so it could have listed the depos
 
 ## Cost
 
-Deposits repeat after a reorg, or if the reader waits over 383 blocks between two pages. One reorg in 32,768 goes unnoticed.
+Deposits repeat after a reorg, or if the reader waits over 383 blocks between two pages. One reorg in 32,768 goes unnoticed. These cursors broke clients, so we [changed their layout](bug-clients-misread-a-list-of-deposits.md).
 
 ## Test
 

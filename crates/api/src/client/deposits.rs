@@ -1,5 +1,7 @@
 //! The calls about deposit addresses, and what is paid to them.
 
+use std::collections::BTreeSet;
+
 use bitcoin::Txid;
 use primitives::{Bech32Key, Key, Sats};
 
@@ -9,6 +11,18 @@ use crate::{
     AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery, Page,
     PageQuery,
 };
+
+/// How often a list of deposits may come back to an earlier page.
+const RESTARTS: usize = 20;
+
+impl Deposit {
+    /// Appends the next `page` of an account's deposits to `list`. If the list has started over, the later entry of an output replaces the earlier.
+    pub fn add_page(list: &mut Vec<Self>, page: Vec<Self>) {
+        let outputs = BTreeSet::from_iter(page.iter().map(|it| (it.txid, it.vout)));
+        list.retain(|it| !outputs.contains(&(it.txid, it.vout)));
+        list.extend(page);
+    }
+}
 
 impl Client {
     /// An account's own deposit address, which the node watches from now on.
@@ -35,22 +49,27 @@ impl Client {
     /// Up to `limit` of an account's mined deposits, newest first.
     pub async fn account_deposits(&self, key: Key, limit: usize) -> Result<Vec<Deposit>> {
         let (mut deposits, mut from) = (Vec::new(), None);
+        let (mut followed, mut restarts_left) = (BTreeSet::new(), RESTARTS);
         while deposits.len() < limit {
-            let page =
-                self.deposits_page(key, PageQuery { from, limit: Some(limit - deposits.len()) }).await?;
-            deposits.extend(page.items);
+            let page = self.deposits_page(key, PageQuery { from, limit: Some(limit) }).await?;
+            Deposit::add_page(&mut deposits, page.items);
             let Some(next) = page.next else { break };
+            if !followed.insert(next) {
+                restarts_left = restarts_left.checked_sub(1).ok_or_else(crate::Error::repeated_page)?;
+                followed = BTreeSet::from([next]);
+            }
             from = Some(next);
         }
+        deposits.truncate(limit);
         Ok(deposits)
     }
 
-    /// One page of them.
+    /// One page of them. After a reorg the list may start over, which [`Deposit::add_page`] allows for.
     pub async fn deposits_page(&self, key: Key, page: PageQuery) -> Result<Page<Deposit>> {
         let call = self.get(&format!("accounts/{}/deposits", Bech32Key(key))).query(&page);
         let answer: Page<Deposit> = self.json(call).await?;
-        // A page may be empty, so a caller would follow for ever one that leads no further back. Nor is it the list's end.
-        if answer.next.zip(page.from).is_some_and(|(next, from)| next >= from) {
+        // A page may be empty, so a caller would follow for ever one that leads to itself. A list that starts over leads elsewhere.
+        if answer.next.is_some() && answer.next == page.from {
             return Err(crate::Error::repeated_page().into());
         }
         Ok(answer)

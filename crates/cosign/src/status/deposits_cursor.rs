@@ -1,8 +1,10 @@
 //! The cursor of an account's deposits, which is a position in Basalt's chain.
 //!
 //! A reorg can move a deposit up past the reader. So near the tip, the cursor also names the highest block that the reader has yet to
-//! finish, and the list starts over if that has left the best chain. It all fits a JavaScript number: from the highest bit, a flag,
-//! part of the block's hash, the end of its height, and a place in it.
+//! finish, and the list starts over if that has left the best chain. It all fits a JavaScript number: from the highest bit, two flags,
+//! the end of the block's height, a place in it, and part of its hash.
+//!
+//! **Each cursor is below the one before it**, unless the list starts over. The client of 0.2.0 takes any other for the list's end.
 
 use primitives::{BasaltHeight, Digest};
 
@@ -10,7 +12,10 @@ use crate::deposits::records::ORDER_BITS;
 
 const HEIGHT_BITS: u32 = 9;
 const POSITION_BITS: u32 = HEIGHT_BITS + ORDER_BITS;
+const HASH_BITS: u32 = 14;
 const NAMES_A_BLOCK: u64 = 1 << 52;
+/// Cleared once the end of the height has wrapped around, which happens at most once near the tip.
+const HAS_NOT_WRAPPED: u64 = 1 << (POSITION_BITS + HASH_BITS);
 
 /// How far below the tip a cursor names its block. The rest of the heights that it can tell apart is the reader's time.
 const NEAR_THE_TIP: u32 = 128;
@@ -22,15 +27,24 @@ pub(crate) struct Cursors<F> {
 }
 
 impl<F: Fn(BasaltHeight) -> Digest> Cursors<F> {
-    /// The cursor of the page that starts at `position`.
-    pub(crate) fn encode(&self, position: u64) -> u64 {
+    /// The cursor of the page that starts at `position`, and follows the one that `previous` led to.
+    pub(crate) fn after(&self, previous: Option<u64>, position: u64) -> u64 {
+        let cursor = self.encode(position);
+        if cursor < NAMES_A_BLOCK {
+            return cursor;
+        }
+        let descends = |it: &u64| previous.is_none_or(|previous| *it < previous);
+        [cursor | HAS_NOT_WRAPPED, cursor].into_iter().find(descends).unwrap_or(position)
+    }
+
+    fn encode(&self, position: u64) -> u64 {
         let height = BasaltHeight((position >> ORDER_BITS) as u32);
         if height.plus(NEAR_THE_TIP) < self.tip {
             return position;
         }
         let Digest([a, b, ..]) = (self.digest_at)(height);
-        let hash = (u64::from(u16::from_be_bytes([a, b])) << POSITION_BITS) % NAMES_A_BLOCK;
-        NAMES_A_BLOCK | hash | (position % (1 << POSITION_BITS))
+        let hash = u64::from(u16::from_be_bytes([a, b])) % (1 << HASH_BITS);
+        NAMES_A_BLOCK | ((position % (1 << POSITION_BITS)) << HASH_BITS) | hash
     }
 
     /// The position at which to go on, unless the list must start over.
@@ -38,9 +52,10 @@ impl<F: Fn(BasaltHeight) -> Digest> Cursors<F> {
         if cursor < NAMES_A_BLOCK {
             return Some(cursor);
         }
-        let depth = self.tip.0.wrapping_sub((cursor >> ORDER_BITS) as u32) % (1 << HEIGHT_BITS);
+        let (cursor, place) = (cursor & !HAS_NOT_WRAPPED, cursor >> HASH_BITS);
+        let depth = self.tip.0.wrapping_sub((place >> ORDER_BITS) as u32) % (1 << HEIGHT_BITS);
         let height = BasaltHeight(self.tip.0.checked_sub(depth)?);
-        let position = (u64::from(height.0) << ORDER_BITS) | (cursor % (1 << ORDER_BITS));
+        let position = (u64::from(height.0) << ORDER_BITS) | (place % (1 << ORDER_BITS));
         (Cursors { tip: height, digest_at: &self.digest_at }.encode(position) == cursor).then_some(position)
     }
 }
@@ -54,10 +69,21 @@ mod tests {
     }
 
     #[test]
+    fn each_cursor_of_a_list_is_below_the_one_before() {
+        let (cursors, mut previous) = (on(0, 1_060), None);
+        for position in (900..=1_060).rev().flat_map(|height| [9, 8].map(|it| (height << ORDER_BITS) + it)) {
+            let cursor = cursors.after(previous, position);
+            assert!(previous.replace(cursor).is_none_or(|it| cursor < it));
+            assert_eq!(cursors.decode(cursor), Some(position));
+            assert_eq!(cursor >= NAMES_A_BLOCK, position >> ORDER_BITS >= 932);
+        }
+    }
+
+    #[test]
     fn a_cursor_lasts_while_its_branch_grows_and_fits_a_javascript_number() {
         let position = (900_000 << ORDER_BITS) + 77;
         for tip in [900_000, 900_128, 900_129] {
-            let cursor = on(0, tip).encode(position);
+            let cursor = on(0, tip).after(None, position);
             assert!(cursor < 1 << 53);
             assert_eq!(on(0, tip + 383).decode(cursor), Some(position));
             assert_eq!(on(1, tip + 1).decode(cursor).is_some(), tip > 900_128);

@@ -4,11 +4,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, SystemTime};
 
-use api::{Event, RequestStatus};
+use api::{DepositState, Event, RequestStatus};
 use primitives::{Sats, SecretKey};
 use serde_json::{from_value, json};
 
-use crate::deposits::{address, pay, with_basalt_paused};
+use crate::deposits::{address, pay, reaches, with_basalt_paused};
 use crate::http::{answer, recipient, signer};
 use crate::network::{Network, Process, RECIPIENT, until};
 use crate::proxy;
@@ -195,4 +195,29 @@ async fn a_list_of_requests_may_start_over() {
     let balancer = proxy::start(network.operator_url("device-1"), restart).await;
 
     network.run(&["wallet", "payments", "--node", &balancer]).await.unwrap();
+}
+
+/// The proxy's cursors name blocks that the node lacks, as after a reorg. Such cursors are in no order.
+#[tokio::test]
+async fn a_list_of_deposits_that_starts_over_shows_each_once() {
+    let network = Network::running().await;
+    let (node, account) = (network.client("device-1"), network.key("wallet"));
+    let to = address(&node, account, None).await.script;
+    reaches(&node, pay(&network, &[(&to, Sats(1_000_000))]).await, DepositState::Saved).await;
+    let all = answer(async || node.account_deposits(account, 20).await).await.unwrap();
+
+    for hashes in [[3u64, 2, 1], [1, 2, 1]] {
+        let pages = AtomicUsize::new(0);
+        let restart = move |path: &str, _, answer: &mut serde_json::Value| {
+            if path.contains("/deposits?") {
+                let hash = hashes.get(pages.fetch_add(1, Ordering::Relaxed));
+                answer["next"] = json!(hash.map(|it| (1 << 52) | (it << 40)));
+            }
+        };
+        let balancer = proxy::start(network.operator_url("device-1"), restart).await;
+
+        let shown = network.run(&["wallet", "deposits", "--node", &balancer]).await.unwrap();
+
+        assert_eq!(shown.as_array().unwrap().len(), all.len());
+    }
 }

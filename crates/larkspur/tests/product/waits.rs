@@ -1,6 +1,8 @@
 //! Someone who runs `wallet deposits --wait`, while other payments than the awaited one come and go.
 
-use std::sync::{Arc, OnceLock};
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
 
 use api::{DepositAddressQuery, DepositState, ErrorCode};
 use bitcoin::Txid;
@@ -154,4 +156,38 @@ async fn the_wait_goes_back_to_the_search_if_the_payment_that_it_follows_is_repl
     replaced.set(first).unwrap();
 
     assert_it_reports_the_next_payment(&network, waiting).await;
+}
+
+/// The proxy plays a rate limit that refuses every other call about deposits.
+#[tokio::test]
+async fn a_rate_limit_neither_drops_a_reminder_nor_fails_the_look_at_deposits() {
+    let network = Network::running().await;
+    let node = network.client("device-1");
+    let to = address(&node, network.key("wallet"), None).await.script;
+    let txid = pay(&network, &[(&to, COIN)]).await;
+    reaches(&node, txid, DepositState::Saved).await;
+    for customer in ["1", "2", "3"] {
+        network.run(&["wallet", "deposit", "--customer", customer]).await.unwrap();
+    }
+
+    for command in [&["deposits"][..], &["deposits", &txid.to_string()]] {
+        let (calls, (served, reminded)) = (AtomicUsize::new(0), mpsc::channel());
+        let limited = proxy::start(network.operator_url("device-1"), move |path, _, answer| {
+            if path.contains("/deposit") && calls.fetch_add(1, Ordering::Relaxed) % 2 == 0 {
+                *answer = json!(api::Error::new(ErrorCode::RateLimited, "too many calls"));
+            } else if path.ends_with("/deposit-address") {
+                served.send(answer["address"].to_string()).unwrap();
+            }
+        })
+        .await;
+
+        until("it shows the deposit", async || {
+            let command = network.command(&[&["wallet", "--node", &limited], command].concat());
+            let (succeeded, said) = network.output(command).await;
+            assert!(!said.contains("too many calls"), "{said}");
+            succeeded.then_some(())
+        })
+        .await;
+        assert_eq!(BTreeSet::from_iter(reminded.try_iter()).len(), 3);
+    }
 }

@@ -1,7 +1,7 @@
 //! Reaching the node and the Basalt server, and the calls that several commands share.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use api::{Client, ClientError, ErrorCode};
@@ -63,6 +63,21 @@ pub(super) async fn with_retries<T>(
         waited += pause;
     }
     call().await
+}
+
+/// Waits out only the rate limit, for a call that should fail at once if the node is not ready.
+pub(super) async fn at_the_nodes_rate<T>(
+    call: impl AsyncFn() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
+    let started = Instant::now();
+    loop {
+        match call().await {
+            Err(error) if error.code() == Some(ErrorCode::RateLimited) && started.elapsed() < PATIENCE => {
+                tokio::time::sleep(RATE_LIMIT_PAUSE).await
+            }
+            answer => return answer,
+        }
+    }
 }
 
 /// The highest block up to `highest` whose time is no later than `time`, or else `lowest`.

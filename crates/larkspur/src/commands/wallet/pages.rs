@@ -7,7 +7,7 @@ use api::{ClientError, Page};
 
 use super::with_retries;
 
-/// How often a list of requests may start over, and how long the nodes then get to agree on their tip.
+/// How often a list of requests or deposits may start over, and how long the nodes then get to agree on their tip.
 const RESTARTS: usize = 20;
 const AFTER_A_RESTART: Duration = Duration::from_millis(250);
 
@@ -31,6 +31,11 @@ impl Pages {
     /// For an account's requests. That list starts over at a node that lacks its cursor's block, as one behind a load balancer may.
     pub(super) fn of_requests() -> Self {
         Self { restarts_left: RESTARTS, ..Self::new() }
+    }
+
+    /// For an account's deposits, which start over in the same way.
+    pub(super) fn of_deposits() -> Self {
+        Self::of_requests()
     }
 
     /// The next page's items, or `None` after the last. It fails if the list comes back to an earlier page more often than it may.

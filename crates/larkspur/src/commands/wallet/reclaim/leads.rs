@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
-use api::{Committee, Deposit, DepositState, MAX_PAGE, PageQuery, Status};
+use api::{Committee, Deposit, DepositState, Status};
 use chain::Genesis;
 use primitives::{BasaltHeight, Epoch, Key};
 use rayon::prelude::*;
@@ -15,7 +15,6 @@ use super::vaults::Vaults;
 use crate::commands::audit::read_genesis;
 use crate::commands::wallet::address_book::{AddressBook, Entry};
 use crate::commands::wallet::deposit::usual_limit;
-use crate::commands::wallet::pages::Pages;
 use crate::commands::wallet::progress::Progress;
 use crate::commands::wallet::span::Span;
 use crate::commands::wallet::walk::check_network;
@@ -110,11 +109,15 @@ impl Wallet {
         let vaults = Vaults::new(
             sets.iter().map(|set| set.script.clone()).chain(noted.iter().filter_map(Entry::vault)),
         );
-        let mut known = match if is_behind { Ok(Vec::new()) } else { self.all_deposits(account).await } {
+        let mut known = match if is_behind {
+            Ok(Vec::new())
+        } else {
+            self.deposits_down_to(account, |_| false).await
+        } {
             Err(error) if args.scan.is_some() => {
                 eprintln!(
                     "warning: the node does not list your deposits: {}. If you chose a fee limit on another machine, give it with --max-fee.",
-                    explain(&error).message
+                    explain(&error.into()).message
                 );
                 Vec::new()
             }
@@ -148,16 +151,6 @@ impl Wallet {
             first_block: genesis.basalt.height,
             block_seconds: Some(genesis.params.basalt_block_seconds as f64 / f64::from(genesis.speed)),
         })
-    }
-
-    async fn all_deposits(&self, account: Key) -> anyhow::Result<Vec<Deposit>> {
-        let (mut deposits, mut pages) = (Vec::new(), Pages::new());
-        let read =
-            async |from| self.node.deposits_page(account, PageQuery { from, limit: Some(MAX_PAGE) }).await;
-        while let Some(page) = pages.next(&read).await? {
-            deposits.extend(page);
-        }
-        Ok(deposits)
     }
 }
 
