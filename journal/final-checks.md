@@ -5,7 +5,7 @@ So we played the scenarios once before the nodes' code was frozen, to find what 
 
 ## A part of them again, at 6dbef38f
 
-Nobody had played the scenarios since the peers, the sync and the planner changed. We played eleven once each, with seed 1, on release programs and three cores. From the seventh on, the whole test suite shared those cores, and the machine's load reached 270.
+Nobody had played the scenarios since the peers, the sync and the planner changed. We played eleven once each, with seed 1, on release programs and three cores. Other work shared those cores, and the machine's load reached 270 around the two failures.
 
 **Nine passed and two failed.** `wipes`, `cut-off`, `island`, `all-killed`, `old-disks`, `reboots`, `silent-cuts`, `changed-minds` and `rising-recycle` passed.
 
@@ -17,6 +17,12 @@ The checker now ends the run at the first status that shows a block beyond the f
 
 **`address-burst` failed because sweeps starved.** Nothing was paid wrongly, but 47 coins worth 794 BTC were still at old addresses when the baton had reached epoch 4. The logs show one sweep, of one input, which took 13 s.
 Forwards took up to 63 s, and four devices each signed the same one by the script. That build signed both [at a tenth of the usual share](bug-suites-starve-the-sweeps.md) of a busy processor, which is the likely cause.
+
+We then went on with a test build of b3795298, which gives sweeps an equal share, on five cores. `corrupt-store` and `basalt-reorgs` passed. **`address-burst` failed there too,** at a load of 125 to 170.
+Sweeps now flowed, but nodes often did not answer. The lab gave up with 3,641 of 5,986 deposits forwarded, and the output of a recent forward unswept.
+As a control we played it once more at a load of 40 to 100, and it passed in 305 s. That points to overload, but no run had idle cores, and both failures stand.
+
+These were not played: `address-deposits`, `basalt-down`, `boundary-reorg`, `credit-recovered`, `credit-undone`, `device-replaced`, `dust`, `emergency-committee`, `emergency-devices`, `fee-limit`, `full-blocks`, `full-disk`, `hashrate-quits`, `hostile-minority`, `members-offline`, `members-replaced`, `overload`, `own-views`, `pins-hostile`, `pins-rising`, `pins-steady`, `skewed-clocks`, `slow-elections`, `small-reserve`, `withholding` and the random ones.
 
 ## The last results, at e775409b
 

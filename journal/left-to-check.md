@@ -86,6 +86,7 @@ No record has a `status` event to check promise 69 on. The checks that an act no
 ## Tests
 
 - `scripts/promises` [last ran](promise-check.md#seed-9413-at-6dbef38f) at 6dbef38f, where three promises broke. No whole run has had the fixes since then, or the mended harness. The hard hours of seed 9201 have not been played since [the lab was mended](bug-lab-reads-two-moments.md), nor has `scripts/fuzz` run with [its new settings](tests-brought-back.md).
+- Only 13 of the 38 fault scenarios [have been played](final-checks.md#a-part-of-them-again-at-6dbef38f) since the peers, the sync and the planner changed, and none on the final code. `address-burst` failed twice on a busy machine, where several devices signed the same forward at once.
 - `scripts/thousand` has run once at full size, and [its pause lasted only a second](final-checks.md#the-first-faults-came-late). It has not run since the lab was mended. `scenarios/long` has not been played on the final code.
 - `fee-limit` [no longer shows](final-checks.md#four-hostile-devices-no-longer-reach-the-fee-limit) the daily limit stopping hostile devices alone.
 - If the lab's last question about committees fails, it says nothing. A handover at that moment then [fails a sound run](final-checks.md#a-handover-as-the-lab-stopped).

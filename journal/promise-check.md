@@ -470,3 +470,4 @@ We mended both faults of the harness:
 - The upgrade pays all its UTXOs to one set, and waits for that set's successor. If the baton moves while it pays, it fills the next set, up to three times in all. It still demands that more than 4,000 are left.
 
 `test_judge.py` has a test of each, and both failed before. The second plays a made-up network, where the old code left 6,000, 4,000, 2,000 or no UTXOs, by where the boundary fell. The run's record was gone by then, so the mended judge has not read it.
+With both repairs, `upgrade` alone was played once from release 0.2.0 to a test build of b3795298. It left 8,043 UTXOs to sweep and broke no promise.

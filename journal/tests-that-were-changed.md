@@ -368,3 +368,31 @@ These are the later changes, up to 4e1aade8. The golden data were not compared l
 | Two independent cases, of a stuck sponsor and of expired addresses | Their copies only add `emergency_minority = true` to the plan. The thresholds and the verdicts are the same. |
 | `halted_for_two_rewinds` (976dd35c) | As strict. The setup only moved into a helper. |
 | `scripts/test-suites` runs fewer networks at once (4e1aade8) | No test's limit, workload or assertion changed, but the tests now meet less competition for the processor. That load was never staged, so no test shows how sweeps fare on a busy host. We did not check the diagnosis. |
+
+## From 6dbef38f to 694e125e
+
+Someone who wrote none of the product's changes read every change to a test, a judge or a promise, and ran none of the Rust tests. The golden data were not compared line by line.
+
+The checks of promises 7 and 49 are at least as strict as in release 0.2.0. `fee_limit` is unchanged. `every_boundary` has the same limits, and excuses less for other work on the machine.
+
+| Change | Verdict |
+|---|---|
+| The two expected failures about a denied seating (7390fa7b) | **Weaker.** They became plain tests by demanding only that the node knows its doubt. The status, the vault and the seals still show the old office. No test shows that, and none covers the alarm or the routes that refuse. |
+| `after_a_long_outage_of_every_producer_…` (3590d12d) | **Weaker.** It failed when Basalt drew 144 blocks in the outage, and now mines up to the usual 160. No test bounds the lag after such a draw. |
+| `the_wait_outlasts_a_strangers_payment_that_is_credited` (45c38d3b) | As strict, but **a part of its bug has no test.** A stranger's payment still ends the wait if it is the larger one, or is saved before the owner's is mined. |
+| Amendments that wait side by side (87254137) | **It breaks promise 262,** that only one waits at a time. The oracle and the checker follow the new rule exactly, but the judge of the promises still has the old one. The exception in promise 49 can now apply in every block. |
+| The two expected failures about wrong clocks, and the false halt (1de6e4dc) | Their assertions were unchanged, but they hid what was left: an error of under three hours, and a device that needs its operator. 71db784e gave each an expected failure. The simulation excuses a halt only at a host that had a false server. |
+| A withdrawal to the winners' address (fc8c3a92) | A new test demanded that such a block is accepted at depth 11, and under version 1. 7212fec1 fixed the first, and made the second an expected failure. |
+| Promise 69's three seconds (ad906d6c) | It was loosened to eight, and 14befbaf restored it. |
+| Requests at a node that is cut off (b5e321fc) | Stricter about promise 77. Promise 187 is narrower, as its entry says: such a node relays a request, but answers `not_ready`. |
+| Waste after a deadline, a skipped set's connector and the lab's scan | The old tests demanded the bugs. The new ones demand the right answers as exactly, and still show where forwarding ends. |
+| The gift from a set that has left (ff7e21bc) | It now asks a device and not the policy, and covers four hostile devices where it had one. Five can still fetch the gift, as the threat model says. |
+| The wallet's lists (abfc0235) | Stricter about slips. Lists that could not be told from a slip now need a total or quotation marks, and new tests demand their refusal without. |
+| The two expected failures about resumed streams | They now give the node the undone payouts. A new expected failure covers a node that lacks them. |
+| `forget_the_first_precommits` (a11f0fff) | As strict. The stalled device may have no seal only if it has no lock and the other seal is of a later round. The old case is still an expected failure. |
+| The payment to a skipped set, and the pledge that outlasts an emergency | Both were restaged with the same assertions. The first one's old staging showed a bug, which has its own expected failure. |
+| Final reclaims and stalled sessions (014ac745 to 694e125e) | As strict or stricter. At that commit, their three new expected failures were missing from the lists of open bugs. |
+| The other expected failures that became plain tests, and the wallet's overstated heights and its walk | As strict or stricter. |
+
+No new test asserts nothing or asserts real time. The test of a stop in mid-seal waits 15 s only to decide whether to stage it again.
+The reader wrote [the times of faults](promise-check.md#seed-9413-at-6dbef38f) and [the checker's end of a run](final-checks.md#a-part-of-them-again-at-6dbef38f), and nobody else has checked those.
