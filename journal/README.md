@@ -466,7 +466,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [undoing-was-unchecked](bug-undoing-was-unchecked.md): the check of the supply did not read the values for undoing a block.
 - [stops-that-stay](stops-that-stay.md): three repairs that we built and dropped, and why four other limits have none.
 - [old-build-catches-up-for-ever](bug-old-build-catches-up-for-ever.md): a batch could span a change of the rules.
-- [amendment-blocks-another](bug-amendment-blocks-another.md): a waiting amendment held every other back for up to a week.
+- [amendment-blocks-another](bug-amendment-blocks-another.md): open: a waiting amendment holds every other back for up to a week.
 - [lab-reads-two-moments](bug-lab-reads-two-moments.md): the lab failed sound runs, because it read Basalt and the balances after its closing state.
 - [tests-brought-back](tests-brought-back.md): an assertion and a staging that had been dropped, and an input that failed the fuzzer.
 - [slips-that-look-sound](bug-slips-that-look-sound.md): five faults of the wallet that we first left open, since they look like sound use.

@@ -8,7 +8,7 @@ We noted it when we built [amendments](amendments.md#what-is-left). While new fe
 
 No approval was valid while an amendment waited, as for a change of device. Devices must change one at a time, but nothing requires that of amendments.
 
-## Fix
+## What we tried
 
 Under [version 2](second-rules.md), each amendment waits only for its own delay. Fee settings all have the same delay, so they come into force in order. New rules still wait for earlier rules, so that the version only rises.
 The oracle and the Python checker follow the same rule.
@@ -22,3 +22,8 @@ The week itself stays. It is the users' notice, and a market over `fee_cap` or a
 ## Cost
 
 Both layers together can now complete an amendment in every block, and each new daily limit starts full. They could take the vault anyway. A network under version 1 keeps the old rule.
+
+## Undone
+
+An independent review found that this broke promise 262, by which only one amendment can wait. Amendments in consecutive blocks would also each have refilled the daily fee limit, which could happen only once a week before.
+That is worse than the delay, so we undid the change and its tests. The stop stays a documented limit.

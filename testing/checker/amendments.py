@@ -39,24 +39,22 @@ class Amendments:
         self.in_force: dict[int, Fees] = {}
         # The height of the block that brought version 2 of the rules into force.
         self.second_rules_from: int | None = None
-        # The complete amendments, each with the least height and slot of a block that brings it into force.
-        self.waiting: dict[Amendment, tuple[int, int]] = {}
+        # A complete amendment, with the least height and slot of a block that brings it into force.
+        self.waiting: tuple[Amendment, int, int] | None = None
 
     def seat(self, voters: Voters) -> None:
         self.voters = voters
         self.approvals: dict[str, Amendment] = {}
 
     def count(self, height: int, slot: int, approvals: Iterable[tuple[str, Amendment]]) -> None:
-        # Under the first rules, none is approved while another waits.
-        must_wait = bool(self.waiting) and self.second_rules_from is None
-        for amendment, (due_height, due_slot) in list(self.waiting.items()):
+        if self.waiting:
+            amendment, due_height, due_slot = self.waiting
             if height >= due_height and slot >= due_slot:
                 if isinstance(amendment.change, Fees):
                     self.in_force[height] = amendment.change
                 elif self.second_rules_from is None:
                     self.second_rules_from = height
-                del self.waiting[amendment]
-        if must_wait:
+                self.next_number, self.waiting = self.next_number + 1, None
             return
         self.approvals.update(approvals)
         self.approvals = {
@@ -65,8 +63,7 @@ class Amendments:
         for amendment in set(self.approvals.values()):
             if self.voters.suffice_for(amendment, {key for key, each in self.approvals.items() if each == amendment}):
                 delay = self.params["device_change_delay_seconds"] if isinstance(amendment.change, Fees) else 0
-                self.waiting[amendment] = height + self.params["epoch_blocks"], slot + delay
-                self.next_number += 1
+                self.waiting = amendment, height + self.params["epoch_blocks"], slot + delay
 
     def params_at(self, height: int) -> Mapping[str, int]:
         """The settings for a payout that relies on that block."""

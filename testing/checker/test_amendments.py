@@ -166,14 +166,6 @@ class ComingIntoForce(MadeUpRun):
         self.approve(13, number=2)
         self.assertEqual(self.in_force(), [28])
 
-    def test_only_under_the_first_rules_does_one_wait_for_another(self):
-        for version, heights in (4, [17]), (5, [17, 19]):
-            self.setUp()
-            self.genesis["version"] = version
-            self.approve(2)
-            self.approve(4, number=2)
-            self.assertEqual(self.in_force(), heights)
-
 
 class PlantedFaults(MadeUpRun):
     def run_with(self, *payouts):

@@ -20,7 +20,7 @@ pub(crate) fn in_force(
     let (params, threshold) = (&genesis.params, genesis.federation.threshold());
     let (mut seated, mut voters) = (genesis.federation.devices(), genesis.committee.clone());
     let mut approvals = BTreeMap::<Key, Amendment>::new();
-    let (mut next, mut complete) = (1, Vec::<(Amendment, &BlockSummary)>::new());
+    let (mut next, mut complete) = (1, None::<(Amendment, &BlockSummary)>);
 
     let mut settings = BTreeMap::from([(0, params.into())]);
     let mut rules = BTreeMap::from([(0, if genesis.version >= 5 { 2 } else { 1 })]);
@@ -36,25 +36,21 @@ pub(crate) fn in_force(
                     && seated.iter().filter(|key| approves(key)).count() >= threshold.max(it.devices.into())
                     && (2 * approving > total && 100 * approving >= total * u64::from(it.weight_percent))
             };
-            // Under the first rules, none is completed while another waits.
-            let is_free = complete.is_empty() || rules.values().any(|&version| version >= 2);
-            if let Some(&amendment) = approvals.values().find(has_both_layers).filter(|_| is_free) {
-                complete.push((amendment, block));
-                next += 1;
-            }
-            complete.retain(|(amendment, at)| {
-                let has_waited = block.height.0 >= at.height.0 + params.epoch_blocks;
-                match amendment.change {
-                    AmendedPart::Rules(version) if has_waited => _ = rules.insert(block.height.0, version),
-                    AmendedPart::Fees(fees)
-                        if has_waited && block.slot.0 >= at.slot.0 + params.device_change_delay_seconds =>
-                    {
-                        settings.insert(block.height.0, fees);
-                    }
-                    _ => return true,
+            let Some((amendment, at)) = complete else {
+                complete = approvals.values().find(has_both_layers).map(|&it| (it, block));
+                continue;
+            };
+            let has_waited = block.height.0 >= at.height.0 + params.epoch_blocks;
+            match amendment.change {
+                AmendedPart::Rules(version) if has_waited => _ = rules.insert(block.height.0, version),
+                AmendedPart::Fees(fees)
+                    if has_waited && block.slot.0 >= at.slot.0 + params.device_change_delay_seconds =>
+                {
+                    settings.insert(block.height.0, fees);
                 }
-                false
-            });
+                _ => continue,
+            }
+            (next, complete) = (next + 1, None);
         }
         if let Some((election, devices)) = elections.get(epoch).zip(devices.get(epoch)) {
             seated = devices;

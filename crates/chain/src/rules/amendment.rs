@@ -7,7 +7,7 @@ use primitives::{Epoch, Height, Key};
 use vault::{Seat, SignerSet, Tier};
 
 use crate::state::State;
-use crate::types::{Amended, Amendment, ApprovedAmendment, Header, Params, RequestError, SECOND_RULES};
+use crate::types::{Amended, Amendment, ApprovedAmendment, Header, Params, RequestError};
 
 /// The rules on an amendment itself, for a block at `height`.
 pub(crate) fn check(state: &State, amendment: Amendment, height: Height) -> Result<(), RequestError> {
@@ -43,12 +43,7 @@ pub(crate) fn check_approval(
     }
     check(state, amendment, height)?;
     let has_approved = state.amenders.get(&approver).is_some_and(|&it| check(state, it, height).is_ok());
-    // Under the first rules, each amendment waits for the one before. Under later ones only rules wait for rules, so that their version rises.
-    let is_of_rules = |it: Amendment| matches!(it.change, Amended::Rules(_));
-    let must_wait = state
-        .pending_amendments()
-        .any(|it| state.rules() < SECOND_RULES || (is_of_rules(it.amendment) && is_of_rules(amendment)));
-    if elected != state.voters().epoch() || must_wait || has_approved {
+    if elected != state.voters().epoch() || state.pending_amendment().is_some() || has_approved {
         return Err(RequestError::StaleApproval);
     }
     Ok(())
@@ -74,15 +69,12 @@ impl Amendment {
     }
 }
 
-/// The amendments that the block of `header` completes or brings into force, as they then stand.
-pub(crate) fn advanced(params: &Params, state: &State, header: &Header) -> Vec<ApprovedAmendment> {
-    let due =
-        state.pending_amendments().filter(|it| header.height >= it.due_height && header.slot >= it.due_at);
-    let in_force = due.map(|&it| ApprovedAmendment { in_force_at: Some(header.height), ..it });
-    in_force.chain(completed(params, state, header)).collect()
-}
-
-fn completed(params: &Params, state: &State, header: &Header) -> Option<ApprovedAmendment> {
+/// The amendment that the block of `header` completes or brings into force, as it then stands.
+pub(crate) fn advanced(params: &Params, state: &State, header: &Header) -> Option<ApprovedAmendment> {
+    if let Some(&pending) = state.pending_amendment() {
+        let is_due = header.height >= pending.due_height && header.slot >= pending.due_at;
+        return is_due.then_some(ApprovedAmendment { in_force_at: Some(header.height), ..pending });
+    }
     let has_both_layers = |&amendment: &Amendment| {
         let (set, seats) = (state.voters(), approvers(state, amendment));
         let devices = seats.iter().filter(|seat| matches!(seat, Seat::Device(_))).count();

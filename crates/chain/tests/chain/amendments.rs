@@ -208,28 +208,3 @@ fn a_build_that_lacks_the_rules_in_force_stops_whatever_was_amended_after_them()
     let next = net.block(&old.tip_header(), 0, body([]));
     assert_eq!(offer(&net, &mut old, &next), Err(BlockError::UnknownRules(unknown)));
 }
-
-#[test]
-fn under_the_second_rules_each_amendment_waits_only_for_its_own_delay() {
-    let params = Params { device_change_delay_seconds: 3_000, ..Setup::default().params };
-    let genesis = Setup { params, ..Setup::default() }.genesis();
-    let net = Network::with(chain::Genesis { version: chain::CHAIN_VERSION, ..genesis });
-    let mut chain = net.chain();
-    chain.know_test_rules();
-    let later = FeeSettings { reserve_target: Sats(10), ..FEES };
-    let second_fees = Amendment { number: 3, change: Amended::Fees(later), ..OF_FEES };
-    let approved = [OF_FEES, Amendment { number: 2, ..OF_RULES }, second_fees]
-        .map(|it| last(&approve(&net, &mut chain, it, &everyone())).header);
-    let rules_again = approval(Amendment { number: 4, ..OF_RULES }, 0);
-    assert_refused(&net, &mut chain, &device(0), rules_again, RequestError::StaleApproval);
-
-    let blocks = net.grow(&mut chain, run(0, 200));
-
-    let after_the_delay = |it: chain::Header| {
-        blocks.iter().find(|block| block.header.slot >= it.slot.plus(3_000)).unwrap().header.height
-    };
-    let due = [after_the_delay(approved[0]), approved[1].height.plus(20), after_the_delay(approved[2])];
-    assert_eq!(Vec::from_iter(chain.amendments().map(|it| it.in_force_at)), due.map(Some));
-    assert!(due[1] < due[0]);
-    assert_eq!((chain.rules(), chain.params_at(due[2]).reserve_target), (TEST_RULES, later.reserve_target));
-}

@@ -218,7 +218,7 @@ async fn retract(node: &Client, cookie: &Cookie, output: Output) -> anyhow::Resu
 
 /// The settings that the next amendment would replace.
 fn coming_fees(all: &Amendments) -> FeeSettings {
-    match all.approved.iter().map(|it| it.amendment.change).rfind(|it| matches!(it, AmendedPart::Fees(_))) {
+    match all.approved.last().map(|it| it.amendment.change) {
         Some(AmendedPart::Fees(fees)) => fees,
         _ => all.fees,
     }
@@ -270,18 +270,10 @@ fn describe(
         "needs",
         format!("{devices} devices and {weight} of the weight, by height {}", last_height.0),
     ));
-    if let Some(earlier) = waits_for(change, all) {
+    if let Some(earlier) = all.approved.last().filter(|it| it.in_force_at.is_none()) {
         rows.push(("waits for", format!("amendment {} to come into force", earlier.amendment.number)));
     }
     rows
-}
-
-/// The amendment that must come into force before `change` can be approved.
-fn waits_for(change: AmendedPart, all: &Amendments) -> Option<&ApprovedAmendment> {
-    all.approved.iter().filter(|it| it.in_force_at.is_none()).find(|it| {
-        all.rules < chain::SECOND_RULES
-            || matches!((change, it.amendment.change), (AmendedPart::Rules(_), AmendedPart::Rules(_)))
-    })
 }
 
 pub(super) fn summary(Amendment { number, change, .. }: Amendment) -> String {

@@ -230,29 +230,6 @@ fn a_network_takes_the_second_rules_while_it_pays_and_the_audit_passes() {
 }
 
 #[test]
-fn under_the_second_rules_a_waiting_amendment_holds_no_other_back() {
-    let mut trial = busy_network(Topology { epoch_blocks: 100, ..Topology::default() });
-    let (seer, change) = (observer(&trial.cluster), Amended::Rules(chain::SECOND_RULES));
-    let amendment = Amendment { change, ..of_fees(&trial.cluster, |_| ()) };
-    pass(&mut trial, amendment);
-    let waiting = |it: &Cluster| chain(it, seer).amendments().filter(|it| it.in_force_at.is_none()).count();
-
-    for count in [2, 3] {
-        let amendment = of_fees(&trial.cluster, |it| it.daily_fee_limit = Sats(it.daily_fee_limit.0 * count));
-        let signers = Vec::from_iter(trial.cluster.devices().chain(trial.cluster.producers()));
-        approve(&mut trial.cluster, amendment, signers);
-        crate::run_until(&mut trial.cluster, |it| {
-            it.hosts().all(|host| u64::from(chain(it, host).next_amendment()) > count)
-        });
-    }
-
-    assert_eq!(waiting(&trial.cluster), 2);
-    work_until(&mut trial, |cluster| waiting(cluster) == 0);
-    trial.work_for(seconds(15)).unwrap();
-    trial.finish().unwrap();
-}
-
-#[test]
 fn even_under_the_first_rules_no_mempool_takes_a_withdrawal_to_the_vault() {
     let cluster = &mut busy_network(Topology::default()).cluster;
     let vault = cluster.genesis().first_vault().unwrap().script_pubkey().to_owned();
