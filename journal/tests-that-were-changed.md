@@ -396,3 +396,8 @@ The checks of promises 7 and 49 are at least as strict as in release 0.2.0. `fee
 
 No new test asserts nothing or asserts real time. The test of a stop in mid-seal waits 15 s only to decide whether to stage it again.
 The reader wrote [the times of faults](promise-check.md#seed-9413-at-6dbef38f) and [the checker's end of a run](final-checks.md#a-part-of-them-again-at-6dbef38f), and nobody else has checked those.
+## After that review
+
+- The two stories of a seating that survivors lack have their first assertions back, and are expected to fail. What the fix does give has two tests of its own.
+- `after_a_long_outage_of_every_producer…` failed when Basalt drew 144 blocks for the usual 160, and was given the usual number. Producers catch up only as far as Basalt's blocks bear out, by design. The draw that failed is kept as a second story, which allows just the missing blocks' time.
+- `no_device_steps_in_while_the_leader_replaces_a_payout_of_sixty_inputs` counted 318 signatures for 257 inputs. A Basalt block had spent the baton 20 signatures into a payout of 61 inputs, which so never reached the mempool. The count now allows for that one payout, and only if a block came while it was being signed.

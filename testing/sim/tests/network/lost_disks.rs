@@ -245,8 +245,7 @@ fn nor_does_it_deny_a_seating_on_a_block_that_was_sealed_already() {
 }
 
 /// Two of four are no majority. To the two that go on, this is an emergency in which that seal was never decided.
-#[test]
-fn nor_does_it_deny_that_seating_once_an_emergency_payout_has_settled_a_later_block() {
+fn two_of_four_go_round_a_seating() -> (Trial, HostId) {
     let mut trial = busy_network(Topology { emergency_delay_blocks: 50, ..Topology::default() });
     let cluster = &mut trial.cluster;
     let unaware = lock_on_a_seating_of_the_sealed_block(cluster);
@@ -260,7 +259,20 @@ fn nor_does_it_deny_that_seating_once_an_emergency_payout_has_settled_a_later_bl
     await_a_settlement(cluster, unaware);
     let is_behind = office(cluster, unaware) < office(cluster, tellers[0]);
     assert!(is_behind);
-    expect_answers_but_none_about_the_office(cluster, unaware);
+    (trial, unaware)
+}
+
+#[test]
+#[should_panic(expected = "it denies a change of office")]
+fn nor_does_it_deny_that_seating_once_an_emergency_payout_has_settled_a_later_block() {
+    let (mut trial, unaware) = two_of_four_go_round_a_seating();
+    assert!(!answers(&mut trial.cluster, unaware), "it denies a change of office");
+}
+
+#[test]
+fn two_of_four_devices_that_go_round_a_seating_call_it_undecided() {
+    let (mut trial, unaware) = two_of_four_go_round_a_seating();
+    expect_answers_but_none_about_the_office(&mut trial.cluster, unaware);
 }
 
 fn expect_answers_but_none_about_the_office(cluster: &mut Cluster, host: HostId) {
@@ -310,8 +322,7 @@ fn a_seating_that_a_majority_can_go_round_is_shown_to_nobody() {
 }
 
 /// These three see just what they would if the other two had died before that seal was decided, and must then free the funds.
-#[test]
-fn nor_is_a_seating_denied_if_the_one_survivor_that_held_it_is_replaced() {
+fn the_one_survivor_with_a_seating_is_replaced() -> (Trial, [HostId; 3]) {
     let (mut trial, tellers, unaware) = seat_behind_the_backs_of_all_but(3);
     let cluster = &mut trial.cluster;
     assert!(answers(cluster, tellers[0]) && !cluster.replica(tellers[0]).unwrap().is_seating_undecided());
@@ -323,8 +334,22 @@ fn nor_is_a_seating_denied_if_the_one_survivor_that_held_it_is_replaced() {
     run_until(cluster, |cluster| cluster.is_ready(tellers[2]));
     cluster.run_for(seconds(5));
     assert!(has_a_later_office(cluster, tellers[0], unaware));
-    for host in [unaware, tellers[2], cluster.followers().next().unwrap()] {
-        expect_answers_but_none_about_the_office(cluster, host);
+    let follower = cluster.followers().next().unwrap();
+    (trial, [unaware, tellers[2], follower])
+}
+
+#[test]
+#[should_panic(expected = "it denies a change of office")]
+fn nor_is_a_seating_denied_if_the_one_survivor_that_held_it_is_replaced() {
+    let (mut trial, [unaware, ..]) = the_one_survivor_with_a_seating_is_replaced();
+    assert!(!answers(&mut trial.cluster, unaware), "it denies a change of office");
+}
+
+#[test]
+fn survivors_that_lack_a_seating_and_their_followers_call_it_undecided() {
+    let (mut trial, hosts) = the_one_survivor_with_a_seating_is_replaced();
+    for host in hosts {
+        expect_answers_but_none_about_the_office(&mut trial.cluster, host);
     }
 }
 

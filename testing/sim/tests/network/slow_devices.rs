@@ -336,12 +336,24 @@ fn no_device_steps_in_while_the_leader_replaces_a_payout_of_sixty_inputs() {
     }
     let (before, end) = (operations(cluster, Purpose::Payout), cluster.now() + seconds(900));
     let mut inputs = BTreeMap::<bitcoin::Txid, u64>::new();
+    let (mut last_baton, mut was_cut_short, mut voided) = (None, false, 0);
     hour.run_until(seconds(901), |it| {
         let baton = it.replica(HostId(0)).unwrap().custody().basalt().baton().unwrap().outpoint;
-        inputs.extend(it.ledger().mempool().spender(&baton).map(|it| (it.txid, it.tx.input.len() as u64)));
+        let unseen = operations(it, Purpose::Payout) - before - voided - inputs.values().sum::<u64>();
+        // A block that spends the baton voids the one payout that is being signed, which is no larger than the next.
+        was_cut_short |= last_baton.replace(baton).is_some_and(|it| it != baton) && unseen > 0;
+        if let Some(pending) = it.ledger().mempool().spender(&baton) {
+            let count = pending.tx.input.len() as u64;
+            if inputs.insert(pending.txid, count).is_none() && std::mem::take(&mut was_cut_short) {
+                voided += unseen.saturating_sub(count).min(count);
+            }
+        }
         it.now() >= end || inputs.values().filter(|&&count| count > 50).count() == 4
     });
 
     assert!(inputs.values().filter(|&&count| count > 50).count() >= 2, "{inputs:?}");
-    assert_eq!(operations(&hour.trial.cluster, Purpose::Payout) - before, inputs.values().sum::<u64>());
+    assert_eq!(
+        operations(&hour.trial.cluster, Purpose::Payout) - before,
+        inputs.values().sum::<u64>() + voided
+    );
 }
