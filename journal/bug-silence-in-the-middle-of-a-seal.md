@@ -8,9 +8,9 @@
 
 A roll call waits for the devices' open precommits, since that seal may exist out of the node's sight. Every route waited for it, although few answers depend on that seal.
 
-## Fix
+## What we tried
 
-If the precommitted blocks are on the node's best chain, the node lacks only the knowledge of how much of that chain is sealed. The routes that the wallet needs now fall back on such a roll call, and each says which of its answers would be the same either way.
+If the precommitted blocks are on the node's best chain, the node lacks only the knowledge of how much of that chain is sealed. The routes that the wallet needs fell back on such a roll call, and each said which of its answers would be the same either way.
 Those are quotes, references, signed requests, requests that are submitted or saved, and accounts with no unsaved change.
 
 ## What has no fix
@@ -18,10 +18,12 @@ Those are quotes, references, signed requests, requests that are submitted or sa
 A node cannot call a recorded request unsaved, or show an account that it has changed. The devices that it cannot reach may have told another client that it is saved. So an account gets one request, or one list, and then waits.
 The other routes still refuse, and so do quotes to Taproot, since the open seal may seat a set.
 
-## Cost
+## Why we undid it
 
-Each such answer takes a snapshot of its own, on the replica's thread. Its `Larkspur-Seen` may be lower than another node's.
+Its own test passed on real processes. That let only the leader hear every prevote, so that the leader alone was locked. An independent attack then found three faults:
 
-## Tests
+- The wallet still made no request, since it also lists the account's waiting requests.
+- The fallback did not hold the node to the devices' Basalt height, so one node could call a payout buried and another then deny it.
+- Unsaved changes that cancel out passed for none, so a node showed an older saved balance than another had.
 
-`a_client_can_see_what_is_saved_and_make_a_request_but_is_not_told_that_one_is_unsaved` runs real processes. It lets only the leader hear every prevote, so that the leader alone is locked.
+Two wrong answers are worse than a refusal, which is also what promise 187 describes. The silence stays, and has no test that is expected to fail.

@@ -60,9 +60,7 @@ pub(super) async fn used_references(
     Json(References { references }): Json<References>,
 ) -> Result<Json<Vec<bool>>> {
     quota.spend_on(references.len())?;
-    app.look_at_larkspur_even_mid_seal(|view| view.used_references(key, &references), |_| true)
-        .await
-        .map(Json)
+    app.look_at_larkspur(move |view| view.used_references(key, &references)).await.map(Json)
 }
 
 /// Find saved requests and deposits by reference, recipient or Basalt transaction, newest first.

@@ -6,14 +6,13 @@
 //! | [`OnLarkspur`] | that it is current on Larkspur |
 //! | [`Unchecked`] | nothing |
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use api::{BehindQuery, ErrorCode};
 use p2p::inbox::Priority;
 use primitives::Now;
-use replica::{ROLL_CALL_PATIENCE, Read, Replica, Scope, Unready};
+use replica::{Read, Replica, Scope, Unready};
 use tokio::sync::SemaphorePermit;
-use tokio::time::timeout_at;
 
 use super::{OnLarkspur, Snapshot, Unchecked, View};
 use crate::http::app::Shared;
@@ -47,25 +46,6 @@ impl Shared {
         let snapshot = self.snapshots.recent().await?;
         snapshot.check_sync(Scope::Larkspur)?;
         snapshot.read(|it| look(OnLarkspur(it)))
-    }
-
-    /// Like [`look`](Self::look), but it also answers while the devices have stopped in the middle of a seal, if what it finds
-    /// `holds_either_way`. **That must be false for anything that would change if more of the best chain were sealed.**
-    pub(in crate::http) async fn look_even_mid_seal<T>(
-        &self,
-        look: impl Fn(&Snapshot) -> T,
-        holds_either_way: impl FnOnce(&T) -> bool,
-    ) -> Result<T> {
-        self.look_within_or_mid_seal(Scope::BothChains, look, holds_either_way).await
-    }
-
-    /// The same for Larkspur alone.
-    pub(in crate::http) async fn look_at_larkspur_even_mid_seal<T>(
-        &self,
-        look: impl Fn(OnLarkspur<Snapshot>) -> T,
-        holds_either_way: impl FnOnce(&T) -> bool,
-    ) -> Result<T> {
-        self.look_within_or_mid_seal(Scope::Larkspur, |it| look(OnLarkspur(it)), holds_either_way).await
     }
 
     /// Reads both chains on the replica's thread.
@@ -169,36 +149,6 @@ impl Shared {
             return Err(Unready::NoWord.into());
         }
         snapshot.value.read(look)
-    }
-
-    async fn look_within_or_mid_seal<T>(
-        &self,
-        scope: Scope,
-        look: impl Fn(&Snapshot) -> T,
-        holds_either_way: impl FnOnce(&T) -> bool,
-    ) -> Result<T> {
-        let give_up_at = Instant::now() + Duration::from_millis(ROLL_CALL_PATIENCE.0);
-        let refusal = match self.look_within(scope, &look).await {
-            Err(refusal) if refusal.0.code == ErrorCode::NotReady => refusal,
-            answer => return answer,
-        };
-        let Ok(Ok(snapshot)) = timeout_at(give_up_at.into(), self.snapshot_mid_seal()).await else {
-            return Err(refusal);
-        };
-        let found = snapshot.read(look)?;
-        if holds_either_way(&found) { Ok(found) } else { Err(refusal) }
-    }
-
-    /// A snapshot of a node that is current on both chains, but for how much of its best chain is sealed.
-    async fn snapshot_mid_seal(&self) -> Result<Snapshot> {
-        self.check_signer()?;
-        let node = self.node.clone();
-        let read = Read::of_best_chain(move |replica, now| View::new(replica, now).snapshot(&node));
-        let snapshot = self.node.read(Priority::Client, read).await?.if_current()?;
-        match snapshot.check_sync(Scope::BothChains) {
-            Ok(()) | Err(Unready::NoWord) => Ok(snapshot),
-            Err(unready) => Err(unready.into()),
-        }
     }
 
     fn begin<T>(
