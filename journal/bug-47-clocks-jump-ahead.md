@@ -86,6 +86,16 @@ Three things went wrong on the way.
 - The limit first bound every node, and six unit tests of downloads failed, whose node has neither Basalt nor seals. A node without keys gets nothing sealed, so it now has no such limit.
   took the doubt off once more and parked the block until the next tick. That is fixed. The ten minutes stay, since each start of a producer moves a lagging chain on by one.
 
-**Cost.** If a quorum was down for over three hours while Basalt stood still and a miner ran, seals of that miner's newer blocks wait for Basalt's next block, or for about as long again. A producer that restarts with its books at Basalt's tip knows no header's time until the next block.
+**Cost.** If a quorum was down for over three hours while Basalt stood still and a miner ran, seals of that miner's newer blocks wait for Basalt's next block, or for about as long again.
 `devices_that_were_all_down_for_long_seal_at_once_because_basalt_bears_their_clocks_out` guards the ordinary outage.
 `the_chain_goes_on_although_that_wrong_time_is_too_near_for_basalt_to_show` has an error within the slack, and is expected to fail.
+
+## A restart forgot Basalt's time
+
+An independent attack on that limit stopped seals on real processes, with every clock right. All producers were down for longer than the slack while Basalt ran. Two of five devices restarted, and the producers came back before Basalt's next block.
+Those devices parked every new block until it came, while all nodes said `ready`. The header's time was only in memory, and books that are at Basalt's tip connect no block at a start. We had seen that for a producer's mining, and missed it for seals.
+
+The time is now stored with each block, in the new table `books/time` of store 6. That costs one small row for each block, and no call to Basalt. `devices_that_restart_still_know_basalts_time` failed before. The attack now passes on real processes.
+
+A store that a release wrote lacks the row until the next Basalt block, so an upgrade late in such an outage still waits for that block. `devices_learn_basalts_time_although_a_release_did_not_store_it` is expected to fail.
+Fetching the books' block once more when the row is missing should mend it, but we have not run that.

@@ -42,3 +42,8 @@ We did not step back block by block, because the books keep too little for undoi
 
 **Cost.** Reading Basalt again takes as long as after a wipe. A device that has stated the false height in a roll call gives no word below it until its operator discards its record.
 The expected failure stays, since all its nodes are halted and no seal comes.
+
+## A false branch that undoes no credit
+
+An independent attack on real processes found a case that stays open. A device, a member and a follower were shown a longer false branch that undid no credit. After the repair and a restart they stayed `catching_up` at the false height, with no alarm, while the others sealed.
+Only a node that a credit has halted reads Basalt again. We have tried no fix. `a_node_leaves_a_longer_false_branch_that_undid_no_credit` is expected to fail.

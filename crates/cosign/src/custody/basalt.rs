@@ -7,8 +7,12 @@ use ledger::books::ledger::Books;
 use ledger::tx::forward::ForwardFees;
 use ledger::view::places;
 use primitives::{BasaltHeight, FeeRate, Millis, Now};
+use store::Table;
 
 use super::Custody;
+
+/// See [`Basalt::time`].
+pub(super) const TIME: Table<(), Millis> = Table::new("books/time");
 
 /// Basalt, as far as this node has read it.
 #[derive(Clone, Copy)]
@@ -49,7 +53,7 @@ impl<'a> Basalt<'a> {
         self.custody.follower.books().map(Books::block)
     }
 
-    /// The time in that block's header. `None` until the node has read a block since it started.
+    /// The time in that block's header. `None` until the node has read a block after the vault's first, or after an upgrade from a store without it.
     pub fn time(self) -> Option<Millis> {
         self.custody.follower.newest_time
     }

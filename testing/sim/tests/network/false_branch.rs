@@ -85,3 +85,27 @@ fn a_device_that_has_stated_the_false_height_rejoins_without_its_operator() {
     let wait = cluster.replica(device).unwrap().signers().absence().map(|it| it.wait);
     assert!(!matches!(wait, Some(replica::Wait::BelowMarks(_))), "it waits for the false height");
 }
+
+#[test]
+#[should_panic(expected = "it stays on the false branch")]
+fn a_node_leaves_a_longer_false_branch_that_undid_no_credit() {
+    let member = HostId(7);
+    let cluster = &mut Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0).cluster;
+    run_until(cluster, |it| it.is_ready(member));
+    let mut branch = cluster.ledger().clone();
+    (0..500).for_each(|_| drop(branch.mine()));
+    let false_tip = Some(branch.tip());
+    let is_misled = |it: &Cluster| it.replica(member).unwrap().custody().basalt().block() == false_tip;
+    cluster.falsify_server(member, Some(branch));
+    run_until(cluster, is_misled);
+
+    cluster.falsify_server(member, None);
+    cluster.call(member, |it, _| it.sync().unwrap());
+    cluster.crash(member);
+    cluster.start(member);
+    let tip = chain(cluster, HostId(0)).tip();
+    cluster.run_for(seconds(30));
+
+    assert!(chain(cluster, HostId(0)).sealed().height > tip.height, "the others made no new seal");
+    assert!(!is_misled(cluster), "it stays on the false branch");
+}
