@@ -221,3 +221,19 @@ async fn a_list_of_deposits_that_starts_over_shows_each_once() {
         assert_eq!(shown.as_array().unwrap().len(), all.len());
     }
 }
+
+#[tokio::test]
+async fn the_wallet_makes_a_request_at_a_node_that_has_lost_basalt() {
+    let mut network = Network::running().await;
+    let (node, account) = (network.client("device-1"), network.key("wallet"));
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+    let before = answer(async || node.account(account).await).await.unwrap().latest.nonce;
+    network.kill("basalt");
+    until("it misses Basalt", async || node.vault().await.err()).await;
+
+    let mut command = network.command(&["wallet", "withdraw", "2btc", RECIPIENT]);
+    let _wallet = Process::start(&mut command, &network.path("withdraw.log"));
+
+    let is_recorded = async || node.account(account).await.ok().filter(|it| it.latest.nonce > before);
+    until("a block records it", is_recorded).await;
+}

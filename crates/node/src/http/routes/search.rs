@@ -42,10 +42,11 @@ pub(super) async fn account_requests(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<AccountRequest>>> {
     quota.spend_on(page.length().max(PageQuery::default().length()))?;
+    if unsaved == Some(true) {
+        return app.read_larkspur(move |view| view.unsaved_requests(key, page)).await?.map(Json);
+    }
     let index = app.index.clone();
-    let list = move |view: &View| {
-        view.account_requests(key, page, (unsaved != Some(true)).then(|| complete(view, index.as_ref())))
-    };
+    let list = move |view: &View| view.account_requests(key, page, Some(complete(view, index.as_ref())));
     app.read(list).await?.map(Json)
 }
 

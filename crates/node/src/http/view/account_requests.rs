@@ -91,6 +91,17 @@ impl View<'_> {
     }
 }
 
+impl super::OnLarkspur<'_, View<'_>> {
+    /// A wallet reads these before it signs, so it must get them wherever it can send a request.
+    pub(in crate::http) fn unsaved_requests(
+        &self,
+        key: Key,
+        page: PageQuery,
+    ) -> Result<Page<AccountRequest>> {
+        self.0.account_requests(key, page, None)
+    }
+}
+
 fn describe(queue: &Queue, request: &Request) -> Option<AccountRequest> {
     let status = queue.request(request.id())?;
     Some(AccountRequest {
