@@ -500,6 +500,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [reminders-use-up-the-rate-limit](bug-reminders-use-up-the-rate-limit.md): `wallet deposits` failed on its own calls.
 - [reorg-between-pages](bug-reorg-between-pages.md): a reorg between two pages hid an account's requests.
 - [resumed-stream-keeps-a-dead-txid](bug-resumed-stream-keeps-a-dead-txid.md): a resumed stream never corrected a `paid`.
+- [resumed-stream-repeats-payments](bug-resumed-stream-repeats-payments.md): a node that was away during a reorg took too many payouts for undone.
 - [metrics-vanish-when-needed](bug-metrics-vanish-when-needed.md): the vault's metrics vanished when their alerts were needed.
 - [stopped-chain-raises-no-alert](bug-stopped-chain-raises-no-alert.md): no alert fired when Larkspur's blocks stopped.
 - [stalled-deposits-averaged-away](bug-stalled-deposits-averaged-away.md): stalled deposits raised no alert.

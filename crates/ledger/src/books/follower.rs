@@ -293,7 +293,7 @@ impl Follower {
             None if block.parent == books.block() => (block.clone(), books.rescan_for(&self.genesis, &block)),
             None => {
                 self.set_winner(Some(tip));
-                self.step_back(tip.height);
+                self.step_back();
                 return Ok(());
             }
         };
@@ -321,6 +321,7 @@ impl Follower {
             CREDITS.put(store, &credit.number, credit);
         }
         Settlement::connect(store, books.height(), books.block(), &entries.settlements);
+        note_replaced(store, books, &entries.payouts);
         for payout in &entries.payouts {
             // Payouts that a reorg undid may have started inside this one, and would shadow it.
             let undone = PAYOUTS.scan(store, &payout.first.0, usize::from(u16::MAX));
@@ -352,25 +353,27 @@ impl Follower {
 
     /// Our newest block has lost a reorg. The logs are about to be overwritten from here on, so the snapshot must
     /// not stay on the losing branch.
-    fn step_back(&mut self, winner: BasaltHeight) {
-        let lost = self.books().map(|books| (books.height(), *books.baton()));
+    fn step_back(&mut self) {
+        let lost = self.books().map(Books::baton).copied();
         self.noticed_at = None;
         self.counts.get_mut().clear();
         self.books = self.books.take().and_then(|mut books| books.disconnect_block().then_some(books));
         self.stored.disconnected(self.books.as_ref());
-        if let Some((height, baton)) = lost {
-            self.note_undone(baton, height.plus(BURIED_DEPTH) <= winner);
-        }
+        self.note_undone(lost);
     }
 
     /// Notes the payouts that lie between the books and the baton that they have just `lost`.
-    fn note_undone(&self, lost: Baton, was_buried: bool) {
+    ///
+    /// Books that start again do not know the fork yet. They note an empty range, below which [`note_replaced`] looks for it.
+    fn note_undone(&self, lost: Option<Baton>) {
         let (store, kept) = (&*self.store, self.books().map(Books::baton));
-        if kept.is_some_and(|kept| kept.outpoint == lost.outpoint) {
+        let Some(lost) = lost.filter(|lost| kept.is_none_or(|kept| kept.outpoint != lost.outpoint)) else {
             return;
-        }
-        let (first, end) = (kept.map_or(Seq::ZERO, |kept| kept.paid), lost.paid);
-        let txid = PayoutRecord::mined(store, end, first).map_or(lost.outpoint.txid, |it| it.txid);
+        };
+        let (first, end) = (kept.unwrap_or(&lost).paid, lost.paid);
+        let payout = PayoutRecord::mined(store, end, first);
+        let txid = payout.as_ref().map_or(lost.outpoint.txid, |it| it.txid);
+        let was_buried = payout.is_some_and(|it| was_seen_buried(store, &it));
         UndonePayouts { number: UndonePayouts::count(store), txid, first, end, was_buried }.save(store);
     }
 
@@ -378,7 +381,9 @@ impl Follower {
     ///
     /// Funds are lost if signers do so while the longer branch may be the true one, since they would pay from a vault that is short.
     pub fn start_over(&mut self) {
+        let lost = self.books().map(Books::baton).copied();
         (self.books, self.noticed_at, self.is_ahead_of_server) = (None, None, false);
+        self.note_undone(lost);
         // The answer to a request that is out would be taken for the first block.
         debug_assert!(self.asked_at.is_none());
         self.stored.replace(None);
@@ -459,6 +464,27 @@ impl Follower {
             return Some(((self.genesis.params.opening_price, Seq::ZERO), Epoch::ZERO));
         }
         (height <= self.buried()?).then(|| PRICES.get(&*self.store, &height.0.into()))?
+    }
+}
+
+/// Whether the books had read the block that buried `payout`. A reorg leaves the prices above the books' height in place.
+fn was_seen_buried(store: &dyn store::Store, payout: &PayoutRecord) -> bool {
+    payout.mined_at.is_some_and(|at| PRICES.get(store, &at.plus(BURIED_DEPTH - 1).0.into()).is_some())
+}
+
+/// While books that have started again are read, finds the first stored payout that their branch lacks, and notes it and all later ones as undone.
+///
+/// `mined` are the payouts of the books' newest block, which must not be stored yet.
+fn note_replaced(store: &dyn store::Store, books: &Books, mined: &[PayoutRecord]) {
+    let Some(UndonePayouts { first: end, .. }) = UndonePayouts::last(store) else { return };
+    let starts = mined.iter().map(|it| it.first).chain([books.baton().paid]);
+    let replaced = starts
+        .take_while(|&first| first < end)
+        .filter_map(|first| PAYOUTS.get(store, &first.0))
+        .find(|old| old.mined_at <= Some(books.height()) && !mined.contains(old));
+    if let Some(old @ PayoutRecord { txid, first, .. }) = replaced {
+        let was_buried = was_seen_buried(store, &old);
+        UndonePayouts { number: UndonePayouts::count(store), txid, first, end, was_buried }.save(store);
     }
 }
 

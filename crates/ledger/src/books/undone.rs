@@ -10,7 +10,7 @@ const UNDONE: Table<u64, UndonePayouts> = Table::new("undone_payouts");
 /// How many blocks' payouts are kept, which is a day's worth.
 const KEPT: u64 = 144;
 
-/// The payouts of one block that has lost a reorg.
+/// The payouts of one block that has lost a reorg, or of all that lay too deep to be undone one by one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct UndonePayouts {
     /// How many such blocks this node had seen before.
@@ -22,14 +22,18 @@ pub struct UndonePayouts {
     pub first: Seq,
     /// The first withdrawal after those.
     pub end: Seq,
-    /// Whether the block may have been buried.
+    /// Whether this node had seen the first of them buried.
     pub was_buried: bool,
 }
 
 impl UndonePayouts {
     /// The number that the next will have.
     pub fn count(store: &dyn Store) -> u64 {
-        UNDONE.floor(store, &u64::MAX).map_or(0, |last| last.number.saturating_add(1))
+        Self::last(store).map_or(0, |last| last.number.saturating_add(1))
+    }
+
+    pub(super) fn last(store: &dyn Store) -> Option<Self> {
+        UNDONE.floor(store, &u64::MAX)
     }
 
     /// Those from `number` on, in the order in which they were undone.

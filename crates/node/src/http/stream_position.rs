@@ -235,6 +235,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the correction comes again")]
+    fn a_cursor_of_two_numbers_that_has_had_its_correction_gets_no_other() {
+        let mut position = StreamPosition::new("4-4".parse().unwrap(), ALL);
+        position.rewind_after_reorg(ALL, None, paid_by([1, 7, 7, 7]), &last_three(true));
+        (1..4).map(Seq).map(paid_by([1, 7, 7, 7])).for_each(|payment| position.advance_past_payment(payment));
+
+        assert_eq!(resumed_after_a_reorg(&position), 4, "the correction comes again");
+    }
+
+    #[test]
     #[should_panic(expected = "nothing corrects its txid")]
     fn a_node_that_never_read_the_undone_block_corrects_a_cursor_of_counts_alone() {
         assert_eq!(resumed_from("4-4", &[]), 1, "nothing corrects its txid");
