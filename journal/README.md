@@ -396,6 +396,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [honest-request-backs-a-trap](bug-honest-request-backs-a-trap.md): any refused honest forward let four hostile devices have a holding one signed.
 - [low-estimates-hold-a-forward](bug-low-estimates-hold-a-forward.md): low estimates held a forward for ever, and now do for hours.
 - [final-reclaim-becomes-provisional](bug-final-reclaim-becomes-provisional.md): a late sighting changed a final reclaim.
+- [upgrade-empties-a-final-reclaim](bug-upgrade-empties-a-final-reclaim.md): the upgrade emptied a final reclaim, and one without a sighting had no amount.
 - [feed-stuck-at-an-old-undone-payment](bug-feed-stuck-at-an-old-undone-payment.md): a new node's feed stopped at a payment that was undone under release 0.2.0.
 - [stolen-payment-shown-at-its-address](bug-stolen-payment-shown-at-its-address.md): a stolen payment was shown as lying at its address.
 - [announcement-dropped](bug-announcement-dropped.md): the announcement of a forwarded payment was accepted and then dropped.
@@ -515,10 +516,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [restart-drops-the-halt](bug-restart-drops-the-halt.md): a halted node that restarted with too few peers showed no alarm.
 - [frozen-books-raise-alerts](bug-frozen-books-raise-alerts.md): one node without Basalt raised false alerts for the whole network.
 - [restarts-without-basalt-hide-accounts](bug-restarts-without-basalt-hide-accounts.md): restarting the devices during an outage of Basalt silenced every node.
-- [cancellation-with-both-is-unknown](bug-cancellation-with-both-is-unknown.md): open: a request is `not_found` after a cancellation that has both a nonce and its reference.
 - [wallet-keeps-a-dropped-watch](bug-wallet-keeps-a-dropped-watch.md): the wallet treated an outbid watch as live after the nodes had dropped it.
 - [cancellation-with-both-is-unknown](bug-cancellation-with-both-is-unknown.md): a request was `not_found` after a cancellation that had both a nonce and its reference.
-- [wallet-keeps-a-dropped-watch](bug-wallet-keeps-a-dropped-watch.md): open: the wallet treats an outbid watch as live after the nodes have dropped it.
 - [sponsor-overspends-at-midnight](bug-sponsor-overspends-at-midnight.md): purchases that waited over midnight did not count against the new day.
 - [renewal-is-lost-in-a-reorg](bug-renewal-is-lost-in-a-reorg.md): a block erased an accepted renewal, and a reorg then dropped the request.
 - [flapping-link-is-called-a-copy](bug-flapping-link-is-called-a-copy.md): a link that kept being reset raised a false `key_in_use_elsewhere`.
@@ -530,3 +529,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [one-device-burns-after-a-deadline](bug-one-device-burns-after-a-deadline.md): after a deadline, one device could burn the daily limit.
 - [late-handover-retires-a-skipped-set](bug-late-handover-retires-a-skipped-set.md): a handover that was a week late ended a set's forwarding before it began.
 - [backups-never-see-a-forward](bug-backups-never-see-a-forward.md): on a sped-up network, later devices never stepped in for forwards.
+- [wallet-needs-basalt](bug-wallet-needs-basalt.md): without Basalt, the wallet made no request.
