@@ -436,7 +436,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [survivors-deny-a-seating](bug-survivors-deny-a-seating.md): the survivors of an emergency denied a change of office; an undone settlement stays open.
 - [minority-ignores-the-others](bug-minority-ignores-the-others.md): two devices of four denied what the other two were telling them; a split stays open.
 - [silence-in-the-middle-of-a-seal](bug-silence-in-the-middle-of-a-seal.md): open: a quorum that is lost in the middle of a seal silences every route.
-- [founders-ignore-votes](bug-founders-ignore-votes.md): restored founders ignored the votes that they were told of; narrowed, and not closed.
+- [founders-ignore-votes](bug-founders-ignore-votes.md): open: restored founders ignore the votes that they are told of.
 - [liars-fill-the-overlap](bug-liars-fill-the-overlap.md): open: seven faulty devices, or four after a deadline, can make two histories final.
 - [power-cut-needs-operators](bug-power-cut-needs-operators.md): open: after a power cut at eight or more devices, operators must confirm their disks.
 - [unmined-handover-is-not-replaced](bug-unmined-handover-is-not-replaced.md): open: a handover that blocks leave out can stay pending while later sets take office.

@@ -8,7 +8,7 @@ In the simulation, two of four devices precommitted the first seal, and then got
 
 We had written that nothing tells such devices from new ones. That was wrong in this story: the fourth device answered them, and said that it had prevoted. Founding looked only for a seal or a payout.
 
-## Fix
+## What we tried
 
 A device does not found if another has voted, and as many have a record as it needs witnesses. It becomes warm in the usual way, and so waits for the rounds that it may have voted in.
 
@@ -26,3 +26,7 @@ A device that first starts during the first seal's rounds waits for them to end.
 
 `two_of_four_devices_whose_founding_marks_come_back_make_no_second_seal` now passes. Like its siblings, it allows that the stalled device abstains and makes no seal at all.
 `restored_founders_make_no_second_seal_although_the_only_other_voter_is_silent` is new, and is expected to fail.
+
+## Undone
+
+Seed 82 of the simulation then never got its first seal, and two of its four devices stayed cold. We undid the change and its tests, so `two_of_four_devices_whose_founding_marks_come_back_make_no_second_seal` is expected to fail again.

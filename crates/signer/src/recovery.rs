@@ -207,10 +207,7 @@ impl State {
     fn advance_while_cold(&mut self, chain: &Chain, own: Key) {
         let federation = chain.federation();
 
-        if self.is_founding(chain)
-            && self.heard(chain, own).count() + 1 >= federation.threshold()
-            && !self.can_learn_of_votes(chain, own)
-        {
+        if self.is_founding(chain) && self.heard(chain, own).count() + 1 >= federation.threshold() {
             return self.become_warm(own, "this is the network's first start");
         }
         // Once informed it would sign the first payout, and that ends the founding for itself and for all who are as late.
@@ -250,16 +247,6 @@ impl State {
         !self.is_past_a_deadline(chain)
             || (self.basalt.height < chain.office().signers.deadline()
                 && never_stated.count() >= self.witnesses_for_warmth(chain.federation()))
-    }
-
-    /// Whether voting has begun, and enough other devices have founded for it to become warm in the usual way. That is safer than founding, since a
-    /// restored memory brings the founding mark back. With fewer it must found, or the first to vote would shut the others out.
-    fn can_learn_of_votes(&self, chain: &Chain, own: Key) -> bool {
-        let others = chain.federation().devices().iter().filter(|&&device| device != own);
-        let founded =
-            others.filter_map(|device| self.answers.of(device)).filter(|it| it.testimony.has_record);
-        founded.clone().any(|it| it.testimony.voted.is_some())
-            && founded.count() >= self.witnesses_for_warmth(chain.federation())
     }
 
     /// Whether its key is unused, and neither chain shows that any device has signed.

@@ -1194,53 +1194,37 @@ fn nor_do_they_while_the_first_seal_is_being_decided() {
 
 /// With the device that missed the round they would be a quorum, and none of the three has seen a vote.
 fn two_of_four_devices_that_forget_their_first_precommits_make_no_second_seal(loss: Loss) {
-    forget_the_first_precommits(loss, false, true);
+    forget_the_first_precommits(loss, false);
 }
 for_each_loss!(two_of_four_devices_that_forget_their_first_precommits_make_no_second_seal);
 
-/// Only a snapshot of a machine's memory does that. The stalled device's prevote shows them that the network is not new.
-#[test]
-fn two_of_four_devices_whose_founding_marks_come_back_make_no_second_seal() {
-    forget_the_first_precommits(Loss::Machine, true, true);
-}
-
-/// Nothing tells these devices from those of a new network.
+/// Only a snapshot of a machine's memory does that. Nothing then tells these devices from those of a new network.
 #[test]
 #[should_panic(expected = "two seals have one number")]
-fn restored_founders_make_no_second_seal_although_the_only_other_voter_is_silent() {
-    forget_the_first_precommits(Loss::Machine, true, false);
+fn two_of_four_devices_whose_founding_marks_come_back_make_no_second_seal() {
+    forget_the_first_precommits(Loss::Machine, true);
 }
 
-fn forget_the_first_precommits(loss: Loss, have_marks: bool, hear_the_stalled: bool) {
+fn forget_the_first_precommits(loss: Loss, have_marks: bool) {
     let mut trial = before_the_first_seal(Topology::default().federation);
     let cluster = &mut trial.cluster;
     let ([voters, stalled, _], number) = leave_votes_on_their_way(cluster, true);
     assert_eq!((voters.len(), cluster.devices().count()), (2, 4));
 
     voters.iter().for_each(|&host| loss.strike(cluster, host, &MemoryStore::default()));
-    if !hear_the_stalled {
-        cluster.pause(stalled[0]);
-    }
     cluster.devices().for_each(|host| cluster.start(host));
     for &host in voters.iter().filter(|_| have_marks) {
         cluster.call(host, |replica, _| replica.operator().allow_founding()).unwrap();
     }
     let_them_try(cluster, &voters);
-    if !hear_the_stalled {
-        cluster.resume(stalled[0]);
-        cluster.run_for(seconds(3));
-    }
     go_on_unheard(cluster, &stalled);
 
     match await_seal(cluster, voters[0], number) {
-        Some(second) => match chain(cluster, stalled[0]).last_seal() {
-            Some(first) => {
-                assert_eq!(first.number(), number);
-                assert!(first.statement == second.statement, "two seals have one number");
-            }
-            // The stalled device has abstained from that round, so that the others could vote again.
-            None => assert!(have_marks && lock(cluster, stalled[0]).is_none() && second.round > 0),
-        },
+        Some(second) => {
+            let first = chain(cluster, stalled[0]).last_seal().unwrap();
+            assert_eq!(first.number(), number);
+            assert!(first.statement == second.statement, "two seals have one number");
+        }
         None => assert!(!voters.iter().any(|&host| is_back(cluster, host)), "warm devices make no seal"),
     }
     expect_one_history(trial);
