@@ -47,6 +47,18 @@ Every first fix was checked independently, although for many that check was a re
 - [A row's allowed length](bug-row-with-a-cell-too-many.md) in its second form, [the sponsor's budget at midnight](bug-sponsor-overspends-at-midnight.md), [the alarm after a restart](bug-restart-drops-the-halt.md) and [the alerts' rule on old books](bug-frozen-books-raise-alerts.md). Of their tests, only the last was seen to fail without its fix.
 - Checking every old signature, the upgrade's mending of thefts and of an expired epoch, raising a forward that pays every estimate, and the stream's status while its deposits are refused. The slow link's fix and the bound on an old record's emergencies were only read, and no hostile device has tried the new refusals of forwards on real processes.
 
+These are the newest, and have had no attack: connectors only for deposits that can pay, evicting a pin from an old handover, a backup's first look, refusing a fetch, reclaims across the upgrade, noting undone payouts, storing Basalt's time,
+the wallet's rate limits, listing unsaved requests without Basalt, and parking a withdrawal to the winners from the election on. No fix to roll calls, anchors or rounds was put in the model first.
+
+These gaps are known:
+
+- `devices_rest_between_the_rounds_that_paused_ones_veto` still passed with the rest turned off, beside other undone fixes. It may not guard its fix. The tests of the emergency's locks, of voided nonces, of the deleted anchor and of words without Basalt did fail.
+- No test covers the routes' refusals under `seating_undecided`. An independent test saw them work, and saw the audit stay undecided afterwards.
+- A client of 0.2.0 may repeat deposits or stop early when a list starts over after a reorg.
+- `copied` went from true to false at a wiped node, once. That breaks promise 91, and has no test.
+- After every node had been wiped under 0.1.0, upgraded nodes once showed final deposits with null fields.
+- With uplinks of 256 kbit/s, a recycle of 4,000 UTXOs was unfinished after four minutes. With members at 64 kbit/s, seals stopped for two.
+
 These were attacked by reading alone, or little more: naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,
 [other hash types](bug-settlement-with-another-hash-type.md) in a settlement, pausing a wait [while Basalt is out of reach](bug-outage-ends-a-refill.md), [the dashboard's two states](bug-dashboard-misreads-two-states.md),
 and [the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently).

@@ -401,3 +401,5 @@ The reader wrote [the times of faults](promise-check.md#seed-9413-at-6dbef38f) a
 - The two stories of a seating that survivors lack have their first assertions back, and are expected to fail. What the fix does give has two tests of its own.
 - `after_a_long_outage_of_every_producer…` failed when Basalt drew 144 blocks for the usual 160, and was given the usual number. Producers catch up only as far as Basalt's blocks bear out, by design. The draw that failed is kept as a second story, which allows just the missing blocks' time.
 - `no_device_steps_in_while_the_leader_replaces_a_payout_of_sixty_inputs` counted 318 signatures for 257 inputs. A Basalt block had spent the baton 20 signatures into a payout of 61 inputs, which so never reached the mempool. The count now allows for that one payout, and only if a block came while it was being signed.
+- Amendments no longer wait side by side, and the missing open bugs are listed.
+- Someone else read the harness's new times of faults and the checker's new end of a run, and found both as strict. Nobody else has read the first three changes of this list.

@@ -72,6 +72,26 @@ async fn the_wait_outlasts_a_strangers_payment_that_is_credited() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the stranger's payment has ended the wait")]
+async fn the_wait_outlasts_a_strangers_payment_that_is_saved_first() {
+    let network = with_basalt_paused().await;
+    let to = address(&network.client("device-1"), network.key("wallet"), None).await.script;
+    let mut waiting = start_waiting(&network, &network.operator_url("device-1")).await;
+
+    let theirs = pay(&network, &[(&to, COIN + COIN)]).await;
+    network.basalt().resume().await.unwrap();
+
+    reaches(&network.client("device-1"), theirs, DepositState::Saved).await;
+    let own = pay(&network, &[(&to, COIN)]).await;
+
+    assert!(waiting.succeeds().await);
+    assert!(
+        network.read("waiting.log").contains(&own.to_string()),
+        "the stranger's payment has ended the wait"
+    );
+}
+
+#[tokio::test]
 async fn the_wait_for_a_named_amount_outlasts_a_strangers_payment_that_is_saved() {
     let network = Network::running().await;
     let node = network.client("device-1");

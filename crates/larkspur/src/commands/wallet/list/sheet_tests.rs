@@ -353,3 +353,10 @@ fn a_total_bears_out_only_its_own_rows_and_only_if_it_cannot_have_been_cut() {
     assert_refused(&list("a,@,1,25\nTotal payments: 1"), 2, "`1` or `1,25`");
     assert_refused(&list("a,@,1.0,25\nb,@,2.0,26\nTotal,,3,5"), 4, "`3` or `3,5`");
 }
+
+#[test]
+#[should_panic(expected = "a sound list is refused")]
+fn a_right_total_may_have_another_total_beside_it() {
+    let rows = paid("reference,address,amount (BTC),usd\na,@,1.5,142500\nb,@,0.5,47500\nTotal,,2,190000");
+    assert!(rows.is_ok(), "a sound list is refused");
+}

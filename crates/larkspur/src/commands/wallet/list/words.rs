@@ -137,3 +137,28 @@ fn clues_of_date(fields: &[&str], order: &str) -> Option<Vec<Clue>> {
 fn is_word(text: &str) -> bool {
     text.bytes().all(|it| it.is_ascii_alphabetic())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::Words;
+
+    /// Whether the first reference of `list` is taken for another spelling of `earlier`.
+    fn is_a_twin(list: &[&str], earlier: &str) -> bool {
+        let mut words = Words::among(list.iter().copied());
+        words.add(0, list[0]);
+        !words.twins_of(earlier, false).is_empty()
+    }
+
+    #[test]
+    #[should_panic(expected = "the row is paid again")]
+    fn a_date_with_an_unknown_month_is_found_although_the_list_numbers_other_rows_alike() {
+        assert!(is_a_twin(&["TOUKO-15"], "15.touko"));
+        assert!(is_a_twin(&["TOUKO-15", "TOUKO-100"], "15.touko"), "the row is paid again");
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound list is refused")]
+    fn an_order_number_is_not_taken_for_a_month_and_a_year() {
+        assert!(!is_a_twin(&["FEB-17"], "order-1017"), "a sound list is refused");
+    }
+}
