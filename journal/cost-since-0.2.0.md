@@ -15,3 +15,17 @@ We ran `larkspur bench hard-hour --epoch-blocks 300 --seed 9101` on the release 
 
 The new code missed the targets of 99% and of one block in all three runs, and the release in one. Its share lies within the release's range, so these runs neither show a regression nor rule one out.
 Its median run took 4.5% more CPU time and 10% longer. We did not trace either, and the lab's way of closing a run has changed too.
+
+## At 037fb393
+
+The same runs, after the next fixes. All six kept every promise.
+
+| Measure | cfacc378 | 037fb393 |
+|---|---|---|
+| Paid in the first block, % | 98.60, 99.75, 99.15 | 98.83, 99.91, 98.10 |
+| p99 wait, blocks | 2, 1, 1 | 2, 1, 2 |
+| Recycle, blocks | 4, 5, 4 | 5, 5, 5 |
+| CPU time, s | 1,080, 1,148, 1,273 | 1,168, 1,259, 1,178 |
+| Wall time, s | 278, 295, 297 | 291, 319, 300 |
+
+The new code missed 99% twice, and the release once. Its recycle has now taken five blocks in all six runs, and the release's in three. We traced neither.
