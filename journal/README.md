@@ -530,3 +530,5 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [late-handover-retires-a-skipped-set](bug-late-handover-retires-a-skipped-set.md): a handover that was a week late ended a set's forwarding before it began.
 - [backups-never-see-a-forward](bug-backups-never-see-a-forward.md): on a sped-up network, later devices never stepped in for forwards.
 - [wallet-needs-basalt](bug-wallet-needs-basalt.md): without Basalt, the wallet made no request.
+- [starved-flood-is-no-flood](bug-starved-flood-is-no-flood.md): on a starved machine, the test of a gossip flood sends too little to be one.
+- [lab-takes-a-failure-for-no-committee](bug-lab-takes-a-failure-for-no-committee.md): the lab took a failed last question for the answer that nobody had taken office.

@@ -7,7 +7,6 @@ The threat model's [open risks](../docs/security.md#open-risks) are the bugs tha
 These were each seen once, and not traced:
 
 - `upgrade::a_deposit_to_an_address_from_before…` failed at a load of about 550 on 32 cores, and its message was lost. It has passed every run since.
-- `bad_peers::a_peer_that_floods_with_harmless_messages_is_dropped` did the same at that time, and again at a load of about 290. The second log shows its flood of gossip going on for two minutes with no verdict. A flood is over 4,000 messages a second, which the starved sender probably never reached.
 - A burst of deposits on starved cores had 9 of 4,711 lookups refused, one for 34 s. On idle cores none was.
 
 Independent tests of the latest fixes left these leads:
@@ -101,7 +100,6 @@ No record has a `status` event to check promise 69 on. The checks that an act no
 - Only 13 of the 38 fault scenarios [have been played](final-checks.md#a-part-of-them-again-at-6dbef38f) since the peers, the sync and the planner changed, and none on the final code. `address-burst` failed twice on a busy machine, where several devices signed the same forward at once.
 - `scripts/thousand` has run once at full size, and [its pause lasted only a second](final-checks.md#the-first-faults-came-late). It has not run since the lab was mended. `scenarios/long` has not been played on the final code.
 - `fee-limit` [no longer shows](final-checks.md#four-hostile-devices-no-longer-reach-the-fee-limit) the daily limit stopping hostile devices alone.
-- If the lab's last question about committees fails, it says nothing. A handover at that moment then [fails a sound run](final-checks.md#a-handover-as-the-lab-stopped).
 - The simulation's hostile devices propose no joint forwards and send no floods of stamps, and no run on real processes has had a payment to a lapsed set.
 - `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` has [too few devices to fail](bug-26-own-precommit.md#checked-independently). The test with four covers its case.
 - Bitcoin Core has not been asked for [the largest answer about a reclaim](bug-answer-about-a-reclaim-too-large.md#cost), so we do not know whether it sends that in time.

@@ -41,7 +41,7 @@ async fn keep_up(stranger: &mut Stranger, deed: impl AsyncFn(&Stranger, u64) -> 
         if !deed(stranger, count).await || (count % 1000 == 0 && !stranger.send(presence(&[])).await) {
             return;
         }
-        assert!(began.elapsed() < TIMEOUT, "the node puts up with the flood");
+        assert!(began.elapsed() < TIMEOUT, "the node puts up with {count} deeds in {TIMEOUT:?}");
     }
 }
 

@@ -119,7 +119,15 @@ impl Player {
         if let Err(error) = self.cluster.pause(ProcessId::Basalt) {
             history.warn(format!("pausing Basalt: {error:#}"));
         }
-        let offices = endpoint.api.committees().await.unwrap_or_default();
+        let offices = match endpoint.api.committees().await {
+            // A node whose roll call fails still knows who has taken office.
+            Err(_) => with_retries(|| endpoint.api.known_committees()).await,
+            answer => answer,
+        };
+        let offices = match offices {
+            Ok(offices) => offices,
+            Err(error) => return history.warn(format!("reading the last committees: {error:#}")),
+        };
         if offices.last().is_some_and(|office| office.epoch > status.office) {
             let node = endpoint.node;
             let committees = offices.iter().map(|office| committee_line(&node.to_string(), office)).collect();
