@@ -18,7 +18,16 @@ We had given up because refusing such rows refuses sound lists. We did not exemp
 
 An export with a whole number of BTC, or fewer than 1,000 sat, before a last column of numbers is refused, where 0.2.0 paid it. A total, quotation marks, `1.0` or another delimiter mends it.
 
-We still take `Al,25000,300` under `name,amount,fee` as it stands, although the name could be `Al,25000`. A rule against that would refuse nearly every list with a column of text before the amount and one of numbers after it.
+## Three later finds
+
+An independent attack found that `Total: 2` bore out the rows `1,50` and `1,25`, although it may be their count. Such a figure now bears out nothing, unless it has a unit or stands in the amounts' column.
+
+It also had the sound `Total,,2,190000` refused. That is now taken if the second figure is the sum of its own column. It bears out nothing, since rows that are cut add up column by column too.
+
+Under `name,amount,fee`, the name in `Al,25000,3000` could be `Al,25000`. The row is now in doubt if only that comma has a space after it, or if the other rows leave the last cell out, and if the last cell could be paid.
+Without either sign we take it as it stands. It is then a well-formed row like all the others, and any export with a name before the amount and a number after it has those bytes.
+
+The tests are `a_total_bears_out_no_row_if_it_may_be_a_count_or_as_cut_as_they_are`, `a_right_total_may_have_another_total_beside_it` and `a_name_that_ends_with_a_comma_and_a_number_is_not_taken_for_an_amount`.
 
 ## Tests
 

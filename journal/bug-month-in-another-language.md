@@ -1,31 +1,43 @@
 # A month in an unknown language hid a rewritten reference
 
 An independent test of the wallet suspected that `2027-05`, saved as `maj-27`, would be paid again. We added languages to our table, and `touko.27` still passed.
+Our second fix took any unknown word for any month, unless the list had that word with a running number. Another test then paid `TOUKO-15` twice beside `TOUKO-100`, and had `FEB-17` refused after `order-1017`.
 
 ## Cause
 
-A word was a month only if the table had it.
+A word was checked fully only if our table of months had it. The exception for running numbers was false, since a spreadsheet rewrites `TOUKO-15` and leaves `TOUKO-100`.
+The comparison also had no direction, so it matched texts of which neither could have come from the other.
 
 ## Fix
 
-In `list/words.rs`, any unknown word may be any month, and a lone word may be a truth value. What is compared is what every language keeps: the day and the year. Two unknown words match only if one abbreviates the other.
-The table now only tells `JAN-01` from `FEB-01`. A time may also be written with dots.
+Lists no longer use the table. In `list/words.rs`, each text has the traces that it shows if a spreadsheet wrote it, and those that a spreadsheet could make of it. Two are twins if one could be made of the other.
+Any word may become any month's number, the number of its day, or an abbreviation of itself. A month's number may become any word. The date library knows the English names, which tells `JAN-01` from `FEB-01`.
+
+A series excuses only two kinds of match: another number in the very same shape, and a word that the spreadsheet would have had to supply. For a row that may be the copy, the list must have a text such as `order-5`, which no spreadsheet would have left.
+For an earlier reference, it is enough that the account has that shape with one or three digits.
 
 | Option | Outcome |
 |---|---|
 | A library with every locale's names | It is still a list, and spreadsheets have their own. We did not try it. |
-| Reading every `order-N` as a date | Every list would read the chain, and `order-27` would be a twin of `order-2027`. |
-| **Any word, unless the list has it with a running number** | A spreadsheet writes only days and years beside a month. So a list that has `order-100` shows that none of its `order-N` came out of one. |
+| Any word, unless the list has it with a running number | It paid twice, as above. |
+| Any two words with the same numbers | It would refuse `refund-1` after `order-1`. We did not try it. |
+| **What a spreadsheet can make of a text** | We had Gnumeric 1.12.55 save 14 forms of each month's names in 15 locales. Our first version missed 601 of the 10,385 rewritings, mostly years that had grown to four digits. Others were `Gsh` for `gusht` and `nov` for `noiembrie`. The present one finds all, in both directions. |
 
-We compared the table with the 1,165 ASCII names of months in glibc's locales. Eight of its abbreviations are another month somewhere, such as `out` in Haitian. Seven now count as any month, as do `lip` and `lis`. We left `jan`, which is June in Sotho.
+The statement keeps the table, to decide which references get an apostrophe. One before every `order-17` would break programs that read it, and a miss there pays nobody.
+
+## What stays open
+
+If the copy `iun-27` is paid first, and the account has `iun-100`, the original `iun-2027` is paid too. With `order` for `iun`, those are the references of a sound shop, so no rule can tell the two without knowing the language.
+The usual order, in which the original is paid first, is caught.
 
 ## Cost
 
-A list whose references have only small numbers, such as `order-17`, now makes a machine read the chain once. `order-5` is refused if `JAN-05` was cancelled or made the same payment, and so is `iun-27` after `mai-27`.
+Every list with references such as `order-1017` now makes a machine read the chain once, since LibreOffice takes `MAR-450` for a date. References with two words do not.
 
-Two ways remain that need a second slip. One is a date in an unknown language whose format the user has removed, so that it shows the number of its day. The other is to pay the spreadsheet's copy first, and then an original such as `TOUKO-450`.
-Catching the first would make one cancelled `order-5` refuse some 500 plain numbers, and the second is the table's second option.
+A twin matters only if it was cancelled or made the same payment. `46522` is then refused after `order-15`, as it must be after `TOUKO-15`. So is `Okt-27` after `Sep-27`, which the table told apart.
+The table also matched `Okt-27` with `ott-27`. Two copies from spreadsheets in two languages other than English are now no twins, unless their original was paid or their words are alike.
 
 ## Tests
 
-`a_month_in_any_language_is_a_twin_of_its_number` was expected to fail. It now passes with more forms, which we wrote from memory. `a_word_that_the_list_has_with_a_running_number_is_no_month` is new.
+`a_date_with_an_unknown_month_is_found_although_the_list_numbers_other_rows_alike` and `an_order_number_is_not_taken_for_a_month_and_a_year` were expected to fail, and now pass with more forms.
+`a_month_in_any_language_stops_a_list_but_a_series_that_reaches_the_years_does_not` runs real processes. `an_original_is_found_although_its_copy_was_paid_first_and_looks_like_one_of_a_series` is expected to fail.

@@ -17,7 +17,7 @@ whichever machine or release used it, at a node that need not keep an index. And
 | Page through the account's requests. | The saved ones need the index, which is off by default. |
 | **Read the blocks, and compare in the wallet.** | It needs nothing new of the node. It is slow on a long chain, so the wallet keeps what it has read. |
 
-The wallet reads only if a row that is not recorded could be a number, a date, a time or a truth value, or begins with a mark. A list of `order-1017` reads nothing.
+The wallet reads only if a row that is not recorded could be a number, a date, a time or a truth value, or begins with a mark. [Any word may be a month](bug-month-in-another-language.md), so that is most lists.
 It reads the requests that are not saved, then the sealed blocks, then its own outbox. The references in each run of 250 sealed blocks go into a file of their own, which never changes. So there is nothing to lock, and an interrupted run loses little.
 
 ## The model

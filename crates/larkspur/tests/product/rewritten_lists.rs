@@ -55,6 +55,19 @@ async fn a_few_rewritten_rows_among_many_new_ones_stop_a_list_on_any_machine() {
 }
 
 #[tokio::test]
+async fn a_month_in_any_language_stops_a_list_but_a_series_that_reaches_the_years_does_not() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    write_list(&network, ["TOUKO-15", "TOUKO-100", "order-27", "order-100"]);
+    wallet(&network, "pay list.csv --yes --wait").await.unwrap();
+
+    write_list(&network, ["touko.15.2027", "TOUKO-100", "touko.1.3027", "order-2027"]);
+
+    let expected = "line 2: the reference is touko.15.2027, and the same payment was made as TOUKO-15";
+    assert_eq!(refusal(&network).await, [expected]);
+}
+
+#[tokio::test]
 async fn a_row_that_waits_or_was_cancelled_is_not_paid_in_another_spelling() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;

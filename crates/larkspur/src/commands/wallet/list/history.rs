@@ -24,7 +24,7 @@ use crate::commands::wallet::{Wallet, with_retries};
 const SPAN: u64 = 250;
 
 /// One use of a reference.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Used {
     pub(super) reference: String,
     /// Whom it pays, and what. A cancellation does not say.

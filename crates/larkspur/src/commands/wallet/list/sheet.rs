@@ -71,6 +71,7 @@ pub(super) fn read(text: &str) -> Result<Vec<Row>, api::Error> {
     let amounts = body.iter().filter_map(|it| Some((it.cell(columns.amount), columns.unit(it).ok()?)));
     let mut reader = Reader {
         columns: &columns,
+        payments: &payments,
         layout: Layout::of(&payments, &columns, delimiter, title.last().map_or(0, |it| it.cells.len())),
         mark: DecimalMark::of(
             amounts.filter(|it| amount::is_number(it.0)),
@@ -180,6 +181,7 @@ fn is_note(record: &Record) -> bool {
 /// Reads the rows by what has been settled for the whole file.
 struct Reader<'a> {
     columns: &'a Columns,
+    payments: &'a [&'a Record<'a>],
     layout: Layout<'a>,
     mark: DecimalMark,
     rows: Vec<Row>,
@@ -196,12 +198,15 @@ impl Reader<'_> {
         match kind {
             Kind::Ignored => Ok(()),
             Kind::Total(total) => {
-                self.layout.check_total(record)?;
+                let above = &self.payments[..self.payments.partition_point(|it| it.line < record.line)];
+                let can_bear_out = self.layout.check_total(record, above)?;
                 let unit = columns.unit(record)?.or(self.unit);
                 // A total may name a unit of its own.
                 let read = |it: &str| amount_in(it, None, mark).or_else(|_| amount_in(it, unit, mark));
                 let borne_out = self.sums.check(&total, read)?;
-                self.doubts.split_off(&(self.sums.count() - borne_out));
+                if can_bear_out {
+                    self.doubts.split_off(&(self.sums.count() - borne_out));
+                }
                 Ok(())
             }
             Kind::Payment => {

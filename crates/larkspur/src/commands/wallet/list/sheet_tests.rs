@@ -355,8 +355,25 @@ fn a_total_bears_out_only_its_own_rows_and_only_if_it_cannot_have_been_cut() {
 }
 
 #[test]
-#[should_panic(expected = "a sound list is refused")]
 fn a_right_total_may_have_another_total_beside_it() {
     let rows = paid("reference,address,amount (BTC),usd\na,@,1.5,142500\nb,@,0.5,47500\nTotal,,2,190000");
     assert!(rows.is_ok(), "a sound list is refused");
+}
+
+#[test]
+fn a_total_bears_out_no_row_if_it_may_be_a_count_or_as_cut_as_they_are() {
+    let list = |rows| format!("reference,address,amount (BTC),customer id\n{rows}");
+    assert_refused(&list("a,@,1.0,50\nb,@,1,25\nTotal: 2"), 3, "`1` or `1,25`");
+    assert_refused(&list("a,@,1.0,50\nb,@,1,25\nTotal,,2,75"), 3, "`1` or `1,25`");
+    assert_amounts(&list("a,@,1.0,50\nb,@,1,25\nTotal: 2 BTC"), &[100_000_000; 2]);
+}
+
+#[test]
+fn a_name_that_ends_with_a_comma_and_a_number_is_not_taken_for_an_amount() {
+    let list = |rows| format!("reference,address,name,amount (sat),fee\n{rows}");
+    assert_refused(&list("a,@,Bo,5000,200\nb,@,Al, 25000,3000"), 3, "`25000` or `3000`");
+    assert_refused(&list("a,@,Bo,5000\nb,@,Al,25000,3000"), 3, "`25000` or `3000`");
+    for sound in ["a,@,Bo,5000,200\nb,@,Al,25000,300", "a, @, Bo, 5000, 200\nb, @, Al, 25000, 300"] {
+        assert_amounts(&list(sound), &[5_000, 25_000]);
+    }
 }

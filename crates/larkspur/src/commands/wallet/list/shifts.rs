@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::Denomination;
+use primitives::Sats;
 
 use super::columns::Columns;
 use super::records::Record;
@@ -19,6 +20,9 @@ const MARK_IT: &str = "put quotation marks around it, or write it with a decimal
 const QUOTE_IT: &str = "put quotation marks around a cell that has a comma";
 /// How many columns from the amount's on are searched for numbers.
 const MAX_NUMBERS: usize = 16;
+/// The dust limit of the cheapest address.
+const LEAST_WITHDRAWAL: Sats = Sats(294);
+const HALF_A_CENT: f64 = 0.005;
 
 /// What the payments of a file show about the columns around the amount and the reference.
 pub(super) struct Layout<'a> {
@@ -103,7 +107,7 @@ impl<'a> Layout<'a> {
             return None;
         } else if self.may_be_cut(record) {
             (cut_or_whole(record, amount), MARK_IT)
-        } else if self.may_end_a_number(record, amount) {
+        } else if self.may_end_a_number(record, amount) || self.may_end_a_text(record) {
             (either(record, amount), "put quotation marks around it and around a cell that has a comma")
         } else {
             return None;
@@ -111,12 +115,21 @@ impl<'a> Layout<'a> {
         Some(format!("the amount could be {readings}; {remedy}, or end the list with its total"))
     }
 
-    /// A total may have a remark after it, but not what could be the rest of its amount.
-    pub(super) fn check_total(&self, record: &Record) -> Result<(), String> {
+    /// A total may have a remark after it, or the sum of the next column, but nothing else that could be the rest of its amount.
+    /// Returns whether it can bear out its rows. With such a sum it cannot, since rows that are cut add up column by column too.
+    pub(super) fn check_total(&self, record: &Record, above: &[&Record]) -> Result<bool, String> {
         if !self.may_be_cut(record) {
-            return Ok(());
+            return Ok(true);
         }
         self.check_length(record)?;
+        let next = |it: &Record| it.cell(self.columns.amount + 1).parse::<f64>().ok();
+        let (stated, mut sum) = (next(record), 0.0);
+        for row in above.iter().rev() {
+            sum += next(row).unwrap_or_default();
+            if stated.is_some_and(|it| (it - sum).abs() < HALF_A_CENT) {
+                return Ok(false);
+            }
+        }
         Err(format!("the total could be {}; {MARK_IT}", cut_or_whole(record, self.columns.amount)))
     }
 
@@ -225,6 +238,23 @@ impl<'a> Layout<'a> {
                 && is_number(record.cell(column + 1))
                 && record.runs_on(column - 1, self.delimiter)
         }
+    }
+
+    /// Whether the amount could be the end of a text such as `Main St, 12`, and the next cell the true amount. Any row with a text
+    /// before its amount and a number after it could be read so. It takes a space that the row's other cells lack, or a next cell that
+    /// the other rows leave out.
+    fn may_end_a_text(&self, record: &Record) -> bool {
+        let column = self.columns.amount;
+        let (amount, next) = (record.cell(column), record.cell(column + 1));
+        let unit = self.columns.unit(record).unwrap_or_default();
+        self.delimiter == b','
+            && self.follows_an_ignored_column(column)
+            && record.cell(column - 1).contains(char::is_alphabetic)
+            && is_digits(amount)
+            && amount::in_cell(next, unit, DecimalMark::Shown('.')).is_ok_and(|it| it >= LEAST_WITHDRAWAL)
+            && record.runs_on(column - 1, self.delimiter)
+            && (record.text.contains(&format!(", {amount},{next}"))
+                || self.rows > 1 && self.numbers[&(column + 1)].0 == 1 && self.has_short_rows)
     }
 
     /// Whether a slip in the cell before `column` would leave the address in place.

@@ -3,27 +3,12 @@
 
 use std::collections::BTreeMap;
 
+use jiff::ToSpan;
 use jiff::civil::{Date, date};
+use jiff::fmt::strtime;
 
 use super::words::Words;
 
-/// The names of the months in English, German, French, Spanish, Italian, Portuguese, Dutch, the Scandinavian languages,
-/// Polish, Turkish and Indonesian, as far as a reference can spell them. [Any other word](super::words) may be any month, so this only
-/// tells `JAN-01` from `FEB-01`.
-const MONTHS: [&str; 12] = [
-    "january januar janvier enero gennaio janeiro januari styczen ocak",
-    "february februar fevrier febrero febbraio fevereiro februari luty",
-    "march mrz mars marzo marco maart mrt marts marzec maret",
-    "april avril abril aprile kwiecien nisan",
-    "may mai mayo maggio maio mei maj",
-    "june juni juin junio giugno junho czerwiec haziran",
-    "july juli juillet julio luglio julho lipiec temmuz",
-    "august aout agosto augustus augusti sierpien agustus",
-    "september septembre septiembre settembre setembro wrzesien eylul",
-    "october oktober octobre octubre ottobre outubro ekim",
-    "november novembre noviembre novembro listopad kasim",
-    "december dezember decembre diciembre dicembre dezembro desember grudzien aralik",
-];
 const FALSE_AND_TRUE: [&str; 2] =
     ["false falsch faux falso onwaar", "true wahr vrai verdadero vero verdadeiro waar"];
 /// A spreadsheet gives a date without a year the one in which it opens the file.
@@ -91,9 +76,9 @@ pub(super) struct Spellings {
 }
 
 impl Spellings {
-    /// For some of a list that has these `references`.
-    pub(super) fn among<'a>(references: impl Iterator<Item = &'a str>) -> Self {
-        Self { words: Words::among(references), ..Self::default() }
+    /// Learns from a reference of the list, or from an earlier one, how the account numbers them.
+    pub(super) fn note(&mut self, text: &str, is_listed: bool) {
+        self.words.note(text, is_listed);
     }
 
     /// Adds `text` under the number `place`, unless no spreadsheet would change it or make it of another text.
@@ -320,7 +305,7 @@ fn dates(text: &str) -> Vec<(&'static str, Value)> {
     let read = |order: &'static str| {
         let field = |name| order.find(name).map(|place| fields[place]);
         let small = |it: &str| it.parse::<i8>().ok().filter(|_| is_digits(it));
-        let month = field('m').and_then(|it| small(it).or_else(|| month_named(it)))?;
+        let month = field('m').and_then(|it| small(it).or_else(|| english_month(it)))?;
         let day = field('d').map_or(Some(1), small)?;
         let Some(year) = field('y') else {
             return Date::new(2000, month, day).ok().map(|_| (order, Value::Day { month, day }));
@@ -338,9 +323,16 @@ pub(super) fn truth_named(word: &str) -> Option<bool> {
     FALSE_AND_TRUE.iter().position(|names| names.split(' ').any(|it| it == word)).map(|it| it == 1)
 }
 
-pub(super) fn month_named(word: &str) -> Option<i8> {
-    let is_it = |names: &&str| word.len() >= 3 && names.split(' ').any(|name| name.starts_with(word));
-    MONTHS.iter().position(is_it).map(|it| it as i8 + 1)
+/// Knowing these tells `JAN-01` from `FEB-01`. [Any other word](super::words) may be any month.
+pub(super) fn english_month(word: &str) -> Option<i8> {
+    let month = strtime::parse("%b", word.get(..3)?).ok()?.month()?;
+    date(2000, month, 1).strftime("%B").to_string().to_lowercase().starts_with(word).then_some(month)
+}
+
+/// The date that shows as this number once it has lost its format. Smaller numbers lie before any year that two digits can name.
+pub(super) fn day_numbered(text: &str) -> Option<Date> {
+    let days = text.parse::<i32>().ok().filter(|it| text.len() == 5 && *it >= 10_000)?;
+    DAY_ZERO.checked_add(days.days()).ok()
 }
 
 /// Whether two texts are written alike and differ in their numbers, as `01/02/2027` and `02/01/2027` do. They are the same date only
@@ -477,7 +469,8 @@ mod tests {
             ("2027-05", "touko.27 V.27 Thg5-27 geg.-27"),
             ("2027-06-05", "5.lip 05-iun.-27 2027-Meh-05"),
             ("Jun-27", "iun-27"),
-            ("TOUKO-15", "15.touko 15.05.2027 01.05.15 touko/15/2027"),
+            ("TOUKO-15", "15.touko 15.05.2027 01.05.15 touko/15/2027 46522"),
+            ("Oct-27", "Okt-27"),
             ("toukokuu-2027", "touko.27 2027/05/01"),
             ("iun-2027", "iun-27"),
             ("5-touko-27", "2027-touko-05"),
@@ -494,9 +487,10 @@ mod tests {
     #[test]
     fn a_word_that_the_list_has_with_a_running_number_is_no_month() {
         let references = ["order-27", "order-2027", "order-2061", "rent"];
-        let mut spellings = Spellings::among(references.into_iter());
+        let mut spellings = Spellings::default();
+        references.into_iter().for_each(|it| spellings.note(it, true));
         references.into_iter().enumerate().for_each(|(place, it)| spellings.add(place, it));
-        assert!(spellings.is_empty());
+        assert!(references.iter().all(|it| spellings.twins_of(it, true).is_empty()));
     }
 
     #[test]
@@ -518,7 +512,8 @@ mod tests {
             "2027-01-05T10:00:00 2027-01-05T10:00:01 2027-01-06T10:00:00",
             "2027-01-05T09:13:33.217797 2027-01-05T09:13:33.217798",
             "#1001 #1002",
-            "order-1 order-2 order-101 order-2001 order-1-2 order-2-1 order-1b refund-1 1 46388",
+            "order-1 order-2 order-101 order-2001 order-1-2 order-2-1 order-1b refund-1 1",
+            "order-2 order-101 order-2001 order-2-1 order-1b 1 46388",
             "touko-27 huhti-27 touko-28 listA-1 listB-1 1-lot-2 2-lot-1 RENT WAGE",
         ] {
             for (one, other) in references.split(' ').flat_map(|a| references.split(' ').map(move |b| (a, b)))

@@ -44,6 +44,7 @@ pub(super) struct Total {
     figures: Vec<String>,
     /// Whether its label is like `Total payments`, which may be their count.
     may_count: bool,
+    is_in_the_amounts_column: bool,
 }
 
 impl Total {
@@ -57,8 +58,9 @@ impl Total {
             return None;
         }
         let name = rest.split(|it: char| it.is_ascii_digit()).next().unwrap_or_default();
+        let is_in_the_amounts_column = column != columns.amount && !record.cell(columns.amount).is_empty();
         let figures = match record.cell(columns.amount) {
-            amount if column != columns.amount && !amount.is_empty() => vec![amount.into()],
+            amount if is_in_the_amounts_column => vec![amount.into()],
             _ if has_word(name, &OTHER_MONEY) => Vec::new(),
             _ => {
                 let others =
@@ -66,7 +68,7 @@ impl Total {
                 others.chain([rest]).flat_map(figures_in).collect()
             }
         };
-        Some(Self { label, figures, may_count: has_word(name, &COUNTED) })
+        Some(Self { label, figures, may_count: has_word(name, &COUNTED), is_in_the_amounts_column })
     }
 }
 
@@ -153,7 +155,9 @@ impl Sums {
         };
         let is_stated = |sum: &Sum| total.figures.iter().any(|it| read(it) == Ok(sum.amount));
         if let Some(stated) = [self.grand_total, sum].into_iter().find(is_stated) {
-            return Ok(if total.figures.len() == 1 { stated.count } else { 0 });
+            let is_like_a_count = [self.grand_total, sum].iter().any(|it| *first == it.count.to_string());
+            let may_count = is_like_a_count && (total.may_count || !total.is_in_the_amounts_column);
+            return Ok(if total.figures.len() == 1 && !may_count { stated.count } else { 0 });
         }
         let sum = if sum.amount == Sats::ZERO { self.grand_total.amount } else { sum.amount };
         Err(format!("the total is {}, but the rows above add up to {}", Amount(read(first)?), Amount(sum)))

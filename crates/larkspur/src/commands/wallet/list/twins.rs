@@ -35,6 +35,8 @@ pub(super) struct Twins<'a> {
     spellings: Spellings,
     /// Their places, by recipient and amount, and then by the shape of the reference.
     by_terms: BTreeMap<(String, Sats), BTreeMap<String, Vec<usize>>>,
+    /// The uses that may be twins. A later one can still show that they belong to a series.
+    suspects: Vec<(Used, Place)>,
     /// What is wrong, by the payment's place.
     found: BTreeMap<usize, String>,
 }
@@ -42,7 +44,8 @@ pub(super) struct Twins<'a> {
 impl<'a> Twins<'a> {
     pub(super) fn among(payments: &'a [Payment]) -> Self {
         let listed = BTreeSet::from_iter(payments.iter().map(|it| it.reference.to_string()));
-        let mut spellings = Spellings::among(listed.iter().map(String::as_str));
+        let mut spellings = Spellings::default();
+        listed.iter().for_each(|it| spellings.note(it, true));
         let mut by_terms = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
         for (place, it) in payments.iter().enumerate().filter(|(_, it)| it.is_open() && !it.is_recorded()) {
             spellings.add(place, &it.reference.to_string());
@@ -52,10 +55,18 @@ impl<'a> Twins<'a> {
                 by_terms.entry(terms).or_default().entry(shape(&reference)).or_default().push(place);
             }
         }
-        Self { payments, listed, spellings, by_terms, found: BTreeMap::new() }
+        Self { payments, listed, spellings, by_terms, suspects: Vec::new(), found: BTreeMap::new() }
     }
 
-    pub(super) fn compare(&mut self, Used { reference: other, payment: earlier }: &Used, found_in: Place) {
+    pub(super) fn compare(&mut self, used: &Used, found_in: Place) {
+        let (other, is_listed) = (&used.reference, self.listed.contains(&used.reference));
+        self.spellings.note(other, is_listed);
+        if is_unpredictable(other) || !self.spellings.twins_of(other, is_listed).is_empty() {
+            self.suspects.push((used.clone(), found_in));
+        }
+    }
+
+    fn judge(&mut self, Used { reference: other, payment: earlier }: &Used, found_in: Place) {
         let is_listed = self.listed.contains(other);
         let mut places = self.spellings.twins_of(other, is_listed);
         // If we cannot say what becomes of a reference, any value could be it. Only one of its own shape is the next of a series.
@@ -90,8 +101,11 @@ impl<'a> Twins<'a> {
 
     /// It also compares the rows with each other, since a sheet may hold a row both as it was exported and as it was saved.
     pub(super) fn report(mut self, problems: &mut Problems) {
+        for (used, found_in) in std::mem::take(&mut self.suspects) {
+            self.judge(&used, found_in);
+        }
         for row in self.payments.iter().filter(|it| it.is_open()) {
-            Used::by(&row.reference, &row.action).inspect(|it| self.compare(it, Place::Line(row.line)));
+            Used::by(&row.reference, &row.action).inspect(|it| self.judge(it, Place::Line(row.line)));
         }
         self.found.into_iter().for_each(|(place, why)| problems.add(self.payments[place].line, why));
     }

@@ -1,62 +1,75 @@
-//! Words that may name a month or a truth value in a language that we do not know.
+//! Words that may name a month or a truth value, in whatever language.
 //!
-//! No table has every language, so `touko.27` must be compared as `order.27` would be. Whatever the language, a spreadsheet keeps a
-//! date's day and year, and either writes its month as a number or names it by one word. So any word may stand for any month.
+//! A spreadsheet keeps a date's day and year, and writes its month as a number or in its own language. So any word may be any month,
+//! and `touko.27` is compared as `order.27` would be. Each text has the traces that it shows if a spreadsheet wrote it, and those that
+//! a spreadsheet could make of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use super::spelling::{ORDERS, YEARS, fields, is_digits, month_named, shape, truth_named};
+use super::spelling::{ORDERS, YEARS, day_numbered, english_month, fields, is_digits, shape, truth_named};
 
-/// Abbreviations that we know as one month, and that are another in some language.
-const DISPUTED: [&str; 9] = ["jui", "kas", "kwi", "lip", "lis", "maa", "maj", "out", "sie"];
 /// How many letters an abbreviation has.
-const ABBREVIATED: std::ops::RangeInclusive<usize> = 3..=7;
+const ABBREVIATED: RangeInclusive<usize> = 3..=7;
+/// With a year outside these that has over two digits, a spreadsheet either leaves a text alone or writes its month as a number.
+const GREGORIAN: RangeInclusive<u32> = 1_582..=9_999;
 
-/// What is left of a value in every language.
+/// How a spreadsheet writes a month or a truth value.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Trace {
-    /// It matches only a trace that differs in `is_guessed`, since two unknown words are more likely two names than one month.
-    Date { is_guessed: bool, day: Option<u32>, year: Option<u32> },
-    /// So does this.
-    Truth { is_guessed: bool },
-    /// An unknown word in lower case, with the day and the year beside it.
-    Word(String, Vec<u32>),
+enum Name {
+    /// As a number, or as a truth value that we know.
+    Known,
+    /// By a word of its own, which need not be like what it read.
+    Translated,
+    /// By the word that it read, or an abbreviation, here in lower case.
+    Kept(String),
 }
 
-/// A trace, and whether a part of it has been dropped. Two that have both lost a part do not match.
-type Clue = (Trace, bool);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Year {
+    Absent,
+    /// The one in which the file was opened.
+    Supplied,
+    Written(u32),
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Trace {
+    /// A truth value has neither a day nor a year.
+    day: Option<u32>,
+    year: Year,
+    name: Name,
+}
 
 /// References, in which to find those that are another spelling of a given one if some word is a month or a truth value.
 #[derive(Default)]
 pub(super) struct Words {
-    /// The shapes that the list has with a running number, which no spreadsheet has saved as a date.
-    series: BTreeSet<String>,
-    places: BTreeMap<Clue, Vec<usize>>,
+    /// The shapes that the list has in a text such as `order-5`. A spreadsheet that took the word for a month would have changed that.
+    unharmed: BTreeSet<String>,
+    /// The shapes in which the account has counted up to or past the numbers of two digits. Its `order-27` was then one of a series.
+    counted: BTreeSet<String>,
+    as_copies: BTreeMap<Trace, Vec<usize>>,
+    as_originals: BTreeMap<Trace, Vec<usize>>,
     texts: BTreeMap<usize, String>,
 }
 
 impl Words {
-    /// For some of a list that has these `references`.
-    pub(super) fn among<'a>(references: impl Iterator<Item = &'a str>) -> Self {
-        Self {
-            series: references.filter(|it| has_running_number(it)).map(shape).collect(),
-            ..Self::default()
+    /// Learns how the account numbers its references.
+    pub(super) fn note(&mut self, text: &str, is_listed: bool) {
+        let [word, .., number] = fields(text)[..] else { return };
+        if is_word(word) && is_digits(number) && [1, 3].contains(&number.len()) {
+            self.counted.insert(shape(text));
+            self.unharmed.extend((is_listed && number.len() == 1).then(|| shape(text)));
         }
     }
 
     pub(super) fn add(&mut self, place: usize, text: &str) {
-        let has_word = text.contains(|it: char| it.is_ascii_alphabetic());
-        // Spreadsheets write truth values in capitals.
-        let is_a_name = text.chars().all(|it| it.is_ascii_alphabetic())
-            && text != text.to_ascii_uppercase()
-            && truth_named(&text.to_ascii_lowercase()).is_none();
-        if is_a_name || has_word && self.series.contains(&shape(text)) {
-            return;
+        let Traces { shown, made } = Traces::of(text);
+        if !(shown.is_empty() && made.is_empty()) {
+            self.texts.insert(place, text.into());
         }
-        for clue in clues(text) {
-            self.places.entry(clue).or_default().push(place);
-            self.texts.entry(place).or_insert_with(|| text.into());
-        }
+        shown.into_iter().for_each(|it| self.as_copies.entry(it).or_default().push(place));
+        made.into_iter().for_each(|it| self.as_originals.entry(it).or_default().push(place));
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -65,100 +78,236 @@ impl Words {
 
     /// As [`Spellings::twins_of`](super::spelling::Spellings::twins_of), but perhaps with repeats.
     pub(super) fn twins_of(&self, other: &str, is_listed: bool) -> Vec<usize> {
+        let (Traces { shown, made }, others_shape) = (Traces::of(other), shape(other));
         let mut twins = Vec::new();
-        for (mut trace, is_partial) in if self.is_empty() { Vec::new() } else { clues(other) } {
-            if let Trace::Date { is_guessed, .. } | Trace::Truth { is_guessed } = &mut trace {
-                *is_guessed = !*is_guessed;
+        for (traces, places, is_the_copy) in
+            [(shown, &self.as_originals, true), (made, &self.as_copies, false)]
+        {
+            for (trace, places) in traces.iter().filter_map(|it| places.get_key_value(it)) {
+                twins.extend(places.iter().filter(|place| {
+                    let text = &self.texts[place];
+                    let is_alike = shape(text) == others_shape;
+                    let is_typed = match is_the_copy {
+                        true => self.counted.contains(&others_shape),
+                        false => self.unharmed.contains(&shape(text)),
+                    };
+                    // A series explains `order-27` beside `order-2027` or `2027-05`, but not `15.touko` beside `TOUKO-15`.
+                    let is_chance = is_typed && (is_alike || trace.name == Name::Translated);
+                    text != other && !is_chance && !(is_listed && is_alike)
+                }));
             }
-            if !is_partial {
-                twins.extend(self.places.get(&(trace.clone(), true)).into_iter().flatten());
-            }
-            twins.extend(self.places.get(&(trace, false)).into_iter().flatten());
         }
-        twins.retain(|place| {
-            let text = &self.texts[place];
-            text != other && !(is_listed && shape(text) == shape(other))
-        });
         twins
     }
 }
 
-/// Whether it has a number that is neither a day nor a year of our time.
-fn has_running_number(text: &str) -> bool {
-    let fits = |it: &str| it.parse().is_ok_and(|it| it < 100 || YEARS.contains(&it));
-    fields(text).into_iter().any(|it| is_digits(it) && !fits(it))
+#[derive(Default)]
+struct Traces {
+    /// What a text shows, if a spreadsheet wrote it.
+    shown: Vec<Trace>,
+    /// What a spreadsheet could make of it.
+    made: Vec<Trace>,
 }
 
-fn clues(text: &str) -> Vec<Clue> {
-    let text = text.to_ascii_lowercase();
-    if is_word(&text) {
-        let is_guessed = truth_named(&text).is_none();
-        return vec![(Trace::Truth { is_guessed }, false), (Trace::Word(text, Vec::new()), false)];
+impl Traces {
+    fn of(text: &str) -> Self {
+        let mut traces = Self::default();
+        if is_word(text) {
+            traces.add_truth(text);
+        } else if let Some(date) = day_numbered(text) {
+            let (day, year) = (date.day() as u32, date.year() as u32);
+            traces.shown = each(&[Name::Known], &[Some(day)], &shown_years(Some(year)));
+        }
+        let fields = fields(text);
+        for date in ORDERS.into_iter().filter_map(|order| Written::read(&fields, order)) {
+            traces.shown.extend(date.shown());
+            traces.made.extend(date.made());
+        }
+        traces
     }
-    let fields = fields(&text);
-    let orders = ORDERS.into_iter().filter(|it| it.len() == fields.len());
-    orders.filter_map(|order| clues_of_date(&fields, order)).flatten().collect()
+
+    fn add_truth(&mut self, text: &str) {
+        let word = text.to_ascii_lowercase();
+        let [shown, made] = match truth_named(&word) {
+            Some(_) => [Name::Known, Name::Translated],
+            None => [Name::Translated, Name::Known],
+        };
+        let with_word = |name| each(&[name, Name::Kept(word.clone())], &[None], &[Year::Absent]);
+        self.made = with_word(made);
+        if is_in_capitals(text) {
+            self.shown = with_word(shown);
+        }
+    }
 }
 
-/// `None` unless the fields can be a year, a month and a day in that order.
-fn clues_of_date(fields: &[&str], order: &str) -> Option<Vec<Clue>> {
-    let field = |name| order.find(name).map(|place| fields[place]);
-    let number = |name| field(name).map(str::parse::<u32>).transpose().ok();
-    let (month, day, whole_year) = (field('m')?, number('d')?, number('y')?);
-    let is_guessed = is_word(month) && month_named(month).is_none() || DISPUTED.contains(&month);
-    let is_far = field('y').is_some_and(has_running_number);
-    if !is_word(month) && !month.parse().is_ok_and(|it: u32| (1..=12).contains(&it))
-        || day.is_some_and(|it| !(1..=31).contains(&it))
-        || !is_guessed && whole_year.is_some_and(|it| it >= 100 && !(1_900..2_100).contains(&it))
-    {
-        return None;
-    }
-    let year = whole_year.map(|it| it % 100);
-    let mut clues = vec![(Trace::Date { is_guessed, day, year }, false)];
-    if day.is_some() && year.is_some() {
-        // A spreadsheet supplies the year or the first day. Some languages number their months after a word, as in `Thg5-27`.
-        clues.push((Trace::Date { is_guessed, day, year: None }, true));
-        if day <= Some(if is_guessed { 12 } else { 1 }) {
-            clues.push((Trace::Date { is_guessed, day: None, year }, true));
+/// One way to take a text's fields for a date.
+struct Written<'a> {
+    order: &'static str,
+    month: &'a str,
+    day: Option<u32>,
+    year: Option<u32>,
+    /// Whether a number has more zeros before it, or fewer, than a spreadsheet puts beside a month's name.
+    is_oddly_padded: bool,
+}
+
+impl<'a> Written<'a> {
+    fn read(fields: &[&'a str], order: &'static str) -> Option<Self> {
+        if order.len() != fields.len() {
+            return None;
         }
+        let field = |name| order.find(name).map(|place| fields[place]);
+        let number = |name| field(name).map(str::parse::<u32>).transpose().ok();
+        let (month, day, year) = (field('m')?, number('d')?, number('y')?);
+        let is_oddly_padded = fields.iter().any(|it| it.len() > 2 && it.starts_with('0'))
+            || field('y').is_some_and(|it| it.len() == 1);
+        let is_a_date = (is_word(month) || month.parse().is_ok_and(|it: u32| (1..=12).contains(&it)))
+            && day.is_none_or(|it| (1..=31).contains(&it));
+        is_a_date.then_some(Self { order, month, day, year, is_oddly_padded })
     }
-    let has_long_year = whole_year != year;
-    // `1-lot-2` is not `2-lot-1`, and nor is `order-17-2` the same as `order-17`.
-    if is_guessed && !is_far && (order != "ymd" || has_long_year) {
-        let both = Vec::from_iter(day.into_iter().chain(year));
-        for word in ABBREVIATED.filter_map(|it| month.get(..it)).filter(|it| *it != month).chain([month]) {
-            clues.push((Trace::Word(word.into(), both.clone()), word != month));
-            clues.extend(day.filter(|_| has_long_year).map(|it| (Trace::Word(word.into(), vec![it]), true)));
+
+    fn shown(&self) -> Vec<Trace> {
+        let (word, years) = (self.month.to_ascii_lowercase(), shown_years(self.year));
+        if !is_word(&word) {
+            return each(&[Name::Known], &[self.day], &years);
         }
+        // `10-lot-11` is not `11-lot-10`.
+        if self.is_oddly_padded || self.is_far() || self.order == "ymd" && self.year < Some(100) {
+            return Vec::new();
+        }
+        let is_roman = self.month.chars().all(|it| "IVX".contains(it));
+        let may_be_translated = english_month(&word).is_none() && (is_roman || !is_in_capitals(self.month));
+        let stem = stem(&word).filter(|_| word.len() == 3 && !is_in_capitals(self.month));
+        let names = Vec::from_iter(stem.into_iter().chain([word]).map(Name::Kept));
+        let mut traces = each(&names, &[self.day], &years);
+        if may_be_translated {
+            // Some languages number their months after a word, as in `Thg5-27`.
+            let days = [self.day, self.day.filter(|&it| self.order != "mdy" || it > 12)];
+            traces.extend(each(&[Name::Translated], &days, &years));
+        }
+        traces
     }
-    Some(clues)
+
+    fn made(&self) -> Vec<Trace> {
+        let word = self.month.to_ascii_lowercase();
+        // What becomes of a month that we know, in the same language, is for `spelling` to say.
+        let names = match (!is_word(&word) || english_month(&word).is_some(), self.is_far()) {
+            (true, true) => Vec::new(),
+            (true, false) => vec![Name::Translated],
+            (false, true) => vec![Name::Known],
+            (false, false) => abbreviations(&word).into_iter().map(Name::Kept).chain([Name::Known]).collect(),
+        };
+        let Some(year) = self.year else {
+            return each(&names, &[self.day], &[Year::Absent, Year::Supplied]);
+        };
+        let years = match year {
+            ..100 => vec![year, 1_900 + year, 2_000 + year],
+            // LibreOffice keeps 16 bits of a year.
+            _ => vec![year, u32::from(year as u16) % 100],
+        };
+        // A date without a day is the first of its month.
+        let days = if self.day <= Some(1) { vec![None, Some(1)] } else { vec![self.day] };
+        let mut traces = each(&names, &days, &Vec::from_iter(years.into_iter().map(Year::Written)));
+        if self.day.is_some() {
+            traces.extend(each(&names, &[self.day], &[Year::Absent]));
+        }
+        // `order-17` becomes no `order-2017`, nor `order-17-2` an `order-17`.
+        let is_plausible =
+            |it: &Trace| it.year == Year::Written(year) || it.year != Year::Absent && it.day.is_some();
+        traces.retain(|it| year >= 100 || is_plausible(it) || !matches!(it.name, Name::Kept(_)));
+        traces
+    }
+
+    fn is_far(&self) -> bool {
+        self.year.is_some_and(|it| it >= 100 && !GREGORIAN.contains(&it))
+    }
+}
+
+fn shown_years(year: Option<u32>) -> Vec<Year> {
+    let Some(year) = year else { return vec![Year::Absent] };
+    let is_of_our_time = YEARS.into_iter().any(|it| [it as u32, it as u32 % 100].contains(&year));
+    [Year::Written(year)].into_iter().chain(is_of_our_time.then_some(Year::Supplied)).collect()
+}
+
+/// The word, its beginnings, and such as `mrt` for `maart` and `nov` for `noiembrie`.
+fn abbreviations(word: &str) -> BTreeSet<String> {
+    let beginnings = ABBREVIATED.filter_map(|it| word.get(..it)).chain([word]).map(String::from);
+    let contractions = (2..4).filter_map(|it| Some([word.get(..1)?, word.get(it..it + 2)?].concat()));
+    beginnings.chain(contractions).chain(stem(word).filter(|_| word.len() > 5)).collect()
+}
+
+/// What an abbreviation of three letters surely shares with a long word.
+fn stem(word: &str) -> Option<String> {
+    word.get(..2).map(|it| format!("{it}?"))
+}
+
+fn each(names: &[Name], days: &[Option<u32>], years: &[Year]) -> Vec<Trace> {
+    let dates = days.iter().flat_map(|&day| years.iter().map(move |&year| (day, year)));
+    dates
+        .flat_map(|(day, year)| names.iter().map(move |name| Trace { day, year, name: name.clone() }))
+        .collect()
 }
 
 fn is_word(text: &str) -> bool {
     text.bytes().all(|it| it.is_ascii_alphabetic())
 }
 
+fn is_in_capitals(word: &str) -> bool {
+    word.bytes().all(|it| it.is_ascii_uppercase())
+}
+
 #[cfg(test)]
 mod tests {
     use super::Words;
 
-    /// Whether the first reference of `list` is taken for another spelling of `earlier`.
-    fn is_a_twin(list: &[&str], earlier: &str) -> bool {
-        let mut words = Words::among(list.iter().copied());
+    /// Whether the first reference of `list` is taken for another spelling of the first `earlier` one.
+    fn is_a_twin(list: &[&str], earlier: &[&str]) -> bool {
+        let mut words = Words::default();
+        list.iter().for_each(|it| words.note(it, true));
+        earlier.iter().for_each(|it| words.note(it, false));
         words.add(0, list[0]);
-        !words.twins_of(earlier, false).is_empty()
+        !words.twins_of(earlier[0], false).is_empty()
+    }
+
+    #[test]
+    fn a_date_with_an_unknown_month_is_found_although_the_list_numbers_other_rows_alike() {
+        for (opened, saved, untouched) in [
+            ("TOUKO-15", "15.touko", "TOUKO-100"),
+            ("TOUKO-45", "touko-45", "touko-100"),
+            ("TOUKO-15", "46522", "TOUKO-100"),
+            ("TOUKO-45", "16558", "TOUKO-100"),
+            ("TOUKO-450", "01.05.50", "TOUKO-100"),
+            ("TOUKO-3027", "touko.27", "TOUKO-100"),
+            ("5touko27", "5-touko-2027", "touko100"),
+            ("gusht-15", "Gsh.15.2027", "gusht-100"),
+            ("noiembrie-15", "nov.15.2027", "noiembrie-100"),
+            ("MAART-15", "15-mrt", "MAART-100"),
+        ] {
+            assert!(is_a_twin(&[saved, untouched], &[opened, untouched]), "{saved} is paid again");
+            assert!(is_a_twin(&[opened, untouched], &[saved, untouched]), "{opened} is paid again");
+        }
+        assert!(is_a_twin(&["iun-27", "iun-100"], &["iun-2027", "iun-100", "iun-1"]));
+    }
+
+    #[test]
+    fn an_order_number_is_not_taken_for_a_month_and_a_year() {
+        for (list, earlier) in [
+            (&["FEB-17"][..], &["order-1017"][..]),
+            (&["2017-02-01"], &["order-1017"]),
+            (&["INV-17"], &["FEB-17"]),
+            (&["order-5"], &["JAN-05"]),
+            (&["bonus-15", "bonus-1"], &["jan-15"]),
+            (&["order-27", "order-1"], &["order-2027"]),
+            (&["order-2027"], &["order-27", "order-100"]),
+            (&["order-017"], &["order-2017"]),
+        ] {
+            assert!(!is_a_twin(list, earlier), "{list:?} is refused after {earlier:?}");
+        }
     }
 
     #[test]
     #[should_panic(expected = "the row is paid again")]
-    fn a_date_with_an_unknown_month_is_found_although_the_list_numbers_other_rows_alike() {
-        assert!(is_a_twin(&["TOUKO-15"], "15.touko"));
-        assert!(is_a_twin(&["TOUKO-15", "TOUKO-100"], "15.touko"), "the row is paid again");
-    }
-
-    #[test]
-    #[should_panic(expected = "a sound list is refused")]
-    fn an_order_number_is_not_taken_for_a_month_and_a_year() {
-        assert!(!is_a_twin(&["FEB-17"], "order-1017"), "a sound list is refused");
+    fn an_original_is_found_although_its_copy_was_paid_first_and_looks_like_one_of_a_series() {
+        assert!(is_a_twin(&["iun-2027"], &["iun-27"]));
+        assert!(is_a_twin(&["iun-2027", "iun-100"], &["iun-27", "iun-100"]), "the row is paid again");
     }
 }
