@@ -498,6 +498,9 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [dashboard-after-a-deep-reorg](bug-dashboard-after-a-deep-reorg.md): the dashboard said that all was backed after a deep reorg.
 - [unswept-deposit-has-no-delay](bug-unswept-deposit-has-no-delay.md): nothing reported a deposit that could not be swept.
 - [clients-misread-a-list-of-deposits](bug-clients-misread-a-list-of-deposits.md): a list of deposits repeated items, failed or ended early.
+- [list-starts-over-for-released-clients](bug-list-starts-over-for-released-clients.md): after a reorg, a client of 0.2.0 repeated deposits or ended their list early.
+- [copied-goes-back](bug-copied-goes-back.md): `copied` went from true to false at a wiped node.
+- [restart-forgets-an-acceptance](bug-restart-forgets-an-acceptance.md): a restart forgot that the operator had accepted a loss.
 - [reminders-use-up-the-rate-limit](bug-reminders-use-up-the-rate-limit.md): `wallet deposits` failed on its own calls.
 - [reorg-between-pages](bug-reorg-between-pages.md): a reorg between two pages hid an account's requests.
 - [resumed-stream-keeps-a-dead-txid](bug-resumed-stream-keeps-a-dead-txid.md): a resumed stream never corrected a `paid`.

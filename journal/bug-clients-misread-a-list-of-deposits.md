@@ -16,7 +16,7 @@ Mending the client alone would have left the released one with short lists, so c
 
 ## Cost
 
-The hash has 14 bits instead of 15, so one reorg in 16,384 goes unnoticed. When a list does start over, the client of 0.2.0 may still repeat deposits or stop early.
+The hash has 14 bits instead of 15, so one reorg in 16,384 goes unnoticed. When a list does start over, the client of 0.2.0 could still repeat deposits or stop early, until [a later fix](bug-list-starts-over-for-released-clients.md).
 
 ## Tests
 

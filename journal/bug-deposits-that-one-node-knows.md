@@ -20,6 +20,15 @@ We built that for payments: a node showed none until its sighting was sealed. Th
 
 We did not build it for addresses. The call would take six minutes, or for ever while strangers take the free watches, and a client that waits for `copied` has the same already. Waiting only for the devices is [the protocol that we removed](deposits-in-the-log.md).
 
+## A second attempt: the other node waits
+
+The first node still answers at once. Instead, a node denies no transaction for 5 s after it has read its block, if that pays a Taproot address outside the vault. It answers `not_ready`, or with the deposit once a peer's offer has come.
+No message changed. It costs a client whose payment nobody watches 5 s before it is told to announce it.
+
+`a_node_waits_for_its_peers_before_it_denies_a_payment_that_has_just_been_mined` shows it on real processes.
+
+That is a time limit and no proof. The denial remains for a first node that is cut off, a burst that fills the offers, and an old payment that is announced. An account's list is not held up either, since every new block would then stop all lists.
+
 ## Tests
 
 `no_node_denies_a_payment_that_another_has_shown_as_provisional` and `a_payment_is_forwarded_although_its_address_was_lost_before_any_peer_had_the_watch` are expected to fail.

@@ -12,7 +12,7 @@ A node answers while it derives the sealed watches, and the route took "not in t
 
 The route denies an address only once the node has derived every sealed watch. Until then it waits up to 2 s, and answers `not_ready`.
 
-`copied` and `watched` are still false for an address that is not derived yet. A client then waits or announces its payment, which is safe. Refusing would keep a node from giving out addresses whenever anyone buys a large watch.
+We left `copied` and `watched` false for an address that was not derived yet, since refusing every such call would stop a node giving out addresses whenever anyone buys a large watch. That was [a bug too](bug-copied-goes-back.md).
 
 ## Cost
 

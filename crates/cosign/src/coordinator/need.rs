@@ -42,11 +42,12 @@ impl ForwardMarket {
     }
 
     /// The rate that `forward` needs. Blocks that leave it out show that the estimate is too low. That counts for a quarter at first, and for
-    /// more only slowly, since a higher fee may not be what it lacks.
+    /// more only after hours, since a higher fee may not be what it lacks. Further raises then follow as quickly as the first.
     pub(super) fn asks_of(self, forward: &PendingSweep) -> FeeRate {
+        let was_raised_twice = forward.chunk_rate >= self.estimate.scaled(3, 2);
         match self.height.0.saturating_sub(forward.entered.0) {
             0..PASSED_OVER_AFTER_BLOCKS => self.estimate,
-            PASSED_OVER_AFTER_BLOCKS..STUCK_AFTER_BLOCKS => self.estimate.scaled(5, 4),
+            PASSED_OVER_AFTER_BLOCKS..STUCK_AFTER_BLOCKS if !was_raised_twice => self.estimate.scaled(5, 4),
             _ => self
                 .estimate
                 .max(forward.chunk_rate)

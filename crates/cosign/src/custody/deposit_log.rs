@@ -111,6 +111,7 @@ impl Custody {
     /// Does a bounded part of [reading the log](super::Deposits::has_read_log).
     pub(super) fn read_deposit_log(&mut self, cx: &mut Context) {
         let Self { log, tracker, vaults, follower, .. } = self;
+        log.fresh.expire(cx.now);
         log.feed.follow(cx.chain, &tracker.records);
         let Some(books) = follower.books() else { return };
         log.follow(cx.chain, books, tracker);

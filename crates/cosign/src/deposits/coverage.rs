@@ -34,6 +34,15 @@ pub(super) fn contains(store: &dyn Store, watch: &Watch) -> bool {
     last_up_to(store, series, first).is_some_and(|it| it.end >= end)
 }
 
+/// Whether the two have an address in common.
+pub(super) fn overlap(a: &Watch, b: &Watch) -> bool {
+    let numbers_meet = match (a.customers, b.customers) {
+        (Some(a), Some(b)) => a.first <= b.last && b.first <= a.last,
+        (a, b) => a == b,
+    };
+    numbers_meet && (a.epoch, a.account, a.max_fee) == (b.epoch, b.account, b.max_fee)
+}
+
 pub(super) fn add(store: &dyn Store, watch: &Watch) {
     let mut new = Range::from(watch);
     while let Some(old) = last_up_to(store, new.series, new.end).filter(|it| it.end >= new.first) {

@@ -9,6 +9,7 @@ use primitives::{BasaltHeight, Height};
 use store::{SharedStore, Table};
 
 use super::feed::Feed;
+use super::fresh::FreshBlocks;
 use super::hearsay::Teller;
 use super::judge::Judge;
 use super::sightings::{self, Subject};
@@ -32,6 +33,7 @@ pub(crate) struct DepositLog {
     pub(crate) judge: Judge,
     pub(crate) feed: Feed,
     pub(crate) vouching: Vouching,
+    pub(crate) fresh: FreshBlocks,
 }
 
 impl DepositLog {
@@ -42,6 +44,7 @@ impl DepositLog {
             unsealed: UnsealedBlocks::default(),
             feed: Feed::open(store.clone()),
             vouching: Vouching::default(),
+            fresh: FreshBlocks::default(),
             judge: Judge::open(store.clone()),
             store,
         }
@@ -95,9 +98,13 @@ impl DepositLog {
 
     /// Whether it has derived the addresses of every sealed watch.
     pub(crate) fn has_indexed(&self, chain: &Chain, tracker: &Tracker) -> bool {
-        let has_read = self.read >= chain.sealed().height
-            || chain.next_address_records(self.read).is_none_or(|it| it > chain.sealed().height);
-        has_read && tracker.watchlist.sealed.is_done()
+        self.has_taken_in(chain) && tracker.watchlist.sealed.is_done()
+    }
+
+    /// Whether it has taken in every sealed block that has watches or sightings.
+    pub(crate) fn has_taken_in(&self, chain: &Chain) -> bool {
+        self.read >= chain.sealed().height
+            || chain.next_address_records(self.read).is_none_or(|it| it > chain.sealed().height)
     }
 
     /// Whether it has made all that it can of the sealed blocks.

@@ -7,10 +7,12 @@
 //! saved deposit was.
 
 pub(crate) mod announcement;
+pub(crate) mod branches;
 pub(crate) mod claims;
 mod coverage;
 mod evidence;
 pub(crate) mod feed;
+pub(crate) mod fresh;
 pub(crate) mod guesses;
 mod hearsay;
 pub(crate) mod index;

@@ -19,6 +19,7 @@ use primitives::{BasaltHeight, Height, Key, Sats, codec};
 use store::{SharedStore, Store, Table};
 
 use super::announcement::Announcement;
+use super::branches::Branches;
 use super::claims::Claims;
 use super::shares::{Recent, Shares};
 
@@ -178,11 +179,12 @@ pub enum Uncredited {
 pub(crate) struct Records {
     store: SharedStore,
     recent: RefCell<Recent>,
+    branches: RefCell<Branches>,
 }
 
 impl Records {
     pub(crate) fn new(store: SharedStore) -> Self {
-        Self { store, recent: RefCell::default() }
+        Self { store, recent: RefCell::default(), branches: RefCell::default() }
     }
 
     /// The block at `height` on the best chain.
@@ -200,6 +202,40 @@ impl Records {
         self.source_at(books, source.height) == Some(source)
     }
 
+    /// The blocks at `height` that this process has lately read, on any branch.
+    pub(crate) fn rivals_at(&self, height: BasaltHeight) -> Vec<Source> {
+        self.branches.borrow().at(height)
+    }
+
+    /// The undone blocks of the branch that ends at `top`, highest first, if this process has read them all.
+    pub(crate) fn undone_up_to(&self, books: &Books, top: Source) -> Option<Vec<Source>> {
+        // The records lack the block of genesis.
+        let is_best = |it: Source| {
+            it.height <= books.height() && self.source_at(books, it.height).is_none_or(|best| best == it)
+        };
+        self.branches.borrow().undone_up_to(top, is_best)
+    }
+
+    /// Whether a row of `deposit` named that block, until a reorg moved it.
+    pub(crate) fn has_moved(&self, deposit: OutPoint, from: Source) -> bool {
+        self.branches.borrow().has_moved(deposit, from)
+    }
+
+    /// Call it before a block's deposits are recorded.
+    pub(super) fn begin_block(&self, source: Source, parent: BlockHash) {
+        self.branches.borrow_mut().add(source, parent);
+    }
+
+    /// Call it before a row of `deposit` is replaced. `former` reads the block that the row names.
+    pub(super) fn note_move(&self, deposit: OutPoint, former: impl FnOnce() -> Option<Source>, new: Source) {
+        let mut branches = self.branches.borrow_mut();
+        if branches.has_forked()
+            && let Some(former) = former().filter(|&it| it != new)
+        {
+            branches.note_move(deposit, former);
+        }
+    }
+
     pub(super) fn add_block(&self, source: Source, changed: impl IntoIterator<Item = Txid>) {
         let height = source.height.0.into();
         HASHES.put(&*self.store, &height, &source.block.to_byte_array());
@@ -208,6 +244,7 @@ impl Records {
 
     pub(super) fn add_payment(&self, payment: &Payment) {
         let deposit = payment.announcement.deposit;
+        self.note_move(deposit.outpoint, || Some(self.payment(deposit.outpoint)?.mined), payment.mined);
         PAYMENTS.put(&*self.store, &output_key(deposit.outpoint), payment);
         note_if_uncredited(&*self.store, deposit.account, deposit.outpoint);
         self.add_to_account(deposit.account, payment.mined.height, deposit.outpoint);
@@ -302,6 +339,8 @@ impl Records {
     }
 
     fn add_arrival(&self, arrival: &Arrival, may_be_credited: bool) {
+        let former = || Some(ARRIVALS.get(&*self.store, &arrival.key())?.mined);
+        self.note_move(arrival.deposit, former, arrival.mined);
         ARRIVALS.put(&*self.store, &arrival.key(), arrival);
         note_share(&*self.store, arrival, may_be_credited);
         if let Some(account) = arrival.account {

@@ -94,6 +94,12 @@ impl SealedWatches {
         coverage::contains(&*self.store, watch)
     }
 
+    /// Whether a watch that it has yet to derive may name one of these addresses. It searches no more than a job's worth.
+    pub(crate) fn may_await(&self, watch: &Watch) -> bool {
+        let mut pending = PENDING.under(&*self.store, watch.epoch).enumerate();
+        pending.any(|(count, (_, it))| count >= JOB_WATCHES || coverage::overlap(&it, watch))
+    }
+
     /// Whether sealing `watch` would add an address.
     pub(super) fn lacks(&self, watch: &Watch) -> bool {
         watch.epoch >= self.progress.oldest && !self.covers(watch)

@@ -1,10 +1,10 @@
 //! The cursor of an account's deposits, which is a position in Basalt's chain.
 //!
 //! A reorg can move a deposit up past the reader. So near the tip, the cursor also names the highest block that the reader has yet to
-//! finish, and the list starts over if that has left the best chain. It all fits a JavaScript number: from the highest bit, two flags,
+//! finish, and so the branch whose order the list keeps. It all fits a JavaScript number: from the highest bit, two flags,
 //! the end of the block's height, a place in it, and part of its hash.
 //!
-//! **Each cursor is below the one before it**, unless the list starts over. The client of 0.2.0 takes any other for the list's end.
+//! **Each cursor is below the one before it.** The client of 0.2.0 takes any other for the list's end.
 
 use primitives::{BasaltHeight, Digest};
 
@@ -47,14 +47,19 @@ impl<F: Fn(BasaltHeight) -> Digest> Cursors<F> {
         NAMES_A_BLOCK | ((position % (1 << POSITION_BITS)) << HASH_BITS) | hash
     }
 
-    /// The position at which to go on, unless the list must start over.
+    /// The height of the block that a cursor names, if it names one.
+    pub(crate) fn height_of(&self, cursor: u64) -> Option<BasaltHeight> {
+        let depth = self.tip.0.wrapping_sub((cursor >> (HASH_BITS + ORDER_BITS)) as u32) % (1 << HEIGHT_BITS);
+        self.tip.0.checked_sub(depth).map(BasaltHeight)
+    }
+
+    /// The position at which to go on, unless the cursor is of another branch.
     pub(crate) fn decode(&self, cursor: u64) -> Option<u64> {
         if cursor < NAMES_A_BLOCK {
             return Some(cursor);
         }
         let (cursor, place) = (cursor & !HAS_NOT_WRAPPED, cursor >> HASH_BITS);
-        let depth = self.tip.0.wrapping_sub((place >> ORDER_BITS) as u32) % (1 << HEIGHT_BITS);
-        let height = BasaltHeight(self.tip.0.checked_sub(depth)?);
+        let height = self.height_of(cursor)?;
         let position = (u64::from(height.0) << ORDER_BITS) | (place % (1 << ORDER_BITS));
         (Cursors { tip: height, digest_at: &self.digest_at }.encode(position) == cursor).then_some(position)
     }

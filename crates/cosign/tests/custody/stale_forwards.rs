@@ -193,6 +193,16 @@ fn a_forward_that_stays_out_for_hours_is_raised_further() {
 }
 
 #[test]
+fn a_forward_that_has_stayed_out_for_hours_does_not_wait_as_long_for_each_further_raise() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.skew = bench.nodes.keys().map(|&node| (node, 30)).collect();
+    let deposits = forwarded(&mut bench, 4, COIN);
+
+    mine(&mut bench, 3 + 18 + 4 * 3 + 1);
+    assert!(has_arrived(&bench, &deposits[0]));
+}
+
+#[test]
 fn empty_blocks_raise_a_forward_by_no_more_than_a_quarter() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let deposits = forwarded(&mut bench, 4, COIN);

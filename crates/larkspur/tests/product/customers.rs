@@ -310,8 +310,8 @@ async fn a_statement_reads_on_for_a_late_customer_and_is_not_complete_without_on
     }
 }
 
-#[tokio::test]
-async fn a_node_with_an_empty_disk_does_not_deny_an_address_that_it_has_yet_to_derive() {
+/// A large watch is sealed, and `producer-3` has just been started on an empty disk. Returns the batch of the last customer.
+async fn wiped_after_a_large_watch() -> (Network, api::AddressBatchQuery, api::AddressBatch) {
     const LAST: u32 = 300_000;
     let mut network = with_basalt_paused().await;
     let (node, account) = (network.client("producer-3"), network.key("wallet"));
@@ -326,12 +326,33 @@ async fn a_node_with_an_empty_disk_does_not_deny_an_address_that_it_has_yet_to_d
     let batch = until("it is watched", async || {
         node.deposit_addresses(account, query).await.ok().filter(|it| it.watched)
     });
-    let address = api::address_of(&batch.await.addresses[0].script).unwrap();
-    let url = format!("{}/v1/deposit-addresses/{address}", network.url("producer-3"));
+    let batch = batch.await;
 
     network.kill("producer-3");
     std::fs::remove_dir_all(network.path("producer-3")).unwrap();
     network.start("producer-3");
+    (network, query, batch)
+}
+
+#[tokio::test]
+async fn an_address_stays_copied_and_its_batch_watched_at_a_node_with_an_empty_disk() {
+    let (network, query, batch) = wiped_after_a_large_watch().await;
+    let node = network.client("producer-3");
+    let one = api::DepositAddressQuery { epoch: query.epoch, max_fee: None, customer: Some(query.last) };
+
+    let (address, batch) = tokio::join!(
+        until("it gives the address", async || node.deposit_address(batch.account, one).await.ok()),
+        until("it gives the batch", async || node.deposit_addresses(batch.account, query).await.ok()),
+    );
+
+    assert_eq!((address.copied, batch.watched), (true, true));
+}
+
+#[tokio::test]
+async fn a_node_with_an_empty_disk_does_not_deny_an_address_that_it_has_yet_to_derive() {
+    let (network, _, batch) = wiped_after_a_large_watch().await;
+    let address = api::address_of(&batch.addresses[0].script).unwrap();
+    let url = format!("{}/v1/deposit-addresses/{address}", network.url("producer-3"));
 
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let status = async || Some(http.get(&url).send().await.ok()?.status().as_u16());

@@ -30,7 +30,7 @@ pub(super) async fn deposit_addresses(
     }
     let (next, numbers) = (numbers.clone().nth(limit), numbers.take(limit));
     quota.spend_on(numbers.clone().count())?;
-    let (set, batch) = app.read(move |view| view.empty_batch(account, query)).await??;
+    let (set, batch) = app.read_deposits(move |view| view.empty_batch(account, query)).await?;
     let derive = move |customer| CustomerAddress::derive(&set, account, batch.max_fee, customer);
     let addresses = tokio::task::spawn_blocking(move || numbers.map(derive).collect());
     Ok(Json(AddressBatch { addresses: addresses.await.map_err(|_| crate::Stopped)?, next, ..batch }))

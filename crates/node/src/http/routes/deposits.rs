@@ -39,12 +39,12 @@ pub(super) async fn deposit_address(
     Json(query): Json<DepositAddressQuery>,
 ) -> Result<Json<DepositAddress>> {
     check_account(account)?;
-    let chosen = app.read(move |view| {
+    let chosen = app.read_deposits(move |view| {
         let (vault, terms) = view.choose_address(account, query)?;
-        let address = view.deposit_address(&vault, terms).ok_or_else(HttpError::no_address)?;
+        let address = view.deposit_address(&vault, terms)?;
         Result::Ok((vault, terms, address))
     });
-    let (vault, terms, mut address) = chosen.await??;
+    let (vault, terms, mut address) = chosen.await?;
     if !address.copied {
         quota.spend_on(ADDRESS_COST)?;
         address.watched = app.mutate(move |replica, _| replica.watch_deposit_address(&vault, terms)).await?;

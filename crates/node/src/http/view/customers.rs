@@ -9,6 +9,7 @@ use primitives::Key;
 use vault::{CUSTOMER_FEE_LIMIT, DepositAddresses, Vault};
 
 use super::View;
+use super::deposit_address::still_deriving;
 use crate::http::error::{HttpError, Result};
 
 impl View<'_> {
@@ -28,7 +29,7 @@ impl View<'_> {
             epoch,
             max_fee,
             good_for_seconds: self.forwards_for_seconds(epoch),
-            watched: self.custody.deposits().is_covered(&watch),
+            watched: self.is_covered(&watch)?,
             internal_key: vault.internal_key(),
             merkle_root: TapNodeHash::from_byte_array(vault.merkle_root()),
             addresses: Vec::new(),
@@ -45,9 +46,7 @@ impl View<'_> {
             None if address.is_none() || deposits.has_read_watches(self.chain) => {
                 Err(HttpError::new(ErrorCode::NotFound, "this node watches no such deposit address"))
             }
-            None => {
-                Err(HttpError::new(ErrorCode::NotReady, "this node is still deriving the watched addresses"))
-            }
+            None => Err(still_deriving()),
         }
     }
 

@@ -71,13 +71,27 @@ impl View<'_> {
         vault.zip(terms).ok_or_else(HttpError::no_address)
     }
 
+    /// Whether sealed watches name all these addresses.
+    pub(super) fn is_covered(&self, watch: &Watch) -> Result<bool> {
+        self.custody.deposits().known_coverage(self.chain, watch).ok_or_else(still_deriving)
+    }
+
     pub(in crate::http) fn deposit_address(
         &self,
         vault: &Vault,
+        terms: AddressTerms,
+    ) -> Result<DepositAddress> {
+        let copied = self.is_covered(&Watch::of(vault.epoch(), terms))?;
+        self.describe_address(vault, terms, copied).ok_or_else(HttpError::no_address)
+    }
+
+    fn describe_address(
+        &self,
+        vault: &Vault,
         terms @ AddressTerms { account, max_fee, customer }: AddressTerms,
+        copied: bool,
     ) -> Option<DepositAddress> {
         let script = vault.deposit_addresses().script_of(terms);
-        let copied = self.custody.deposits().is_covered(&Watch::of(vault.epoch(), terms));
         let address = api::address_of(&script)?;
         Some(DepositAddress {
             account,
@@ -139,6 +153,10 @@ impl View<'_> {
             confirmations: BURIED_DEPTH,
         })
     }
+}
+
+pub(super) fn still_deriving() -> HttpError {
+    HttpError::new(ErrorCode::NotReady, "this node is still deriving the watched addresses")
 }
 
 /// How long `epochs` last if every rig mines at its ceiling. The difficulty never adjusts, so more hashrate makes them shorter.

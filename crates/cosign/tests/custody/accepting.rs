@@ -1,0 +1,47 @@
+//! An operator's acceptance of a loss lasts for its recovery, and no longer.
+
+use chain::testing::device;
+use cosign::Awaits;
+use primitives::{Millis, Sats};
+use store::Store;
+
+use crate::bench::{Bench, COIN};
+use crate::deposit_answers::peer;
+use crate::recovery::lose_a_deposit;
+
+fn accept(bench: &mut Bench, most: u64) {
+    assert!(bench.nodes.get_mut(&peer()).unwrap().accept_loss(Sats(most), &bench.chain));
+    bench.stores[&peer()].sync().unwrap();
+}
+
+fn awaits_after_a_restart(bench: &mut Bench) -> Awaits {
+    bench.restart(device(7), bench.stores[&peer()].after_crash());
+    bench.run(Millis(1_000));
+    bench.witness().recovery().unwrap().awaits
+}
+
+#[test]
+fn an_acceptance_outlasts_a_restart_and_so_does_its_withdrawal() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    lose_a_deposit(&mut bench, COIN / 100);
+
+    accept(&mut bench, COIN / 100);
+    assert_eq!(awaits_after_a_restart(&mut bench), Awaits::Seal);
+    accept(&mut bench, 0);
+    assert_eq!(awaits_after_a_restart(&mut bench), Awaits::Operator);
+}
+
+#[test]
+fn a_disk_from_an_earlier_recovery_accepts_no_later_loss() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    lose_a_deposit(&mut bench, COIN / 100);
+    accept(&mut bench, COIN);
+    let backup = bench.stores[&peer()].after_crash();
+    bench.save(&[]);
+    assert_eq!(bench.witness().recovery(), None);
+
+    lose_a_deposit(&mut bench, COIN / 50);
+    bench.restart(device(7), backup);
+
+    assert_eq!(awaits_after_a_restart(&mut bench), Awaits::Operator);
+}

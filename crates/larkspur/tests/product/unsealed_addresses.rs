@@ -1,0 +1,40 @@
+//! What other nodes know of an address, and of its payments, before any watch of it is sealed.
+
+use api::{Client, DepositAddress, DepositAddressQuery, DepositState, ErrorCode};
+use primitives::Sats;
+
+use crate::deposits::{alice, pay, reaches, unwatched, with_basalt_paused};
+use crate::http::answer;
+
+const COIN: Sats = Sats(1_000_000);
+
+/// Has `node` give out more addresses than the next blocks can record, and returns the last.
+async fn last_of_many(node: &Client) -> DepositAddress {
+    let give_out = async |customer| {
+        let query = DepositAddressQuery { epoch: None, max_fee: None, customer: Some(customer) };
+        answer(async || node.deposit_address(alice(), query).await).await.unwrap()
+    };
+    for first in (1..2_000).step_by(100) {
+        futures::future::join_all((first..first + 100).map(give_out)).await;
+    }
+    give_out(5_000).await
+}
+
+#[tokio::test]
+async fn a_node_waits_for_its_peers_before_it_denies_a_payment_that_has_just_been_mined() {
+    let network = with_basalt_paused().await;
+    let shop = Client::new(network.operator_url("producer-3"));
+    let to = last_of_many(&shop).await;
+    let known = pay(&network, &[(&to.script, COIN)]).await;
+    let unknown = pay(&network, &[(&unwatched(&to), COIN)]).await;
+    network.basalt().mine(1).await.unwrap();
+    reaches(&shop, known, DepositState::Received).await;
+
+    let error_at = async |name, txid| {
+        let node = network.client(name);
+        answer(async || node.deposits(txid).await).await.err().and_then(|it| it.code())
+    };
+    let others = ["device-1", "device-2", "device-3", "producer-1", "producer-2"];
+    assert_eq!(futures::future::join_all(others.map(|name| error_at(name, known))).await, [None; 5]);
+    assert_eq!(error_at("device-1", unknown).await, Some(ErrorCode::NotFound));
+}

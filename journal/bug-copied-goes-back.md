@@ -1,0 +1,23 @@
+# `copied` went from true to false at a wiped node
+
+## How it showed
+
+An independent check of clients' records under faults saw it once. Our test then showed it on real processes, for a batch's `watched` too.
+
+## Cause
+
+Both flags said whether this node had derived the address, and a node answers while it derives the sealed watches.
+
+## Fix
+
+A node says false only if no watch that waits to be derived names the address. Otherwise it waits up to 2 s, and answers `not_ready`.
+
+We could have answered true, since the watch is sealed. But a client that pays at once would then be told that its unconfirmed payment is unknown. A second table of sealed ranges would have made the search exact, and doubled the writes for each watch.
+
+## Cost
+
+The search reads up to 512 waiting watches of that epoch. While more wait, as just after a wipe, the node gives out no address of it. A client that polls for a large watch gets `not_ready` while that is derived.
+
+## Test
+
+`an_address_stays_copied_and_its_batch_watched_at_a_node_with_an_empty_disk`.
