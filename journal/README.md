@@ -535,3 +535,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [wallet-needs-basalt](bug-wallet-needs-basalt.md): without Basalt, the wallet made no request.
 - [starved-flood-is-no-flood](bug-starved-flood-is-no-flood.md): on a starved machine, the test of a gossip flood sends too little to be one.
 - [lab-takes-a-failure-for-no-committee](bug-lab-takes-a-failure-for-no-committee.md): the lab took a failed last question for the answer that nobody had taken office.
+- [cancelled-request-is-called-expiring](bug-cancelled-request-is-called-expiring.md): a node that was behind advised signing a cancelled request again.
