@@ -72,6 +72,50 @@ async fn the_wait_outlasts_a_strangers_payment_that_is_credited() {
 }
 
 #[tokio::test]
+async fn the_wait_outlasts_a_strangers_payment_that_is_the_larger() {
+    let network = with_basalt_paused().await;
+    let node = network.client("device-1");
+    let to = address(&node, network.key("wallet"), None).await.script;
+    let mut waiting = start_waiting(&network, &network.operator_url("device-1")).await;
+
+    let theirs = pay(&network, &[(&to, COIN + COIN)]).await;
+    network.basalt().mine(1).await.unwrap();
+    has_said(&network, "received").await;
+    let own = pay(&network, &[(&to, COIN)]).await;
+    network.basalt().resume().await.unwrap();
+
+    let (has_succeeded, said) = (waiting.succeeds().await, network.read("waiting.log"));
+    assert!(has_succeeded && [theirs, own].iter().all(|it| said.contains(&it.to_string())), "{said}");
+    assert_eq!(answer(async || node.deposits(own).await).await.unwrap()[0].state, DepositState::Saved);
+}
+
+/// The proxy plays a forward that never comes.
+#[tokio::test]
+async fn a_strangers_smaller_payment_that_is_late_does_not_prolong_the_wait() {
+    let network = with_basalt_paused().await;
+    let to = address(&network.client("device-1"), network.key("wallet"), None).await.script;
+    let hold = |_: &str, _, answer: &mut Value| {
+        let deposits = if answer.get("items").is_some() { &mut answer["items"] } else { answer };
+        for it in deposits.as_array_mut().into_iter().flatten().filter(|it| it["paid"] == 100_000) {
+            it["delay"] = json!({"cause": "reserve_empty", "message": "no reserve", "what_to_do": ""});
+            it["state"] = "received".into();
+        }
+    };
+    let mut waiting =
+        start_waiting(&network, &proxy::start(network.operator_url("device-1"), hold).await).await;
+
+    let own = pay(&network, &[(&to, COIN)]).await;
+    network.basalt().mine(1).await.unwrap();
+    has_said(&network, "received").await;
+    let theirs = pay(&network, &[(&to, Sats(100_000))]).await;
+    network.basalt().resume().await.unwrap();
+
+    let (has_succeeded, said) = (waiting.succeeds().await, network.read("waiting.log"));
+    assert!(has_succeeded && said.contains(&own.to_string()), "{said}");
+    assert!(said.contains(&format!("{theirs}, is received")), "{said}");
+}
+
+#[tokio::test]
 #[should_panic(expected = "the stranger's payment has ended the wait")]
 async fn the_wait_outlasts_a_strangers_payment_that_is_saved_first() {
     let network = with_basalt_paused().await;
@@ -81,7 +125,7 @@ async fn the_wait_outlasts_a_strangers_payment_that_is_saved_first() {
     let theirs = pay(&network, &[(&to, COIN + COIN)]).await;
     network.basalt().resume().await.unwrap();
 
-    reaches(&network.client("device-1"), theirs, DepositState::Saved).await;
+    has_said(&network, &format!("{theirs}, output")).await;
     let own = pay(&network, &[(&to, COIN)]).await;
 
     assert!(waiting.succeeds().await);
