@@ -259,12 +259,29 @@ pub struct PendingPayout {
     pub chunk_rate: FeeRate,
     /// Basalt's height when it entered the mempool.
     pub entered: BasaltHeight,
+    /// Those of the outputs that [may be the vault's](Self::may_be_own) that are spent in the mempool.
+    pub spent: Vec<OutPoint>,
 }
 
 impl PendingPayout {
+    /// The baton, and the last of the outputs that may be fee outputs or connectors. Asking about every payment would be too slow.
+    pub fn may_be_own(tx: &BasaltTx) -> Vec<OutPoint> {
+        const MOST: usize = 256;
+        let last =
+            tx.outputs.iter().enumerate().skip(1).rev().take_while(|(_, it)| it.script_pubkey.is_p2tr());
+        last.take(MOST).map(|it| it.0 as u32).chain([0]).map(|vout| OutPoint::new(tx.txid, vout)).collect()
+    }
+
     /// A payout that nothing else in the mempool spends from.
     pub fn alone(tx: &Transaction, own: PackageStats, entered: BasaltHeight) -> Self {
-        Self { tx: Arc::new(tx.into()), own, with_descendants: own, chunk_rate: own.rate(), entered }
+        Self {
+            tx: Arc::new(tx.into()),
+            own,
+            with_descendants: own,
+            chunk_rate: own.rate(),
+            entered,
+            spent: Vec::new(),
+        }
     }
 
     /// Whether another transaction spends from it, which a replacement would have to pay for.

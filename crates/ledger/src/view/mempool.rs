@@ -7,7 +7,7 @@ use primitives::{BasaltHeight, Epoch, FeeRate};
 use store::Store;
 
 use crate::basalt::{Estimate, MempoolSnapshot, PendingPayout};
-use crate::books::baton::Baton;
+use crate::books::baton::{Baton, FIRST_PAYMENT};
 use crate::books::ledger::Books;
 use crate::books::undone::UndonePayouts;
 
@@ -160,6 +160,7 @@ impl Mempool {
         mut snapshot: MempoolSnapshot,
         lists_sweeps: bool,
         height: BasaltHeight,
+        books: Option<&Books>,
         store: &dyn Store,
     ) {
         (self.taken_at, self.failed_at) = (height, None);
@@ -171,7 +172,10 @@ impl Mempool {
                 snapshot.sweeps.clone_from(&known.sweeps);
             }
         }
-        self.replace(snapshot, |txid| UndonePayouts::since(store, 0).iter().any(|it| it.txid == txid));
+        self.replace(snapshot, |payout| {
+            is_spent_by_the_vault(payout, books)
+                || UndonePayouts::since(store, 0).iter().any(|it| it.txid == payout.tx.txid)
+        });
     }
 
     /// Notes a payout of our own that Basalt has accepted, so that the next one need not wait for a snapshot.
@@ -182,7 +186,7 @@ impl Mempool {
         }
     }
 
-    fn replace(&mut self, snapshot: MempoolSnapshot, was_mined: impl Fn(Txid) -> bool) {
+    fn replace(&mut self, snapshot: MempoolSnapshot, was_mined: impl Fn(&PendingPayout) -> bool) {
         let baton = snapshot.payout.as_ref().and_then(|payout| payout.tx.inputs.first());
         self.spends = snapshot.payout.as_ref().zip(baton).map(|(new, &baton)| {
             let old = self.snapshot.as_ref().and_then(|known| known.payout.as_ref());
@@ -197,13 +201,24 @@ impl Mempool {
                     first_entered: new.entered,
                     left_out: FeeRate::ZERO,
                     bump: None,
-                    returned: was_mined(new.tx.txid).then_some((new.tx.txid, new.with_descendants.count)),
+                    returned: was_mined(new).then_some((new.tx.txid, new.with_descendants.count)),
                 },
             }
         });
         self.version += u64::from(self.snapshot.as_ref() != Some(&snapshot));
         self.snapshot = Some(snapshot);
     }
+}
+
+/// Signers spend only what is mined, so this shows that a reorg has returned the payout, also to a node that never read its block.
+fn is_spent_by_the_vault(payout: &PendingPayout, books: Option<&Books>) -> bool {
+    let payments = books.map(Books::baton).and_then(|it| Some(it.pass(&payout.tx)?.paid.0 - it.paid.0));
+    let is_a_payment = |it: &OutPoint| {
+        it.vout
+            .checked_sub(FIRST_PAYMENT)
+            .is_some_and(|place| u64::from(place) < payments.unwrap_or(u64::MAX))
+    };
+    !payout.spent.iter().all(is_a_payment)
 }
 
 /// The rate that a block turns down if it leaves the payout out. A recipient's child may have raised it.

@@ -1,6 +1,6 @@
 //! Reading the fee market and the vault's transactions in the mempool.
 //!
-//! It takes one round trip, and one more if a payout or a sweep is pending.
+//! It takes one round trip, and one more if a payout or a sweep is pending. A payout with descendants takes a third.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -166,12 +166,19 @@ async fn payout(
     };
     let entry: Entry = entry.parse()?;
     let (own, with_descendants) = (entry.own(), entry.with_descendants());
+    let mut spent = Vec::new();
+    if with_descendants.count > 1 {
+        let [spends] = rpc.calls([spenders_of(&PendingPayout::may_be_own(&tx))]).await?;
+        spent.extend(unmined(&spends)?.map(|(coin, _)| coin));
+        spent.sort();
+    }
     Ok(Some(PendingPayout {
         tx,
         own,
         with_descendants,
         chunk_rate: entry.chunk_rate(),
         entered: entry.height,
+        spent,
     }))
 }
 
