@@ -10,7 +10,7 @@ Only the connection remembered which payouts it had reported. The cursor held th
 
 An event's id also names each reported payout that is not confirmed, by its first payment and a hash of its txid and height. The resumed stream starts with that memory, and rewinds as an open one does.
 
-That left out a cursor of two numbers, which keeps its form, and a payout that is undone after its sixth confirmation. An independent test of the fix showed the first.
+That left out a cursor of two numbers, which [then](bug-resumed-stream-repeats-payments.md#cursors-of-two-numbers) kept its form, and a payout that is undone after its sixth confirmation. An independent test of the fix showed the first.
 So a node now also stores which withdrawals each undone block had paid. If no payout in a cursor is still mined, and its counts could have come from such a block, the stream goes back to that block's first payment.
 We had rejected this at first, because it does not serve at every node. It does serve clients that build their cursors from counts.
 

@@ -27,10 +27,12 @@ We considered two other ways, and ran neither. Noting every overwritten payout w
 
 A node that was away before a payout's sixth confirmation no longer corrects a client that heard `confirmed` elsewhere, if a deep reorg then undid it. It cannot tell that from a reorg of one block. This belongs to the open bug of a node that never read the block.
 
-## What stays open
+## Cursors of two numbers
 
-A cursor of two numbers cannot show that it has had its correction. It gets the payments that really were undone again at each resumption, until a later one is paid.
-Without the correction it would keep a dead txid, which is worse. `a_cursor_of_two_numbers_that_has_had_its_correction_gets_no_other` is expected to fail.
+We had kept the form of such an id, so it could not show that its client had had the correction, which came again at each resumption. Nor could a node that never read the block correct it.
+One rule now serves every id: it names the reported payouts that are not confirmed, and its last one while it lies in an undone range. A client that parses ids of two numbers must skip those parts, as our checker now does.
+
+`a_cursor_of_two_numbers_that_has_had_its_correction_gets_no_other` was expected to fail, and now passes. `a_node_that_never_read_the_undone_block_corrects_a_stream_that_began_with_two_numbers` is new.
 
 ## Tests
 

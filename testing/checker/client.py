@@ -13,7 +13,7 @@ def now_ms():
 
 
 def pair(text):
-    return text and [int(each) for each in text.split("-")]
+    return text and [int(each) for each in text.split("-")[:2]]
 
 
 def summary(answer):

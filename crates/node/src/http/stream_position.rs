@@ -49,13 +49,12 @@ impl StreamPosition {
         }
     }
 
-    /// The id of the last event that was sent. A cursor of two numbers stays as it is.
+    /// The id of the last event that was sent.
     pub(super) fn id(&self) -> EventId {
-        let is_unconfirmed = |it: &&ToldPayout| {
-            it.seq >= self.buried_before && self.cursor.confirmed.is_some_and(|next| it.seq.0 >= next)
-        };
+        let confirmed = self.cursor.confirmed.or(self.end.confirmed);
+        let is_unconfirmed = |it: &&ToldPayout| it.seq >= self.buried_before && Some(it.seq.0) >= confirmed;
         // Counts alone would have the correction repeated.
-        let needs_proof = self.cursor.confirmed.is_some() && self.cursor.paid <= self.undone_end.0;
+        let needs_proof = self.cursor.paid <= self.undone_end.0;
         let is_named = |it: &&ToldPayout| is_unconfirmed(it) || (needs_proof && self.sent.back() == Some(it));
         EventId { cursor: self.cursor, payouts: self.sent.iter().filter(is_named).copied().collect() }
     }
@@ -235,13 +234,22 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the correction comes again")]
     fn a_cursor_of_two_numbers_that_has_had_its_correction_gets_no_other() {
         let mut position = StreamPosition::new("4-4".parse().unwrap(), ALL);
         position.rewind_after_reorg(ALL, None, paid_by([1, 7, 7, 7]), &last_three(true));
         (1..4).map(Seq).map(paid_by([1, 7, 7, 7])).for_each(|payment| position.advance_past_payment(payment));
 
         assert_eq!(resumed_after_a_reorg(&position), 4, "the correction comes again");
+    }
+
+    #[test]
+    fn a_node_that_never_read_the_undone_block_corrects_a_stream_that_began_with_two_numbers() {
+        let mut position = StreamPosition::new("4-0".parse().unwrap(), Cursor { confirmed: Some(0), ..ALL });
+        (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| position.advance_past_payment(payment));
+        assert_eq!(resumed_from(&position.id().to_string(), &[]), 1);
+
+        position.rewind_after_reorg(ALL, None, paid_by([1, 2, 2, 3]), &[]);
+        assert_eq!(position.id().to_string(), "4-4");
     }
 
     #[test]
