@@ -47,6 +47,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [forwards](forwards.md): an address for each account, and a connector that ends every withheld forward.
 - [aged-deposits](aged-deposits.md): forwarding a payment that its owner can reclaim, at no risk to the others.
 - [spare-connectors](spare-connectors.md): a way round a forward that the market has left behind.
+- [joint-forwards-outside-halts](joint-forwards-outside-halts.md): an older set's deposits can go by the baton's connector, in turns.
 - [deposits-in-the-log](deposits-in-the-log.md): watches and sightings in blocks, in place of a second replication protocol.
 - [whose-deposit](whose-deposit.md): why a customer follows from the sealed blocks and a txid alone.
 - [customer-numbers](customer-numbers.md): one account for a million customers.

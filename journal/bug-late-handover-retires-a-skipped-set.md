@@ -34,5 +34,5 @@ Nodes keep the addresses of more sets derived after a long stall.
 The first case passed on real processes, with either cause of the stall. The tester then let the market fall in two steps. Payouts made connectors for deposits that could not pay yet, which retired three sets within seven blocks.
 A coordinator now asks for a connector only once the set's deposits can pay for a forward. `skipped_sets_whose_deposits_cannot_pay_yet_retire_no_older_set` credited 6 of 9 without that. Its first version passed either way, because its deposits were too poor to be announced at all.
 
-Connectors that are of use can still retire a set whose own deposits must wait, and `a_deposit_that_cannot_pay_yet_outlasts_the_forwards_of_seven_skipped_sets` is expected to fail.
-Holding the next connector back would let a stranger's payment block every skipped set. Joint forwards need no connector and could cure it, but outside a halt they would compete with the baton's own forwards. We have not tried that.
+Connectors that were of use could still retire a set whose own deposits had to wait, and `a_deposit_that_cannot_pay_yet_outlasts_the_forwards_of_seven_skipped_sets` was expected to fail.
+Holding the next connector back would let a stranger's payment block every skipped set. [Joint forwards](joint-forwards-outside-halts.md) need no connector, so now it is held back, and that test passes.

@@ -40,3 +40,7 @@ The tester's case now passes on real processes, as does its control.
 
 In one run on real processes, under the floor, with two signers down and a rising market, all 18 late deposits that were mined were saved, and the audit passed.
 The tester left a lead from reading: a deposit that is forwarded just before its address loses its connector gets no fee output below the floor.
+
+## The rest of it
+
+A payment no longer waits for a top-up, however small the reserve is. It goes by a [joint forward](joint-forwards-outside-halts.md), so the delay that named the reserve is gone, and the third test above has a new name.

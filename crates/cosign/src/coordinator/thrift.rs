@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
 use ledger::basalt::{PackageStats, PendingPayout};
+use ledger::tx::deposit::Deposit;
 use ledger::tx::payout::Payout;
 use ledger::tx::proposal::Terms;
 use ledger::tx::refusal::{Refusal, require};
@@ -29,9 +30,10 @@ use vault::{SpendPath, Tier};
 
 use super::ages::Ages;
 use super::answers::Duty;
+use super::routes::Routes;
 use super::unresponsive::{SpendPaths, Unresponsive};
 use super::{need, plan, traps};
-use crate::deposits::pool::KnownDeposits;
+use crate::deposits::pool::{KnownDeposits, Pool};
 use crate::protocol::context::Context;
 use crate::timeouts;
 
@@ -186,10 +188,7 @@ impl Thrift {
         }
         // Only a payout has outputs by which a stranger could pin it.
         let underpays = duty == Duty::Payout && rate < mempool.lowest_urgent;
-        let waiting = match terms {
-            Terms::Forward(terms) => deposits.pool.by_set().remove(&terms.from).unwrap_or_default(),
-            _ => Vec::new(),
-        };
+        let waiting = whose_turn(cx, view, mempool, deposits.pool, duty);
         let ages = Ages::new(view, mempool, deposits.pool, &spend.vault, &waiting);
         let overpays = !is_backed && !conduct.may_need(view, mempool, terms, spend, &ages);
         if overpays && duty != Duty::Payout {
@@ -229,6 +228,23 @@ fn basis(view: &View, terms: &Terms, spend: &Spend) -> (BlockId, &'static [Tier]
         }
         _ => (view.chain.sealed(), view.open_tiers(&spend.vault)),
     }
+}
+
+/// The deposits that have their turn at the connector of `duty`.
+fn whose_turn(cx: &Context, view: &View, mempool: &MempoolView, pool: &Pool, duty: Duty) -> Vec<Deposit> {
+    let Duty::Forward(set) = duty else { return Vec::new() };
+    let routes = Routes::new(view, mempool, pool);
+    let route = routes.open(cx).into_iter().find(|it| it.into.epoch() == set);
+    route.map(|it| it.deposits.to_vec()).unwrap_or_default()
+}
+
+/// The size that a sweep or a forward pays for. The second set to sign a joint one cannot know the spend path of the first, whose
+/// devices have judged the fee already.
+fn priced_size(view: &View, terms: &Terms, spend: &Spend) -> VBytes {
+    let Terms::Joint(terms) = terms else { return spend.size };
+    let Some((from, home)) = view.vault_of(terms.forward.from).zip(view.home()) else { return spend.size };
+    let spend_path = if spend.vault == *from { spend.spend_path } else { forward::largest_spend_path(from) };
+    joint::size(view, from, home, spend_path, spend.deposits.len())
 }
 
 /// A vault that is whole is left short if it fetches a gift that nobody is there to sweep.
@@ -310,7 +326,7 @@ impl Conduct {
         ages: &Ages,
     ) -> bool {
         let Terms::Payout(terms) = terms else {
-            return spend.fee <= need::for_batch(view, mempool, spend, spend.size, ages);
+            return spend.fee <= need::for_batch(view, mempool, spend, priced_size(view, terms, spend), ages);
         };
         let is_needed_in = |mempool| spend.fee <= need::for_payout(view, &mempool, terms.relies_on, spend);
         is_needed_in(*mempool) || is_needed_in(mempool.with(view.books, self.payout.as_ref()))

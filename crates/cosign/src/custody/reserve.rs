@@ -4,8 +4,7 @@ use chain::Chain;
 use ledger::books::records::Balance;
 use ledger::tx::budget::{self, FeeBudget, RescueRates};
 use ledger::tx::fee_outputs::Planner;
-use ledger::tx::late_deposits;
-use primitives::{Epoch, FeeRate, Now, Sats};
+use primitives::{FeeRate, Now, Sats};
 
 use super::Custody;
 use crate::status::diagnosis::sweeps_lack;
@@ -82,15 +81,6 @@ impl Reserve<'_> {
 
     fn if_outgrown(self, covered: FeeRate) -> Option<FeeRate> {
         (self.custody.basalt().market_rate()? > covered).then_some(covered)
-    }
-
-    /// The old sets whose deposits this node knows to wait, because the reserve could not pay for sweeping their forwards.
-    pub fn held_forwards(self, chain: &Chain) -> Vec<Epoch> {
-        let view = self.custody.view(chain).map(|(view, _)| view);
-        let Some(view) = view.filter(|it| !it.is_halted && !late_deposits::can_be_swept(it)) else {
-            return Vec::new();
-        };
-        self.custody.pool.by_set().into_keys().filter(|&epoch| epoch < view.books.baton().holder).collect()
     }
 
     /// Whether coins that are worth sweeping stay at an old address because the reserve is at its floor.

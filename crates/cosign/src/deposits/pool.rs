@@ -11,10 +11,9 @@ use ledger::basalt::{Request, Utxo};
 use ledger::sender::Sender;
 use ledger::timer::Timer;
 use ledger::tx::deposit::Deposit;
-use ledger::tx::forward::ForwardFees;
 use ledger::view::chains::View;
-use primitives::{Epoch, FeeRate, Millis};
-use vault::{RECLAIM_AFTER_BLOCKS, Vault};
+use primitives::{Epoch, Millis};
+use vault::RECLAIM_AFTER_BLOCKS;
 
 use super::announcement::{Announcement, MAX_POOLED, by_priority};
 use super::tracker::Tracker;
@@ -172,23 +171,6 @@ impl Pool {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.checked.is_empty()
-    }
-
-    /// The oldest skipped set whose deposits could pay for a forward at `rate`, if it had a connector.
-    ///
-    /// Each new connector can end an older set's forwarding, so none is made before it is of use.
-    pub(crate) fn awaiting_connector(&self, view: &View, rate: FeeRate) -> Option<Epoch> {
-        let can_pay = |&vault: &&Vault| {
-            let mut deposits = self.checked.values().filter(|(it, _)| it.epoch == vault.epoch()).peekable();
-            deposits.peek().is_some() && {
-                let ForwardFees { least, alone, .. } = ForwardFees::at(view, vault, rate);
-                let to_spare = deposits.map(|(it, _)| it.deposit.affordable_fee().saturating_sub(least));
-                least + to_spare.sum() >= alone
-            }
-        };
-        let lacking =
-            view.retired().filter(|&it| view.forwards(it) && view.books.at(it.into()).connector.is_none());
-        lacking.filter(can_pay).map(Vault::epoch).min()
     }
 
     pub(crate) fn confirmations(&self, outpoint: &OutPoint) -> u32 {

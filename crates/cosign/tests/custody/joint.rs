@@ -1,4 +1,4 @@
-//! A halted vault forwards the payments to a set that has no connector with that of the baton's set, and both sign.
+//! Payments that cannot go by their own set's connector go by that of the baton's set, and both sets sign.
 
 use bitcoin::Transaction;
 use chain::testing::account;
@@ -218,7 +218,7 @@ fn neither_set_lets_a_coordinator_burn_a_customers_higher_limit() {
 }
 
 #[test]
-fn none_is_signed_outside_a_halt_or_for_a_set_that_has_a_connector() {
+fn none_is_signed_for_a_later_set_outside_a_halt_or_for_the_batons_own() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     bench.mute = devices(0..15);
     bench.elect();
@@ -332,4 +332,78 @@ fn the_founders_connector_is_swept_like_any_other_before_its_set_is_safe_to_forg
         assert!(!bench.witness().addresses().safe_to_forget(&bench.chain).unwrap().contains(Epoch(0)));
     }
     assert!(bench.ledger.confirmed(&connector).is_none());
+}
+
+/// The baton has left `old_sets` addresses behind, and the reserve could sweep none of them.
+fn with_an_empty_reserve(old_sets: usize) -> Bench {
+    let mut bench = Bench::with(&[COIN], 100_000, Params { reserve_target: Sats(COIN), ..Params::default() });
+    (0..old_sets).for_each(|_| bench.hand_over());
+    assert_eq!(bench.witness().addresses().home(), Some(&bench.vault(old_sets)));
+    bench
+}
+
+#[test]
+fn a_payment_to_the_last_set_is_credited_however_small_the_reserve_is() {
+    let mut bench = with_an_empty_reserve(1);
+    let deposit = pay(&mut bench, 0, 1, COIN, LIMIT);
+    mine(&mut bench, BURIED_DEPTH + 2);
+    assert_eq!(crate::deposits::credited(&bench).len(), 1, "it waits for a top-up");
+
+    bench.save(&[]);
+    let before = state(&bench, &deposit);
+    crate::deposit_answers::wipe_the_shop(&mut bench);
+    mine(&mut bench, 1);
+    assert_eq!(state(&bench, &deposit), before);
+}
+
+/// Its limit is too low to allow for the script at the baton's address.
+#[test]
+fn a_payment_that_could_just_pay_for_its_own_sets_forward_can_pay_for_a_joint_one() {
+    let mut bench = with_an_empty_reserve(1);
+    let deposit = pay(&mut bench, 0, 1, COIN, Sats(4_000));
+    mine(&mut bench, 2);
+    assert!(bench.ledger.confirmed(&deposit.outpoint).is_none());
+}
+
+#[test]
+fn a_payment_to_the_last_set_comes_in_if_only_the_script_is_left() {
+    let mut bench = with_an_empty_reserve(1);
+    bench.stall_every_session();
+    let deposit = pay(&mut bench, 0, 1, COIN, LIMIT);
+    mine(&mut bench, 2 * BURIED_DEPTH);
+    assert!(bench.ledger.confirmed(&deposit.outpoint).is_none());
+}
+
+#[test]
+fn steady_payments_to_three_sets_share_one_connector_and_none_pays_for_an_eviction() {
+    let (mut bench, mut deposits) = (with_an_empty_reserve(2), Vec::new());
+    let handovers = bench.signed.len();
+    for _ in 0..16 {
+        deposits.extend([0, 1, 2].map(|epoch| pay(&mut bench, epoch, 1, COIN / 10, LIMIT)));
+        mine(&mut bench, 1);
+    }
+    let is_forwarded = |it: &Deposit| bench.ledger.coin(&it.outpoint).is_none();
+    assert!(deposits[..3].iter().all(is_forwarded));
+    assert!(deposits.iter().skip(2).step_by(3).take(15).all(is_forwarded));
+    assert_eq!(bench.signed.len(), handovers + 16, "one forward is signed for each block");
+    assert!(bench.coins_at(0).is_empty() && bench.coins_at(1).is_empty());
+}
+
+#[test]
+fn an_old_set_that_never_signs_its_half_stops_no_other_sets_deposits() {
+    let mut bench = with_an_empty_reserve(2);
+    bench.unsweepable = Some(Epoch(0));
+    let deposits = [0, 1, 2].map(|epoch| pay(&mut bench, epoch, 1, COIN / 10, LIMIT));
+    mine(&mut bench, 2 * BURIED_DEPTH);
+    assert_eq!(deposits.map(|it| bench.ledger.coin(&it.outpoint).is_none()), [false, true, true]);
+}
+
+#[test]
+fn no_joint_forward_is_signed_for_an_old_set_that_can_forward_by_itself() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    (0..2).for_each(|_| bench.hand_over());
+    let deposit = pay(&mut bench, 1, 1, COIN, LIMIT);
+    for signers in [1, 2] {
+        assert_eq!(half(&bench, signers, deposit, SpendPath::KeyPath).err(), Some(Refusal::NotReady));
+    }
 }

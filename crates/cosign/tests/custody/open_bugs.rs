@@ -1,28 +1,15 @@
 //! Bugs that are still open. Each test asserts what is right, and is expected to fail.
 
+use chain::BURIED_DEPTH;
 use chain::testing::account;
-use chain::{BURIED_DEPTH, Params};
 use cosign::DepositState;
 use primitives::Sats;
 
 use crate::attribution::entry;
 use crate::bench::{Bench, COIN};
 use crate::deposit_answers::{peer, wipe_the_shop};
-use crate::deposits::credited;
 use crate::forwarding::{LIMIT, mine, pay, shop};
 use crate::recycling::finish;
-
-#[test]
-#[should_panic(expected = "it waits for a top-up")]
-fn a_payment_to_the_last_set_is_credited_however_small_the_reserve_is() {
-    let mut bench = Bench::with(&[COIN], 100_000, Params { reserve_target: Sats(COIN), ..Params::default() });
-    bench.hand_over();
-    assert_eq!(bench.witness().addresses().home(), Some(&bench.vault(1)));
-    pay(&mut bench, 0, 1, COIN, LIMIT);
-    mine(&mut bench, 3 * BURIED_DEPTH);
-
-    assert_eq!(credited(&bench).len(), 1, "it waits for a top-up");
-}
 
 #[test]
 #[should_panic(expected = "it takes the height of its sweep")]

@@ -278,12 +278,12 @@ fn a_deposit_is_forwarded_while_the_daily_limit_for_sweeps_is_used_up() {
 }
 
 #[test]
-fn a_deposit_that_the_reserve_could_not_sweep_stays_reclaimable_and_a_device_says_why() {
+fn a_deposit_that_the_reserve_could_not_sweep_stays_reclaimable_while_no_joint_forward_is_signed() {
     let mut bench = under_the_floor(100_000, Params::default());
+    bench.unsweepable = Some(Epoch(1));
     let deposit = pay(&mut bench, 0, 1, CENT, LIMIT);
     mine(&mut bench, 3);
     assert!(bench.ledger.coin(&deposit.outpoint).is_some());
-    assert_eq!(bench.witness().reserve().held_forwards(&bench.chain), [Epoch(0)]);
 
     bench.send(&[bench.vault(1).output(Sats(CENT))]);
     mine(&mut bench, 4 * BURIED_DEPTH);

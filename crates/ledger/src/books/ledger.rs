@@ -605,6 +605,13 @@ impl Books {
         connected.map(|(address, _)| self.addresses.place(address) as usize)
     }
 
+    /// Whether a first connector at `new` would end the forwarding of the set at `address`.
+    pub fn connector_ends(&self, new: Address, address: Address) -> bool {
+        let connected = self.connected_places().map(|it| it as u32).chain([self.addresses.place(new)]);
+        let oldest_kept = self.addresses.oldest_to_forward(connected.sorted());
+        oldest_kept.is_some_and(|oldest| self.addresses.place(address) < oldest)
+    }
+
     /// Whether `address` has a connector or is among the newest.
     fn is_recent(&self, address: Address) -> bool {
         self.at(address).connector.is_some()

@@ -1,8 +1,7 @@
-//! Joint forwards: how a halted vault brings in payments to a set that has no connector.
+//! Joint forwards: how payments come in if their own set has no connector, or the reserve could not sweep that set's address.
 //!
-//! A deep reorg can undo the payout that made a set's connector, and halted signers sign no other. The payments to that set's deposit
-//! addresses then go into a [forward] of the set that holds the baton. It spends that set's connector and pays its address,
-//! so the books read it like any other, and it is just as harmless if it is kept back.
+//! The payments to that set's deposit addresses go into a [forward] of the set that holds the baton. It spends that set's connector and
+//! pays its address, so the books read it like any other, and it is just as harmless if it is kept back.
 //!
 //! The two sets sign it one after the other. So that the second can take any spend path, the transaction depends on neither's.
 
@@ -13,7 +12,8 @@ use primitives::{Epoch, VBytes};
 use vault::{SpendPath, Vault};
 
 use super::forward::{self, ForwardTerms};
-use super::refusal::{Refusal, require};
+use super::late_deposits;
+use super::refusal::Refusal;
 use super::spend::{Spend, input_size};
 use crate::view::chains::View;
 
@@ -42,15 +42,16 @@ pub fn joint_epoch(sequence: Sequence) -> Option<Epoch> {
 
 /// The set that holds the baton, if the payments to `from` must use its connector.
 pub fn partner<'a>(view: &View<'a>, from: &Vault) -> Option<&'a Vault> {
-    let lacks_one = view.forwards(from) && view.books.at(from.into()).connector.is_none();
-    view.home().filter(|_| view.is_halted && lacks_one)
+    let lacks_one = view.books.at(from.into()).connector.is_none();
+    let lacks_a_sweep = !view.is_halted && !late_deposits::can_be_swept(view);
+    view.home().filter(|&home| home != from && view.forwards(from) && (lacks_one || lacks_a_sweep))
 }
 
 pub fn build(view: &View, JointTerms { signers, forward }: &JointTerms) -> Result<Spend, Refusal> {
     let from = view.vault_of(forward.from).ok_or(Refusal::UnknownEpoch)?;
-    // Our operator or our Basalt server may be a moment ahead of the coordinator's.
-    require(view.is_halted, Refusal::NotReady)?;
-    let home = partner(view, from).ok_or(Refusal::NoConnector)?;
+    // Our operator or our Basalt server may have ended a halt a moment ahead of the coordinator's.
+    let home =
+        partner(view, from).ok_or(if view.is_halted { Refusal::NoConnector } else { Refusal::NotReady })?;
     let signers = [from, home].into_iter().find(|it| it.epoch() == *signers).ok_or(Refusal::NoConnector)?;
 
     let mut spend = forward::build_into(view, home, forward)?;
@@ -61,10 +62,23 @@ pub fn build(view: &View, JointTerms { signers, forward }: &JointTerms) -> Resul
     Ok(spend.shared_with(from, signers))
 }
 
-/// Its size if `from` signs by `spend_path`. The fee is fixed before `home` is asked, so it allows for the script there.
+/// Its size if `from` signs by `spend_path`, and `home` by [its largest](largest_spend_path).
 pub fn size(view: &View, from: &Vault, home: &Vault, spend_path: SpendPath, deposits: usize) -> VBytes {
+    size_by((from, spend_path), (home, largest_spend_path(view, home)), deposits)
+}
+
+/// Its size if each set signs by that spend path.
+pub fn size_by(
+    (from, first): (&Vault, SpendPath),
+    (home, second): (&Vault, SpendPath),
+    deposits: usize,
+) -> VBytes {
+    (forward::size(from, first, deposits) + input_size(home, second)).saturating_sub(input_size(from, first))
+}
+
+/// A fee that allows for this is enough whichever of the signers of `home` are left.
+pub fn largest_spend_path(view: &View, home: &Vault) -> SpendPath {
     let script = |&tier| SpendPath::Script { tier, members: home.leaf(tier).most_members() as u8 };
-    let connector = view.open_tiers(home).iter().map(|tier| input_size(home, script(tier))).max();
-    (forward::size(from, spend_path, deposits) + connector.unwrap_or_default())
-        .saturating_sub(input_size(from, spend_path))
+    let largest = view.open_tiers(home).iter().map(script).max_by_key(|&it| input_size(home, it));
+    largest.unwrap_or(forward::largest_spend_path(home))
 }

@@ -114,14 +114,10 @@ impl View<'_> {
 
     /// The sets whose deposits are waiting for a forward that something holds up.
     pub(super) fn stalled_forwards(&self) -> impl Iterator<Item = (Epoch, Delay)> {
-        let message = "the fee reserve could not pay for sweeping a forward from an earlier address; a plain payment to the vault tops it up";
-        let held = self.custody.reserve().held_forwards(self.chain).into_iter();
-        let held =
-            held.map(|epoch| (epoch, Delay { cause: DelayCause::ReserveEmpty, message: message.into() }));
-        held.chain(self.custody.coordination().open_duties().filter_map(|duty| {
+        self.custody.coordination().open_duties().filter_map(|duty| {
             let Duty::Forward(epoch) = duty else { return None };
             Some((epoch, self.obstacle(&self.chain.office_of(epoch)?.signers, duty)?))
-        }))
+        })
     }
 
     /// What holds up the sweeps of an old address, as far as this node can see. Only a payout can make their fee outputs.
