@@ -440,7 +440,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [founders-ignore-votes](bug-founders-ignore-votes.md): open: restored founders ignore the votes that they are told of.
 - [liars-fill-the-overlap](bug-liars-fill-the-overlap.md): open: seven faulty devices, or four after a deadline, can make two histories final.
 - [power-cut-needs-operators](bug-power-cut-needs-operators.md): open: after a power cut at eight or more devices, operators must confirm their disks.
-- [unmined-handover-is-not-replaced](bug-unmined-handover-is-not-replaced.md): open: a handover that blocks leave out can stay pending while later sets take office.
+- [unmined-handover-is-not-replaced](bug-unmined-handover-is-not-replaced.md): partly open: a handover that blocks leave out can stay pending while later sets take office.
 - [emergency-minority](bug-emergency-minority.md): `genesis` accepted thresholds under which nodes contradict each other.
 - [announcement-mends-no-forwarded-payment](bug-announcement-mends-no-forwarded-payment.md): a deposit whose customer 0.2.0 had lost stayed provisional, although it was announced.
 - [wait-ends-on-a-provisional-deposit](bug-wait-ends-on-a-provisional-deposit.md): `wallet deposits --wait` ended on an old deposit that lacked its sighting.

@@ -3,6 +3,33 @@
 A change to roll calls redrew the simulation's stories, and `a_payment_to_a_set_that_the_baton_skipped_is_forwarded` lost its staging. Blocks were full of transactions that no mempool showed.
 The handover to set 1 stayed pending for 23 Basalt blocks, while sets 2 to 5 took office. No signer had refused anything, and every address was derived. Once blocks had room, the baton went to set 1, and to set 2 in the next block.
 
-We have not traced it. Our guess is that the fee for a replacement was above what the coordinator may offer.
+That story is about a skipped set's deposits, so it now keeps the first handover back instead.
 
-That story is about a skipped set's deposits, so it now keeps the first handover back instead. `a_handover_that_blocks_leave_out_is_replaced_once_a_later_set_takes_office` has its old staging, and is expected to fail.
+## Cause
+
+Each block that leaves a payout out raises its fee fourfold, up to the whole allowance at the estimate. In the first seed that failed, the pending handover paid 95,810 sat for 326 vB in a market of 1 sat/vB.
+A replacement must beat that rate, and lists one more skipped set. By our arithmetic that takes about 105,000 sat, and the coordinator offered at most 102,000.
+
+## Fix
+
+The policy prices the allowance at the top of the band, which is over a quarter more than a coordinator offered. It now uses that rest, but only for what a handover needs to replace such a payout. It goes by the devices' lowest estimate, so that all accept the fee.
+
+Our first version raised the whole offer, and only against a pending handover. The fourfold raise then used the new room up at once. And 18 of the 20 seeds still failed, since their pending payout was a plain one, which the first handover could not replace either.
+
+## What is left
+
+A replacement pays every withdrawal that has come since, at the same inflated rate. Once those have used up the allowance, no larger payout is within the policy. We see no sound cure:
+
+- A higher bound would let hostile devices burn more, and any bound is reached by enough withdrawals.
+- A replacement that leaves withdrawals out would let a coordinator choose how many to pay.
+- Raising less, or more slowly, would hold payments behind an estimate that is blind, which is what the raise is for.
+
+It takes blocks that refuse hundreds of times the estimate for a whole epoch. The baton then goes to the set before the one in office, and the next payout hands over again.
+
+## Tests
+
+`a_handover_that_blocks_leave_out_is_replaced_once_a_later_set_takes_office` was expected to fail, and now passes on all its 20 seeds. `a_handover_at_the_highest_offer_is_replaced_although_many_withdrawals_have_come_since` is expected to fail.
+
+## Cost
+
+Such a replacement can cost the reserve a quarter of an allowance more, plus 1 sat/vB. The policy is unchanged.

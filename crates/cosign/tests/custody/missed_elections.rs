@@ -171,3 +171,34 @@ fn a_recipients_pin_does_not_keep_a_handover_to_a_set_that_has_left_office() {
     assert_eq!(bench.witness().basalt().baton().unwrap().holder, Epoch(2));
     assert_eq!(bench.paid(), bench.requested);
 }
+
+/// Blocks leave a handover out until it pays all that a coordinator offers. Then come `withdrawals`, and the next set.
+fn expect_a_left_out_handover_to_be_replaced_with(withdrawals: &[u64]) {
+    let mut bench = Bench::new(&[100 * COIN; 5]);
+    bench.elect();
+    for _ in 0..10 {
+        bench.run(Millis(4_000));
+        bench.ledger.mine_privately([]);
+    }
+    bench.run(Millis(4_000));
+    bench.record(withdrawals);
+    bench.elect();
+    bench.mine_slowly(1);
+
+    let holder = bench.witness().basalt().baton().unwrap().holder;
+    bench.mine_slowly(1);
+    assert_eq!(bench.witness().basalt().baton().unwrap().holder, Epoch(2));
+    assert_eq!(bench.paid(), bench.requested);
+    assert_eq!(holder, Epoch(2), "the baton goes to a set that has left office");
+}
+
+#[test]
+fn a_handover_at_the_highest_offer_is_replaced_once_a_later_set_takes_office() {
+    expect_a_left_out_handover_to_be_replaced_with(&[]);
+}
+
+#[test]
+#[should_panic(expected = "the baton goes to a set that has left office")]
+fn a_handover_at_the_highest_offer_is_replaced_although_many_withdrawals_have_come_since() {
+    expect_a_left_out_handover_to_be_replaced_with(&[50_000; 40]);
+}

@@ -109,7 +109,6 @@ fn a_payment_to_a_set_that_the_baton_skipped_is_forwarded() {
 }
 
 #[test]
-#[should_panic(expected = "the baton goes to a set that has left office")]
 fn a_handover_that_blocks_leave_out_is_replaced_once_a_later_set_takes_office() {
     for seed in 0..20 {
         let cluster = &mut Trial::new(Topology::default(), seed).cluster;
