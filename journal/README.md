@@ -328,6 +328,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [wait-hangs-after-a-replacement](bug-wait-hangs-after-a-replacement.md): `wallet deposits --wait` never ended if the payment was replaced after a reorg.
 - [wait-ends-on-lost-dust](bug-wait-ends-on-lost-dust.md): a stranger's dust in the vault or at an expired address ended `wallet deposits --wait`.
 - [redeposit-above-the-limit](bug-redeposit-above-the-limit.md): `wallet redeposit` moved a payment that could not pay for its forward.
+- [redeposit-credits-twice](bug-redeposit-credits-twice.md): `wallet redeposit --scan` moved a payment that was credited already.
 - [no-warning-of-plain-http-to-basalt](bug-no-warning-of-plain-http-to-basalt.md): the wallet did not warn of plain HTTP to a Basalt server.
 - [advice-lacks-the-customer](bug-advice-lacks-the-customer.md): the wallet's advice to announce a payment left out its customer.
 - [reruns-after-a-cancellation](bug-reruns-after-a-cancellation.md): the wallet paid a cancelled reference when it was run again, and two smaller slips.

@@ -247,3 +247,22 @@ async fn the_wallet_warns_before_plain_http_to_a_basalt_server_leaves_the_machin
         }
     }
 }
+
+/// The proxy plays a deep reorg that has undone the first payment's forward.
+#[tokio::test]
+async fn a_redeposit_leaves_a_payment_that_is_credited_already() {
+    let network = with_basalt_paused().await;
+    let txid = ripe_payments(&network, &[COIN, COIN]).await;
+    let credit = |_: &str, _, answer: &mut Value| {
+        let deposits = if answer.get("items").is_some() { &mut answer["items"] } else { answer };
+        for it in deposits.as_array_mut().into_iter().flatten().filter(|it| it["vout"] == 0) {
+            it["state"] = "saved".into();
+        }
+    };
+    let node = proxy::start(network.operator_url("device-1"), credit).await;
+
+    let outcomes = network.run(&["wallet", "redeposit", "--scan", "--node", &node]).await.unwrap();
+
+    assert_eq!(outcomes[0]["deposit"], format!("{txid}:0"));
+    assert_eq!([&outcomes[0]["result"], &outcomes[1]["result"]], ["credited", "sent"]);
+}

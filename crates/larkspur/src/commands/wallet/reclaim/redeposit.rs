@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use api::{AnnounceDeposit, DepositAddressQuery, DepositState};
-use bitcoin::OutPoint;
+use api::{AnnounceDeposit, DepositAddressQuery, DepositState, ErrorCode};
+use bitcoin::{OutPoint, Txid};
 use primitives::Bech32Key;
 use vault::RECLAIM_AFTER_BLOCKS;
 
@@ -27,6 +27,12 @@ impl Wallet {
         let on_time = BTreeSet::from_iter(on_time.map(|it| OutPoint::new(it.txid, it.vout)));
         found.unspent.retain(|(_, it)| !on_time.contains(&it.outpoint));
         found.outcomes.retain(|it| !on_time.contains(&it.deposit));
+        let known = BTreeSet::from_iter(leads.known.iter().map(|it| OutPoint::new(it.txid, it.vout)));
+        let scanned = found.unspent.iter().map(|(_, it)| it.outpoint).filter(|it| !known.contains(it));
+        let credited = self.credited_in(scanned.map(|it| it.txid).collect()).await?;
+        for (address, utxo) in found.unspent.extract_if(.., |(_, it)| credited.contains(&it.outpoint)) {
+            found.outcomes.push(Outcome::of(&address, &utxo, Attempt::Credited));
+        }
 
         let ripe = found.unspent.iter().filter(|(_, it)| it.confirmations >= RECLAIM_AFTER_BLOCKS.into());
         let mut fresh = BTreeMap::new();
@@ -53,5 +59,19 @@ impl Wallet {
             found.outcomes.push(Outcome::of(address, utxo, result));
         }
         report::report(self.output, &found.outcomes, leads.block_seconds, found.scan.as_ref())
+    }
+
+    /// A deep reorg can put a credited payment back at its address. Under a new txid, its customer would be credited again.
+    async fn credited_in(&self, txids: BTreeSet<Txid>) -> anyhow::Result<BTreeSet<OutPoint>> {
+        let mut credited = BTreeSet::new();
+        for txid in txids {
+            let mut deposits = match with_retries(async || self.node.deposits(txid).await).await {
+                Err(error) if error.code() == Some(ErrorCode::NotFound) => continue,
+                deposits => deposits?,
+            };
+            deposits.retain(|it| matches!(it.state, DepositState::Credited | DepositState::Saved));
+            credited.extend(deposits.iter().map(|it| OutPoint::new(it.txid, it.vout)));
+        }
+        Ok(credited)
     }
 }

@@ -60,6 +60,8 @@ pub(super) enum Attempt {
     Dust,
     /// It could be reclaimed, but deposited again it could not pay for its forward. That too does not count as money left behind.
     TooSmall,
+    /// Its account has kept the credit, although a deep reorg has undone the forward. It must not be deposited again.
+    Credited,
 }
 
 /// An outcome as programs get it.
@@ -142,6 +144,7 @@ fn line(Outcome { deposit, paid, customer, result }: &Outcome, block_seconds: Op
         Attempt::TooSmall => {
             "could not pay for its forward, and is left for `larkspur wallet reclaim`".into()
         }
+        Attempt::Credited => "was credited before a reorg undid its forward, and is left".into(),
         Attempt::Dust => format!(
             "is dust, and is left. After {RECLAIM_AFTER_BLOCKS} blocks, --fee-rate 0.1 can send it to a P2WPKH address"
         ),
