@@ -337,6 +337,58 @@ async fn a_lost_payment_can_still_be_made_after_another_machine_has_made_one() {
     wallet(&network, &[&["resend", &lost]]).await.expect("the other machine has taken its nonce");
 }
 
+/// The proxy plays slow blocks, and hides that the request is held. So it seems to wait for a block, while a rival can still be recorded.
+#[tokio::test]
+async fn a_payment_fails_if_the_next_block_gives_its_nonce_to_another_machines() {
+    let network = Network::running().await;
+    let (shown, mut was_shown) = tokio::sync::watch::channel(());
+    let slow = proxy::start(network.operator_url("device-1"), move |path, _, answer| {
+        if path == "/v1/genesis" {
+            answer["speed"] = 1.into();
+        } else if path.starts_with("/v1/requests/") && answer["waiting"].is_object() {
+            answer["waiting"] = Value::Null;
+            shown.send_replace(());
+        }
+    })
+    .await;
+    let rival = async {
+        was_shown.changed().await.unwrap();
+        use_nonce(&network, 0, Action::Transfer { to: network.key("wallet"), amount: Sats(5_000) }).await;
+    };
+
+    let how = [&HELD[..], &["--node", &slow]];
+    let (outcome, ()) = tokio::join!(withdraw(&network, "1btc", &how), rival);
+
+    let code = outcome.expect_err("the payment is not made").code;
+    assert!([ErrorCode::NonceContested, ErrorCode::NonceUsed].contains(&code), "{code:?}");
+}
+
+#[tokio::test]
+async fn no_command_succeeds_for_a_payment_whose_reference_another_machine_has_used() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    // The gap before its nonce keeps it waiting.
+    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT, "--nonce", "1", "--reference", "rent"]).await;
+    withdraw(&network, "2btc", &[&ELSEWHERE, &["--reference", "rent", "--wait"]]).await.unwrap();
+
+    for command in ["resend", "reprice"] {
+        let refusal = wallet(&network, &[&[command, &lost]]).await.expect_err(command);
+        assert!(refusal.message.contains("reference"), "{refusal:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "both commands have succeeded")]
+async fn two_machines_do_not_both_succeed_with_one_reference_although_every_node_has_forgotten_the_first() {
+    let mut network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let first = withdraw(&network, "1btc", &[&HELD, &["--reference", "rent"]]).await;
+    restart_all(&mut network).await;
+    let second = withdraw(&network, "2btc", &[&ELSEWHERE, &["--reference", "rent", "--wait"]]).await;
+
+    assert!(first.is_err() || second.is_err(), "both commands have succeeded");
+}
+
 /// Returns the watch's id. The proxy plays a price that then rises, and a node that drops the watch.
 async fn buy_too_cheaply(network: &Network, watch: &[&str], next_nonce: u64) -> String {
     let loss = |path: &str| if path == "/v1/requests" { Loss::Call } else { Loss::Nothing };

@@ -24,7 +24,13 @@ impl Wallet {
         let command = outbox.command(terms, order.options.nonce);
         loop {
             let request = self.file_order(order, &command).await?;
-            let error = match self.deliver(&request, order.options.wait).await {
+            let outcome = if order.options.wait || order.options.nonce.is_some() || !order.action.is_payment()
+            {
+                self.deliver(&request, order.options.wait).await
+            } else {
+                self.deliver_to_a_block(&request).await
+            };
+            let error = match outcome {
                 // Its owner may well run the command again to offer more, even just after a block has recorded it.
                 Ok(RequestStatus { waiting: Some(_), .. }) => return command.leave_waiting(),
                 Ok(_) => return command.finish(request.id()),

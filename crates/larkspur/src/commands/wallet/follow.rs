@@ -58,7 +58,7 @@ impl Wallet {
     ) -> anyhow::Result<RequestStatus> {
         let account = self.account()?;
         let look = async |name| self.look(name, signed).await;
-        let status = if wait { follow(name, look).await? } else { look(name).await? };
+        let status = if wait { follow(name, look, is_done).await? } else { look(name).await? };
         let own = match (signed, account) {
             (None, Some(account)) if status.withdrawal.is_none() => {
                 let query = RequestQuery { id: Some(status.id), ..RequestQuery::default() };
@@ -95,6 +95,12 @@ impl Wallet {
             _ = self.outbox().await?.close(status.id);
         }
         Ok(status)
+    }
+
+    pub(super) async fn until_recorded_or_held(&self, request: &Request) -> anyhow::Result<()> {
+        let look = async |name| self.look(name, Some(request)).await;
+        let has_arrived = |it: &RequestStatus| it.state != State::Submitted || it.waiting.is_some();
+        follow(Name::Id(request.id()), look, has_arrived).await.map(drop)
     }
 
     pub(super) async fn look(&self, name: Name, signed: Option<&Request>) -> anyhow::Result<RequestStatus> {
@@ -145,11 +151,12 @@ fn own_if_numbered(status: RequestStatus, name: Name, account: Option<Key>) -> a
 async fn follow(
     mut name: Name,
     look: impl AsyncFn(Name) -> anyhow::Result<RequestStatus>,
+    has_arrived: fn(&RequestStatus) -> bool,
 ) -> anyhow::Result<RequestStatus> {
     let mut progress = Progress::new();
     loop {
         let (stage, line) = match look(name).await {
-            Ok(status) if is_done(&status) => return Ok(status),
+            Ok(status) if has_arrived(&status) => return Ok(status),
             Ok(status) => {
                 // A reorg can give its number to another withdrawal.
                 name = Name::Id(status.id);
