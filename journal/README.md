@@ -392,8 +392,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [passed-over-forward](bug-passed-over-forward.md): a forward that paid every estimate, and not the market, was never raised.
 - [wiped-node-lacks-what-a-deposit-paid](bug-wiped-node-lacks-what-a-deposit-paid.md): a wiped node did not know what a deposit with a memo had paid.
 - [stalls-count-across-addresses](bug-stalls-count-across-addresses.md): stalls at one address had the script asked for at another.
-- [losses-of-a-deep-reorg](bug-losses-of-a-deep-reorg.md): a deep reorg costs the reserve, and a stuck deposit hides part of that, which stays open.
-- [deposits-that-one-node-knows](bug-deposits-that-one-node-knows.md): a payment that only one node knows can be denied, or lost with its disk, which stays open.
+- [losses-of-a-deep-reorg](bug-losses-of-a-deep-reorg.md): a deep reorg costs the reserve, which stays open, and a stuck deposit hid part of that.
+- [deposits-that-one-node-knows](bug-deposits-that-one-node-knows.md): a payment that only one node knows was lost with its disk, and can still be denied.
 - [unseen-reclaim-holds-aged-deposits](bug-unseen-reclaim-holds-aged-deposits.md): a reclaim that only miners saw held up the other aged deposits.
 - [honest-request-backs-a-trap](bug-honest-request-backs-a-trap.md): any refused honest forward let four hostile devices have a holding one signed.
 - [low-estimates-hold-a-forward](bug-low-estimates-hold-a-forward.md): low estimates held a forward for ever, and now do for hours.
@@ -503,6 +503,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [list-starts-over-for-released-clients](bug-list-starts-over-for-released-clients.md): after a reorg, a client of 0.2.0 repeated deposits or ended their list early.
 - [copied-goes-back](bug-copied-goes-back.md): `copied` went from true to false at a wiped node.
 - [restart-forgets-an-acceptance](bug-restart-forgets-an-acceptance.md): a restart forgot that the operator had accepted a loss.
+- [market-outgrows-the-last-fetch](bug-market-outgrows-the-last-fetch.md): operators had to pay twice if the market outgrew the fourth fetch.
+- [lookups-refused-in-a-burst](bug-lookups-refused-in-a-burst.md): starved nodes refused lookups during a burst of deposits, and rightly.
 - [reminders-use-up-the-rate-limit](bug-reminders-use-up-the-rate-limit.md): `wallet deposits` failed on its own calls.
 - [reorg-between-pages](bug-reorg-between-pages.md): a reorg between two pages hid an account's requests.
 - [resumed-stream-keeps-a-dead-txid](bug-resumed-stream-keeps-a-dead-txid.md): a resumed stream never corrected a `paid`.

@@ -29,6 +29,21 @@ No message changed. It costs a client whose payment nobody watches 5 s before it
 
 That is a time limit and no proof. The denial remains for a first node that is cut off, a burst that fills the offers, and an old payment that is announced. An account's list is not held up either, since every new block would then stop all lists.
 
+## A second attempt: a peer keeps the watch
+
+A call for an address, and an announcement, now wait until a peer has stored the watch. The node sends it to two, devices and listed peers first, and to two more after each half second. A separate signer passes its own node's watches on before it answers.
+
+This is far less than the protocol that we removed. A keeper derives nothing, watches nothing and answers no client differently. It only offers the watch, in the room that others leave, and every node looks back once that is sealed.
+Having keepers watch too would have cost each a derivation, and let strangers' addresses take the turns of its own.
+
+Each such call takes one more round trip, and answers `not_ready` if no peer confirms within 8 s. The protocol has two more messages, and the store one more table of at most 200,000 rows.
+Keepers do not sync first, since any stranger could then hold up a device's votes.
+
+An address is still lost if its node loses its disk and both keepers lose or drop their copies too. A flood of 100,000 newer watches can cause the latter, but a stranger's cannot touch what devices and listed peers have sent.
+
 ## Tests
 
-`no_node_denies_a_payment_that_another_has_shown_as_provisional` and `a_payment_is_forwarded_although_its_address_was_lost_before_any_peer_had_the_watch` are expected to fail.
+`no_node_denies_a_payment_that_another_has_shown_as_provisional` is still expected to fail.
+
+The marked test for addresses ran on nodes that have no peers. `a_payment_is_found_although_the_node_that_gave_out_its_address_lost_its_disk_at_once` replaces it on real processes, and failed before the fix.
+`addresses_that_a_peer_keeps_are_sealed_although_their_node_loses_its_disk_at_once` does the same in the simulation, far from any device.

@@ -11,7 +11,15 @@ A short vault funds no sweep, so [operators would pay for money that the vault h
 
 The two cases look the same on both chains, and the loss enters every payout, so it cannot depend on whom a node hears. A time limit would stop emergency payouts after a long outage of sound signers.
 
-`an_undone_deposit_counts_as_lost_while_it_is_stuck_at_an_address_whose_signers_are_gone` is expected to fail.
+### The fix
+
+Our mistake was to have one figure for two jobs. Payouts keep the loss that they had, and operators are now told another. It counts a deposit as lost once its address has held a fee output for 18 blocks that would pay for its sweep by the script.
+An empty reserve and a dear market leave no such output, and a halt's blocks do not count. `stuck` says how much that is. Before then, and so during the halt, `unswept` says how much more is at stake.
+
+Signers that are away for three hours therefore look gone, and the command says to ask them before paying. A node that restarts between the halt's end and the sweep may call a deposit stuck for that time.
+`/vault` still counts the UTXO as held, like any other that is frozen.
+
+`an_undone_deposit_counts_as_lost_while_it_is_stuck_at_an_address_whose_signers_are_gone` was expected to fail. It now reads the operators' figures, and passes. `a_stuck_deposit_holds_up_no_withdrawal_and_counts_again_once_its_signers_return` guards the payouts.
 
 ## The depositor keeps the money
 

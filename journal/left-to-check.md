@@ -7,7 +7,6 @@ The threat model's [open risks](../docs/security.md#open-risks) are the bugs tha
 These were each seen once, and not traced:
 
 - `upgrade::a_deposit_to_an_address_from_before…` failed at a load of about 550 on 32 cores, and its message was lost. It has passed every run since.
-- A burst of deposits on starved cores had 9 of 4,711 lookups refused, one for 34 s. On idle cores none was.
 
 Independent tests of the latest fixes left these leads:
 

@@ -13,6 +13,12 @@ pub struct Recovery {
     pub awaits: Awaits,
     /// What accounts got from undone credits, less what their buried deposits in the vault will repay.
     pub loss: Sats,
+    /// The part of `loss` that lies at an old address whose signers have not swept it for 18 blocks. It holds up no payout, and comes back if they return.
+    #[serde(default)]
+    pub stuck: Sats,
+    /// What `loss` grows by if the other deposits at old addresses are never swept either.
+    #[serde(default)]
+    pub unswept: Sats,
     /// The most that the operator has accepted.
     pub accepted: Option<Sats>,
     /// A top-up must exceed this.

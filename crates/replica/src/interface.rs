@@ -24,6 +24,13 @@ pub type Bytes = Arc<[u8]>;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PeerId(pub [u8; 32]);
 
+impl PeerId {
+    /// The name by which a separate signer knows its own node's replica. No peer can have it.
+    pub fn own_node() -> Self {
+        Self(primitives::Digest::of("the node of a signer", &()).0)
+    }
+}
+
 impl fmt::Display for PeerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(&hex::encode(self.0))

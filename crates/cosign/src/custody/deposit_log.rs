@@ -1,7 +1,7 @@
 //! How deposits become known: from clients, from peers, and from the watches and sightings in blocks. None is taken on trust.
 
 use bitcoin::{BlockHash, OutPoint, Transaction, Txid};
-use chain::{Chain, Extension, Peg};
+use chain::{Chain, Extension, Peg, Watch};
 use ledger::books::coins::{Address, FORWARDING_SETS};
 use ledger::priority::Priority;
 use ledger::sender::Sender;
@@ -11,6 +11,7 @@ use vault::{AddressTerms, SignerSet, Vault};
 use super::Custody;
 use crate::deposits::announcement::Announcement;
 use crate::deposits::guesses::Guess;
+use crate::deposits::kept;
 use crate::deposits::records::Payment;
 use crate::protocol::context::{Action, Context};
 use crate::protocol::job::{Job, Task};
@@ -101,6 +102,15 @@ impl Custody {
         if let Some(buried) = self.follower.buried() {
             self.log.hear(from, is_known, offer, chain, buried);
         }
+    }
+
+    /// Keeps a peer's free watches until they are sealed. Returns false, and keeps none, unless a block could record each.
+    pub fn keep_watches(&mut self, chain: &Chain, is_known: bool, watches: &[Watch]) -> bool {
+        let are_free = watches.iter().all(|it| it.addresses() == 1 && chain.sealed_set(it.epoch).is_some());
+        if are_free {
+            kept::add(&*self.store, is_known, watches);
+        }
+        are_free
     }
 
     /// Drops the offer of a peer that has gone.

@@ -112,7 +112,8 @@ impl Recovery {
         } else {
             Awaits::Seal
         };
-        Some(Self { awaits, accepted, deficit: deficit(chain, follower), alarm, cause })
+        let deficit = books.map_or(Sats::ZERO, |books| deficit(chain, books, loss));
+        Some(Self { awaits, accepted, deficit, alarm, cause })
     }
 
     /// A rewind may leave older credits for the next. Books that have seen the cause undone can judge those, unless a reorg has set them back.
@@ -129,10 +130,8 @@ impl Recovery {
 }
 
 /// What the vault lacks, whether a credit was undone or not.
-pub(super) fn deficit(chain: &Chain, follower: &Follower) -> Sats {
-    let lacking =
-        |books: &Books| books.deficit(follower.loss(chain)).saturating_sub(overtaken_top_ups(chain, books).0);
-    follower.books().map_or(Sats::ZERO, lacking)
+pub(super) fn deficit(chain: &Chain, books: &Books, loss: Sats) -> Sats {
+    books.deficit(loss).saturating_sub(overtaken_top_ups(chain, books).0)
 }
 
 /// The top-ups that a handover has overtaken: those that have yet to reach the baton's address, and those whose sweep is being buried there.

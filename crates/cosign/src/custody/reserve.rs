@@ -35,7 +35,7 @@ impl Reserve<'_> {
 
     /// What a top-up must exceed.
     pub fn deficit(self, chain: &Chain) -> Sats {
-        super::recovery::deficit(chain, &self.custody.follower)
+        self.custody.losses(chain).deficit
     }
 
     /// The balance sheet.

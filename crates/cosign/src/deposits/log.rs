@@ -12,6 +12,7 @@ use super::feed::Feed;
 use super::fresh::FreshBlocks;
 use super::hearsay::Teller;
 use super::judge::Judge;
+use super::kept;
 use super::sightings::{self, Subject};
 use super::tracker::Tracker;
 use super::unsealed_blocks::UnsealedBlocks;
@@ -147,7 +148,8 @@ impl DepositLog {
         let own = tracker.watchlist.offers(&self.unsealed);
         let is_needed =
             |it: &_| !self.unsealed.watches.contains_key(it) && tracker.watchlist.sealed.lacks(it);
-        let watches = self.judge.hearsay.watches(own, chain.tip().height.0 as usize, is_needed);
+        let mut watches = self.judge.hearsay.watches(own, chain.tip().height.0 as usize, is_needed);
+        kept::fill(&*self.store, &mut watches, &self.unsealed, &tracker.watchlist.sealed);
         let sightings = tracker.unsighted(chain, books, &self.unsealed);
         Extension::fill(watches, sightings, buried, |epoch| chain.sealed_set(epoch).is_some())
     }

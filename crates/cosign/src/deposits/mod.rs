@@ -17,6 +17,7 @@ pub(crate) mod guesses;
 mod hearsay;
 pub(crate) mod index;
 mod judge;
+pub(crate) mod kept;
 mod learnt_late;
 pub(crate) mod log;
 mod look_back;

@@ -3,11 +3,10 @@
 use chain::BURIED_DEPTH;
 use chain::testing::account;
 use cosign::DepositState;
-use primitives::Sats;
 
 use crate::attribution::entry;
 use crate::bench::{Bench, COIN};
-use crate::deposit_answers::{peer, wipe_the_shop};
+use crate::deposit_answers::peer;
 use crate::forwarding::{LIMIT, mine, pay, shop};
 use crate::recycling::finish;
 
@@ -40,42 +39,4 @@ fn no_node_denies_a_payment_that_another_has_shown_as_provisional() {
 
     let [shown, known] = [shop(), peer()].map(|node| entry(&bench, node, deposit.outpoint).is_some());
     assert!(known || !shown, "the other node knows nothing of it");
-}
-
-#[test]
-#[should_panic(expected = "nobody looks for it")]
-fn a_payment_is_forwarded_although_its_address_was_lost_before_any_peer_had_the_watch() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    let deposit = pay(&mut bench, 0, 1, COIN, LIMIT);
-    wipe_the_shop(&mut bench);
-    mine(&mut bench, 3);
-
-    assert!(bench.ledger.coin(&deposit.outpoint).is_none(), "nobody looks for it");
-}
-
-/// The new branch has the handover ahead of the deposit, and the old set never signs again.
-#[test]
-#[should_panic(expected = "the stuck deposit counts as repaid")]
-fn an_undone_deposit_counts_as_lost_while_it_is_stuck_at_an_address_whose_signers_are_gone() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    let (fork, deposit) = (bench.ledger.height(), bench.deposit(0, &account(1), COIN));
-    let payment = bench.ledger.transaction(&deposit.txid).unwrap().clone();
-    bench.mine(BURIED_DEPTH);
-    bench.save(&[]);
-    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
-    bench.ledger.clear_mempool();
-    bench.send(&[bench.vault(0).output(Sats(COIN))]);
-    bench.mine(BURIED_DEPTH);
-    bench.save(&[]);
-    bench.hand_over();
-    finish(&mut bench);
-    let loss = bench.witness().reserve().loss(&bench.chain);
-    assert!(loss > Sats(COIN / 2));
-
-    bench.unsweepable = Some(primitives::Epoch(0));
-    bench.ledger.mine_privately([payment]);
-    bench.mine_slowly(4 * BURIED_DEPTH);
-
-    assert!(bench.ledger.coin(&deposit).is_some());
-    assert_eq!(bench.witness().reserve().loss(&bench.chain), loss, "the stuck deposit counts as repaid");
 }

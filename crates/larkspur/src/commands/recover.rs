@@ -42,6 +42,14 @@ async fn recover(args: &Args) -> anyhow::Result<ExitCode> {
     let mut rows: Vec<_> =
         advances.map(|it| ("advance", format!("{}  {}", Bech32Key(it.account), Amount(it.amount)))).collect();
     rows.push(("loss", Amount(recovery.loss).to_string()));
+    for (name, amount, meaning) in [
+        ("stuck", recovery.stuck, "of that lies at an old address whose signers do not sweep it"),
+        ("unswept", recovery.unswept, "more is lost if the signers of its old address are gone"),
+    ] {
+        if amount > Sats::ZERO {
+            rows.push((name, format!("{} {meaning}", Amount(amount))));
+        }
+    }
     rows.extend(recovery.accepted.map(|accepted| ("accepted", Amount(accepted).to_string())));
     rows.push(("deficit", Amount(recovery.deficit).to_string()));
     let not_yet = || "not shown until the last handover has six confirmations".into();
@@ -62,6 +70,9 @@ fn next_step(recovery: &Recovery) -> String {
             recovery.loss.0
         ),
         Awaits::Seal => "This node signs again. Seals resume once enough operators of both layers have accepted.".into(),
+        Awaits::Nothing if recovery.stuck > Sats::ZERO => "An undone deposit is stuck at an old address. Ask that set's signers to come back.\n\
+             If they are gone for good, pay the vault any deficit and a new reserve."
+            .into(),
         Awaits::Nothing if recovery.deficit > Sats::ZERO => "No credit awaits a recovery, but the vault lacks the deficit.\n\
              Find out why with `larkspur audit --signers`. Then pay it the deficit and a new reserve."
             .into(),

@@ -5,6 +5,7 @@ use primitives::Sats;
 
 use crate::deposits::{alice, pay, reaches, unwatched, with_basalt_paused};
 use crate::http::answer;
+use crate::network::until;
 
 const COIN: Sats = Sats(1_000_000);
 
@@ -18,6 +19,22 @@ async fn last_of_many(node: &Client) -> DepositAddress {
         futures::future::join_all((first..first + 100).map(give_out)).await;
     }
     give_out(5_000).await
+}
+
+#[tokio::test]
+async fn a_payment_is_found_although_the_node_that_gave_out_its_address_lost_its_disk_at_once() {
+    let mut network = with_basalt_paused().await;
+    let to = last_of_many(&Client::new(network.operator_url("producer-3"))).await;
+    network.kill("producer-3");
+    std::fs::remove_dir_all(network.path("producer-3")).unwrap();
+    network.start("producer-3");
+
+    let txid = pay(&network, &[(&to.script, COIN)]).await;
+    network.basalt().mine(1).await.unwrap();
+
+    let other = network.client("device-1");
+    let found = until("another node finds it", async || other.deposits(txid).await.ok()).await;
+    assert_eq!(found[0].customer, to.customer);
 }
 
 #[tokio::test]

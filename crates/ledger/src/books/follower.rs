@@ -432,14 +432,18 @@ impl Follower {
         let Some(books) = self.books() else { return Sats::ZERO };
         let inputs = (books.block(), chain.tip(), chain.offices().len());
         let known = self.loss.get().filter(|&(of, _)| of == inputs);
-        let (_, loss) = known.unwrap_or_else(|| {
-            let next = chain.last_credit().map_or(0, |credit| credit.number.saturating_add(1));
-            let on_the_way = (next..=u64::MAX).map_while(|number| self.logged(number));
-            let ahead = self.ahead.as_ref().map_or(&[][..], |ahead| &ahead.claims);
-            (inputs, books.loss_with(chain, on_the_way.take(MAX_CREDITS_ON_THE_WAY), ahead))
-        });
+        let (_, loss) = known.unwrap_or_else(|| (inputs, self.loss_if(chain, |_| true)));
         self.loss.set(Some((inputs, loss)));
         loss
+    }
+
+    /// What that comes to if deposits at an old address repay nothing unless it `will_sweep` them.
+    pub fn loss_if(&self, chain: &Chain, will_sweep: impl Fn(super::coins::Address) -> bool) -> Sats {
+        let Some(books) = self.books() else { return Sats::ZERO };
+        let next = chain.last_credit().map_or(0, |credit| credit.number.saturating_add(1));
+        let on_the_way = (next..=u64::MAX).map_while(|number| self.logged(number));
+        let ahead = self.ahead.as_ref().map_or(&[][..], |ahead| &ahead.claims);
+        books.loss_with(chain, on_the_way.take(MAX_CREDITS_ON_THE_WAY), ahead, will_sweep)
     }
 
     pub fn logged(&self, number: u64) -> Option<Credit> {

@@ -331,15 +331,16 @@ impl Books {
     /// were owed both as advances and as deposits, the operators would have to pay for money that the vault still has.
     /// The same goes for the deposits that [`Rescan::ahead`] has found.
     pub fn loss(&self, chain: &Chain, on_the_way: impl Iterator<Item = Credit>, ahead: &Rescan) -> Sats {
-        self.loss_with(chain, on_the_way, &ahead.claims())
+        self.loss_with(chain, on_the_way, &ahead.claims(), |_| true)
     }
 
-    /// The same, given the buried deposits that are `ahead` of the buried baton, before their fee.
+    /// The same, given the buried deposits that are `ahead` of the buried baton, before their fee. One that waits for a sweep counts only if its address `will_sweep`.
     pub(crate) fn loss_with(
         &self,
         chain: &Chain,
         on_the_way: impl Iterator<Item = Credit>,
         ahead: &[Claim],
+        will_sweep: impl Fn(Address) -> bool,
     ) -> Sats {
         let mut advances = BTreeMap::from_iter(chain.advances());
         if advances.is_empty() {
@@ -373,7 +374,7 @@ impl Books {
             .coins
             .special()
             .values()
-            .filter(|coin| is_guarded(coin))
+            .filter(|coin| is_guarded(coin) && will_sweep(coin.address))
             .flat_map(|coin| coin.claims.iter().copied());
         let fee = self.baton().prices.deposit_fee;
         let ahead = ahead.iter().map(|&claim| Claim { amount: claim.amount.saturating_sub(fee), ..claim });
@@ -458,8 +459,12 @@ impl Books {
     ///
     /// Users' money is lost if there is no end to that. Stolen keys could burn one fee output after another, and then take their gift back.
     pub(crate) fn may_fetch_from(&self, address: Address) -> bool {
+        self.fetches_left(address) > 0
+    }
+
+    pub(crate) fn fetches_left(&self, address: Address) -> usize {
         let place = self.addresses.place(address);
-        self.fetches.iter().filter(|&&(it, _)| it == place).count() < MAX_FETCHES
+        MAX_FETCHES.saturating_sub(self.fetches.iter().filter(|&&(it, _)| it == place).count())
     }
 
     /// Whether the vault holds less than it owes, or would if a reorg took away the income that is not buried.

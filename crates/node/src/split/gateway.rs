@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use p2p::inbox::{Inbox, Input, Priority};
 use p2p::queue_limit::{Capacity, QueueLimit};
 use p2p::{Command, Identity, Network, StreamKind, Traffic};
-use primitives::{Digest, GenesisHash, SecretKey};
+use primitives::{GenesisHash, SecretKey};
 use replica::{Bytes, Event, GossipId, PeerId, Verdict};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
@@ -82,7 +82,7 @@ impl Gateway {
 
     /// The name by which the signer knows the node's own replica. No peer can have it.
     pub(crate) fn follower_id() -> PeerId {
-        PeerId(Digest::of("the node of a signer", &()).0)
+        PeerId::own_node()
     }
 
     /// What the signer has lately said of itself, unless it is down or hung.

@@ -80,6 +80,7 @@ impl Replica {
         }
 
         self.equivocations.step(&mut self.cx, now);
+        self.relay.keepers.step(&mut self.cx, now);
         self.relay.seals.step(&mut self.cx, now);
         self.relay.settlements.step(&mut self.cx, &self.relay.polkas.preferred, now);
         self.downloader.step(&mut self.cx, &self.tracker, &self.rejoining.lost_blocks, now);

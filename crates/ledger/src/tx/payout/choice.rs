@@ -65,11 +65,19 @@ impl Builder<'_> {
         self.terms.to != self.from.epoch() || !self.connectors.is_empty() || is_unsealed
     }
 
+    fn fee_cap(&self) -> primitives::FeeRate {
+        self.view.chain.params_at(self.terms.relies_on.height).fee_cap
+    }
+
     /// A payout that pays nobody, and funds the sweep of the [top-ups](top_ups) at their own expense.
     fn fetch_top_ups(&self, planner: Planner) -> Result<Choice, Refusal> {
         let budget = top_ups::budget_within(self.view, self.limit).ok_or(Refusal::BooksDoNotBalance)?;
-        let fee_outputs =
-            top_ups::plan(&planner, budget.urgent_sweeps.min(self.cash_for_fee_outputs()), true);
+        let fee_outputs = top_ups::plan(
+            &planner,
+            budget.urgent_sweeps.min(self.cash_for_fee_outputs()),
+            true,
+            self.fee_cap(),
+        );
         require(!fee_outputs.is_empty(), Refusal::Delayed(Delay::AwaitingSweeps))?;
         let draft =
             Self { budget, ..self.clone() }.add(self.bare(), &fee_outputs).map_err(Refusal::Delayed)?;
@@ -138,7 +146,7 @@ impl Builder<'_> {
         let means = Means { awaited: work.to_sweep, urgent, ordinary };
         // Sweeps take top-ups and deposits first, so an address needs no fee output of their own if it gets one that is large enough.
         let mut all = planner.plan_within(means);
-        let mut first = top_ups::plan(&planner, urgent, false);
+        let mut first = top_ups::plan(&planner, urgent, false, self.fee_cap());
         first.retain(|top_up| {
             !all.iter().any(|it| it.address == top_up.address && it.amount >= top_up.amount)
         });

@@ -7,6 +7,7 @@ use super::View;
 impl View<'_> {
     pub(in crate::http) fn recovery(&self) -> Recovery {
         let (recovery, home) = (self.custody.recovery(), self.custody.addresses().home_for_top_ups());
+        let cosign::Losses { loss, stuck, unswept, deficit } = self.custody.losses(self.chain);
         Recovery {
             awaits: match recovery.map(|it| it.awaits) {
                 Some(cosign::Awaits::Rewind) => Awaits::Rewind,
@@ -15,9 +16,11 @@ impl View<'_> {
                 Some(cosign::Awaits::Seal) => Awaits::Seal,
                 None => Awaits::Nothing,
             },
-            loss: self.custody.reserve().loss(self.chain),
+            loss,
+            stuck,
+            unswept,
             accepted: recovery.and_then(|it| it.accepted),
-            deficit: self.custody.reserve().deficit(self.chain),
+            deficit,
             address: home.map(|home| home.address(api::NETWORK).to_string()),
             script: home.map(|home| home.script_pubkey().to_owned()),
             advances: self.chain.advances().map(|(account, amount)| Advance { account, amount }).collect(),
