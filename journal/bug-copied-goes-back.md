@@ -20,4 +20,4 @@ The search reads up to 512 waiting watches of that epoch. While more wait, as ju
 
 ## Test
 
-`an_address_stays_copied_and_its_batch_watched_at_a_node_with_an_empty_disk`.
+`an_address_stays_copied_and_its_batch_watched_at_a_node_with_an_empty_disk` fails without the fix.

@@ -25,4 +25,4 @@ An account's requests still start over. They could repeat in 0.2.0 too, since a 
 
 ## Tests
 
-Both are in `crates/cosign/tests/custody/deposit_lists.rs`. The first moves deposits up and down between the pages, and checks that the cursors descend.
+Both are in `crates/cosign/tests/custody/deposit_lists.rs`. The first moves deposits up and down between the pages, and checks that the cursors descend. Both fail if the list starts over.

@@ -25,3 +25,23 @@ Signers that are away for three hours therefore look gone, and the command says 
 
 This has no fix. Whatever the number of confirmations, the account can withdraw a sealed credit, and a saved withdrawal must be paid. A deeper reorg then removes the deposit, and somebody else has to make it good.
 Taking back what is left in the account would break the promise that a saved deposit stays saved, and an attacker would leave nothing there. An account that repays a stranger's undone deposit from its next one gives up only what that stranger gave it.
+
+We later built two cures as rules of the chain, with the check of the supply switched off, and ran them on the custody bench. We kept neither.
+
+| Cure | What it did |
+|---|---|
+| A rewind takes what it can from the account's balance. | Both marked tests passed, since their account still has the money. Nine tests of undone deposits failed, because no advance was left. It takes back a sealed credit, which promise 57 forbids, and gains nothing once that is withdrawn. |
+| Only a credit of the very output that was undone repays the advance. | The second marked test passed, and three others failed. A payment that is forwarded again has a new output, so it no longer repaid anything, and its account got it twice. |
+
+Matching by the payment and not by its forward would still pay twice a sender who bumps the fee on the new branch. More confirmations for large deposits would break the promise of a credit at six, and only move the depth.
+
+The marked tests are `a_deposit_that_its_sender_takes_back_in_a_deep_reorg_costs_the_reserve_nothing` and `an_accounts_next_deposit_does_not_pay_for_one_that_a_stranger_took_back`.
+
+## Some answers never come back
+
+If every disk and every Basalt server has lost an undone forward, [nodes stay unsure](bug-32-saved-deposit-after-recovery.md) which payments it saved.
+
+We built the only cure that we see, by which a node stops doubting once its server lacks the block. `nodes_answer_again_after_every_disk_and_every_server_has_lost_an_undone_forward` passed.
+But `a_node_whose_basalt_server_lacks_an_undone_forward_knows_that_it_cannot_deny_a_deposit` failed: the node was then sure, and knew nothing of a saved deposit. A longer wait would end in the same wrong answer, so the first test is expected to fail.
+
+The sealed blocks cannot settle it. They hold the forward's txid and an account's total, so of two equal payments they do not show which it took.

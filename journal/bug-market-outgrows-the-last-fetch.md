@@ -22,4 +22,4 @@ Operators still pay again if the address's keys are gone or burn the fee outputs
 
 ## Test
 
-`a_top_up_is_enough_although_the_market_outgrows_four_fetches`.
+`a_top_up_is_enough_although_the_market_outgrows_four_fetches` fails without the fix, because no withdrawal is paid.

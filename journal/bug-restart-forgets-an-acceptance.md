@@ -23,4 +23,4 @@ The operator must accept again after a wipe, or if a seal brought another undone
 
 ## Tests
 
-Both are in `crates/cosign/tests/custody/accepting.rs`.
+Both are in `crates/cosign/tests/custody/accepting.rs`. The first fails without the fix. The second guards it, and we have not seen that one fail.

@@ -69,6 +69,9 @@ We looked again for a way without new rules, on paper only, and found none that 
 We then built one more. A forward with payments that can afford under 10,000 sat was kept to a fee of 16,384 sat, which any newcomer can evict. The marked test passed.
 But 300 tiny payments no longer cleared in time, and in `whatever_the_market_leaves_behind_each_deposit_that_can_pay_alone_arrives` a deposit of 7 BTC was left waiting while payouts ran. That is worse than the bug, so we took it out.
 
+We then built spares that are made ahead, which need no new rules after all: a spare lasts for as long as its payout's baton is the newest. Coordinators asked for one whenever the baton's set had none, and the marked test passed.
+But a spare serves once, so a second deposit, four blocks later, waited as before. It would take a spare every 12 blocks for each of seven sets, out of the reserve, to let one forward through. We took it out.
+
 Since [payments no longer age out](aged-deposits.md), and no set retires without a payout, this now delays a deposit and no longer keeps it from being credited.
 
 A hostile device could also put a large deposit into a large forward that underpaid. Devices now [refuse that](bug-hostile-forward-holds-a-deposit.md).
