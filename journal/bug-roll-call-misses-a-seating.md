@@ -27,7 +27,7 @@ It ends when a node brings the seal, or Basalt shows the handover.
 ## Tests
 
 In `testing/sim/tests/network/lost_disks.rs`, `nor_does_it_deny_a_seating_on_a_block_that_was_sealed_already` failed before. `survivors_that_are_locked_on_such_a_seating_answer_again_after_the_deadline` fails if they make no payout.
-`nor_does_it_deny_that_seating_once_an_emergency_payout_has_settled_a_later_block` is expected to fail.
+`nor_does_it_deny_that_seating_once_an_emergency_payout_has_settled_a_later_block` was expected to fail, until [a later fix](bug-survivors-deny-a-seating.md).
 
 The same tester suspected that a node whose Basalt server is syncing could deny a settlement, since its roll calls ignore Basalt's height. They still compare [what is final](bug-settled-at-one-node-after-a-reorg.md#the-other-direction).
 `a_node_without_basalt_denies_no_settlement_although_seven_devices_lag` in `stale_basalt.rs` shows that, and needed no change.

@@ -29,3 +29,18 @@ Those routes can refuse for good, if the missing devices never return. The statu
 In `nor_if_its_whole_machine_is_replaced`, eight devices settle a block, a reorg six deep undoes the payout, seven are cut off and the eighth is replaced. No device, node or Basalt server in the survivors' reach has any trace of it.
 Their inputs are those of a network whose other seven died before the deadline. There they must settle a block of their own to free the funds, and here that block is a rival. So no rule keeps both promises, whatever the nodes answer meanwhile.
 We again tried keeping the replaced machine cold after a buried payout. No node then answered again where the seven had really died. The test stays expected to fail.
+
+## The status, the vault and the seals
+
+We had left those three showing the old set, on the guess that nothing could be paid or audited without them. That guess was wrong. The wallet withdraws whatever the status says, it reads `/vault` only to see whether a node is ready, and the audit can ask for a node's own seals.
+
+`/vault` and `/seals/raw` now refuse unless the client adds `even_if_behind`. The status that a client gets says `cut_off`, so a `ready` one again lacks nothing that any node has said.
+We did not make `office` null, since the released wallets could then not read the status at all. Streams and `/readyz` go by the status without the doubt. Otherwise events would stop, and a load balancer would drop every node for good.
+
+**Cost.** A client that waits for `ready` before it does anything waits for as long as the alarm lasts. The dashboard's overview stays empty, as it was.
+
+**Test.** `survivors_of_an_undecided_seating_deny_it_on_no_route_and_still_pay` runs on real processes. A slow key keeps one device between its two votes, and the test freezes it there.
+Our first staging took the leader's proposal in its record for a lock, so the test now reads two records. We did not run it without the fix.
+
+The two expected failures in the simulation are gone. They demanded that a survivor answer nothing at all, which would close the emergency path. `two_of_four_devices_that_go_round_a_seating_call_it_undecided` and
+`survivors_that_lack_a_seating_and_their_followers_call_it_undecided` play the same histories.

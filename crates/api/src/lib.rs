@@ -63,7 +63,7 @@ pub use feed::{FeedCursor, FeedEntry, FeedEntryKind, FeedPage, FeedQuery};
 pub use meanings::meanings;
 pub use money::{
     Account, AddressRole, AtRisk, Balance, Coin, Hold, HoldCause, Prices, Quote, QuoteQuery, Recycle,
-    SafeToForget, VaultAddress, VaultSummary, Waypoint,
+    SafeToForget, VaultAddress, VaultQuery, VaultSummary, Waypoint,
 };
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use pause::{Pause, SetPause};

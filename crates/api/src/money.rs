@@ -8,6 +8,16 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::Delay;
 
+/// Which summary of the vault will do.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct VaultQuery {
+    /// Shows the books although an emergency has left a change of office undecided, so `addresses` may lack the newest set.
+    // It gets an answer where there may never be another; there is no gain to measure. It is off because the list may be stale. Set
+    // it to watch or top up the reserve in such an emergency. See journal/bug-survivors-deny-a-seating.md.
+    pub even_if_behind: Option<bool>,
+}
+
 /// An account. One that was never used has nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Account {

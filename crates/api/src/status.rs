@@ -79,6 +79,12 @@ impl Status {
     /// The `reason` of a node that may lack Basalt's newest blocks.
     pub const BEHIND_BASALT: &str = "this node is behind Basalt, or cannot reach it";
 
+    /// The name of the alarm of a node that cannot tell which set is in office. It still answers all that a withdrawal needs.
+    pub const SEATING_UNDECIDED: &str = "seating_undecided";
+
+    /// The message of that alarm, and the `reason` of a node that lacks nothing else.
+    pub const OFFICE_IN_DOUBT: &str = "the devices lost their quorum in the middle of a change of office, so a later set may be in office than this node knows";
+
     /// The reasons for `/readyz` to fail that a status shows: its Basalt server fails it, the node is not in sync, or it lacks a seat that it should hold.
     pub fn why_not_ready(&self) -> Option<&str> {
         self.basalt_problem

@@ -72,7 +72,9 @@ async function load() {
   let status;
   try {
     status = await get("status");
-    if (status.sync_state !== "ready") return { status, signers: status.role?.kind === "device" && (await get("signers")) };
+    // A node that doubts only which set is in office still shows accounts and payments.
+    const answers = status.sync_state === "ready" || status.alarms?.some((it) => it.name === "seating_undecided" && it.message === status.reason);
+    if (!answers) return { status, signers: status.role?.kind === "device" && (await get("signers")) };
     genesis ??= await get("genesis");
     const [draw, ...parts] = route();
     return { status, content: await draw({ get, history, status, genesis }, ...parts) };
@@ -117,7 +119,7 @@ function show({ status, content, signers }) {
   if (status.version) render(about, describe(status));
 
   // A halted node gives one of its alarms as the reason.
-  const alarms = (status.alarms ?? []).filter(({ message }) => !status.reason?.includes(message));
+  const alarms = (status.alarms ?? []).filter(({ message }) => content || !status.reason?.includes(message));
   // A halt, or who is missing now, matters more than an old page that says that all is well.
   if (signers || status.sync_state === "halted") shownAt = undefined;
   const age = shownAt && ` What you see is ${duration((Date.now() - shownAt) / 1000)} old.`;

@@ -6,10 +6,10 @@ use chain::Genesis;
 use primitives::{BlockHash, Epoch, Height};
 
 use super::connection::Client;
-use super::error::{Result, invalid_response};
+use super::error::{ClientError, Result, invalid_response};
 use crate::{
     BlockRef, BlockSummary, Coin, Committee, CommitteesQuery, Election, Encoded, ErrorCode, Page, PageQuery,
-    Signers, Status, StatusQuery, SyncState, VaultSummary, Waypoint,
+    Signers, Status, StatusQuery, VaultSummary, Waypoint,
 };
 
 impl Client {
@@ -68,19 +68,25 @@ impl Client {
     /// Every committee that the devices in reach work with. It is [`committees`](Self::committees), but it also succeeds if an emergency has
     /// left a change of office undecided, which can last for good.
     pub async fn working_committees(&self) -> Result<Vec<Committee>> {
-        let is_undecided = |it: Status| {
-            it.sync_state == SyncState::Ready
-                && it.alarms.iter().any(|alarm| alarm.name == "seating_undecided")
-        };
         match self.committees().await {
-            Err(error)
-                if error.code() == Some(ErrorCode::NotReady)
-                    && self.status().await.is_ok_and(is_undecided) =>
-            {
-                self.known_committees().await
+            Err(error) if self.doubts_only_the_office(&error).await => self.known_committees().await,
+            answer => answer,
+        }
+    }
+
+    /// The same for [`raw_seals`](Self::raw_seals).
+    pub async fn working_seals(&self, page: PageQuery) -> Result<Page<chain::Seal>> {
+        match self.raw_seals(page).await {
+            Err(error) if self.doubts_only_the_office(&error).await => {
+                self.even_if_behind().raw_seals(page).await
             }
             answer => answer,
         }
+    }
+
+    async fn doubts_only_the_office(&self, error: &ClientError) -> bool {
+        error.code() == Some(ErrorCode::NotReady)
+            && self.status().await.is_ok_and(|it| it.reason.as_deref() == Some(Status::OFFICE_IN_DOUBT))
     }
 
     async fn list_committees(&self, query: CommitteesQuery) -> Result<Vec<Committee>> {
@@ -111,7 +117,7 @@ impl Client {
 
     /// The books.
     pub async fn vault(&self) -> Result<VaultSummary> {
-        self.json(self.get("vault")).await
+        self.json(self.get("vault").query(&self.behind)).await
     }
 
     /// The Basalt blocks to read in a walk of the baton that has got to the height `from`.

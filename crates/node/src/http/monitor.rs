@@ -10,7 +10,7 @@ use primitives::Millis;
 use tokio::sync::watch;
 
 use super::error::Result;
-use super::view::{Outflow, Snapshots, Unchecked, for_the_public};
+use super::view::{Outflow, Snapshots, Unchecked, for_the_public, with_doubt_of_the_office};
 use crate::Handle;
 use crate::timeouts;
 
@@ -25,8 +25,8 @@ pub(super) struct StatusEvent {
 
 impl StatusEvent {
     pub(super) fn of(status: Status) -> Arc<Self> {
-        let json =
-            serde_json::to_string(&Event::Status(status.clone().into())).expect("an event has a JSON form");
+        let event = Event::Status(with_doubt_of_the_office(status.clone()).into());
+        let json = serde_json::to_string(&event).expect("an event has a JSON form");
         Arc::new(Self { status, json })
     }
 }

@@ -45,6 +45,11 @@ pub enum Unready {
          or its Basalt server and theirs are at different heights"
     )]
     NoWord,
+    /// It cannot tell [who is in office](Replica::check_office).
+    #[error(
+        "the devices lost their quorum in the middle of a change of office, so a later set may be in office than this node knows"
+    )]
+    SeatingUndecided,
 }
 
 /// Makes an answer. It is told whether the first roll call has succeeded.
@@ -235,6 +240,14 @@ impl Replica {
                 .absence()
                 .map_or(Unready::CatchingUp, |why| Unready::Absent(why.to_string()))),
         }
+    }
+
+    /// Call it before any answer which says that a set has not taken office.
+    pub fn check_office(&self) -> Result<(), Unready> {
+        if self.is_seating_undecided() {
+            return Err(Unready::SeatingUndecided);
+        }
+        Ok(())
     }
 
     fn lacks_only_basalt(&self, now: Now) -> bool {

@@ -263,13 +263,6 @@ fn two_of_four_go_round_a_seating() -> (Trial, HostId) {
 }
 
 #[test]
-#[should_panic(expected = "it denies a change of office")]
-fn nor_does_it_deny_that_seating_once_an_emergency_payout_has_settled_a_later_block() {
-    let (mut trial, unaware) = two_of_four_go_round_a_seating();
-    assert!(!answers(&mut trial.cluster, unaware), "it denies a change of office");
-}
-
-#[test]
 fn two_of_four_devices_that_go_round_a_seating_call_it_undecided() {
     let (mut trial, unaware) = two_of_four_go_round_a_seating();
     expect_answers_but_none_about_the_office(&mut trial.cluster, unaware);
@@ -336,13 +329,6 @@ fn the_one_survivor_with_a_seating_is_replaced() -> (Trial, [HostId; 3]) {
     assert!(has_a_later_office(cluster, tellers[0], unaware));
     let follower = cluster.followers().next().unwrap();
     (trial, [unaware, tellers[2], follower])
-}
-
-#[test]
-#[should_panic(expected = "it denies a change of office")]
-fn nor_is_a_seating_denied_if_the_one_survivor_that_held_it_is_replaced() {
-    let (mut trial, [unaware, ..]) = the_one_survivor_with_a_seating_is_replaced();
-    assert!(!answers(&mut trial.cluster, unaware), "it denies a change of office");
 }
 
 #[test]

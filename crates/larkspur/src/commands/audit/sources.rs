@@ -136,7 +136,7 @@ impl Sources {
         let mut seals = Vec::new();
         loop {
             let page =
-                with_retries(|| self.node.raw_seals(PageQuery::starting_at(seals.len() as u64))).await?;
+                with_retries(|| self.node.working_seals(PageQuery::starting_at(seals.len() as u64))).await?;
             let is_last = page.next.is_none() || page.items.is_empty();
             seals.extend(page.items);
             if is_last {

@@ -49,8 +49,8 @@ pub(super) async fn raw_seals(
 ) -> Result<Json<Page<Encoded>>> {
     quota.spend_on(page.length())?;
     Ok(Json(
-        app.look_at_larkspur_as_asked(query, move |view| view.seals(page))
-            .await?
+        app.look_at_larkspur_as_asked(query, move |view| view.seals(page, query))
+            .await??
             .map(|seal| Encoded::of(&seal)),
     ))
 }

@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
+use crate::http::view::with_doubt_of_the_office;
 use crate::timeouts;
 
 /// Where this node stands.
@@ -29,7 +30,7 @@ pub(super) async fn status(State(app): State<App>, Query(query): Query<StatusQue
         let new_tip = async { while !matches!(reports.recv().await, Ok(Report::Tip { .. }) | Err(_)) {} };
         _ = timeout_at(deadline, new_tip).await;
     }
-    app.current_status().await.map(Json)
+    app.current_status().await.map(with_doubt_of_the_office).map(Json)
 }
 
 /// The queue and the wait over this node's recent past.

@@ -36,7 +36,7 @@ pub(super) use narrow::{OnLarkspur, Unchecked};
 pub(super) use outflow::Outflow;
 use primitives::{Key, Now};
 use replica::{Replica, Unready};
-pub(super) use snapshot::for_the_public;
+pub(super) use snapshot::{for_the_public, with_doubt_of_the_office};
 pub(super) use snapshots::Snapshots;
 
 pub(super) struct View<'a> {
@@ -55,6 +55,7 @@ pub(super) struct Snapshot {
     has_read_deposits: bool,
     on_larkspur: Result<(), Unready>,
     on_both_chains: Result<(), Unready>,
+    on_the_office: Result<(), Unready>,
 }
 
 impl<'a> View<'a> {

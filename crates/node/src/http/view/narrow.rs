@@ -1,8 +1,8 @@
 //! What a node may show although it is not current on both chains. Whatever is not listed here needs both.
 
 use api::{
-    Account, Amendments, Committee, Election, Page, PageQuery, Quote, Recovery, RequestQuery, Sample,
-    Signers, Status, VaultSummary,
+    Account, Amendments, BehindQuery, Committee, Election, Page, PageQuery, Quote, Recovery, RequestQuery,
+    Sample, Signers, Status, VaultSummary,
 };
 use bitcoin::{Script, ScriptBuf};
 use chain::{Block, Chain, Reference, Request, Seal};
@@ -48,8 +48,11 @@ impl OnLarkspur<'_, Snapshot> {
         self.0.blocks(page)
     }
 
-    pub(in crate::http) fn seals(&self, page: PageQuery) -> Page<Seal> {
-        self.0.seals(page)
+    pub(in crate::http) fn seals(&self, page: PageQuery, query: BehindQuery) -> Result<Page<Seal>> {
+        if query.even_if_behind != Some(true) {
+            self.0.on_the_office.clone()?;
+        }
+        Ok(self.0.seals(page))
     }
 }
 

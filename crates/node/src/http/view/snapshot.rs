@@ -28,6 +28,7 @@ impl View<'_> {
             has_read_deposits: self.replica.has_read_deposits(),
             on_larkspur: self.replica.check_sync(Scope::Larkspur, self.now),
             on_both_chains: self.replica.check_sync(Scope::BothChains, self.now),
+            on_the_office: self.replica.check_office(),
         }
     }
 
@@ -98,6 +99,17 @@ impl Snapshot {
     pub(in crate::http) fn ending(&self, id: RequestId) -> Option<Ending> {
         self.chain.ending(id)
     }
+}
+
+/// The status as a client gets it, which says `ready` only if the node is sure of `office` too.
+///
+/// The streams and `/readyz` go by the status without this doubt. It can last for good, and withdrawals must go on meanwhile.
+pub(in crate::http) fn with_doubt_of_the_office(mut status: Status) -> Status {
+    let is_undecided = status.alarms.iter().any(|alarm| alarm.name == Status::SEATING_UNDECIDED);
+    if is_undecided && status.sync_state == SyncState::Ready {
+        (status.sync_state, status.reason) = (SyncState::CutOff, Some(Unready::SeatingUndecided.to_string()));
+    }
+    status
 }
 
 /// The status without what would give a member away. A producer and a follower hide their roles too, or a member would

@@ -244,7 +244,7 @@ alarm("key_in_use_elsewhere", message, false)
         let wait = self.genesis.start_of(self.chain.header(self.chain.sealed())?.slot).since(self.now.wall);
         (wait > MAX_CLOCK_SKEW).then(|| {
             format!(
-                "the sealed block is {} s ahead of this node's clock; either that clock is slow, or the signers' clocks were ahead and the chain waits that long",
+                "the sealed block is {} s ahead of this node's clock; either that clock is slow, or the signers' clocks were ahead and the chain runs at half speed for twice that long",
                 wait.0 / 1000
             )
         })
@@ -287,7 +287,7 @@ alarm("key_in_use_elsewhere", message, false)
 fn sync_state(unready: &Unready) -> SyncState {
     match unready {
         Unready::Halted(_) => SyncState::Halted,
-        Unready::CutOff | Unready::NoWord => SyncState::CutOff,
+        Unready::CutOff | Unready::NoWord | Unready::SeatingUndecided => SyncState::CutOff,
         Unready::BehindBasalt | Unready::Absent(_) | Unready::CatchingUp => SyncState::CatchingUp,
     }
 }
@@ -323,5 +323,10 @@ mod tests {
     #[test]
     fn clients_can_recognize_a_node_that_is_behind_basalt() {
         assert_eq!(Unready::BehindBasalt.to_string(), Status::BEHIND_BASALT);
+    }
+
+    #[test]
+    fn clients_can_recognize_a_node_that_doubts_only_the_office() {
+        assert_eq!(Unready::SeatingUndecided.to_string(), Status::OFFICE_IN_DOUBT);
     }
 }

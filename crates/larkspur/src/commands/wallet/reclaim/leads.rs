@@ -65,13 +65,14 @@ impl Wallet {
     }
 
     async fn becomes_ready(&self) -> bool {
+        let node = self.node.even_if_behind();
         for _ in 1..TRIES_FOR_A_READY_NODE {
-            if self.node.vault().await.is_ok() {
+            if node.vault().await.is_ok() {
                 return true;
             }
             tokio::time::sleep(RETRY_AFTER).await;
         }
-        self.node.vault().await.is_ok()
+        node.vault().await.is_ok()
     }
 
     fn noted_leads(&self, account: Key, args: &Search) -> anyhow::Result<Leads> {
