@@ -37,7 +37,7 @@ A miner with one ticket and one coin can sign any number of twins. In each it tr
 signature that the node cannot make again. So a node whose disk is bounded must forget one, and the miner can afterwards have the transfer to just that account sealed. Nothing on either chain told that account from the others beforehand.
 The only way out is never to follow such a twin, and then a miner could show nodes different twins, and keep them from agreeing on a block to seal. So the choice is between this case and [bug 24](bug-24-forks-fill-the-disk.md), and a full disk stops the node for everyone.
 
-A node therefore gives no room to an account that only an unsealed transfer has funded, or that has under 294 sat for each of its unsealed requests. A miner that holds 0.294 BTC and buries a hundred more full twins can take the others' room too.
+A node therefore gave no room to an account that only an unsealed transfer has funded, or that has under 294 sat for each of its unsealed requests. A miner that holds 0.294 BTC and buries a hundred more full twins can take the others' room too.
 
 ## Cost
 
@@ -47,7 +47,7 @@ A withdrawal that was thought lost can be paid much later, once its account is f
 
 ## Tests
 
-`losing_forks::` in `crates/chain/tests/chain/` has the four cases, a second reorg, and a miner's floods. Those with `fifth_twin` in their names test the accounts' room, and the one about an unsealed transfer is expected to fail. `a_miners_money_gives_it_no_room_…` and `however_rich_a_miner_is_…` measure the bounds. `losing_forks::` in `testing/sim/tests/network/` plays the restart and the long split on whole networks.
+`losing_forks::` in `crates/chain/tests/chain/` has the four cases, a second reorg, and a miner's floods. Those with `fifth_twin` in their names test the accounts' room. `a_miners_money_gives_it_no_room_…` and `however_rich_a_miner_is_…` measure the bounds. `losing_forks::` in `testing/sim/tests/network/` plays the restart and the long split on whole networks.
 
 ## Checked independently
 
@@ -60,3 +60,16 @@ A later check found that room worse than the bug as it stood. It had no cap, so 
 
 The cap was then read by someone else, and held. It refuses only requests for which their ticket had no room, and a request that a ticket's room takes leaves `chain/backed`, so nothing there can delete it.
 At the cap an account may keep its later requests without an earlier one. They then wait until that one is sent again.
+
+## Room for requests that no money backs
+
+The proof above shows that some request must go once the room is full. We had drawn too much from it, and dropped such requests while the room was empty. Five twins were then enough to lose a withdrawal that an unsealed transfer had funded, or any transfer.
+
+Every request that its ticket has no room for now enters the shared room. Money matters only when that is full. Requests without it then go first, oldest first, and one with money displaces no other such. The pass that deleted unbacked rows at every block is gone.
+
+Our first version evicted by key, and told only the newest reorg's requests from the rest. Old rows with low keys then never left: an account that had spent its money kept ten rows where it should have had three. A node now remembers the order of arrival since its start.
+
+`in_a_fifth_twin_it_survives_although_only_an_unsealed_transfer_funded_its_account` now passes, and so does `an_unbacked_withdrawal_outlasts_a_hundred_more_twins`. Three tests had demanded that unbacked requests be dropped at once. They now fill the room, and require the same bound and the same precedence of money.
+`an_unbacked_withdrawal_outlasts_twins_that_fill_the_shared_room` is the case of the proof, and is expected to fail.
+
+**Cost.** The bound on the disk is the same, but a miner no longer needs money to reach it, and its junk stays until something displaces it. A full room takes a few megabytes of memory, and a hundred blocks to offer to the mempool once. No format changed.

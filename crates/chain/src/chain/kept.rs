@@ -17,7 +17,7 @@ use crate::types::{Action, Block, CheckedRequest, Claim, Request, RequestError, 
 const BLOCKS_PER_TICKET: usize = 4;
 
 /// How many are looked at each time that the tip moves.
-pub(super) const PAGE: usize = 1_024;
+const PAGE: usize = 1_024;
 
 /// The keys of an account's named requests begin here, far above any nonce that it can reach.
 pub(super) const FIRST_NAMED: u64 = 1 << 63;
@@ -28,10 +28,10 @@ pub(super) struct Kept {
     used: BTreeMap<Ticket, usize>,
     /// Where the next page begins.
     next: KeptKey,
-    /// The same for those that are kept only for their accounts' money.
-    pub(super) next_backed: KeptKey,
-    /// How many named requests of that account were backed in the pages before.
-    pub(super) named_backed: u64,
+    /// How many reorgs since the start have added to the [shared room](super::backed).
+    pub(super) overflows: u64,
+    /// Which of them brought each request there. One from before the start counts as the oldest.
+    pub(super) arrivals: BTreeMap<KeptKey, u64>,
 }
 
 impl Kept {
@@ -60,7 +60,7 @@ impl Chain {
                     continue;
                 }
                 *used += 1;
-                BACKED.remove(&*self.store, &key);
+                self.leave_shared_room(key);
             }
             self.put_kept(&request);
         }
@@ -78,8 +78,9 @@ impl Chain {
     /// Offers the mempool the next page of kept requests, and forgets those that no block can hold any more.
     pub(super) fn offer_kept(&mut self) {
         let page = KEPT.scan(&*self.store, &std::mem::take(&mut self.kept.next), PAGE);
-        for request in page.iter().filter(|it| self.ruled_out(it).is_some()) {
+        for request in Vec::from_iter(page.iter().filter(|it| self.ruled_out(it).is_some())) {
             KEPT.remove(&*self.store, &key_of(request));
+            self.leave_shared_room(key_of(request));
         }
         let ((mempool, tip), mut refused) = (self.mempool_at_tip(), None);
         for request in &page {
