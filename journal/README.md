@@ -528,7 +528,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [sponsor-overspends-at-midnight](bug-sponsor-overspends-at-midnight.md): purchases that waited over midnight did not count against the new day.
 - [renewal-is-lost-in-a-reorg](bug-renewal-is-lost-in-a-reorg.md): a block erased an accepted renewal, and a reorg then dropped the request.
 - [flapping-link-is-called-a-copy](bug-flapping-link-is-called-a-copy.md): a link that kept being reset raised a false `key_in_use_elsewhere`.
-- [far-nodes-never-answer](bug-far-nodes-never-answer.md): open: far from the devices, a node never answers.
+- [far-nodes-never-answer](bug-far-nodes-never-answer.md): far from the devices, a node never answered; that stays open if it is connected to few.
 - [documented-steps-fail](bug-documented-steps-fail.md): the rehearsal's last audit, the advice on `baton_lost` and the rebuilding of an old genesis were wrong.
 - [suites-starve-the-sweeps](bug-suites-starve-the-sweeps.md): the other suites starved the sweeps of a cluster's test.
 - [cost-since-0.2.0](cost-since-0.2.0.md): the hard hour before and after the fixes since release 0.2.0.

@@ -97,5 +97,5 @@ Those devices parked every new block until it came, while all nodes said `ready`
 
 The time is now stored with each block, in the new table `books/time` of store 6. That costs one small row for each block, and no call to Basalt. `devices_that_restart_still_know_basalts_time` failed before. The attack now passes on real processes.
 
-A store that a release wrote lacks the row until the next Basalt block, so an upgrade late in such an outage still waits for that block. `devices_learn_basalts_time_although_a_release_did_not_store_it` is expected to fail.
-Fetching the books' block once more when the row is missing should mend it, but we have not run that.
+A store that a release wrote lacks the row until the next Basalt block, so an upgrade late in such an outage still waited for that block.
+A node that lacks the row now fetches its newest block once more. That costs one block at each such start. `devices_learn_basalts_time_although_a_release_did_not_store_it` was expected to fail, and passes as it stood.

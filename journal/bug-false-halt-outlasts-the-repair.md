@@ -45,5 +45,23 @@ The expected failure stays, since all its nodes are halted and no seal comes.
 
 ## A false branch that undoes no credit
 
-An independent attack on real processes found a case that stays open. A device, a member and a follower were shown a longer false branch that undid no credit. After the repair and a restart they stayed `catching_up` at the false height, with no alarm, while the others sealed.
-Only a node that a credit has halted reads Basalt again. We have tried no fix. `a_node_leaves_a_longer_false_branch_that_undid_no_credit` is expected to fail.
+An independent attack on real processes found another case. A device, a member and a follower were shown a longer false branch that undid no credit. After the repair and a restart they stayed `catching_up` at the false height, with no alarm, while the others sealed.
+Only a node that a credit had halted read Basalt again.
+
+With no credit undone, dropping the books is as safe as a wipe. The node only needs to know that it is worth the time, and that its server is not merely behind. It now does so when its server has lacked its branch for 10 s,
+and a roll call that began after that finds eight devices below the branch's end. We chose the devices' words over a new seal, because seals stop in an emergency, and when the misled signers are needed for them.
+
+`a_node_leaves_a_longer_false_branch_that_undid_no_credit` was expected to fail, and now plays a device and a follower too. `a_node_keeps_its_books_while_its_server_is_only_behind` guards the other side.
+
+## A device that had stated the false height
+
+We had held that a device can never take back its word. But the mark matters only if a roll call succeeded at that height, and eight witnesses include a member of every such call. A rebooted device with an empty disk relies on just that.
+
+So a warm device that is below its Basalt mark waits 8 s, until its old words have expired, and then asks. If eight warm devices that are at their own marks have read no further than it has, it lowers the mark to its present height.
+The first member of a successful roll call to go below that call's height would need a witness from the same call that is already below it, so none does. The same holds for the call that stated a deadline.
+
+`a_device_that_has_stated_the_false_height_rejoins_without_its_operator` was expected to fail, and passes as it stood. In `a_device_does_not_take_back_a_height_that_a_roll_call_has_counted`, three of five devices have stated a height, and one of them reaches only the other two. It keeps its mark.
+
+**Cost.** A device below its mark asks the others ten times a second. With 3 and 2 of 4 it needs all three others. One lying witness can make it lower a true mark, but one liar could already make two roll calls disagree.
+
+**What stays open.** If eight devices have stated the false height, clients may have been told of it, and no quorum is left to contradict it. They are then in the position of the halted signers above.

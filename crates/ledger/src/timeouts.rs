@@ -11,3 +11,6 @@ pub(crate) const NEXT_BURIAL_AFTER: Millis = Millis(500);
 pub(crate) const POLL_RETRY_AFTER: Millis = Millis(50);
 /// While both chains catch up, books that are far ahead wait this long for the next seal.
 pub(crate) const BOOKS_WAIT_FOR_CHAIN: Millis = Millis(500);
+
+/// Devices that lack a Basalt block this long after a node's server has lost it are not merely slow to read it.
+pub(crate) const DOUBT_BRANCH_FOR: Millis = Millis(10_000);

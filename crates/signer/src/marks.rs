@@ -1,4 +1,4 @@
-//! How far a device has got on both chains. What it has stated once, it never takes back.
+//! How far a device has got on both chains. It takes back nothing that a roll call may have counted.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Chain;

@@ -73,6 +73,8 @@ pub(crate) struct State {
     /// Whether it has been at its marks, and level with its peers, at some time since it started.
     pub(crate) has_caught_up: bool,
     pub(crate) basalt: Basalt,
+    /// Since when it has been warm and below its mark on Basalt.
+    below_basalt_mark_since: Option<Millis>,
     /// An emergency quorum has stated this Basalt height, or greater ones, in one roll call.
     pub(crate) agreed_height: BasaltHeight,
     /// See [`Testimony::signed`].
@@ -103,6 +105,11 @@ pub(crate) fn meets_every_seal(federation: &Federation) -> usize {
     federation.devices().len() - federation.threshold() + 1
 }
 
+/// Eight of 15.
+fn meets_every_roll_call(federation: &Federation) -> usize {
+    federation.devices().len() - federation.emergency_threshold() + 1
+}
+
 impl State {
     pub(crate) fn new(record: Record, is_warm: bool, entropy: [u8; 32], now: Millis) -> Self {
         Self {
@@ -111,6 +118,7 @@ impl State {
             recovery: if is_warm { Recovery::Warm } else { Recovery::Cold },
             has_caught_up: false,
             basalt: Basalt::default(),
+            below_basalt_mark_since: None,
             agreed_height: BasaltHeight::ZERO,
             signed: VecDeque::new(),
             answers: Answers::default(),
@@ -170,6 +178,33 @@ impl State {
     /// Its marks, if the node is below any of them.
     pub(crate) fn unreached_marks(&self, chain: &Chain) -> Option<Marks> {
         self.record.marks.filter(|&marks| !self.position(chain).reach(marks))
+    }
+
+    /// Notes what the node has read.
+    pub(crate) fn follow_basalt(&mut self, basalt: Basalt, now: Millis) {
+        let is_below = self.is_warm() && self.record.marks.is_some_and(|it| basalt.height < it.basalt);
+        self.below_basalt_mark_since = is_below.then(|| self.below_basalt_mark_since.unwrap_or(now));
+        self.basalt = basalt;
+    }
+
+    /// Whether by `time` it had been below its mark on Basalt for so long that no roll call with such a word was open.
+    pub(crate) fn doubts_basalt_mark(&self, time: Millis) -> bool {
+        self.below_basalt_mark_since.is_some_and(|since| time >= since + OLD_WORDS_EXPIRE_AFTER)
+    }
+
+    /// Whether no roll call has succeeded above its present height, as when only a faulty server showed it that mark.
+    ///
+    /// Eight witnesses include a member of each, and none of them has stated more than this device has read.
+    pub(crate) fn is_basalt_mark_void(&self, chain: &Chain, own: Key) -> bool {
+        let later = self.witnesses(chain, own).filter(|it| self.doubts_basalt_mark(it.asked_at));
+        later.count() >= meets_every_roll_call(chain.federation())
+    }
+
+    pub(crate) fn lower_basalt_mark(&mut self) {
+        let height = self.basalt.height;
+        self.record_mut().marks.iter_mut().for_each(|marks| marks.basalt = height);
+        self.below_basalt_mark_since = None;
+        tracing::warn!(%height, "the other devices never saw the Basalt height that this one stated, so it goes on from theirs");
     }
 
     /// Takes every transition that is due, and returns the locks that the device must take on with it.
@@ -279,9 +314,9 @@ impl State {
 
     /// Eight of 15, which meet every roll call. An unused key has no pledge to forget, so it asks for no more devices than a seal does.
     fn witnesses_for_warmth(&self, federation: &Federation) -> usize {
-        let meets_every_roll_call = federation.devices().len() - federation.emergency_threshold() + 1;
+        let needed = meets_every_roll_call(federation);
         let rest_of_a_quorum = meets_every_seal(federation).max(federation.threshold() - 1);
-        if self.was_unused { meets_every_roll_call.min(rest_of_a_quorum) } else { meets_every_roll_call }
+        if self.was_unused { needed.min(rest_of_a_quorum) } else { needed }
     }
 
     /// How many witnesses it needs in order to get on without its operator.

@@ -177,17 +177,21 @@ impl Signer {
     /// `is_caught_up` says that neither its peers nor Basalt show the node to be behind.
     pub fn follow(&self, chain: &Chain, basalt: Basalt, is_caught_up: bool, now: Millis) -> Standing {
         let Some(own) = self.device_key(chain) else { return Standing::default() };
-        let is_due = {
+        let (is_due, is_mark_void) = {
             let Shared { state, storage, .. } = &mut *self.lock();
-            state.basalt = basalt;
+            state.follow_basalt(basalt, now);
             state.answers.forget_before(now.since(LEASE));
             state.reports_of_a_copy.retain(|_, at| now < *at + LEASE);
             state.is_reported_copied = state.reports_of_a_copy.len() >= meets_every_seal(chain.federation())
                 || storage.anchor.has_another_holder();
             let is_level = is_caught_up && state.unreached_marks(chain).is_none();
             state.has_caught_up |= is_level;
-            is_level && state.is_asking()
+            let may_be_void = is_caught_up && state.doubts_basalt_mark(now);
+            (is_level && state.is_asking(), may_be_void && state.is_basalt_mark_void(chain, own))
         };
+        if is_mark_void {
+            self.bind(|state| state.lower_basalt_mark());
+        }
         let locks = if is_due { self.bind(|state| state.advance(chain, own)) } else { Vec::new() };
         let has_new_votes = locks.iter().filter(|lock| self.adopt_lock(chain, lock)).count() > 0;
         let state = &self.lock().state;
@@ -195,7 +199,7 @@ impl Signer {
             is_absent: state.permits(chain, own, Act::TakePart).is_err(),
             is_cold: !state.is_warm(),
             may_have_signed: state.recovery != Recovery::Cold,
-            is_asking: state.is_asking(),
+            is_asking: state.is_asking() || state.doubts_basalt_mark(now),
             needs_roll_call: (state.agreed_height.plus(1)..=basalt.height)
                 .contains(&chain.office().signers.deadline()),
             stamped: state.stamped_block(chain),

@@ -43,6 +43,11 @@ impl<'a> Basalt<'a> {
         self.custody.follower.is_unreachable
     }
 
+    /// Whether it answered, but lacked the branch that this node has read.
+    pub fn is_ahead_of_server(self) -> bool {
+        self.custody.follower.is_ahead_of_server()
+    }
+
     /// The height of the newest Basalt block that this node has read.
     pub fn height(self) -> Option<BasaltHeight> {
         self.custody.follower.books().map(Books::height)
@@ -53,7 +58,7 @@ impl<'a> Basalt<'a> {
         self.custody.follower.books().map(Books::block)
     }
 
-    /// The time in that block's header. `None` until the node has read a block after the vault's first, or after an upgrade from a store without it.
+    /// The time in that block's header. `None` until the node has read a block after the vault's first.
     pub fn time(self) -> Option<Millis> {
         self.custody.follower.newest_time
     }

@@ -1,20 +1,38 @@
-//! Ending a halt that a faulty Basalt server caused, by showing a longer branch without a sealed credit.
+//! Leaving a longer branch that only a faulty Basalt server has shown.
 //!
-//! After the repair the server shows the shorter branch again. So does one with a disk from before a true reorg, and Basalt cannot tell the
-//! two apart. A new seal can. Halted signers neither attest nor vote, so it shows that a quorum of each layer has no such alarm.
-//! Those pay without this node, which therefore lets nothing more be paid by joining them.
+//! After the repair the server shows the shorter branch again. So does one with an old disk, and Basalt cannot tell the two apart.
+//! The other signers can.
+//!
+//! If the branch undid no credit, leaving it is as safe as a wipe, and costs as much time. It is then enough that the devices have not
+//! read as far. If it did, it takes a new seal. Halted signers neither attest nor vote, so that shows that a quorum of each layer has no
+//! such alarm. Those pay without this node, which therefore lets nothing more be paid by joining them.
 
 use chain::{Chain, MAX_CLOCK_SKEW};
-use primitives::Now;
+use primitives::{BasaltHeight, Millis, Now};
 
 use super::{Awaits, Custody};
 
 impl Custody {
+    /// In a roll call that `began` then, enough devices had read Basalt no further than `height`.
+    pub fn hear_devices_height(&mut self, height: BasaltHeight, began: Millis) {
+        self.follower.hear_devices_height(height, began);
+    }
+
     /// Call it after each answer about a block, before the next is asked for.
     pub(super) fn leave_false_branch(&mut self, chain: &Chain, now: Now) {
-        if !(self.follower.is_ahead_of_server && self.is_halted_by_a_credit()) {
+        if self.is_halt_false(chain, now) || (self.recovery.is_none() && self.follower.is_ahead_of_devices())
+        {
+            tracing::warn!(
+                "neither the server nor the signers have this node's branch; reading Basalt again"
+            );
+            self.follower.start_over();
+        }
+    }
+
+    fn is_halt_false(&mut self, chain: &Chain, now: Now) -> bool {
+        if !(self.follower.is_ahead_of_server() && self.is_halted_by_a_credit()) {
             self.branch_doubted_since = None;
-            return;
+            return false;
         }
         // Funds are lost if an older block counts, since it may have been sealed before the reorg. The tip guards against a slow clock.
         let present = || self.genesis.slot_at(now.wall + MAX_CLOCK_SKEW).max(chain.tip_header().slot);
@@ -22,11 +40,6 @@ impl Custody {
         let sealed = chain.last_seal().and_then(|seal| chain.header(seal.block()));
         // Signers also seal once they have accepted a true loss, but only after a rewind.
         let lacks_rewind = self.recovery().is_some_and(|it| it.awaits == Awaits::Rewind);
-        if lacks_rewind && sealed.is_some_and(|it| it.slot > since) {
-            tracing::warn!(
-                "neither the server nor the signers have the branch that undid a credit; reading Basalt again"
-            );
-            self.follower.start_over();
-        }
+        lacks_rewind && sealed.is_some_and(|it| it.slot > since)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! It never asks for a sync. All that it stores can be read from a sound Basalt server again, but for a [`Settlement`], which is written before its block is settled.
 
+mod doubt;
 mod in_step;
 
 use std::cell::{Cell, RefCell};
@@ -14,6 +15,7 @@ use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Millis, Sats, Seq, codec
 use store::{SharedStore, Table};
 use vault::Vault;
 
+use self::doubt::Doubt;
 use super::ahead::Ahead;
 use super::alarm::Alarm;
 use super::baton::Baton;
@@ -80,10 +82,11 @@ pub struct Follower {
     fresh: Timer,
     /// The last request failed.
     pub is_unreachable: bool,
-    /// The last answer showed a server that has not passed the books' branch.
-    pub is_ahead_of_server: bool,
-    /// The time in the header of the last block that the books have connected since the start.
+    doubt: Option<Doubt>,
+    /// The time in the header of the last block that the books have connected.
     pub newest_time: Option<Millis>,
+    /// The last request was only for that time, which a release did not store.
+    asked_for_time: bool,
     is_reading_old_blocks: bool,
     /// What `reached` was at the last [`ask`](Self::ask), and the time since it last rose.
     reached_before: BasaltHeight,
@@ -129,8 +132,9 @@ impl Follower {
             retry,
             fresh,
             is_unreachable,
-            is_ahead_of_server: false,
+            doubt: None,
             newest_time: None,
+            asked_for_time: false,
             is_reading_old_blocks: false,
             reached_before: reached,
             chain_moved: Timer::default(),
@@ -181,6 +185,12 @@ impl Follower {
         if let Some(height) = self.waiting.as_ref().and_then(|(_, rescan)| rescan.wanted()) {
             return Some(Request::Block { height, parent: None });
         }
+        // Every other request checks the tip, so that a server which lacks that block is still followed.
+        let tip = self.current(now).map(Books::height).filter(|&it| it > self.genesis.basalt.height);
+        self.asked_for_time = !self.asked_for_time && self.newest_time.is_none() && tip.is_some();
+        if self.asked_for_time {
+            return tip.map(|height| Request::Block { height, parent: None });
+        }
         self.asked_ahead = self.current(now).and(self.ahead.as_ref()).and_then(Ahead::wanted);
         if let Some(height) = self.asked_ahead {
             return Some(Request::Block { height, parent: None });
@@ -198,6 +208,12 @@ impl Follower {
 
     pub fn handle_block(&mut self, fetched: Fetched, now: Millis) -> Result<(), Alarm> {
         let Some(asked_at) = self.asked_at.take() else { return Ok(()) };
+        if self.asked_for_time {
+            if let Fetched::Block { block, .. } = fetched {
+                self.note_time(&block);
+            }
+            return Ok(());
+        }
         self.is_unreachable = matches!(fetched, Fetched::Unreachable);
         if let Some(height) = self.asked_ahead.take() {
             self.read_ahead(height, fetched, now);
@@ -206,7 +222,7 @@ impl Follower {
         let was_fresh = std::mem::take(&mut self.fresh);
         let waiting = self.waiting.take();
         let is_rescanning = waiting.is_some();
-        self.is_ahead_of_server = false;
+        let doubt = self.doubt.take().unwrap_or(Doubt::new(now));
         let at_tip = match fetched {
             Fetched::Block { block, tip, tip_hash }
                 if self.is_no_loser(Tip { height: tip, hash: tip_hash }) =>
@@ -224,7 +240,7 @@ impl Follower {
             Fetched::NoneYet { tip } if self.books().is_some_and(|books| books.block() == tip) => true,
             // A Basalt whose tip is below ours, or beside it, is itself catching up. So is one that has not passed the winner of a reorg.
             Fetched::Block { .. } | Fetched::NoneYet { .. } | Fetched::Unreachable => {
-                self.is_ahead_of_server = !self.is_unreachable;
+                self.doubt = if self.is_unreachable { None } else { Some(doubt) };
                 self.retry.start(now, timeouts::BLOCK_RETRY_AFTER);
                 false
             }
@@ -331,9 +347,13 @@ impl Follower {
             PAYOUTS.put(store, &payout.first.0, payout);
         }
         self.stored.connected(books);
-        self.newest_time = Some(Millis(u64::from(block.time) * 1000));
+        self.note_time(block);
         self.connected = Some((block.clone(), entries));
         Ok(())
+    }
+
+    fn note_time(&mut self, block: &BasaltBlock) {
+        self.newest_time = Some(Millis(u64::from(block.time) * 1000));
     }
 
     /// Whether the books are at another block than at the last call. A sync of the store makes them durable.
@@ -382,7 +402,7 @@ impl Follower {
     /// Funds are lost if signers do so while the longer branch may be the true one, since they would pay from a vault that is short.
     pub fn start_over(&mut self) {
         let lost = self.books().map(Books::baton).copied();
-        (self.books, self.noticed_at, self.is_ahead_of_server) = (None, None, false);
+        (self.books, self.noticed_at, self.doubt) = (None, None, None);
         self.note_undone(lost);
         // The answer to a request that is out would be taken for the first block.
         debug_assert!(self.asked_at.is_none());

@@ -54,6 +54,15 @@ impl Outset {
             >= words_needed(cx)
     }
 
+    /// The least Basalt height beyond which enough of their devices have not read.
+    pub(super) fn devices_height(self, cx: &Context, words: &[Word]) -> Option<BasaltHeight> {
+        let sure =
+            words.iter().filter(|word| word.assurance == Assurance::Full && word.office >= self.office);
+        let mut heights = Vec::from_iter(sure.map(|word| word.basalt));
+        heights.sort_unstable();
+        heights.get(words_needed(cx) - 1).copied()
+    }
+
     fn counted<'a>(self, cx: &Context, words: &'a [Word], locks: Locks) -> impl Iterator<Item = &'a Word> {
         let has_reached_lock = move |word: &Word| match locks {
             // In an emergency that seal may never come. Once its block is settled, it can change nothing but who is in office.

@@ -1,0 +1,41 @@
+//! Whether anyone else has the books' branch, once their server lacks it.
+
+use primitives::{BasaltHeight, Millis};
+
+use super::{Books, Follower};
+use crate::timeouts;
+
+/// It lasts while every answer shows a server that has not passed the books' branch.
+#[derive(Clone, Copy)]
+pub(super) struct Doubt {
+    since: Millis,
+    are_devices_lower: bool,
+}
+
+impl Doubt {
+    pub(super) fn new(now: Millis) -> Self {
+        Self { since: now, are_devices_lower: false }
+    }
+}
+
+impl Follower {
+    /// Whether the last answer showed a server that has not passed the books' branch.
+    pub fn is_ahead_of_server(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    /// Whether the devices have not reached the end of that branch either.
+    pub fn is_ahead_of_devices(&self) -> bool {
+        self.doubt.is_some_and(|it| it.are_devices_lower)
+    }
+
+    /// In a roll call that `began` then, enough devices had read Basalt no further than `height`.
+    pub fn hear_devices_height(&mut self, height: BasaltHeight, began: Millis) {
+        let end = self.books().map(Books::height).max(self.winner.map(|it| it.height));
+        if let Some(doubt) = &mut self.doubt
+            && began >= doubt.since + timeouts::DOUBT_BRANCH_FOR
+        {
+            doubt.are_devices_lower = Some(height) < end;
+        }
+    }
+}
