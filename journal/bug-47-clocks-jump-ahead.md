@@ -99,3 +99,17 @@ The time is now stored with each block, in the new table `books/time` of store 6
 
 A store that a release wrote lacks the row until the next Basalt block, so an upgrade late in such an outage still waited for that block.
 A node that lacks the row now fetches its newest block once more. That costs one block at each such start. `devices_learn_basalts_time_although_a_release_did_not_store_it` was expected to fail, and passes as it stood.
+
+## Going on from a sealed block of the future
+
+An error within the slack cannot be prevented, so we built the design that we had first rejected. A node whose sealed block is over 10 s ahead of its clock mines and accepts blocks from that block's time on, at half speed, until its clock has caught up.
+
+We had feared that all nodes must agree on that time within seconds. They need not. Each seal brings a lagging node to within twelve blocks of the tip, and if it is needed, it attests them a little later.
+No miner can push the time ahead, since signers attest nothing beyond their own.
+
+`the_chain_goes_on_although_that_wrong_time_is_too_near_for_basalt_to_show` then passed as it stood. A harder test put the clocks right one by one and restarted half of the nodes, and a host got stuck.
+Our other fear had been right: a node that lacks the sealed block refuses it as too early, and so can never check its seal. A node that has seen the sitting devices' commit for an unknown block now keeps blocks up to that height, parked, if they are under 12 hours ahead.
+`the_chain_goes_on_until_clocks_that_were_put_right_one_by_one_have_caught_up_with_it` also wipes a member, and requires seals at every host until the lead is gone.
+
+**Cost.** Withdrawals take twice as long to save, for twice the error. The audit goes by its own clock, so it refuses the newest blocks for that long, where it used to for the error alone.
+While a node catches up, a miner can make it store the blocks of 12 more hours of its tickets, until the seal prunes them. No format or rule of consensus changed.

@@ -15,6 +15,8 @@
 //!
 //! Another miner can still draw the tickets of the wrong time. So a signer that starts also accepts blocks only up to some hours after its tip, or
 //! after the time in Basalt's newest header. If its clock is right, the first Basalt block that it reads ends that limit.
+//!
+//! If such a block is sealed all the same, the nodes that hold it go on from its time at half speed, until their clocks have caught up.
 
 use chain::{Genesis, Header, MAX_CLOCK_SKEW};
 use primitives::{BasaltHeight, Millis, Now};
@@ -56,7 +58,8 @@ pub(crate) struct Clock {
     /// Whether Basalt's time has about reached the wall clock's.
     is_borne_out: bool,
     is_in_doubt: bool,
-    is_behind_the_seal: bool,
+    /// While the clock is behind the chain: a sealed block's time, and the steady time at which the node went on from it.
+    behind_the_seal: Option<Now>,
 }
 
 impl Clock {
@@ -75,7 +78,7 @@ impl Clock {
             at: now.steady,
             is_borne_out: false,
             is_in_doubt: false,
-            is_behind_the_seal: false,
+            behind_the_seal: None,
         }
     }
 
@@ -98,11 +101,27 @@ impl Clock {
         if self.is_in_doubt && !was_in_doubt {
             tracing::warn!(%doubt, "the clock has jumped ahead; if it is right now, restart the node");
         }
-        let wait = sealed.since(now.wall);
-        let was_behind = std::mem::replace(&mut self.is_behind_the_seal, wait > MAX_CLOCK_SKEW);
-        if self.is_behind_the_seal && !was_behind {
-            tracing::warn!(%wait, "the sealed block is ahead of the clock, and no block can follow until its time");
+        self.follow_the_seal(now, sealed);
+    }
+
+    fn follow_the_seal(&mut self, now: Now, sealed: Millis) {
+        let (lead, floor) = (sealed.since(now.wall), self.floor(now));
+        if self.behind_the_seal.is_none() {
+            if lead <= MAX_CLOCK_SKEW {
+                return;
+            }
+            tracing::warn!(%lead, "the sealed block is ahead of the clock, so this node goes on from its time at half speed");
         }
+        if floor.max(sealed) <= now.wall {
+            self.behind_the_seal = None;
+        } else if sealed > floor {
+            self.behind_the_seal = Some(Now { wall: sealed, ..now });
+        }
+    }
+
+    /// The least time by which the node mines and accepts blocks. No miner can push it ahead, since signers attest no block beyond it.
+    pub(crate) fn floor(&self, now: Now) -> Millis {
+        self.behind_the_seal.map_or(Millis::ZERO, |it| it.wall + Millis(now.steady.since(it.steady).0 / 2))
     }
 
     pub(crate) fn note_basalt_time(&mut self, time: Millis) {
@@ -134,6 +153,6 @@ impl Clock {
 
     /// The time whose tickets the node's rigs draw.
     pub(crate) fn for_mining(&self, now: Now) -> Now {
-        Now { wall: self.believed(now).wall.min(self.mining_ceiling), ..now }
+        Now { wall: self.believed(now).wall.min(self.mining_ceiling).max(self.floor(now)), ..now }
     }
 }

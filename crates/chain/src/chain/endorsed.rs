@@ -17,7 +17,9 @@ impl Chain {
     ///
     /// Funds are lost unless both layers have signed for `block`, since its credits could be invented.
     pub fn endorse(&mut self, block: BlockId, now: Now) -> Update {
-        let has_begun = self.header(block).is_some_and(|it| it.slot <= self.genesis.slot_at(now.wall));
+        let has_begun = self
+            .header(block)
+            .is_some_and(|it| it.slot <= self.genesis.slot_at(now.wall.max(self.clock_floor)));
         if block.height <= self.sealed().height || !has_begun {
             return Update::default();
         }

@@ -22,6 +22,7 @@ impl Replica {
             self.clock.follow_basalt(genesis, buried);
         }
         chain.doubt_clock(now.wall.since(self.clock.believed(now).wall));
+        chain.raise_clock(self.clock.floor(now));
         if self.was_paused(now) || self.has_clock_jumped(now) {
             self.cx.keys.signer.void_nonces();
         }
