@@ -2,10 +2,18 @@
 
 use std::error::Error;
 use std::io;
+use std::net::IpAddr;
 use std::path::Path;
 
 use reqwest::Certificate;
 use rustls::RootCertStore;
+
+/// Whether calls to `url` leave this machine as plain HTTP, which anyone on the way can alter.
+pub fn is_exposed(url: &reqwest::Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    url.scheme() == "http" && !is_local
+}
 
 /// The certificates in the PEM file `authority`, or else the system's.
 pub fn roots(authority: Option<&Path>) -> io::Result<Vec<Certificate>> {

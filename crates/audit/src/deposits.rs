@@ -148,7 +148,13 @@ mod tests {
         let (hash, transactions) = (BlockHash::all_zeros(), vec![payment, spend]);
 
         let mut payments = SightedPayments::new(&[sighted(sighting)], &[vault], &forwards);
-        match payments.connect_block(&BasaltBlock { hash, parent: hash, time: 0, transactions }) {
+        match payments.connect_block(&BasaltBlock {
+            hash,
+            parent: hash,
+            time: 0,
+            bits: Default::default(),
+            transactions,
+        }) {
             Ok(departures) => Ok(departures.len()),
             Err(Finding::DepositStolen(.., taken)) => Err(taken),
             Err(other) => panic!("{other}"),

@@ -86,6 +86,7 @@ fn mine(follower: &mut Follower, height: u32, transactions: Vec<BasaltTx>) -> Re
         hash: tip_hash,
         parent: hash_at(height.wrapping_sub(1)),
         time: 0,
+        bits: Default::default(),
         transactions,
     });
     follower.handle_block(Fetched::Block { block, tip, tip_hash }, Millis::ZERO)?;

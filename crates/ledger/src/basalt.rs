@@ -110,6 +110,8 @@ pub struct BasaltBlock {
     pub parent: bitcoin::BlockHash,
     /// The Unix time in its header, in seconds. A miner can put that two hours off.
     pub time: u32,
+    /// The target that its header claims to meet.
+    pub bits: bitcoin::CompactTarget,
     /// Its transactions, in order.
     pub transactions: Vec<BasaltTx>,
 }
@@ -120,6 +122,7 @@ impl From<&bitcoin::Block> for BasaltBlock {
             hash: block.block_hash(),
             parent: block.header.prev_blockhash,
             time: block.header.time,
+            bits: block.header.bits,
             transactions: block.txdata.iter().map(BasaltTx::from).collect(),
         }
     }

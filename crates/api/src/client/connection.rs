@@ -1,6 +1,5 @@
 //! A client's settings, and how it sends a call and reads the answer.
 
-use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,10 +60,7 @@ impl Client {
 
     /// Whether its calls leave this machine as plain HTTP, which anyone on the way can alter.
     pub fn is_exposed(&self) -> bool {
-        let Ok(url) = reqwest::Url::parse(&self.url) else { return false };
-        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-        let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-        url.scheme() == "http" && !is_local
+        reqwest::Url::parse(&self.url).is_ok_and(|url| crate::tls::is_exposed(&url))
     }
 
     /// The same client, which from now on accepts no answer that is older than an earlier one. A node that is behind

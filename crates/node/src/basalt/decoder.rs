@@ -58,7 +58,13 @@ impl Decoder {
         if transactions.first().is_none_or(|tx| tx.inputs != [OutPoint::null()]) {
             return Err(Error::ParseFailed("the first transaction is no coinbase"));
         }
-        Ok(BasaltBlock { hash, parent: header.prev_blockhash, time: header.time, transactions })
+        Ok(BasaltBlock {
+            hash,
+            parent: header.prev_blockhash,
+            time: header.time,
+            bits: header.bits,
+            transactions,
+        })
     }
 
     /// Takes all the whole parts off `unread`. Running out of bytes is an [`Error::Io`].

@@ -50,6 +50,14 @@ pub enum Error {
     /// The kernel did not say who listens there.
     #[error("cannot tell which user runs the Basalt server: {0}; allow the signer AF_NETLINK, or use HTTPS")]
     UnknownOwner(String),
+    /// A hacked node could use the signer's login to change the server's chain.
+    #[error(
+        "the Basalt server lets this login call `invalidateblock`, with which a hacked node could deceive its signer; limit it with the `rpcwhitelist` in docs/basalt.md"
+    )]
+    UnlimitedLogin,
+    /// No server with Bitcoin's rules would have taken this block.
+    #[error("the Basalt server's block {} lacks its proof of work; find out who answers at its URL", .0.0)]
+    LacksWork(BasaltHeight),
     /// The server belongs to another network.
     #[error("the Basalt server is on a chain that genesis does not name")]
     OtherChain,

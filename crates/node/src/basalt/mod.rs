@@ -6,6 +6,7 @@ mod decoder;
 mod error;
 mod health;
 mod history;
+mod login;
 mod mempool;
 mod outputs;
 mod owner;
@@ -16,6 +17,7 @@ mod rpc;
 mod servers;
 mod settings;
 mod witnesses;
+mod work;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -33,7 +35,7 @@ use outputs::Lookup;
 pub use peer_connection::PeerConnection;
 use primitives::BasaltHeight;
 use rpc::Rpc;
-use servers::{Network, Servers};
+use servers::{Keys, Network, Servers};
 pub use settings::{PerServer, Settings};
 
 /// A command has no loop of its own that would try again, so it waits a few seconds for a busy server.
@@ -62,9 +64,14 @@ impl Client {
         Self::of(settings, Network::of(genesis), RETRIES_OF_A_NODE)
     }
 
-    /// The same for a separate signer, which [distrusts the other users](owner) of its machine.
+    /// The same for a node that holds signing keys, which [distrusts the other users](owner) of its machine.
+    pub(crate) fn for_signing_node(settings: &Settings, genesis: &Genesis) -> Result<Self, Error> {
+        Self::of(settings, Network { keys: Keys::InTheNode, ..Network::of(genesis) }, RETRIES_OF_A_NODE)
+    }
+
+    /// The same for a separate signer, which also distrusts its node.
     pub(crate) fn for_signer(settings: &Settings, genesis: &Genesis) -> Result<Self, Error> {
-        Self::of(settings, Network { checks_owners: true, ..Network::of(genesis) }, RETRIES_OF_A_NODE)
+        Self::of(settings, Network { keys: Keys::Separate, ..Network::of(genesis) }, RETRIES_OF_A_NODE)
     }
 
     /// A client for a command, once the server has answered. The `url` may lack its scheme.

@@ -2,10 +2,12 @@
 //!
 //! Any user can listen on the server's port while the server is down, and plain HTTP does not say who answers. A hacked node could then
 //! show its signer false deposits. So a separate signer asks the kernel who has accepted each connection, before it sends a byte.
+//!
+//! A node that holds its own keys need not name the server's user, so it also believes the first one that it finds there.
 
 use std::io::{self, Read};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hyper_util::client::legacy::connect::{Connection, HttpInfo};
 use socket2::{Socket, Type};
@@ -19,7 +21,11 @@ const CORES_USER: &str = "bitcoin";
 
 /// The users who may run the server.
 #[derive(Clone)]
-pub(super) struct Owners(pub(super) Arc<[u32]>);
+pub(super) struct Owners {
+    pub(super) known: Arc<[u32]>,
+    /// If the first user to answer is believed too: who that was, or `None` if the kernel could not say.
+    pub(super) first: Option<Arc<OnceLock<Option<u32>>>>,
+}
 
 impl Owners {
     /// Root and this process's user, who could read the keys anyway, and the user that is `named`, or else Core's usual one.
@@ -30,7 +36,19 @@ impl Owners {
                 "`basalt.user` is \"{name}\", who is not in /etc/passwd; give a name from there, or the user's number in quotes"
             )));
         }
-        Ok(Self([0, rustix::process::geteuid().as_raw()].into_iter().chain(user).collect()))
+        Ok(Self::of(user))
+    }
+
+    /// The same, and whoever accepts this process's first connection.
+    pub(super) fn with_the_first(named: Option<&str>) -> Self {
+        Self { first: Some(Arc::default()), ..Self::of(id_of(named.unwrap_or(CORES_USER))) }
+    }
+
+    fn of(user: Option<u32>) -> Self {
+        Self {
+            known: [0, rustix::process::geteuid().as_raw()].into_iter().chain(user).collect(),
+            first: None,
+        }
     }
 
     /// Passes on a new `connection`, unless another user of this machine is at its other end.
@@ -44,17 +62,35 @@ impl Owners {
 
     /// It waits until the server has accepted the connection, which the caller's timeout must bound.
     async fn check(&self, server: SocketAddr, client: SocketAddr) -> Result<(), Error> {
-        let unknown = |error: io::Error| Error::UnknownOwner(error.to_string());
-        if !cfg!(target_os = "linux") || !is_local(server.ip(), client.ip()).map_err(unknown)? {
-            return Ok(());
-        }
-        loop {
-            match accepted_by(server, client).map_err(unknown)? {
-                Some(user) if self.0.contains(&user) => return Ok(()),
-                Some(user) => return Err(Error::Impostor(user)),
-                None => tokio::time::sleep(timeouts::BASALT_ACCEPT_POLL).await,
+        match self.first.as_ref().map(|first| (first, first.get())) {
+            Some((_, Some(None))) => return Ok(()),
+            Some((first, None)) => {
+                let user = tokio::time::timeout(timeouts::BASALT_FIRST_ACCEPT, user_of(server, client)).await;
+                if first.get_or_init(|| user.ok().and_then(Result::ok).flatten()).is_none() {
+                    return Ok(());
+                }
             }
+            _ => {}
         }
+        let first = self.first.as_ref().and_then(|first| *first.get()?);
+        match user_of(server, client).await? {
+            Some(user) if !self.known.contains(&user) && first != Some(user) => Err(Error::Impostor(user)),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Who has accepted the connection, once somebody has. `None` if the server is on another machine, or this is not Linux.
+async fn user_of(server: SocketAddr, client: SocketAddr) -> Result<Option<u32>, Error> {
+    let unknown = |error: io::Error| Error::UnknownOwner(error.to_string());
+    if !cfg!(target_os = "linux") || !is_local(server.ip(), client.ip()).map_err(unknown)? {
+        return Ok(None);
+    }
+    loop {
+        if let Some(user) = accepted_by(server, client).map_err(unknown)? {
+            return Ok(Some(user));
+        }
+        tokio::time::sleep(timeouts::BASALT_ACCEPT_POLL).await;
     }
 }
 

@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | `waitfornewblock` takes the tip that the caller knows | 30 | The node does not follow the server. |
 //! | The login may call `waitfornewblock` | | The node polls. |
+//! | The login [may not call `invalidateblock`](super::login) | | A separate signer does not follow the server. |
 //! | `gettxspendingprevout`, and `getrawtransaction` at verbosity 2 | 25 | Any server that has the first has these. |
 //! | It has synced, and loaded its mempool | | The node waits. |
 //! | It keeps all blocks, and has Core's default relay policy | | The node follows it, and reports a [`Flaw`]. |

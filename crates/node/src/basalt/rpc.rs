@@ -14,13 +14,14 @@ use tower::util::AndThenLayer;
 
 use super::abridged::Abridger;
 use super::error::Error;
+use super::login::FORBIDDEN_METHOD;
 use super::owner::Owners;
 use crate::timeouts;
 
 /// The limit on what is kept of a response, which is far above the 4 MB of a full block.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
 
-/// Every method that a node or a command calls. `docs/basalt.md` has the same list for `-rpcwhitelist`.
+/// Every method that a node or a command needs. `docs/basalt.md` has the same list for `-rpcwhitelist`.
 pub(super) const METHODS: [&str; 15] = [
     "estimatesmartfee",
     "getbestblockhash",
@@ -119,6 +120,10 @@ impl Rpc {
         self.url.origin().ascii_serialization()
     }
 
+    pub(super) fn is_exposed(&self) -> bool {
+        api::tls::is_exposed(&self.url)
+    }
+
     fn with_cookie(&self, request: RequestBuilder) -> Result<RequestBuilder, Error> {
         let Some(file) = &self.cookie else { return Ok(request) };
         let unusable = |why: &dyn ToString| Error::Cookie(file.clone(), why.to_string());
@@ -147,7 +152,9 @@ impl Rpc {
         calls: Vec<Call<impl Serialize>>,
         mut keep: impl FnMut(&mut Vec<u8>, &[u8]),
     ) -> Result<Vec<Answer>, Error> {
-        debug_assert!(calls.iter().all(|(method, _)| METHODS.contains(method)));
+        debug_assert!(
+            calls.iter().all(|(method, _)| METHODS.contains(method) || *method == FORBIDDEN_METHOD)
+        );
         let framed = |(id, (method, params))| RpcRequest { id, method, params };
         let calls: Vec<_> = calls.into_iter().enumerate().map(framed).collect();
         let mut body = Vec::new();

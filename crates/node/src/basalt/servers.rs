@@ -26,10 +26,12 @@ use self::read_ahead::ReadAhead;
 use super::blocks::{self, Tip};
 use super::error::Error;
 use super::health::{Health, Need};
+use super::login::Login;
 use super::owner::Owners;
 use super::peer::Peer;
 use super::rpc::Rpc;
 use super::settings::Settings;
+use super::work::Work;
 use super::{mempool, requirements};
 use crate::timeouts;
 
@@ -46,6 +48,7 @@ pub(super) struct Servers {
     unmet: Mutex<BTreeMap<Need, Unmet>>,
     /// Whether no server gave the last block that was asked for.
     is_out: AtomicBool,
+    work: Work,
     network: Network,
 }
 
@@ -54,13 +57,21 @@ pub(super) struct Servers {
 pub(super) struct Network {
     pub(super) params: Params,
     pub(super) start: Option<BasaltStart>,
-    /// Whether a server on this machine must be run by one of its [`Owners`].
-    pub(super) checks_owners: bool,
+    pub(super) keys: Keys,
+}
+
+/// Whether this process signs on its servers' word.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Keys {
+    #[default]
+    None,
+    InTheNode,
+    Separate,
 }
 
 impl Network {
     pub(super) fn of(genesis: &Genesis) -> Self {
-        Self { params: genesis.params.clone(), start: Some(genesis.basalt), checks_owners: false }
+        Self { params: genesis.params.clone(), start: Some(genesis.basalt), keys: Keys::None }
     }
 }
 
@@ -78,6 +89,7 @@ pub(super) struct Server {
     standing: Mutex<Option<Standing>>,
     examining: Arc<tokio::sync::Mutex<()>>,
     read_ahead: Mutex<Option<ReadAhead>>,
+    login: Login,
 }
 
 /// A reason to prefer other servers for a while.
@@ -114,16 +126,38 @@ impl Servers {
             ));
         }
         let server = |(place, url): (usize, &String)| {
-            let owners = network.checks_owners.then(|| Owners::with(settings.user.of(place).as_deref()));
+            let user = settings.user.of(place);
+            let owners = match network.keys {
+                Keys::None => None,
+                Keys::InTheNode => Some(Owners::with_the_first(user.as_deref())),
+                Keys::Separate => Some(Owners::with(user.as_deref())?),
+            };
             let (cookie, authority) = (settings.cookie_file.of(place), settings.ca_cert.as_deref());
-            let rpc = Rpc::new(url, cookie, authority, owners.transpose()?, retries)?;
+            let rpc = Rpc::new(url, cookie, authority, owners, retries)?;
+            if network.keys != Keys::None && rpc.is_exposed() {
+                warn!(
+                    server = rpc.name(),
+                    "this Basalt server is reached over plain HTTP, so anyone on the way can show the signer false deposits; use HTTPS or a tunnel"
+                );
+            }
             let (peer, health) = (settings.p2p.of(place).map(Peer::new).transpose()?, Health::of(rpc.name()));
-            let (checked_at, faults, is_foreign, standing, examining, read_ahead) = Default::default();
-            Ok(Server { rpc, peer, health, checked_at, faults, is_foreign, standing, examining, read_ahead })
+            let (checked_at, faults, is_foreign, standing, examining, read_ahead, login) = Default::default();
+            Ok(Server {
+                rpc,
+                peer,
+                health,
+                checked_at,
+                faults,
+                is_foreign,
+                standing,
+                examining,
+                read_ahead,
+                login,
+            })
         };
         let all = urls.iter().enumerate().map(server).collect::<Result<_, Error>>()?;
-        let (chosen, newest, expected, surveys, unmet, is_out) = Default::default();
-        Ok(Arc::new(Self { all, chosen, newest, expected, surveys, unmet, is_out, network }))
+        let (chosen, newest, expected, surveys, unmet, is_out, work) = Default::default();
+        Ok(Arc::new(Self { all, chosen, newest, expected, surveys, unmet, is_out, work, network }))
     }
 
     pub(super) fn in_use(&self) -> &Server {
@@ -278,14 +312,14 @@ impl Server {
     /// One of several must also be on this network's chain. If the only one is not, the books raise an alarm.
     async fn fetch(
         &self,
-        Servers { all, network, .. }: &Servers,
+        Servers { all, network, work, .. }: &Servers,
         height: BasaltHeight,
         parent: Option<BlockHash>,
     ) -> Result<(Fetched, Tip), Error> {
         let recent =
             lock(&self.checked_at).take().filter(|at| at.elapsed() < timeouts::BASALT_CHECK_INTERVAL);
         if recent.is_none() || self.is_foreign() {
-            self.health.note(Need::Settings, requirements::check(&self.rpc, &network.params).await?);
+            self.health.note(Need::Settings, self.check(network).await?);
             if all.len() > 1 {
                 self.check_chain(network).await?;
             }
@@ -299,13 +333,16 @@ impl Server {
         } else {
             blocks::fetch(&self.rpc, self.peer.as_ref(), height, parent).await?
         };
+        if let Fetched::Block { block, .. } = &fetched.0 {
+            work.check(&self.rpc, height, block).await?;
+        }
         *lock(&self.checked_at) = recent.or(Some(Instant::now()));
         Ok(fetched)
     }
 
     async fn examine(&self, network: &Network) -> Result<Standing, Error> {
         let (flaw, chain, tip, estimate) = tokio::join!(
-            requirements::check(&self.rpc, &network.params),
+            self.check(network),
             self.check_chain(network),
             self.tip(),
             mempool::urgent_rate(&self.rpc),
@@ -313,6 +350,14 @@ impl Server {
         let (flaw, (), tip) = (flaw?, chain?, tip?);
         self.health.note(Need::Settings, flaw.as_ref());
         Ok(Standing { tip, lacks_estimate: estimate.is_err(), has_flaw: flaw.is_some(), is_slow: false })
+    }
+
+    async fn check(&self, network: &Network) -> Result<Option<requirements::Flaw>, Error> {
+        let flaw = requirements::check(&self.rpc, &network.params).await?;
+        if network.keys == Keys::Separate {
+            self.login.check_limited(&self.rpc).await?;
+        }
+        Ok(flaw)
     }
 
     async fn check_chain(&self, network: &Network) -> Result<(), Error> {

@@ -1,4 +1,4 @@
-//! A separate signer says nothing to a server that another user of its machine runs.
+//! A signer says nothing to a server that another user of its machine runs.
 
 use std::net::Ipv4Addr;
 
@@ -11,7 +11,8 @@ use crate::basalt::owner::Owners;
 
 /// A call by a client that trusts root and every user but the one who runs this test.
 async fn call_as_another_user(server: SocketAddr) -> Error {
-    let owners = Owners([0, 1].into_iter().filter(|&it| it != geteuid().as_raw()).collect());
+    let owners =
+        Owners { known: [0, 1].into_iter().filter(|&it| it != geteuid().as_raw()).collect(), first: None };
     let rpc = Rpc::new(&format!("http://user:password@{server}"), None, None, Some(owners), 0).unwrap();
     rpc.calls([("getblockcount", json!([]))]).await.err().unwrap()
 }
@@ -60,9 +61,25 @@ async fn a_server_of_the_signers_own_user_needs_no_setting() {
     assert_eq!(client.height().await.unwrap(), BasaltHeight(1));
 }
 
+#[tokio::test]
+async fn a_node_with_keys_believes_the_first_user_that_it_finds_at_the_port_and_no_later_one() {
+    let own = geteuid().as_raw();
+    for (earlier, is_believed) in [(None, true), (Some(own), true), (Some(own + 1), false)] {
+        let owners = Owners { known: [].into(), ..Owners::with_the_first(None) };
+        let first = owners.first.clone().unwrap();
+        earlier.into_iter().for_each(|user| first.set(Some(user)).unwrap());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let connection = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let _accepted = listener.accept().await.unwrap();
+
+        assert_eq!(owners.admit(connection).await.is_ok(), is_believed);
+        assert_eq!(first.get(), Some(&earlier.or(Some(own))));
+    }
+}
+
 #[test]
 fn a_user_is_given_by_name_or_by_number() {
-    let named = |user| Owners::with(Some(user)).unwrap().0[2];
+    let named = |user| Owners::with(Some(user)).unwrap().known[2];
     assert_eq!([named("root"), named("4321")], [0, 4321]);
 
     let error = signers_client("http://127.0.0.1:1".into(), "roo").err().unwrap();

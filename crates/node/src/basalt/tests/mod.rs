@@ -14,6 +14,7 @@ use super::*;
 
 mod conditions;
 mod failover;
+mod forgeries;
 #[cfg(target_os = "linux")]
 mod impostors;
 mod lesser_faults;
