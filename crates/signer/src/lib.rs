@@ -16,7 +16,7 @@
 //! | `testimony`, `rounds`, `recovery` | How a device that has no anchor comes to be trusted again. |
 //! | `permit` | What a device may sign meanwhile. |
 //! | `signer` | The handle. |
-//! | `voting`, `spending`, `requests`, `rejoining`, `sworn`, `pausing`, `released` | The requests that it takes. |
+//! | `voting`, `spending`, `requests`, `rejoining`, `sworn`, `origin`, `pausing`, `released` | The requests that it takes. |
 
 mod frontier;
 mod hot_key;
@@ -24,6 +24,7 @@ mod keys;
 mod marks;
 mod meter;
 mod nonces;
+mod origin;
 mod pause;
 mod pausing;
 mod permit;
@@ -48,10 +49,11 @@ mod word;
 mod work;
 
 pub use frontier::Frontier;
-pub use hot_key::Certificate;
+pub use hot_key::{Certificate, Start};
 pub use marks::Marks;
 pub use meter::{Hardware, Purpose};
 pub use nonces::{MAX_SESSION_INPUTS, Nonces, NoncesId, PartialSignatures, SecretNonces, SpareNonce};
+pub use origin::Origin;
 pub use pause::{BelievedTime, Expiry};
 pub use permit::{Act, Wait};
 pub use record::MAX_RECORD_BYTES;

@@ -20,6 +20,7 @@ use primitives::{BasaltHeight, BlockId, Digest, Epoch, Key, Millis, RequestId, S
 use vault::Federation;
 
 use crate::frontier::Frontier;
+use crate::hot_key::Start;
 use crate::marks::Marks;
 use crate::pause::Timer;
 use crate::record::{Identity, Record};
@@ -91,6 +92,8 @@ pub(crate) struct State {
     /// Secret, and different at every start.
     pub(crate) entropy: [u8; 32],
     started_at: Millis,
+    /// The `start` of its hot keys' [certificates](crate::Certificate), and what that `follows`.
+    pub(crate) starts: [Start; 2],
     pub(crate) timer: Timer,
     /// The last statement that this process has voted for. In the record, a later nil vote takes its place.
     pub(crate) last_backed: Option<StatementId>,
@@ -110,9 +113,17 @@ fn meets_every_roll_call(federation: &Federation) -> usize {
     federation.devices().len() - federation.emergency_threshold() + 1
 }
 
+/// The random part of the identity that a cold device takes when it becomes warm.
+fn next_history(entropy: [u8; 32], record: &Record) -> Digest {
+    Digest::of("signer/identity", &(entropy, record.writes))
+}
+
 impl State {
     pub(crate) fn new(record: Record, is_warm: bool, entropy: [u8; 32], now: Millis) -> Self {
+        let history =
+            record.identity.filter(|_| is_warm).map_or(next_history(entropy, &record), |it| it.random);
         Self {
+            starts: [Start::new(history, record.writes); 2],
             record,
             is_dirty: false,
             recovery: if is_warm { Recovery::Warm } else { Recovery::Cold },
@@ -291,8 +302,11 @@ impl State {
 
     pub(crate) fn become_warm(&mut self, device: Key, because: &str) {
         if !self.is_warm() {
-            let random = Digest::of("signer/identity", &(self.entropy, self.record.writes));
-            self.record_mut().identity = Some(Identity { device, random });
+            let (random, writes) = (next_history(self.entropy, &self.record), self.record.writes);
+            let former = self.record_mut().identity.replace(Identity { device, random });
+            // Not sooner, or a cold copy of a running device would revoke that one's key.
+            let start = Start::new(random, writes);
+            self.starts = [start, former.map_or(start, |it| Start::new(it.random, writes.saturating_add(1)))];
             self.recovery = Recovery::Warm;
             tracing::info!("this device is warm, because {because}");
         }

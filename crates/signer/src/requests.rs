@@ -124,8 +124,11 @@ impl Signer {
         sign: impl FnOnce(&HotKey) -> T,
     ) -> T {
         let shared = &mut *self.lock();
-        shared.hot_key.take_if(|it| it.term != term);
-        let certify = || HotKey::new(device, term, shared.state.entropy);
+        let starts = shared.state.starts;
+        shared
+            .hot_key
+            .take_if(|it| it.term != term || [it.certificate.start, it.certificate.follows] != starts);
+        let certify = || HotKey::new(device, term, starts, shared.state.entropy);
         sign(shared.hot_key.get_or_insert_with(|| self.meter.operate(Purpose::Certificate, certify)))
     }
 
@@ -136,10 +139,7 @@ impl Signer {
     }
 
     pub(crate) fn is_certified(&self, seat: u8, term: Term, certificate: Certificate) -> bool {
-        let certified = &mut self.lock().certified;
-        let is_valid = certified.get(&seat) == Some(&(term, certificate)) || certificate.is_for(term);
-        certified.extend(is_valid.then_some((seat, (term, certificate))));
-        is_valid
+        self.lock().certified.entry(seat).or_default().admits(term, certificate)
     }
 
     /// Takes the words of one roll call that is still open. If an emergency quorum of them is past the deadline, the device may [pledge](Act::Pledge).

@@ -8,7 +8,7 @@ use primitives::{GenesisHash, Key, Millis, SecretKey};
 use store::StoreError;
 use vault::Federation;
 
-use crate::hot_key::{Certificate, HotKey, Term};
+use crate::hot_key::{Certified, HotKey};
 use crate::keys::Keys;
 use crate::meter::{Hardware, Meter, Purpose};
 use crate::nonces::Generation;
@@ -29,8 +29,8 @@ pub(crate) struct Shared {
     pub(crate) storage: Storage,
     pub(crate) hot_key: Option<HotKey>,
     pub(crate) nonces: Generation,
-    /// The last certificate of each seat that was found valid. Every word repeats it.
-    pub(crate) certified: BTreeMap<u8, (Term, Certificate)>,
+    /// By seat.
+    pub(crate) certified: BTreeMap<u8, Certified>,
     /// Whether a signature, or a step of the recovery, rests on a change that is not written yet.
     must_commit: bool,
     /// Tests of other crates have no driver that would commit.

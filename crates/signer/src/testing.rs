@@ -1,13 +1,14 @@
 //! Signers for tests of other crates, and what a compromised node can do with its own.
 
 use ledger::tx::spend::Spend;
-use primitives::{BasaltHeight, Digest, GenesisHash, Millis, SecretKey};
+use primitives::{BasaltHeight, Digest, Epoch, GenesisHash, Millis, SecretKey};
 use store::{MemoryStore, SharedStore, Store, StoreError};
 use vault::musig::AggregateNonce;
 
 use crate::hot_key::{HotKey, Term};
 use crate::keys::Keys;
 use crate::nonces::{PartialSignatures, SecretNonces};
+use crate::origin::Origin;
 use crate::record::{Record, Version1};
 use crate::recovery::State;
 use crate::signer::Signer;
@@ -119,7 +120,7 @@ impl Word {
     #[must_use]
     pub fn signed_by(self, device: &SecretKey, network: GenesisHash, challenge: Digest) -> Self {
         let term = Term::new(network, device.key(), self.office, self.basalt);
-        let HotKey { secret, certificate, .. } = HotKey::new(device, term, [0; 32]);
+        let HotKey { secret, certificate, .. } = HotKey::new(device, term, Default::default(), [0; 32]);
         Self { certificate, signature: secret.sign(&self.digest(network, challenge)), ..self }
     }
 }
@@ -128,7 +129,20 @@ impl Sworn {
     /// The same answer as `device` would sign it, true or not.
     #[must_use]
     pub fn signed_by(mut self, device: &SecretKey, network: GenesisHash) -> Self {
-        self.sign(&HotKey::new(device, self.term(network, device.key()), [0; 32]));
+        self.sign(&HotKey::new(device, self.term(network, device.key()), Default::default(), [0; 32]));
         self
+    }
+}
+
+impl Origin {
+    /// What a thief of the hot key of `device` can make.
+    pub fn forged(
+        device: &SecretKey,
+        network: GenesisHash,
+        (office, basalt): (Epoch, BasaltHeight),
+        message: &impl borsh::BorshSerialize,
+    ) -> Self {
+        let term = Term::new(network, device.key(), office, basalt);
+        Self::sign(&HotKey::new(device, term, Default::default(), [0; 32]), office, basalt, message)
     }
 }

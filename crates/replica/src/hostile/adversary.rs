@@ -17,6 +17,7 @@ use super::withhold::SelfishMiner;
 use crate::context::Context;
 use crate::keys::Keys;
 use crate::outbox::Outbox;
+use crate::signing::with_origin;
 use crate::wire::{CompactBlock, Direct, Gossip};
 use crate::{Action, Event, PeerId, Rig, Verdict};
 
@@ -135,7 +136,7 @@ impl Adversary {
             Ok(Direct::GetBlocks(fetch)) if self.forks.can_rig(&cx) => {
                 self.decoy.observe_get_blocks(from, fetch.timestamp)
             }
-            Ok(Direct::Cosign { from, message }) => self.vault.overhear(from, &message),
+            Ok(Direct::Cosign { from, message, .. }) => self.vault.overhear(from, &message),
             Ok(Direct::Sealing(seal::Message::Proposal(proposal))) if cx.accomplices.contains(&from) => {
                 votes::vote_for(&mut cx, &proposal);
             }
@@ -164,9 +165,9 @@ impl Adversary {
             _ => return self.outbox.push(action),
         };
         let message = match Direct::decode(bytes) {
-            Ok(Direct::Cosign { from, message }) => {
+            Ok(Direct::Cosign { from, message, .. }) => {
                 for message in self.vault.censor(from, message) {
-                    self.outbox.send(to.iter().copied(), &Direct::Cosign { from, message });
+                    self.outbox.send(to.iter().copied(), &with_origin(node, from, message));
                 }
                 return;
             }
@@ -218,7 +219,7 @@ impl Adversary {
             match action {
                 AdversaryAction::Send { from, to, message } => {
                     let peers = node.peers.holders_of(&to);
-                    cx.outbox.send(peers, &Direct::Cosign { from, message });
+                    cx.outbox.send(peers, &with_origin(node, from, message));
                 }
                 AdversaryAction::Tell(message) => cx.tell_accomplices(AdversaryMessage::Vault(message)),
                 AdversaryAction::Broadcast(tx) => cx.outbox.push(Action::Basalt(Request::Broadcast(tx))),

@@ -131,9 +131,15 @@ impl Replica {
                 self.equivocations.note(cx, from, &message, now);
                 sealing.handle(cx, presence, from, message, now)?;
             }
-            Direct::Cosign { from: key, message } => {
-                Cosigning { tracker, presence, lock: sealing.lock() }
-                    .handle_message(cx, from, key, message, now);
+            Direct::Cosign { from: key, message, origin } => {
+                Cosigning { tracker, presence, lock: sealing.lock() }.handle_message(
+                    cx,
+                    from,
+                    key,
+                    message,
+                    origin.as_deref(),
+                    now,
+                );
             }
             Direct::Adversary(_) => {}
             Direct::Settlement(settlement) => {

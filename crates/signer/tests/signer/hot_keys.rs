@@ -1,8 +1,9 @@
 //! What the key that signs a device's words is good for.
 
 use chain::testing::device;
-use primitives::{BasaltHeight, Epoch, Millis, Signature};
+use primitives::{BasaltHeight, Epoch, Millis, SealNumber, Signature};
 use signer::{Assurance, Certificate, Purpose, Sworn, Word};
+use store::MemoryStore;
 
 use crate::bench::{Bench, CHALLENGE};
 
@@ -44,6 +45,82 @@ fn a_stolen_hot_key_speaks_for_no_other_day_office_or_seat() {
     // A node that took this on the strength of its memory would pass on words that its peers reject.
     let certificate = Certificate { signature: Signature([0; 64]), ..honest.certificate };
     assert!(!passes(Word { certificate, ..honest }));
+}
+
+/// Whether `node` takes `word`, which stands for any that the holder of its hot key could sign.
+fn takes(node: &Bench, word: &Word) -> bool {
+    node.signer.is_genuine(&node.chain, CHALLENGE, word)
+}
+
+#[test]
+fn a_restart_or_a_reboot_revokes_the_earlier_hot_keys_at_a_node_that_has_heard_the_new_one() {
+    for reboots in [false, true] {
+        let (mut bench, node) = (Bench::warm(), Bench::cold());
+        let first = word(&bench);
+        bench.restart();
+        let second = word(&bench);
+        assert!(takes(&node, &first));
+        if reboots {
+            bench.reboot();
+            bench.signer.confirm_disk().unwrap();
+        } else {
+            bench.restart();
+        }
+        let third = word(&bench);
+
+        assert_eq!([third, first, second, third].map(|it| takes(&node, &it)), [true, false, false, true]);
+    }
+}
+
+#[test]
+fn an_old_or_empty_disk_never_leaves_a_device_with_a_revoked_key() {
+    let (mut bench, node) = (Bench::warm(), Bench::cold());
+    let backup = bench.disk.after_crash();
+    for (is_empty, reboots) in [(false, false), (true, false), (false, true), (true, true), (false, true)] {
+        for _ in 0..3 {
+            bench.restart();
+            assert!(takes(&node, &word(&bench)));
+        }
+        bench.disk = if is_empty { MemoryStore::shared() } else { backup.after_crash() };
+        _ = if reboots { bench.reboot() } else { bench.restart() };
+        bench.signer.vouch_for_seal(SealNumber::ZERO);
+        assert!(takes(&node, &word(&bench)));
+    }
+}
+
+#[test]
+fn a_cold_copy_of_a_device_revokes_nothing() {
+    let (mut bench, node) = (Bench::warm(), Bench::cold());
+    bench.pass_deadline();
+    let running = word(&bench);
+    bench.reboot();
+    assert!(takes(&node, &word(&bench)) && takes(&node, &running));
+}
+
+/// To that node, the device may as well be running still.
+#[test]
+#[should_panic(expected = "the copy still counts")]
+fn a_restart_revokes_a_hot_key_at_a_node_that_hears_only_its_thief() {
+    let (mut bench, node) = (Bench::warm(), Bench::cold());
+    let copied = word(&bench);
+    bench.restart();
+    word(&bench);
+    assert!(!takes(&node, &copied), "the copy still counts");
+}
+
+#[test]
+fn a_coordinators_message_counts_only_unaltered_under_its_name_for_six_blocks_and_within_its_term() {
+    let (bench, mut node) = (Bench::warm(), Bench::cold());
+    let passes = |node: &Bench, sent, received, seat, message: u8| {
+        let origin = bench.signer.prove_origin(&bench.chain, BasaltHeight(sent), &7_u8).unwrap();
+        node.signer.is_from(&node.chain, BasaltHeight(received), device(seat).key(), &origin, &message)
+    };
+
+    assert!(passes(&node, 10, 16, 0, 7) && passes(&node, 144, 143, 0, 7));
+    assert!(!passes(&node, 10, 17, 0, 7) && !passes(&node, 143, 144, 0, 7));
+    assert!(!passes(&node, 10, 10, 1, 7) && !passes(&node, 10, 10, 0, 8));
+    node.network.replace_device(&mut node.chain, 3, 20);
+    assert!(!passes(&node, 10, 10, 0, 7));
 }
 
 #[test]

@@ -287,12 +287,15 @@ fn sign_a_large_payout(meddle: fn(&mut Cluster)) -> Millis {
     let almost_due = chain(cluster, HostId(0)).tip().height;
     hour.run_until(seconds(1_200), |it| chain(it, HostId(0)).deep().height >= almost_due);
     meddle(&mut hour.trial.cluster);
-    let large = |it: &Cluster| {
+    let earlier = hour.waits.len() + hour.unsent.len();
+    let pending = |it: &Cluster| {
         let baton = it.replica(HostId(0))?.custody().basalt().baton()?.outpoint;
-        Some(it.ledger().mempool().spender(&baton)?.tx.input.len()).filter(|&inputs| inputs > 720)
+        Some(it.ledger().mempool().spender(&baton)?.tx.input.len())
     };
+    let large = |it: &Cluster| pending(it).filter(|&inputs| inputs > 720);
     hour.run_until(seconds(1_200), |it| {
-        if it.now().0.is_multiple_of(50_000) {
+        // An earlier payout that was mined any later would void the signatures so far.
+        if it.now().0.is_multiple_of(50_000) || pending(it) != large(it) {
             it.mine_mempool();
         }
         large(it).is_some()
@@ -301,7 +304,7 @@ fn sign_a_large_payout(meddle: fn(&mut Cluster)) -> Millis {
     let then = hour.trial.cluster.now();
     hour.run_until(seconds(2), |it| it.now() >= then + seconds(1));
 
-    let longest = hour.waits.iter().max().unwrap().0;
+    let longest = hour.waits[earlier..].iter().max().unwrap().0;
     println!("{inputs:?} inputs waited {longest}");
     longest
 }

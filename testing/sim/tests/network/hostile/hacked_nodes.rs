@@ -2,7 +2,7 @@
 
 use cosign::Refusal;
 use cosign::hostile::Attack;
-use sim::{FederationSize, HostId, Topology};
+use sim::{FederationSize, HostId, Topology, Trial};
 
 use crate::{forwarding_network, seconds};
 
@@ -10,8 +10,7 @@ use crate::{forwarding_network, seconds};
 const THIEF: HostId = HostId(4);
 const POSED: HostId = HostId(0);
 
-#[test]
-fn nodes_that_send_their_signers_every_attack_in_an_honest_devices_name_get_no_theft_signed() {
+fn attack_in_an_honest_devices_name(has_hot_keys: bool) -> Trial {
     let mut trial = forwarding_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
     let thief = trial.cluster.keys(THIEF);
     // Whatever a signer judges on its merits has therefore come under the false name.
@@ -19,9 +18,23 @@ fn nodes_that_send_their_signers_every_attack_in_an_honest_devices_name_get_no_t
         trial.cluster.call(host, |it, _| it.operator().refuse_coordinators(thief.clone()));
     }
     trial.cluster.compromise(THIEF);
-    trial.cluster.hack_nodes(THIEF, POSED);
+    trial.cluster.hack_nodes(THIEF, POSED, has_hot_keys);
     trial.work_for(seconds(60)).unwrap();
+    trial
+}
 
+#[test]
+fn nodes_that_send_their_signers_every_attack_in_an_honest_devices_name_get_nothing_signed() {
+    let mut trial = attack_in_an_honest_devices_name(false);
+    let scores = trial.cluster.replica(THIEF).unwrap().attack_scores().unwrap();
+    assert!(Attack::WASTES.iter().any(|it| scores.contains_key(it)), "no waste was tried");
+    assert!(scores.values().all(|it| it.succeeded == 0), "{scores:?}");
+    trial.finish().unwrap();
+}
+
+#[test]
+fn nodes_that_also_have_that_devices_hot_keys_get_no_theft_signed() {
+    let mut trial = attack_in_an_honest_devices_name(true);
     let scores = trial.cluster.replica(THIEF).unwrap().attack_scores().unwrap().clone();
     for attack in Attack::THEFTS.iter().chain(&Attack::DEPOSIT_THEFTS) {
         let score = scores.get(attack).unwrap_or_else(|| panic!("{attack:?} was never tried"));
