@@ -438,7 +438,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [survivors-deny-a-seating](bug-survivors-deny-a-seating.md): the survivors of an emergency denied a change of office; an undone settlement stays open.
 - [minority-ignores-the-others](bug-minority-ignores-the-others.md): two devices of four denied what the other two were telling them; a split stays open.
 - [silence-in-the-middle-of-a-seal](bug-silence-in-the-middle-of-a-seal.md): open: a quorum that is lost in the middle of a seal silences every route.
-- [founders-ignore-votes](bug-founders-ignore-votes.md): open: restored founders ignore the votes that they are told of.
+- [founders-ignore-votes](bug-founders-ignore-votes.md): restored founders made a second first seal, and are now shown their own votes.
 - [unsafe-default-settings](bug-unsafe-default-settings.md): proof of work, the login at Core, plain HTTP, and keys in the node.
 - [hacked-node-poses-as-a-device](bug-hacked-node-poses-as-a-device.md): a hacked node could speak for any device, and a restart revoked no hot key.
 - [liars-fill-the-overlap](bug-liars-fill-the-overlap.md): open: seven faulty devices, or four after a deadline, can make two histories final.

@@ -30,3 +30,15 @@ A device that first starts during the first seal's rounds waits for them to end.
 ## Undone
 
 Seed 82 of the simulation then never got its first seal, and two of its four devices stayed cold. We undid the change and its tests, so `two_of_four_devices_whose_founding_marks_come_back_make_no_second_seal` is expected to fail again.
+
+## The fix that stayed
+
+That another device has voted proves nothing about this one, and that is why the first cure shut true founders out. The proof is the founder's own signature. Every device already keeps the last votes of each seat, to catch conflicting ones.
+Until the first seal, it now sends them back to a device that connects. A founder that is shown a vote which its record lacks deletes its mark and is cold, even if it has founded meanwhile.
+
+Nobody can forge that vote, so neither a late start nor a hostile device can hold up a true founding. The protocol has no new message.
+
+`testing/model/src/founding.rs` plays every order of a founder's votes, its restore and the reminders. The story above passes, and failed with the rule turned off.
+
+If no device that saw the votes can be heard, the restored devices and the absent one have exactly the disks, memories and messages of a new network with one device down, which must start.
+`restored_founders_make_no_second_seal_although_the_only_other_voter_is_cut_off` is expected to fail.

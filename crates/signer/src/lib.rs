@@ -16,8 +16,9 @@
 //! | `testimony`, `rounds`, `recovery` | How a device that has no anchor comes to be trusted again. |
 //! | `permit` | What a device may sign meanwhile. |
 //! | `signer` | The handle. |
-//! | `voting`, `spending`, `requests`, `rejoining`, `sworn`, `origin`, `pausing`, `released` | The requests that it takes. |
+//! | `voting`, `spending`, `requests`, `rejoining`, `founding`, `sworn`, `origin`, `pausing`, `released` | The requests that it takes. |
 
+mod founding;
 mod frontier;
 mod hot_key;
 mod keys;

@@ -87,6 +87,8 @@ pub(crate) struct State {
     pub(crate) is_reported_copied: bool,
     /// Whether its key had a founding mark at the start.
     pub(crate) was_unused: bool,
+    /// Whether a vote of its own has since shown that mark to be [false](crate::founding).
+    pub(crate) had_a_false_mark: bool,
     /// The newest seal that any node holds, if the operator has vouched for that.
     pub(crate) vouched: Option<SealNumber>,
     /// Secret, and different at every start.
@@ -136,6 +138,7 @@ impl State {
             reports_of_a_copy: BTreeMap::new(),
             is_reported_copied: false,
             was_unused: false,
+            had_a_false_mark: false,
             vouched: None,
             entropy,
             started_at: now,

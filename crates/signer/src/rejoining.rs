@@ -29,7 +29,7 @@ pub struct Standing {
     pub is_absent: bool,
     /// It started without an anchor, and has yet to become warm.
     pub is_cold: bool,
-    /// It has been permitted to take part, so its founding mark must go before anything leaves the process.
+    /// It has been permitted to take part, or has done so before, so its founding mark must go before anything leaves the process.
     pub may_have_signed: bool,
     /// The other devices should be asked for their testimony.
     pub is_asking: bool,
@@ -198,7 +198,7 @@ impl Signer {
         Standing {
             is_absent: state.permits(chain, own, Act::TakePart).is_err(),
             is_cold: !state.is_warm(),
-            may_have_signed: state.recovery != Recovery::Cold,
+            may_have_signed: state.recovery != Recovery::Cold || state.had_a_false_mark,
             is_asking: state.is_asking() || state.doubts_basalt_mark(now),
             needs_roll_call: (state.agreed_height.plus(1)..=basalt.height)
                 .contains(&chain.office().signers.deadline()),

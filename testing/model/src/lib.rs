@@ -28,9 +28,12 @@
 //! | a second model, of machines that are restored | `recovery.rs` |
 //! | a third, of reboots while no round ends | `stall.rs` |
 //! | a fourth, of the deadlines that a witness has stated | `upgrade.rs` |
+//! | a fifth, of a founder whose memory is restored | `founding.rs` |
 
 mod device;
 mod fixture;
+mod founding;
+mod histories;
 mod liveness;
 mod memo;
 mod properties;
@@ -43,6 +46,7 @@ mod steps;
 mod upgrade;
 
 pub use device::SignRequest;
+pub use founding::FounderPromise;
 pub use protocol::Protocol;
 pub use recovery::{Clash, RecoveryRule, Restores};
 pub use search::Findings;

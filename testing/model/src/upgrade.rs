@@ -8,10 +8,10 @@ use chain::Chain;
 use chain::testing::device;
 use primitives::{BasaltHeight, Digest, Epoch, Millis, SealNumber};
 use signer::{Assurance, Basalt, Signer, Storage};
-use stateright::{Checker, Model, Property};
 use store::MemoryStore;
 
 use crate::fixture::Fixture;
+use crate::histories::all_hold;
 use crate::state::{Block, Motion, Set};
 
 /// What must hold of every testimony after the upgrade.
@@ -26,8 +26,8 @@ pub enum WitnessPromise {
 impl WitnessPromise {
     /// Whether it holds in every order.
     pub fn holds(self) -> bool {
-        let fixture = Fixture::new((5, 4, 3));
-        Search { fixture, promise: self }.checker().spawn_bfs().join().discoveries().is_empty()
+        let search = Search { fixture: Fixture::new((5, 4, 3)), promise: self };
+        all_hold(&EVENTS, move |history| search.holds(history))
     }
 }
 
@@ -106,29 +106,5 @@ impl Search {
             WitnessPromise::HidesNoEmergency => named >= counted,
             WitnessPromise::InventsNoEmergency => named.is_none() || counted.is_some() || has_seen_one,
         }
-    }
-}
-
-/// A state is all that has happened.
-impl Model for Search {
-    type State = Vec<Event>;
-    type Action = Event;
-
-    fn init_states(&self) -> Vec<Vec<Event>> {
-        vec![Vec::new()]
-    }
-
-    fn actions(&self, history: &Vec<Event>, next: &mut Vec<Event>) {
-        let is_left =
-            |(event, most): &(Event, usize)| history.iter().filter(|it| *it == event).count() < *most;
-        next.extend(EVENTS.into_iter().filter(is_left).map(|(event, _)| event));
-    }
-
-    fn next_state(&self, history: &Vec<Event>, event: Event) -> Option<Vec<Event>> {
-        Some([&history[..], &[event]].concat())
-    }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![Property::always("the promise", |search: &Self, history: &Vec<Event>| search.holds(history))]
     }
 }

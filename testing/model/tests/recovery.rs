@@ -3,7 +3,7 @@
 #![cfg(test)]
 
 use model::Clash::{HeightDenied, SealAndPayout, SealDenied, TwoSeals};
-use model::{RecoveryRule, Restores, StallPromise, StallRule, WitnessPromise};
+use model::{FounderPromise, RecoveryRule, Restores, StallPromise, StallRule, WitnessPromise};
 
 const FIVE: Restores = Restores { federation: (5, 4, 3), liars: 0, restores: None, without: None };
 
@@ -61,4 +61,10 @@ fn an_upgraded_witness_hides_no_emergency() {
 #[test]
 fn an_upgraded_witness_invents_no_emergency() {
     assert!(WitnessPromise::InventsNoEmergency.holds());
+}
+
+#[test]
+fn its_own_vote_stops_a_founder_that_has_forgotten_it_and_no_other() {
+    assert!(FounderPromise::StopsAtAForgottenVote.holds());
+    assert!(FounderPromise::StillFounds.holds());
 }

@@ -1,6 +1,6 @@
 //! Which part handles each event and each message.
 
-use primitives::Now;
+use primitives::{Key, Now, Signature};
 
 use super::{Replica, word};
 use crate::peers::{Peer, Usage};
@@ -110,7 +110,7 @@ impl Replica {
         let route = Route::Direct(from);
         match message {
             Direct::Status(status) => self.handle_status(from, status, now)?,
-            Direct::Presence(proofs) => presence.handle_proofs(cx, from, &proofs, now)?,
+            Direct::Presence(proofs) => self.handle_presence(from, &proofs, now)?,
             Direct::GetBlocks(request) => sync::serve(cx, from, &request, now),
             Direct::Batch(batch) => downloader.handle_batch(cx, tracker, from, batch, now)?,
             Direct::Block(block) => _ = relay.blocks.handle(cx, presence, route, block, now)?,
@@ -160,6 +160,17 @@ impl Replica {
                 }
             }
         }
+        Ok(())
+    }
+
+    fn handle_presence(
+        &mut self,
+        from: PeerId,
+        proofs: &[(Key, Signature)],
+        now: Now,
+    ) -> Result<(), Misbehaviour> {
+        self.presence.handle_proofs(&mut self.cx, from, proofs, now)?;
+        self.equivocations.remind(&mut self.cx, from);
         Ok(())
     }
 

@@ -28,6 +28,7 @@ impl Equivocations {
 
     pub(crate) fn note(&mut self, cx: &mut Context, from: PeerId, message: &Message, now: Now) {
         let &Message::Vote(vote @ Vote { statement: Some(_), .. }) = message else { return };
+        cx.keys.signer.hear_vote(&cx.chain, &vote);
         let (network, federation) = (cx.chain.network(), cx.chain.federation());
         let sender = cx.peers.get(&from).and_then(|peer| peer.device);
         let Some((sender, &key)) = sender.zip(federation.devices().get(usize::from(vote.device))) else {
@@ -45,6 +46,19 @@ impl Equivocations {
                 let votes = hex::encode(borsh::to_vec(&proof).unwrap_or_default());
                 tracing::error!(seat = vote.device, votes, "a device has signed two conflicting votes");
                 self.convictions.add(key, proof);
+            }
+        }
+    }
+
+    /// Shows a device that has just connected its last votes on the first seal, in case it takes itself for a founder again.
+    pub(crate) fn remind(&self, cx: &mut Context, peer: PeerId) {
+        if let Some(seat) =
+            cx.peers.get(&peer).and_then(|it| it.device).filter(|_| cx.chain.last_seal().is_none())
+        {
+            for &vote in
+                [Phase::Prevote, Phase::Precommit].iter().filter_map(|&it| self.last.get(&(seat, seat, it)))
+            {
+                cx.outbox.send([peer], &Direct::Sealing(Message::Vote(vote)));
             }
         }
     }

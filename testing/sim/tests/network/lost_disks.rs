@@ -1184,11 +1184,32 @@ fn two_of_four_devices_that_forget_their_first_precommits_make_no_second_seal(lo
 }
 for_each_loss!(two_of_four_devices_that_forget_their_first_precommits_make_no_second_seal);
 
-/// Only a snapshot of a machine's memory does that. Nothing then tells these devices from those of a new network.
+/// Only a snapshot of a machine's memory does that. The third voter shows them their own votes.
 #[test]
-#[should_panic(expected = "two seals have one number")]
 fn two_of_four_devices_whose_founding_marks_come_back_make_no_second_seal() {
     forget_the_first_precommits(Loss::Machine, true);
+}
+
+/// They see just what three new devices would, whose fourth has yet to start.
+#[test]
+#[should_panic(expected = "two seals have one number")]
+fn restored_founders_make_no_second_seal_although_the_only_other_voter_is_cut_off() {
+    let cluster = &mut before_the_first_seal(FederationSize::FOUR).cluster;
+    let (restored, third) = (hosts(0..2), HostId(2));
+    cluster.keep_back(1.0);
+    cluster.crash(HostId(3));
+    run_until(cluster, |it| it.devices().any(|host| lock(it, host).is_some()));
+    cluster.cut_off(&hosts(0..3), true);
+    let first = await_seal(cluster, third, SealNumber(1)).unwrap();
+
+    restored.iter().for_each(|&host| Loss::Machine.strike(cluster, host, &MemoryStore::default()));
+    cluster.heal();
+    cluster.cut_off(&[third], true);
+    cluster.run_for(seconds(5));
+    cluster.devices().for_each(|host| cluster.start(host));
+    restored.iter().for_each(|&host| cluster.call(host, |it, _| it.operator().allow_founding()).unwrap());
+    let second = await_seal(cluster, restored[0], SealNumber(1));
+    assert!(second.is_none_or(|it| it.statement == first.statement), "two seals have one number");
 }
 
 fn forget_the_first_precommits(loss: Loss, have_marks: bool) {

@@ -1,0 +1,36 @@
+//! A founding mark says that a key has never signed. A snapshot of the machine's memory can bring a mark back, and the key's own
+//! vote is then the proof that it is false. Nobody else can make that proof, so it never holds up a true founding.
+
+use chain::Chain;
+
+use crate::recovery::Recovery;
+use crate::sign_state::SignState;
+use crate::signer::Signer;
+use crate::votes::Vote;
+
+impl Signer {
+    /// Takes a vote that a peer has sent. A founder is cold from then on, if that is a vote of its own which it has forgotten.
+    pub fn hear_vote(&self, chain: &Chain, vote: &Vote) {
+        if chain.last_seal().is_some() || self.seat_in(chain.federation()) != Some(vote.device) {
+            return;
+        }
+        self.bind(|state| {
+            if state.was_unused
+                && state.record.votes.as_ref().is_none_or(|votes| lacks(votes, vote))
+                && vote.verify(chain.network(), chain.federation()).is_ok()
+            {
+                tracing::warn!(
+                    "this device has voted before, so its founding mark is from a snapshot of its memory"
+                );
+                (state.was_unused, state.had_a_false_mark, state.recovery) = (false, true, Recovery::Cold);
+                state.record_mut().identity = None;
+            }
+        });
+    }
+}
+
+fn lacks(votes: &SignState, vote: &Vote) -> bool {
+    let conflicts =
+        |it: Vote| (it.round, it.phase) == (vote.round, vote.phase) && it.statement != vote.statement;
+    votes.may_vote(vote.round, vote.phase) || votes.votes().any(conflicts)
+}
