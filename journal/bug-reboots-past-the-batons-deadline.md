@@ -28,6 +28,6 @@ The model has one set in office, and does not cover this rule. [A later fix](bug
 
 ## Tests
 
-`reboots_stop_no_seals_once_the_batons_address_is_past_its_deadline_unless_there_was_an_emergency`, in the simulation.
+`new_machines_stop_no_seals_once_the_batons_address_is_past_its_deadline_unless_there_was_an_emergency`, in the simulation.
 
 With the fix taken out, the tests of the fault failed. The run that first showed it now passes on real processes.

@@ -41,6 +41,9 @@ pub(crate) struct Record<P = Pauses, E = Option<Epoch>, A = u32, H = Option<Basa
     pub(crate) rounds_ahead: A,
     /// Its mark on Basalt when the record was last of version 1, which did not note whose deadlines that passed.
     pub(crate) upgraded_at: H,
+    /// The newest set that had made a seal while this record was warm. The device can never again pledge under an earlier set, since any
+    /// five witnesses include a signer of that seal. So the record holds all those pledges, however old this copy is. Version 1 had nothing here.
+    pub(crate) whole_in: E,
 }
 
 /// The record of release 0.2.0.
@@ -70,6 +73,7 @@ impl Record {
             emergency: None,
             rounds_ahead: 0,
             upgraded_at: None,
+            whole_in: None,
         }
     }
 
@@ -134,6 +138,7 @@ impl Record {
             emergency,
             rounds_ahead: 0,
             upgraded_at: marks.map(|it| it.basalt),
+            whole_in: None,
         }
     }
 }

@@ -181,6 +181,11 @@ impl State {
         if self.basalt.height >= chain.office().signers.deadline() {
             self.note_emergency(chain);
         }
+        // Only a warm record is whole. A cold one rises with its chain too.
+        let sitting = chain.last_seal().map(|seal| seal.statement.sitting);
+        if self.is_warm() && self.record.whole_in < sitting {
+            self.record_mut().whole_in = sitting;
+        }
     }
 
     fn note_emergency(&mut self, chain: &Chain) {
@@ -269,8 +274,11 @@ impl State {
         }
         // A device pledges only once eight have stated the deadline. One of eight witnesses would then show it, so this one has no pledge.
         // Nor has it once its stamp is final, since every older block is then final or has lost.
-        let had_no_emergency = self.had_no_emergency(chain, own);
+        let had_no_emergency = self.had_no_emergency(chain, own, self.basalt.buried_office);
+        let unrecorded = self.first_unrecorded_set(chain, own);
+        let holds_every_pledge = self.had_no_emergency(chain, own, unrecorded);
         let has_no_pledge = had_no_emergency
+            || holds_every_pledge
             || self.stamped_block(chain).is_some_and(|block| block.height <= chain.sealed().height);
         let has_heard_enough = has_no_pledge
             && self.later_witnesses(chain, own).count() >= self.witnesses_for_warmth(federation);
@@ -283,16 +291,23 @@ impl State {
             self.become_warm(own, "Basalt has buried a payout that is younger than this process");
         }
         if self.is_warm() && !had_no_emergency {
-            self.note_emergency(chain);
+            let before = unrecorded.filter(|_| holds_every_pledge).map(|it| Epoch(it.0.saturating_sub(1)));
+            self.record_mut().emergency = self.record.emergency.max(before.or(Some(chain.office().epoch())));
         }
     }
 
-    /// Whether no roll call has stated the deadline of a set in office, since the baton came to its buried address.
+    /// The first set on whose deadline a pledge could rest that the disk lacks. Sets with one deadline count as one.
+    fn first_unrecorded_set(&self, chain: &Chain, own: Key) -> Option<Epoch> {
+        self.record.identity.filter(|it| it.device == own)?;
+        let deadline = chain.office_of(self.record.whole_in?)?.signers.deadline();
+        chain.offices().iter().find(|it| it.signers.deadline() >= deadline).map(Office::epoch)
+    }
+
+    /// Whether no roll call has stated the deadline of a set in office, from the set `since` on.
     ///
-    /// That address's deadline can pass with no emergency, if sets take office while no handover is mined. No payout could then rely on a stamp.
-    fn had_no_emergency(&self, chain: &Chain, own: Key) -> bool {
-        let never_stated =
-            self.later_witnesses(chain, own).filter(|it| it.emergency < self.basalt.buried_office);
+    /// The buried baton's deadline can pass with no emergency, if sets take office while no handover is mined. No payout could then rely on a stamp.
+    fn had_no_emergency(&self, chain: &Chain, own: Key, since: Option<Epoch>) -> bool {
+        let never_stated = self.later_witnesses(chain, own).filter(|it| it.emergency < since);
         !self.is_past_a_deadline(chain)
             || (self.basalt.height < chain.office().signers.deadline()
                 && never_stated.count() >= self.witnesses_for_warmth(chain.federation()))

@@ -56,6 +56,7 @@ impl Storage {
             emergency: (),
             rounds_ahead: (),
             upgraded_at: (),
+            whole_in: (),
         };
         store.put(TABLE, Vec::new(), Some(borsh::to_vec(&(1u8, old)).expect("a record holds no floats")));
         store.sync().expect("the store is sound");

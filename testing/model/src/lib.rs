@@ -29,6 +29,7 @@
 //! | a third, of reboots while no round ends | `stall.rs` |
 //! | a fourth, of the deadlines that a witness has stated | `upgrade.rs` |
 //! | a fifth, of a founder whose memory is restored | `founding.rs` |
+//! | a sixth, of the pledges on a disk that may be old | `old_pledges.rs` |
 
 mod device;
 mod fixture;
@@ -36,6 +37,7 @@ mod founding;
 mod histories;
 mod liveness;
 mod memo;
+mod old_pledges;
 mod properties;
 mod protocol;
 mod recovery;
@@ -47,6 +49,7 @@ mod upgrade;
 
 pub use device::SignRequest;
 pub use founding::FounderPromise;
+pub use old_pledges::PledgePromise;
 pub use protocol::Protocol;
 pub use recovery::{Clash, RecoveryRule, Restores};
 pub use search::Findings;

@@ -3,7 +3,7 @@
 #![cfg(test)]
 
 use model::Clash::{HeightDenied, SealAndPayout, SealDenied, TwoSeals};
-use model::{FounderPromise, RecoveryRule, Restores, StallPromise, StallRule, WitnessPromise};
+use model::{FounderPromise, PledgePromise, RecoveryRule, Restores, StallPromise, StallRule, WitnessPromise};
 
 const FIVE: Restores = Restores { federation: (5, 4, 3), liars: 0, restores: None, without: None };
 
@@ -67,4 +67,14 @@ fn an_upgraded_witness_invents_no_emergency() {
 fn its_own_vote_stops_a_founder_that_has_forgotten_it_and_no_other() {
     assert!(FounderPromise::StopsAtAForgottenVote.holds());
     assert!(FounderPromise::StillFounds.holds());
+}
+
+#[test]
+fn a_disk_that_was_warm_under_a_later_set_needs_no_stamp() {
+    assert!(PledgePromise::AnIntactDiskIsEnough.holds());
+}
+
+#[test]
+fn no_old_disk_makes_a_device_warm_without_its_pledge() {
+    assert!(PledgePromise::NoneIsForgotten.holds());
 }

@@ -173,10 +173,10 @@ fn a_record_of_version_1_keeps_its_votes_and_its_pause() {
     let mut bench = Bench::warm();
     prevote(&bench, 3, OTHER);
     bench.step();
-    // It ended with a time, where the fields that version 2 has in its place take eleven bytes.
+    // It ended with a time, where the fields that version 2 has in its place take twelve bytes.
     let current = bench.disk.get("signer/record", &[]).unwrap();
     let until = bench.chain.genesis().real_time(3_600).times(50);
-    let old = [&[1], &current[1..current.len() - 11], &until.0.to_le_bytes()].concat();
+    let old = [&[1], &current[1..current.len() - 12], &until.0.to_le_bytes()].concat();
     [&bench.disk, &bench.anchor].iter().for_each(|it| it.put("signer/record", vec![], Some(old.clone())));
 
     assert!(!bench.restart().is_cold);

@@ -194,10 +194,10 @@ fn pass_the_batons_deadline(cluster: &mut Cluster, has_an_emergency: bool) {
 }
 
 #[test]
-fn reboots_stop_no_seals_once_the_batons_address_is_past_its_deadline_unless_there_was_an_emergency() {
+fn new_machines_stop_no_seals_once_the_batons_address_is_past_its_deadline_unless_there_was_an_emergency() {
     for has_an_emergency in [false, true] {
         let (cluster, rebooted) = (&mut past_the_batons_deadline(has_an_emergency).cluster, hosts(0..2));
-        rebooted.iter().for_each(|&host| cluster.reboot(host));
+        rebooted.iter().for_each(|&host| Loss::Machine.strike(cluster, host, &MemoryStore::default()));
         rebooted.iter().for_each(|&host| cluster.start(host));
         let_them_try(cluster, &rebooted);
         assert_eq!(
@@ -221,29 +221,49 @@ fn reboot_two(cluster: &mut Cluster) -> [bool; 2] {
     rebooted.map(|host| is_cold(cluster, host))
 }
 
+/// The same, if they lose their disks too.
+fn replace_two(cluster: &mut Cluster) -> [bool; 2] {
+    hosts(0..2).into_iter().for_each(|host| cluster.swap_disk(host, &MemoryStore::default()));
+    reboot_two(cluster)
+}
+
 #[test]
 fn reboots_stop_no_seals_if_the_batons_address_passes_its_deadline_after_the_upgrade() {
     let cluster = &mut without_handovers().cluster;
     upgrade_records(cluster);
     pass_the_batons_deadline(cluster, false);
-    assert_eq!(reboot_two(cluster), [false; 2]);
-    expect_another_seal(cluster, &hosts(0..5));
+    for strike in [reboot_two, replace_two] {
+        assert_eq!(strike(cluster), [false; 2]);
+        expect_another_seal(cluster, &hosts(0..5));
+    }
 }
 
 #[test]
-fn an_emergency_from_before_the_upgrade_keeps_rebooted_devices_cold() {
+fn an_emergency_from_before_the_upgrade_keeps_new_machines_cold() {
     let cluster = &mut past_the_batons_deadline(true).cluster;
     upgrade_records(cluster);
-    assert_eq!(reboot_two(cluster), [true; 2]);
+    assert_eq!(replace_two(cluster), [true; 2]);
 }
 
-/// The old records look just as they would after an emergency in which only the rebooted devices had pledged.
+/// Their disks have been warm under a later set, and so hold every pledge that the baton's deadline allowed.
+#[test]
+fn reboots_stop_no_seals_if_the_batons_address_passed_its_deadline_before_the_upgrade() {
+    for has_an_emergency in [false, true] {
+        let cluster = &mut past_the_batons_deadline(has_an_emergency).cluster;
+        upgrade_records(cluster);
+        expect_another_seal(cluster, &hosts(0..5));
+        assert_eq!(reboot_two(cluster), [false; 2], "they stay cold");
+        expect_another_seal(cluster, &hosts(0..5));
+    }
+}
+
+/// The old records look just as they would after an emergency in which only the replaced devices had pledged.
 #[test]
 #[should_panic(expected = "they stay cold")]
-fn reboots_stop_no_seals_if_the_batons_address_passed_its_deadline_before_the_upgrade() {
+fn new_machines_stop_no_seals_if_the_batons_address_passed_its_deadline_before_the_upgrade() {
     let cluster = &mut past_the_batons_deadline(false).cluster;
     upgrade_records(cluster);
-    assert_eq!(reboot_two(cluster), [false; 2], "they stay cold");
+    assert_eq!(replace_two(cluster), [false; 2], "they stay cold");
 }
 
 /// Reboots in an emergency under release 0.2.0 have left so many of five devices warm, but voting nil.
