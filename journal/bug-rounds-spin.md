@@ -21,3 +21,6 @@ The first seal after a long pause comes up to a second later. Running through th
 ## Tests
 
 `devices_rest_between_the_rounds_that_paused_ones_veto`, in the simulation.
+
+Its first form paused two of five devices, and passed with the rest turned off. The other three prevoted for the block, so each round waited for the timeout on split prevotes, and never spun. It now pauses four.
+Without the rest it then counts 2,193 rounds in 20 s, where it allows 20.

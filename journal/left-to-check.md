@@ -50,7 +50,6 @@ the wallet's rate limits, listing unsaved requests without Basalt, and parking a
 
 These gaps are known:
 
-- `devices_rest_between_the_rounds_that_paused_ones_veto` still passed with the rest turned off, beside other undone fixes. It may not guard its fix. The tests of the emergency's locks, of voided nonces, of the deleted anchor and of words without Basalt did fail.
 - An independent test saw the audit stay undecided after `seating_undecided`.
 - After every node had been wiped under 0.1.0, upgraded nodes once showed final deposits with null fields.
 - With uplinks of 256 kbit/s, a recycle of 4,000 UTXOs was unfinished after four minutes. With members at 64 kbit/s, seals stopped for two.

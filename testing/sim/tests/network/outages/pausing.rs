@@ -151,11 +151,12 @@ fn a_pause_outlasts_a_wrong_clock_before_or_after_the_order_with_or_without_a_re
     }
 }
 
+/// Rounds spin only if a whole quorum prevotes nil. With fewer, each round waits for the timeout on its split prevotes.
 #[test]
 fn devices_rest_between_the_rounds_that_paused_ones_veto() {
     let mut trial = network(100_000);
     let round = |it: &Trial| it.cluster.replica(WATCHER).unwrap().signers().bft_status().unwrap().round;
-    pause(&mut trial.cluster, [HostId(0), HostId(1)]);
+    pause(&mut trial.cluster, (0..4).map(HostId));
     trial.watch_for(seconds(60)).unwrap();
     let before = round(&trial);
     trial.watch_for(seconds(20)).unwrap();
