@@ -441,6 +441,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [founders-ignore-votes](bug-founders-ignore-votes.md): restored founders made a second first seal, and are now shown their own votes.
 - [unsafe-default-settings](bug-unsafe-default-settings.md): proof of work, the login at Core, plain HTTP, and keys in the node.
 - [hacked-node-poses-as-a-device](bug-hacked-node-poses-as-a-device.md): a hacked node could speak for any device, and a restart revoked no hot key.
+- [three-stories-under-other-draws](three-stories-under-other-draws.md): why a story got no seal, and two others failed their staging.
 - [liars-fill-the-overlap](bug-liars-fill-the-overlap.md): open: seven faulty devices, or four after a deadline, can make two histories final.
 - [power-cut-needs-operators](bug-power-cut-needs-operators.md): open: after a power cut at eight or more devices, operators must confirm their disks.
 - [unmined-handover-is-not-replaced](bug-unmined-handover-is-not-replaced.md): partly open: a handover that blocks leave out can stay pending while later sets take office.

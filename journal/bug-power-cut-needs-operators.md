@@ -6,3 +6,8 @@ We tried that again: a cold device became warm once it had heard all the others,
 
 No rule can do better. Take a backup of every machine, and let them make one more seal that reaches a single follower. Restoring those backups gives each device the very disk and memory that a power cut at the time of the backup would have left.
 If they go on after the power cut, they go on after the restore, and a saved withdrawal is lost. Only state that no backup holds could tell the two apart, such as a hardware counter, and a device here is a process with its key in a file.
+
+Asking the members, Basalt or the clock does not help. The backups include the members' machines, the lost seal's payout need not have left a device, and the power cut can last as long as the restore takes.
+Calling a withdrawal saved only once Basalt shows its seal would help, but we promise that at depth 12.
+
+`devices_go_on_by_themselves_after_a_power_cut_at_all_of_them` is expected to fail.

@@ -72,3 +72,6 @@ That moved the schedule of `new_rules_come_node_by_node_…`, which then accused
 We gave a stuck device the first frontier once all the other devices were its witnesses. The devices of `a_whole_quorum_of_stuck_devices_votes_again_after_the_upgrade` then voted again.
 We took it out on this argument, which we did not stage. Ten devices precommit and reboot in turn, while their witnesses have no lock. The eleventh gets their votes late, decides, tells one follower and reboots too.
 All 15 records then look as they do in the story, and the devices would vote on that number again. The override runs the same risk, but its operator can ask the stopped nodes first.
+
+We have since staged that, with restored disks and an override in place of the ten reboots, as `stuck_devices_do_not_decide_again_a_seal_that_only_a_stopped_node_holds`. We then tried another cure: a stuck device that has voted nil up to round 2 counts as a witness for those rounds.
+The stuck quorum voted again, and the new story failed with "two seals have one number". The running nodes hold the same kind of records in both stories, so any rule that frees the first decides a number twice in the second.

@@ -26,4 +26,11 @@ Its own test passed on real processes. That let only the leader hear every prevo
 - The fallback did not hold the node to the devices' Basalt height, so one node could call a payout buried and another then deny it.
 - Unsaved changes that cancel out passed for none, so a node showed an older saved balance than another had.
 
-Two wrong answers are worse than a refusal, which is also what promise 187 describes. The silence stays, and has no test that is expected to fail.
+Two wrong answers are worse than a refusal, which is also what promise 187 describes. The silence stays.
+
+## Two stories that look alike
+
+`outages/mid_seal.rs` silences two of five devices after their prevotes. In one story they have died, and no seal exists. In the other they still listen, and complete it. All other nodes get nothing more from them in either.
+
+We let a roll call count every word whose lock is on the node's best chain. `nodes_answer_although_the_quorum_has_died_in_the_middle_of_a_seal` then passed, and `no_node_answers_without_a_seal_that_only_the_silent_devices_have` failed with "it denies a seal".
+Any rule acts alike in both, so no answer that depends on that seal can be given. The first story is expected to fail. Answers that do not depend on it are possible, but promise 187 says that every node refuses.

@@ -532,9 +532,7 @@ fn nodes_answer_after_the_deadline_although_the_survivors_are_locked_and_nobody_
     let mut trial = fifteen_devices();
     trial.finish().unwrap();
     let cluster = &mut trial.cluster;
-    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
-    run_until(cluster, |cluster| cluster.devices().any(|host| is_locked(cluster, host)));
-    let dying = Vec::from_iter(cluster.devices().filter(|&it| !is_locked(cluster, it)).take(15 - SURVIVORS));
+    let dying = crate::await_first_precommits(cluster, 15 - SURVIVORS);
     // A crash would take with it the prevotes that are still on their way to the survivors.
     dying.iter().for_each(|&host| cluster.pause(host));
     cluster.run_for(Millis(20));

@@ -1,5 +1,6 @@
 //! Splits and outages cost time, and stop only what they must.
 
+mod mid_seal;
 mod pausing;
 
 use chain::{BURIED_DEPTH, RequestStatus, SAVED_DEPTH};

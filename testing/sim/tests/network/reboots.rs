@@ -1,6 +1,6 @@
 //! Devices that have lost their anchors get back to work, or else call their operators.
 
-use primitives::Sats;
+use primitives::{Sats, SealNumber};
 use replica::Wait;
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use store::MemoryStore;
@@ -46,6 +46,18 @@ fn seven_machines_that_reboot_at_once_need_no_operator_and_nor_do_the_next_seven
         run_until(cluster, |cluster| group.iter().all(|&host| is_back(cluster, host)));
     }
     expect_another_seal(cluster, &hosts(0..15));
+}
+
+/// The devices have the disks and the memory that a restore of every machine would have left them.
+#[test]
+#[should_panic(expected = "they wait for their operators")]
+fn devices_go_on_by_themselves_after_a_power_cut_at_all_of_them() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    let (cluster, devices) = (&mut trial.cluster, hosts(0..5));
+    devices.iter().for_each(|&host| cluster.reboot(host));
+    devices.iter().for_each(|&host| cluster.start(host));
+    let_them_try(cluster, &devices);
+    assert!(devices.iter().all(|&host| is_back(cluster, host)), "they wait for their operators");
 }
 
 /// Five witnesses are left each time, and those of the second time include the first three.
@@ -287,6 +299,34 @@ fn stuck_devices_vote_again_after_the_upgrade_if_enough_others_know_the_rounds()
 fn a_whole_quorum_of_stuck_devices_votes_again_after_the_upgrade() {
     let cluster = &upgraded_with_stuck_devices(4).cluster;
     assert!(cluster.devices().all(|host| is_back(cluster, host)), "they vote nil");
+}
+
+/// The others cannot tell this from the story above. An override stands in for the buried payouts that made the four warm.
+#[test]
+fn stuck_devices_do_not_decide_again_a_seal_that_only_a_stopped_node_holds() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    let (cluster, stuck) = (&mut trial.cluster, hosts(0..4));
+    let holder = cluster.followers().next().unwrap();
+    run_until(cluster, |it| it.hosts().all(|host| chain(it, host).sealed() == chain(it, host).deep()));
+    cluster.hosts().for_each(|host| cluster.call(host, |it, _| it.sync().unwrap()).unwrap());
+    let backups = Vec::from_iter(cluster.hosts().map(|host| (host, cluster.backup(host))));
+    let number = chain(cluster, holder).last_seal_number().next();
+    cluster.crash(HostId(4));
+    run_until(cluster, |it| chain(it, holder).last_seal_number() == number);
+
+    cluster.crash(holder);
+    for (host, backup) in backups.iter().filter(|(host, _)| ![holder, HostId(4)].contains(host)) {
+        Loss::Machine.strike(cluster, *host, backup);
+    }
+    for &host in &stuck {
+        cluster.start(host);
+        cluster.call(host, |it, _| it.operator().vouch_for_seal(SealNumber::ZERO));
+    }
+    run_until(cluster, |it| stuck.iter().all(|&host| is_back(it, host)));
+    stuck.iter().for_each(|&host| cluster.drop_frontier(host));
+    cluster.hosts().filter(|&host| host != holder).for_each(|host| cluster.upgrade_record(host));
+    cluster.run_for(seconds(30));
+    assert!(chain(cluster, HostId(0)).last_seal_number() < number, "two seals have one number");
 }
 
 #[test]
