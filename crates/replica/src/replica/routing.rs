@@ -154,11 +154,7 @@ impl Replica {
             }
             Direct::Abstain(awaited) => Rejoining::abstain(cx, from, awaited, now),
             Direct::Recall(message) => rejoining.handle(cx, sealing, key_copies, from, message, now),
-            Direct::RunsTwice => {
-                if let Some(witness) = cx.device_key_of(from) {
-                    cx.keys.signer.hear_of_a_copy(witness, now.steady);
-                }
-            }
+            Direct::RunsTwice => Rejoining::hear_of_a_copy(cx, from, now),
         }
         Ok(())
     }
