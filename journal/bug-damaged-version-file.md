@@ -14,7 +14,7 @@ A second file, `store/version.copy`, repeats the version. If only one of the two
 
 ## Cost
 
-Version 3 of the store has one more file. If both are damaged, the operator must wipe the node, and the runbook now says so.
+Version 3 of the store has one more file. If both were damaged, the operator had to wipe the node, until [the fix below](#both-files).
 A store that a development build of version 3 wrote has no copy, and is set aside. Version 3 was never released without the copy, so we did not raise the version again. To keep such a store, copy the file by hand.
 
 ## Tests
@@ -29,3 +29,13 @@ The changed test is as strict as before. It has the same three cases and asserti
 
 **The check found new harm.** The build before this fix also wrote version 3, but no copy, so the fix as first made took each of its sound stores for corrupt. When eight nodes were upgraded together, all set their stores aside, and none knew the 64 saved withdrawals.
 With the copy made by hand, all eight kept their stores.
+
+## Both files
+
+We had argued that a store without either number looks like another build's. But its manifest and its segments have checksums, and opening them writes nothing. If neither file holds a number and those pass in this build's format, the node now warns and opens the store.
+The row with the store's version is still checked. The node does not write the two files again, since a crash between them would have the store set aside.
+
+`a_sound_store_keeps_its_rows_although_both_version_files_are_damaged` shows it. We did not run that test without the fix, but `a_store_of_an_unknown_version_or_of_none_is_refused_…` had required the refusal of just such a store.
+That one now gives its stores without a version a foreign manifest too, and asserts what it did before.
+
+A node still stops if the damage leaves another number and no right one, or if the store is one of 0.1.0 that was never converted. No format changed.

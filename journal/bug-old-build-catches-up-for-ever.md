@@ -20,7 +20,7 @@ A node ends a batch with the last block of the old rules. The receiver does not 
 
 One more round trip for each change of the rules.
 
-## Two stops that stay
+## Two other stops
 
-A store whose two version files are both damaged looks just like that of another build. Setting it aside [has lost data before](bug-damaged-version-file.md), so its operator decides.
-A node whose Basalt server lacks an old block cannot know what that block paid, and says `not_ready` until it has a server that does.
+A store whose two version files are both damaged kept its node from starting. That is [fixed](bug-damaged-version-file.md#both-files).
+A node whose Basalt server lacks an old block cannot know what that block paid, and says `not_ready` until it has a server that does. Peers could send it the block, but we have not built that.

@@ -74,6 +74,11 @@ impl Archive {
         Ok(Arc::new(Self { folder, failure, cache, state, changed, manifest_turn }))
     }
 
+    /// Whether `directory` holds a manifest and segments that pass this format's checksums. It writes nothing.
+    pub(super) fn is_in(directory: &Path) -> bool {
+        Self::open(directory).is_ok_and(|it| it.saved() != Place::default())
+    }
+
     /// Reads the manifest again, as the next start would.
     pub(super) fn check_manifest(&self) -> Result<(), StoreError> {
         let has_been_written = self.saved() != Place::default();

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 
 use primitives::GenesisHash;
 use store::StoreError;
-use tracing::info;
+use tracing::{info, warn};
 
+use super::archive::Archive;
 use super::folder::disk;
 use super::live::DiskStore;
 use super::released::{RELEASED_FILES, ReleasedStore};
@@ -89,6 +90,12 @@ impl DataDir {
                 return Err(StoreError::Corrupt("its two files with the format version differ".into()).into());
             }
             [Some(other), _] => return Err(DataDirError::OtherVersion(other)),
+            // They are not written again, since a crash between the two would look like damage to the store.
+            [None, None] if Archive::is_in(&directory) => {
+                warn!(
+                    "both of the store's version files are damaged, but its other files are in this build's format; check the disk"
+                );
+            }
             [None, _] => return Err(DataDirError::NoVersion),
         }
         let store = DiskStore::open(&directory)?;
