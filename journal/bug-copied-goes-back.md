@@ -16,7 +16,12 @@ We could have answered true, since the watch is sealed. But a client that pays a
 
 ## Cost
 
-The search reads up to 512 waiting watches of that epoch. While more wait, as just after a wipe, the node gives out no address of it. A client that polls for a large watch gets `not_ready` while that is derived.
+The search reads up to 512 waiting watches of that epoch. While more wait, as just after a wipe, the node gives out no address of it. A call for one address of a new, large watch gets `not_ready` until that address is derived.
+
+## What we got wrong
+
+We first held a batch to the same rule at every node. A buyer polls `watched`, and a case with 4.4 million addresses then got no answer for 40 s. A batch's flag speaks only for its node, so it is now refused only until that node has first read all sealed watches.
+`a_node_goes_on_giving_a_batch_while_it_derives_its_new_watch` shows it.
 
 ## Test
 

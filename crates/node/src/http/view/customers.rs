@@ -29,13 +29,19 @@ impl View<'_> {
             epoch,
             max_fee,
             good_for_seconds: self.forwards_for_seconds(epoch),
-            watched: self.is_covered(&watch)?,
+            watched: self.watches_all(&watch)?,
             internal_key: vault.internal_key(),
             merkle_root: TapNodeHash::from_byte_array(vault.merkle_root()),
             addresses: Vec::new(),
             next: None,
         };
         Ok((vault.deposit_addresses(), batch))
+    }
+
+    /// A buyer polls this while a new watch is derived. Only a node that has just started may have said yes before.
+    fn watches_all(&self, watch: &Watch) -> Result<bool> {
+        let known = self.custody.deposits().known_coverage(self.chain, watch);
+        known.or(self.replica.has_read_deposits().then_some(false)).ok_or_else(still_deriving)
     }
 
     /// `address` is `None` if it is not Taproot.

@@ -71,18 +71,14 @@ impl View<'_> {
         vault.zip(terms).ok_or_else(HttpError::no_address)
     }
 
-    /// Whether sealed watches name all these addresses.
-    pub(super) fn is_covered(&self, watch: &Watch) -> Result<bool> {
-        self.custody.deposits().known_coverage(self.chain, watch).ok_or_else(still_deriving)
-    }
-
     pub(in crate::http) fn deposit_address(
         &self,
         vault: &Vault,
         terms: AddressTerms,
     ) -> Result<DepositAddress> {
-        let copied = self.is_covered(&Watch::of(vault.epoch(), terms))?;
-        self.describe_address(vault, terms, copied).ok_or_else(HttpError::no_address)
+        let copied = self.custody.deposits().known_coverage(self.chain, &Watch::of(vault.epoch(), terms));
+        self.describe_address(vault, terms, copied.ok_or_else(still_deriving)?)
+            .ok_or_else(HttpError::no_address)
     }
 
     fn describe_address(
