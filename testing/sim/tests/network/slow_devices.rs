@@ -278,8 +278,13 @@ fn nor_does_it_by_proposing_payouts_without_end() {
 
 /// Returns the wait of a payout of over 720 inputs, while Basalt finds blocks. `meddle` is called a block before the payout is due.
 fn sign_a_large_payout(meddle: fn(&mut Cluster)) -> Millis {
+    longest_wait_up_to_a_large_payout(0, true, meddle)
+}
+
+/// Unless that payout `is_alone`, earlier ones stay pending until the next block, and their waits count too.
+fn longest_wait_up_to_a_large_payout(seed: u64, is_alone: bool, meddle: fn(&mut Cluster)) -> Millis {
     let topology = Topology { coins: 8_000, epoch_blocks: 2_880, ..slow(FederationSize::FIVE) };
-    let mut hour = Hour::begin(topology, 0, &[]);
+    let mut hour = Hour::begin(topology, seed, &[]);
     let Trial { cluster, users, .. } = &mut hour.trial;
     for account in [4, 5] {
         users.withdraw(cluster, HostId(0), account, Sats(1_437_400_000)).unwrap();
@@ -287,7 +292,7 @@ fn sign_a_large_payout(meddle: fn(&mut Cluster)) -> Millis {
     let almost_due = chain(cluster, HostId(0)).tip().height;
     hour.run_until(seconds(1_200), |it| chain(it, HostId(0)).deep().height >= almost_due);
     meddle(&mut hour.trial.cluster);
-    let earlier = hour.waits.len() + hour.unsent.len();
+    let earlier = if is_alone { hour.waits.len() + hour.unsent.len() } else { 0 };
     let pending = |it: &Cluster| {
         let baton = it.replica(HostId(0))?.custody().basalt().baton()?.outpoint;
         Some(it.ledger().mempool().spender(&baton)?.tx.input.len())
@@ -295,7 +300,7 @@ fn sign_a_large_payout(meddle: fn(&mut Cluster)) -> Millis {
     let large = |it: &Cluster| pending(it).filter(|&inputs| inputs > 720);
     hour.run_until(seconds(1_200), |it| {
         // An earlier payout that was mined any later would void the signatures so far.
-        if it.now().0.is_multiple_of(50_000) || pending(it) != large(it) {
+        if it.now().0.is_multiple_of(50_000) || (is_alone && pending(it) != large(it)) {
             it.mine_mempool();
         }
         large(it).is_some()
@@ -312,6 +317,16 @@ fn sign_a_large_payout(meddle: fn(&mut Cluster)) -> Millis {
 #[test]
 fn a_payout_of_over_720_inputs_is_signed_in_80_s() {
     assert!((time_for(721)..=seconds(80)).contains(&sign_a_large_payout(|_| ())));
+}
+
+/// About half of all draws miss it.
+#[test]
+#[should_panic(expected = "a withdrawal waited")]
+fn no_withdrawal_waits_longer_although_earlier_payouts_stay_pending() {
+    for seed in 0..12 {
+        let longest = longest_wait_up_to_a_large_payout(seed, false, |_| ());
+        assert!(longest <= seconds(80), "a withdrawal waited {longest}");
+    }
 }
 
 #[test]
