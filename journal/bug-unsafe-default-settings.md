@@ -1,6 +1,6 @@
 # With the default settings, a signer trusted too much
 
-We had noted four weaknesses while [splitting off the signer](signer-process.md) and [guarding its server's port](posing-as-basalt.md), and had answered each only with advice.
+We had noted four weaknesses while [splitting off the signer](signer-process.md) and [guarding its server's port](posing-as-basalt.md), and had answered each only with advice. The test of each fix below failed with that fix turned off.
 
 ## No proof of work was checked
 
@@ -25,8 +25,12 @@ Only a separate signer checked who runs a local server, because released setting
 That covers a port that is taken while Core restarts, but not one that is taken before the node starts. If Core moves to another user, the node needs a restart.
 The test is `a_node_with_keys_believes_the_first_user_that_it_finds_at_the_port_and_no_later_one`.
 
-The runbook of 0.2.0 allows plain HTTP to another machine, and a node cannot tell a VPN's address from an open network's. So a signer only warns, and `a_signer_refuses_plain_http_to_another_machine` is expected to fail.
+The runbook of 0.2.0 allows plain HTTP to another machine, and a node cannot tell a VPN's address from an open network's. We made a signer refuse it, and a network whose settings named the server by another address than loopback no longer started. So a signer only warns, and `a_signer_refuses_plain_http_to_another_machine` is expected to fail.
 
 ## The keys are in the node
 
 This stays, with a warning in the log. `a_device_whose_settings_name_no_signer_keeps_its_key_apart_too` is expected to fail.
+
+We had `larkspurd` start a signer of its own whenever the settings named none, with the old data directory, and keep its own store below that. A network of real processes then started and paid.
+But of five independent scripts that follow the released documents, one could no longer copy a data directory, because of the sockets in it. Another got 401 for its override, since only a signer's socket takes an operator's commands. Passing those on would give them to a hacked node.
+The two processes also had one user, so the node could still read the key file. Only the operator can supply a second user.

@@ -8,6 +8,9 @@ We went through the recorded cases in which the network stops until people act, 
 We then staged the same seating after the handover, and all four members stayed at block 232 of epoch 1 while the others reached block 533 of epoch 2. The case of the high number also still failed.
 The eleven hostile devices choose their moment, so the rule gains nothing against them, and it gives old keys a say. A node could instead count the attestations of its own office in that seating, but the devices choose which ones a seal holds. We did not build that.
 
+**A seal with a high number.** The misled members' attestations count only above that number, so we had them name their set's seating in place of their newest seal. Its expected failure then passed, and the seating's did not.
+But `devices_that_all_came_back_with_old_disks_do_not_decide_an_old_number_again` failed, since that number is what holds such devices back. A member could lower it only on proof of a rival seal, but eleven devices would then use the seating. We did not keep it.
+
 **Hashrate that is rented for one epoch.** We took the usual rate from the second best election in place of the best. In `a_lower_rate_ends_with_the_election_in_which_the_hashrate_comes_back`, a miner with 19% of the hashrate then won 40% of the weight, which breaks
 [the bound on theft](../docs/security.md#the-election). The renter would also only need a second day. Elections stay void for ever only if it has two thirds of the weight and the baton, and it can then refuse any spend, whatever the rule on elections.
 A miner that orphans the members' blocks looks to them like devices that silence them, so that vote stays with their operators.

@@ -16,4 +16,4 @@ Only near the others' tip does it see its stamp 12 deep. It then needs a second 
 ## The survivors' payouts
 
 `nodes_answer_after_the_deadline_although_the_survivors_are_locked_and_nobody_withdraws` made no extra payout in 16 draws, so that failure stays unexplained. Three draws failed in its staging, with none or ten survivors locked in place of eight.
-It killed whichever devices had yet to precommit, even if those were under seven. It now waits for a seal at which there are seven.
+It killed whichever devices had yet to precommit, even if those were under seven. It now waits for a seal at which there are seven, and has passed 48 of 48 draws.
