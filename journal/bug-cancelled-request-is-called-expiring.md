@@ -19,3 +19,4 @@ Those refusals wait for a roll call, and become `not_ready` while a seal is unde
 ## Test
 
 `nor_does_it_call_the_cancelled_request_expiring` failed with `expiring` before the fix.
+The case that first showed it passes.

@@ -471,3 +471,10 @@ We mended both faults of the harness:
 
 `test_judge.py` has a test of each, and both failed before. The second plays a made-up network, where the old code left 6,000, 4,000, 2,000 or no UTXOs, by where the boundary fell. The run's record was gone by then, so the mended judge has not read it.
 With both repairs, `upgrade` alone was played once from release 0.2.0 to a test build of b3795298. It left 8,043 UTXOs to sweep and broke no promise.
+
+## Seed 9413 at b0c8a940
+
+We played all four parts on 16 cores that nothing else used, in 33 minutes. The other 16 were busy with builds and tests. The check exited with 1: 116 promises held, 60 held in part, 110 are left to tests, 4 have no check, and **10 broke.**
+
+All ten come from one event in `long_outage`. The nodes needed about 150 s to read 2,000 Basalt blocks, where `resumes` allows 120 s. That check belongs to promises 11, 60, 61, 124, 166, 169, 173 and 266.
+One term passed meanwhile with no set in office, which broke 7 and 101. The fault was the product's: [a stranger's dust slowed every block](bug-dust-slows-every-block.md). Promise 203, which broke at 6dbef38f, did not break.

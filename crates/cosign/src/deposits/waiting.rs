@@ -12,9 +12,9 @@ use super::announcement::{Announcement, MAX_POOLED, by_priority};
 use super::pool::AGED_AFTER_BLOCKS;
 use super::records::{self, OutputKey, Payment, Records, output_key};
 
-/// The most that stay in memory after a block. The last [`by_priority`] wait on disk, and return in turn.
+/// The most that stay in memory after a [review](Waiting::review). The last [`by_priority`] wait on disk, and return in turn.
 ///
-/// Between blocks there can be twice as many, so that they need not be sorted for each one that is added.
+/// Between reviews there can be twice as many, so that they need not be sorted for each one that is added.
 const MAX_LOADED: usize = 4 * MAX_POOLED;
 
 const OPEN: Table<OutputKey, Announcement> = Table::new("deposits/open");
@@ -26,6 +26,7 @@ pub(super) struct Waiting {
     next_to_load: Option<OutputKey>,
     /// The height at which this node first saw that each set of its payments had stopped forwarding. A reorg can undo that.
     stopped: BTreeMap<Epoch, BasaltHeight>,
+    is_review_due: bool,
 }
 
 /// Earlier releases closed every aged payment. Those whose sets have stopped forwarding are soon closed again.
@@ -37,8 +38,13 @@ pub(super) fn reopen_unspent(store: &dyn Store) {
 
 impl Waiting {
     pub(super) fn open(store: SharedStore, records: &Records) -> Self {
-        let mut waiting =
-            Self { store, loaded: BTreeMap::new(), next_to_load: None, stopped: BTreeMap::new() };
+        let mut waiting = Self {
+            store,
+            loaded: BTreeMap::new(),
+            next_to_load: None,
+            stopped: BTreeMap::new(),
+            is_review_due: false,
+        };
         waiting.next_to_load = waiting.load(OutputKey::default(), MAX_LOADED, records);
         waiting
     }
@@ -83,6 +89,19 @@ impl Waiting {
         records: &Records,
         forwards: impl Fn(Epoch) -> bool,
     ) {
+        self.is_review_due = true;
+        if self.loaded.len() >= 2 * MAX_LOADED {
+            self.review(books, records, forwards);
+        }
+    }
+
+    /// Closes the payments that are done, and gives others their turn in memory, if a block has come since it last did.
+    ///
+    /// That takes time for each payment, however small. So a node that catches up leaves it until the tip, unless its memory is full.
+    pub(super) fn review(&mut self, books: &Books, records: &Records, forwards: impl Fn(Epoch) -> bool) {
+        if !std::mem::take(&mut self.is_review_due) {
+            return;
+        }
         if let Some(from) = self.next_to_load {
             self.next_to_load = Some(self.load(from, MAX_POOLED, records).unwrap_or_default());
         }

@@ -67,7 +67,7 @@ fn wipe_all(bench: &mut Bench) {
     bench.run(Millis(2_000));
 }
 
-fn customer(number: u32) -> AddressTerms {
+pub(crate) fn customer(number: u32) -> AddressTerms {
     AddressTerms::numbered(account(1).key(), LIMIT, number)
 }
 
@@ -440,49 +440,6 @@ fn a_watch_that_was_bought_ahead_counts_once_its_set_is_elected_and_after_a_rest
         None,
         "it only begins like a watched address"
     );
-}
-
-/// A node keeps 16,384 in memory, and announces 4,096 after each block. Here each block spends those that it has announced.
-#[test]
-fn every_payment_of_a_burst_of_20_000_is_announced_in_its_turn() {
-    let mut genesis = Setup::default().genesis();
-    let mut basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
-    let network = Network::with(genesis);
-    let (chain, mut node) =
-        (network.chain(), Custody::open(network.genesis.clone(), MemoryStore::shared(), vec![]));
-    let vault = vault::testing::derived(&chain.office().signers);
-    let (mut requests, mut announced, mut now) = (Vec::new(), BTreeSet::new(), Now::default());
-
-    for block in 0..12 {
-        let mut inputs = Vec::new();
-        for _ in 0..100 {
-            now = now + Millis(100);
-            let tip = basalt.blocks.last().unwrap().hash;
-            let serve =
-                |it| Event::Basalt(basalt.serve(&it).unwrap_or(Reply::Block(Fetched::NoneYet { tip })));
-            let mut events = Vec::from_iter(requests.drain(..).map(serve).chain([Event::Tick]));
-            let world = World { chain: &chain, now, ready: true, lock: None, live: &BTreeSet::new() };
-            while let Some(event) = events.pop() {
-                for action in node.handle(event, &world) {
-                    match action {
-                        cosign::Action::Basalt(request) => requests.push(request),
-                        cosign::Action::Work(job) => {
-                            events.push(Event::Done(cosign::testing::run(job, [0; 32])))
-                        }
-                        cosign::Action::Announce(all) => {
-                            inputs.extend(all.iter().map(|it| it.deposit.outpoint))
-                        }
-                        _ => {}
-                    }
-                }
-            }
-        }
-        announced.extend(inputs.iter().copied());
-        assert!(node.watch(&chain, &vault, customer(1)));
-        let output = vault.deposit_addresses().of(customer(1)).output(Sats(400_000));
-        basalt.mine(vec![transaction(inputs, vec![output; if block == 0 { 20_000 } else { 0 }])]);
-    }
-    assert_eq!(announced.len(), 20_000);
 }
 
 #[test]
