@@ -544,3 +544,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [lab-takes-a-failure-for-no-committee](bug-lab-takes-a-failure-for-no-committee.md): the lab took a failed last question for the answer that nobody had taken office.
 - [cancelled-request-is-called-expiring](bug-cancelled-request-is-called-expiring.md): a node that was behind advised signing a cancelled request again.
 - [dust-slows-every-block](bug-dust-slows-every-block.md): a stranger's dust made each Basalt block slow for a node that was catching up.
+- [crossing-dials](bug-crossing-dials.md): two nodes that dialled each other at once stayed apart on a slow link.

@@ -131,6 +131,13 @@ impl AddressBook {
         }
     }
 
+    /// The peer is not dialled until then, unless it is reached.
+    pub(super) fn hold(&mut self, peer: &Identity, until: Instant) {
+        if let Some(entry) = self.entries.get_mut(peer) {
+            entry.not_before = entry.not_before.max(Some(until));
+        }
+    }
+
     /// Records a failure and backs off. Returns true if this is the first failure in a row.
     ///
     /// The wait is random so that two nodes that dialled each other at once, and both refused the second connection, do

@@ -92,6 +92,8 @@ enum Place {
 
 struct Peer {
     outbound: bool,
+    /// When this node began to dial it, if it did.
+    dialled_at: Option<Instant>,
     ip: IpAddr,
     purpose: Purpose,
     state: State,
@@ -181,14 +183,29 @@ impl PeerManager {
         now: Instant,
     ) -> Option<PeerAction> {
         let purpose = if outbound && self.needs(&peer) { Purpose::Federation } else { Purpose::Gossip };
+        let dialled_at = if outbound { self.dialling.remove(&peer) } else { None };
         self.connections.insert(
             peer,
-            Peer { outbound, ip, purpose, state: State::AwaitingHello, place: Place::Slot, since: now },
+            Peer {
+                outbound,
+                dialled_at,
+                ip,
+                purpose,
+                state: State::AwaitingHello,
+                place: Place::Slot,
+                since: now,
+            },
         );
-        outbound.then(|| {
-            self.dialling.remove(&peer);
-            PeerAction::Send(peer, Control::Hello { port: self.port, purpose })
-        })
+        outbound.then_some(PeerAction::Send(peer, Control::Hello { port: self.port, purpose }))
+    }
+
+    /// If that dial has crossed this node's own, the peer refuses too, and both connections end. The lower identity then dials
+    /// again, and the higher one leaves it the time for two such dials. Random waits alone are too short to part them on a slow link.
+    pub(crate) fn refused_a_dial_of(&mut self, peer: &Identity, now: Instant) {
+        let unanswered = self.connections.get(peer).filter(|it| it.state == State::AwaitingHello);
+        if let Some(dialled_at) = unanswered.and_then(|it| it.dialled_at).filter(|_| *peer < self.me) {
+            self.book.hold(peer, now + 2 * (now - dialled_at));
+        }
     }
 
     /// Returns true if the failure should be logged, which is when a configured address has just begun to fail.

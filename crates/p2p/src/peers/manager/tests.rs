@@ -264,3 +264,27 @@ fn strangers_who_keep_calling_from_one_network_do_not_push_out_a_member_whose_pr
     assert_eq!(host.connections.len(), MAX_INBOUND_FEDERATION);
     assert!(host.connections.contains_key(&id(member)));
 }
+
+/// A dialler has its connection before the listener does. So each keeps its own, refuses the other's, and both end.
+#[test]
+fn after_two_dials_have_crossed_on_a_slow_link_only_one_side_dials_again_soon() {
+    let (mut world, ip) = (World::new(HOSTS), Ipv4Addr::LOCALHOST.into());
+    let dials = |world: &mut World, me: usize| {
+        let actions = world.managers[me].plan(world.now, |_| false);
+        actions.contains(&PeerAction::Dial(address(1 - me)))
+    };
+    let mut both = |seconds, step: &dyn Fn(&mut World, usize) -> bool| {
+        world.now += Duration::from_secs(seconds);
+        [0, 1].map(|me| step(&mut world, me))
+    };
+    assert_eq!(both(0, &dials), [true, true]);
+    both(3, &|world, me| {
+        world.managers[me].connected(id(1 - me), ip, true, world.now);
+        world.managers[me].refused_a_dial_of(&id(1 - me), world.now);
+        world.managers[me].disconnected(&id(1 - me), world.now);
+        true
+    });
+
+    assert_eq!(both(3, &dials), [true, false]);
+    assert_eq!(both(10, &dials), [false, true], "the other takes over if that dial does not arrive");
+}
