@@ -545,3 +545,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [cancelled-request-is-called-expiring](bug-cancelled-request-is-called-expiring.md): a node that was behind advised signing a cancelled request again.
 - [dust-slows-every-block](bug-dust-slows-every-block.md): a stranger's dust made each Basalt block slow for a node that was catching up.
 - [crossing-dials](bug-crossing-dials.md): two nodes that dialled each other at once stayed apart on a slow link.
+- [stream-keeps-a-dead-height](bug-stream-keeps-a-dead-height.md): a stream did not report that a reorg had moved a deposit.
