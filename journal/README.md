@@ -546,3 +546,5 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [dust-slows-every-block](bug-dust-slows-every-block.md): a stranger's dust made each Basalt block slow for a node that was catching up.
 - [crossing-dials](bug-crossing-dials.md): two nodes that dialled each other at once stayed apart on a slow link.
 - [stream-keeps-a-dead-height](bug-stream-keeps-a-dead-height.md): a stream did not report that a reorg had moved a deposit.
+- [outflow-alert-is-blind](bug-outflow-alert-is-blind.md): the alert on a large outflow could not fire while the chain's time lagged.
+- [lagging-member-feels-censored](bug-lagging-member-feels-censored.md): a member withheld its vote while the chain's time lagged.

@@ -36,9 +36,14 @@ impl Waits {
         }
     }
 
+    /// The present by the chain's time.
+    pub fn chain_time(&self, now: Now) -> Millis {
+        now.wall.since(self.lag)
+    }
+
     /// How long ago a block of the best chain was made.
     pub fn since_made(&self, chain: &Chain, header: &Header, now: Now) -> Millis {
-        now.wall.since(chain.genesis().start_of(header.slot) + self.lag)
+        self.chain_time(now).since(chain.genesis().start_of(header.slot))
     }
 
     /// The least time for which the block at `height` has been final.

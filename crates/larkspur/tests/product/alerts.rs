@@ -126,6 +126,17 @@ fn the_rules_pass_their_own_tests() {
 }
 
 #[tokio::test]
+async fn the_outflow_is_watched_while_the_chains_time_lags_by_years() {
+    let mut network = Network::founded_with(PACE, &[("start_ms = ", "start_ms = 1700000000000 # ")]).await;
+    NODES.into_iter().for_each(|node| network.start(node));
+    network.until("device-1", "it is ready", |status| status.sync_state == SyncState::Ready).await;
+
+    network.run(&["wallet", "withdraw", "5btc", RECIPIENT]).await.unwrap();
+
+    until_firing(&network, &["OutflowHigh"]).await;
+}
+
+#[tokio::test]
 async fn the_deadline_and_the_outflow_are_still_watched_once_the_devices_are_gone() {
     let mut network = quiet_network().await;
     network.run(&["wallet", "withdraw", "5btc", RECIPIENT]).await.unwrap();

@@ -99,7 +99,9 @@ impl SelfVote {
         self.decision.filter(|&(closing, _)| closing == newest)?.1.err()
     }
 
-    /// Returns the election to vote for now, if there is one. Call it at every tick.
+    /// Returns the election to vote for now, if there is one. Call it at every tick, with the time that the rigs mine by.
+    ///
+    /// While the chain's time lags, the wall clock would count tickets that nobody has played yet as missing blocks.
     pub(crate) fn tick(
         &mut self,
         cx: &Context,

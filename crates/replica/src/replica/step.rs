@@ -85,7 +85,10 @@ impl Replica {
         self.relay.settlements.step(&mut self.cx, &self.relay.polkas.preferred, now);
         self.downloader.step(&mut self.cx, &self.tracker, &self.rejoining.lost_blocks, now);
         self.tip_checks.step(&mut self.cx);
-        if is_tick && let Some(keep) = self.self_vote.tick(&self.cx, self.miner.rigs(), &self.tracker, now) {
+        let mining_time = self.clock.for_mining(now);
+        if is_tick
+            && let Some(keep) = self.self_vote.tick(&self.cx, self.miner.rigs(), &self.tracker, mining_time)
+        {
             // The vote is refused while another request of that key waits for a block, and is then tried again.
             _ = self.vote_to_keep(keep, true);
         }

@@ -52,6 +52,7 @@ pub(super) struct Snapshot {
     chain: Arc<Chain>,
     progress: queue::Progress,
     pub(super) status: api::Status,
+    chain_time: primitives::Millis,
     has_read_deposits: bool,
     on_larkspur: Result<(), Unready>,
     on_both_chains: Result<(), Unready>,

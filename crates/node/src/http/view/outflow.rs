@@ -7,21 +7,22 @@ use primitives::{BlockId, Millis, Sats, Slot};
 
 use super::Snapshot;
 
-/// The best chain's blocks of the last day, oldest first, each with what it withdraws. Each is read only once.
+/// The best chain's blocks of the day up to its tip, oldest first, each with what it withdraws. Each is read only once.
 #[derive(Default)]
 pub(in crate::http) struct Outflow(VecDeque<(BlockId, Slot, Sats)>);
 
 impl Snapshot {
     /// Unsaved withdrawals count too, since an operator can act only until they are saved.
     pub(in crate::http) fn withdrawn_in_a_day(&self, outflow: &mut Outflow) -> Sats {
-        outflow.in_the_day_before(self.status.now_ms, &self.chain)
+        outflow.in_the_day_before(self.chain_time, &self.chain)
     }
 }
 
 impl Outflow {
     fn in_the_day_before(&mut self, now: Millis, chain: &Chain) -> Sats {
-        let now = chain.genesis().slot_at(now);
-        let is_recent = |slot: Slot| now.since(slot) < DAY_SLOTS;
+        // `now` goes back when the node learns that the chain's time lags, so the tip decides what is kept.
+        let (now, tip) = (chain.genesis().slot_at(now), chain.tip_header().slot);
+        let is_recent = |slot: Slot| tip.since(slot) < DAY_SLOTS;
         while self.0.pop_back_if(|(block, ..)| !chain.on_best_chain(*block)).is_some() {}
         let known = self.0.back().map(|(block, ..)| block.height).unwrap_or_default();
         let (mut header, mut new) = (chain.tip_header(), Vec::new());
@@ -36,7 +37,11 @@ impl Outflow {
         }
         self.0.extend(new.into_iter().rev());
         self.0.retain(|&(_, slot, _)| is_recent(slot));
-        self.0.iter().map(|&(.., withdrawn)| withdrawn).sum()
+        self.0
+            .iter()
+            .filter(|&&(_, slot, _)| now.since(slot) < DAY_SLOTS)
+            .map(|&(.., withdrawn)| withdrawn)
+            .sum()
     }
 }
 

@@ -25,6 +25,7 @@ impl View<'_> {
             chain: self.chain.snapshot(),
             progress: self.progress(),
             status: self.status_of(node),
+            chain_time: self.replica.waits().chain_time(self.now),
             has_read_deposits: self.replica.has_read_deposits(),
             on_larkspur: self.replica.check_sync(Scope::Larkspur, self.now),
             on_both_chains: self.replica.check_sync(Scope::BothChains, self.now),
