@@ -7,7 +7,7 @@
 We first suspected a hang, or the blocks' times. The record showed every node advancing, but by only about 14 empty blocks a second. A clean network of nine nodes read 1,000 in a second or two.
 
 An earlier act had made 20,000 payments of 330 sat to one address. A node keeps 16,384 waiting payments in memory. At every block it read 4,096 more from disk, checked all, sorted them and dropped the surplus.
-Release 0.2.0 did the same, but closed a payment after 864 blocks. Since aged payments are now forwarded, they stay for as long as their set can sign, so that fix had made the bug worse.
+Release 0.2.0 did the same, but closed a payment after 864 blocks. Since [aged payments](aged-deposits.md) are now forwarded, they stay for as long as their set can sign, so that fix had made the bug worse.
 
 These are the seconds that nine nodes took for each 500 blocks, in one run each on a busy machine:
 

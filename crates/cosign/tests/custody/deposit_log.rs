@@ -1,16 +1,12 @@
 //! Watches and sightings: how they get into blocks, and what a node makes of them, true or false.
 
-use std::collections::BTreeSet;
-
-use chain::testing::{Network, Setup, account, producer};
+use chain::testing::{account, producer};
 use chain::{
     Action, BURIED_DEPTH, Extension, MAX_BLOCK_SIGHTINGS, MAX_BLOCK_WATCHES, Request, Sighted, Sighting,
     Watch,
 };
-use cosign::basalt::{Fetched, Reply};
-use cosign::testing::{ScriptedBasalt, transaction};
-use cosign::{Address, Announcement, Custody, Deposit, DepositState, DepositStatus, Event, Sender, World};
-use primitives::{BasaltHeight, Epoch, Key, Millis, Now, Sats};
+use cosign::{Address, Announcement, Deposit, DepositState, DepositStatus, Sender};
+use primitives::{BasaltHeight, Epoch, Key, Millis, Sats};
 use store::{MemoryStore, Store};
 use vault::{AddressTerms, DepositAddress, RECLAIM_AFTER_BLOCKS};
 
