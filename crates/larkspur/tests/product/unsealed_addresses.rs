@@ -3,7 +3,7 @@
 use api::{Client, DepositAddress, DepositAddressQuery, DepositState, ErrorCode};
 use primitives::Sats;
 
-use crate::deposits::{alice, pay, reaches, unwatched, with_basalt_paused};
+use crate::deposits::{address, alice, pay, reaches, unwatched, with_basalt_paused};
 use crate::http::answer;
 use crate::network::until;
 
@@ -54,4 +54,33 @@ async fn a_node_waits_for_its_peers_before_it_denies_a_payment_that_has_just_bee
     let others = ["device-1", "device-2", "device-3", "producer-1", "producer-2"];
     assert_eq!(futures::future::join_all(others.map(|name| error_at(name, known))).await, [None; 5]);
     assert_eq!(error_at("device-1", unknown).await, Some(ErrorCode::NotFound));
+}
+
+#[tokio::test]
+async fn a_node_goes_on_giving_a_batch_while_it_derives_its_new_watch() {
+    let network = with_basalt_paused().await;
+    let (node, account) = (network.client("producer-3"), network.key("wallet"));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let readyz = format!("{}/readyz", network.operator_url("producer-3"));
+    until("it is ready", async || http.get(&readyz).send().await.ok()?.error_for_status().ok()).await;
+    let epoch = address(&node, account, None).await.epoch;
+    let number = epoch.0.to_string();
+    network
+        .run(&["wallet", "watch", "1-1000000", "--epoch", &number, "--wait", "--allow-high-fee"])
+        .await
+        .unwrap();
+
+    // No watch names customer 0, so the answer is the same however far the node has come.
+    let query = api::AddressBatchQuery {
+        first: 0,
+        last: 1_000_000,
+        epoch: Some(epoch),
+        max_fee: None,
+        limit: Some(1),
+    };
+    let batch = until("it gives the batch", async || {
+        let answer = node.deposit_addresses(account, query).await;
+        answer.inspect_err(|it| assert!(!it.to_string().contains("deriving the watched"), "{it}")).ok()
+    });
+    assert!(!batch.await.watched);
 }
