@@ -548,3 +548,5 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [stream-keeps-a-dead-height](bug-stream-keeps-a-dead-height.md): a stream did not report that a reorg had moved a deposit.
 - [outflow-alert-is-blind](bug-outflow-alert-is-blind.md): the alert on a large outflow could not fire while the chain's time lagged.
 - [lagging-member-feels-censored](bug-lagging-member-feels-censored.md): a member withheld its vote while the chain's time lagged.
+- [no-estimate-beats-a-slow-server](bug-no-estimate-beats-a-slow-server.md): a node kept a server with no fee estimate, because its other one was slow.
+- [false-branch-blocks-failover](bug-false-branch-blocks-failover.md): after a server had shown a longer false branch, no other could take over.

@@ -39,7 +39,7 @@ pub(super) struct Servers {
     all: Vec<Server>,
     /// The place of the one in use.
     chosen: watch::Sender<usize>,
-    /// The highest tip that a server has shown while it was in use.
+    /// The highest tip that a server in use has shown, since one last said that its chain ends.
     newest: Mutex<Option<Tip>>,
     /// The greatest height at the last regular survey. A server that is still below it has stalled.
     expected: Mutex<BasaltHeight>,
@@ -181,7 +181,9 @@ impl Servers {
                 let mut run = lock(&server.read_ahead);
                 *run = run.take().or_else(|| ReadAhead::start(self, place, height.plus(1), tip));
                 let mut newest = lock(&self.newest);
-                *newest = newest.filter(|it| it.height >= tip.height).or(Some(tip));
+                // A repaired server takes back a false branch, whose tip no other server may reach for long.
+                let is_the_end = matches!(fetched, Fetched::NoneYet { .. });
+                *newest = newest.filter(|it| it.height >= tip.height && !is_the_end).or(Some(tip));
                 self.note_outage(false);
                 return fetched;
             }
@@ -242,7 +244,7 @@ impl Servers {
         usable.map(|(_, it)| it.tip.height).max().unwrap_or_default()
     }
 
-    /// How the server in `place` stands. A slow one is judged by its last answer, and goes after all that keep up and do not keep failing.
+    /// How the server in `place` stands. A slow one is judged by its last answer, and goes after all that can serve a payout.
     async fn standing(self: &Arc<Self>, place: usize) -> Option<Standing> {
         let (server, began) = (&self.all[place], Instant::now());
         let too_slow = || Error::Unreachable("it is too slow".into());
@@ -283,16 +285,16 @@ impl Server {
         }
     }
 
-    /// What speaks against it, the worst first, while the others have reached the height `expected`.
+    /// What speaks against it, the worst first, while the others have reached the height `expected`. The first three stop payouts.
     fn faults(&self, standing: &Standing, expected: BasaltHeight) -> [bool; 8] {
         let (&Standing { tip, lacks_estimate, has_flaw, is_slow }, had) =
             (standing, |fault| self.has_lately_had(fault));
         [
             tip.height < expected,
             had(Fault::Repeated),
+            lacks_estimate,
             is_slow,
             had(Fault::Grave),
-            lacks_estimate,
             had(Fault::Lesser),
             has_flaw,
             had(Fault::Unwell),

@@ -39,6 +39,21 @@ impl Fleet {
         Self { controls, client: Client::of(&settings, network, 0).unwrap(), _directory: directory }
     }
 
+    async fn client_with_a_slow_second(&self) -> Client {
+        let [quick, slow] = [0, 1].map(|place| format!("http://{}", self.controls[place].address()));
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let forward = async move |call: String| {
+            tokio::time::sleep(crate::timeouts::BASALT_SURVEY_REPLY).await;
+            http.post(slow).body(call).send().await.unwrap().text().await.unwrap()
+        };
+        let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = PerServer::Each(vec![quick, format!("http://{}", door.local_addr().unwrap())]);
+        tokio::spawn(
+            axum::serve(door, axum::Router::new().route("/", axum::routing::post(forward))).into_future(),
+        );
+        Client::of(&Settings { url, ..Settings::one("", None) }, Network::default(), 0).unwrap()
+    }
+
     fn in_use(&self) -> usize {
         let name = self.client.rpc().name();
         self.controls.iter().position(|it| name.ends_with(&it.address().to_string())).unwrap()
@@ -123,18 +138,7 @@ async fn a_server_of_another_network_is_not_used_while_the_right_one_has_yet_to_
 async fn a_slow_server_is_used_if_the_quick_one_has_failed_or_stalled() {
     for has_failed in [true, false] {
         let fleet = Fleet::of(&[1, 1]).await;
-        let [quick, slow] = [0, 1].map(|place| format!("http://{}", fleet.controls[place].address()));
-        let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        let forward = async move |call: String| {
-            tokio::time::sleep(crate::timeouts::BASALT_SURVEY_REPLY).await;
-            http.post(slow).body(call).send().await.unwrap().text().await.unwrap()
-        };
-        let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = PerServer::Each(vec![quick, format!("http://{}", door.local_addr().unwrap())]);
-        tokio::spawn(
-            axum::serve(door, axum::Router::new().route("/", axum::routing::post(forward))).into_future(),
-        );
-        let client = Client::of(&Settings { url, ..Settings::one("", None) }, Network::default(), 0).unwrap();
+        let client = fleet.client_with_a_slow_second().await;
         block(&client, 0, None).await;
 
         if has_failed {
@@ -148,6 +152,52 @@ async fn a_slow_server_is_used_if_the_quick_one_has_failed_or_stalled() {
         };
         tokio::time::timeout(Duration::from_secs(60), following).await.expect("it gets the new block");
     }
+}
+
+#[tokio::test]
+async fn a_slow_server_is_used_if_the_quick_one_has_no_estimate() {
+    let fleet = Fleet::of(&[1, 1]).await;
+    let client = fleet.client_with_a_slow_second().await;
+    block(&client, 0, None).await;
+
+    fleet.controls[0].play(Condition::NoEstimate).await.unwrap();
+    let polling = async {
+        while !client.snapshot(OutPoint::null(), &[]).await.is_ok_and(|it| it.estimate.is_some()) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), polling).await.expect("it gets an estimate");
+}
+
+#[tokio::test]
+async fn the_next_server_takes_over_from_one_that_was_repaired_after_it_had_shown_a_longer_false_branch() {
+    let fleet = Fleet::of(&[1, 1, 1]).await;
+    let [faulty, repaired, second] = [0, 1, 2].map(|it| format!("http://{}", fleet.controls[it].address()));
+    fleet.controls[0].mine(5).await.unwrap();
+    let (repair, first) = tokio::sync::watch::channel(faulty);
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let forward = async move |call: String| {
+        let call = http.post(first.borrow().clone()).body(call);
+        call.send().await.unwrap().text().await.unwrap()
+    };
+    let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = PerServer::Each(vec![format!("http://{}", door.local_addr().unwrap()), second]);
+    tokio::spawn(
+        axum::serve(door, axum::Router::new().route("/", axum::routing::post(forward))).into_future(),
+    );
+    let client = Client::of(&Settings { url, ..Settings::one("", None) }, Network::default(), 0).unwrap();
+    block(&client, 5, None).await;
+    repair.send(repaired).unwrap();
+    assert!(matches!(fetch(&client, 6, None).await, Fetched::NoneYet { .. }));
+
+    fleet.controls[1].play(Condition::WarmingUp).await.unwrap();
+    fleet.controls[2].mine(1).await.unwrap();
+    let following = async {
+        while !matches!(fetch(&client, 1, None).await, Fetched::Block { .. }) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), following).await.expect("it gets the new block");
 }
 
 /// The bound is a lower one, which a slow machine cannot break.
