@@ -550,3 +550,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [lagging-member-feels-censored](bug-lagging-member-feels-censored.md): a member withheld its vote while the chain's time lagged.
 - [no-estimate-beats-a-slow-server](bug-no-estimate-beats-a-slow-server.md): a node kept a server with no fee estimate, because its other one was slow.
 - [false-branch-blocks-failover](bug-false-branch-blocks-failover.md): after a server had shown a longer false branch, no other could take over.
+- [audit-fails-an-honest-emergency](bug-audit-fails-an-honest-emergency.md): the audit demanded a new final block, which an emergency does not make.

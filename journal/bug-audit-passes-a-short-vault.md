@@ -30,6 +30,7 @@ We fixed four siblings with it.
 ## Cost
 
 An audit can wait some minutes for a seal, and 20 minutes before it gives up. While seals have stopped and Basalt goes on, it exits with 4 where it passed before, and says that all is in order up to the last final block.
+For an emergency that was [a bug](bug-audit-fails-an-honest-emergency.md).
 
 ## Tests
 

@@ -18,6 +18,7 @@ use crate::proxy;
 
 const FAILED: i32 = 3;
 const UNDECIDED: i32 = 4;
+const DEADLINE: u32 = 600;
 const COIN: Sats = Sats(1_000_000);
 
 /// The exit code of `larkspur audit`, and all that it printed. It is run again until it comes to a verdict.
@@ -107,7 +108,7 @@ async fn an_operator_is_told_the_deficit_of_a_vault_that_a_theft_has_left_short(
     assert!(!text.contains("nothing to do"), "{text}");
 }
 
-async fn steal(network: &Network, thieves: &Keyring, coin: OutPoint, output: &TxOut) {
+pub(crate) async fn steal(network: &Network, thieves: &Keyring, coin: OutPoint, output: &TxOut) {
     let loot = TxOut { value: output.value - Sats(100_000).into(), script_pubkey: cosign::hostile::loot() };
     let theft = spend(thieves.vault().leaf(Tier::Normal), [coin], vec![loot]);
     let theft =
@@ -304,9 +305,49 @@ async fn a_node_that_withholds_sealed_blocks_or_names_false_committees_leaves_an
     }
 }
 
+#[tokio::test]
+async fn an_audit_passes_an_emergency_without_seals_unless_the_node_hides_its_newest_blocks() {
+    let mut network = with_a_first_deadline_after(DEADLINE).await;
+    let basalt = network.basalt();
+    network.until("device-1", "it has a seal", |it| it.sealed.height.0 > 0).await;
+    ["device-3", "device-4"].into_iter().for_each(|node| network.kill(node));
+    basalt.mine(DEADLINE + 1).await.unwrap();
+    let (code, text) = audit(&network).await;
+    assert_eq!(code, 0, "before any payout: {text}");
+
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "one"];
+    until("it is recorded", async || network.run(&withdraw).await.ok()).await;
+    network.until("device-1", "it is in the mempool", |it| it.withdrawals.accepted == 1).await;
+    basalt.mine(chain::BURIED_DEPTH).await.unwrap();
+    network.until("device-1", "it is settled", |it| it.withdrawals.saved == 1).await;
+    let (code, text) = audit(&network).await;
+    assert!(code == 0 && text.contains("1 paid"), "after a settlement: {text}");
+
+    let last = network.client("device-1").status().await.unwrap().tip.height;
+    let hide = move |path: &str, _, answer: &mut Value| {
+        if path.starts_with("/v1/blocks/raw") {
+            answer["items"].as_array_mut().unwrap().retain(|it| {
+                let block: api::Encoded = serde_json::from_value(it.clone()).unwrap();
+                block.decode::<chain::Block>().unwrap().header.height <= last
+            });
+        }
+    };
+    let liar = proxy::start(network.operator_url("device-1"), hide).await;
+    network
+        .until("device-1", "that block is deep", |it| it.tip.height.since(last) > chain::SAVED_DEPTH)
+        .await;
+    basalt.mine(1).await.unwrap();
+    let (code, text) = verdict_at(&network, &liar).await;
+    assert_eq!(code, UNDECIDED, "{text}");
+}
+
 /// A network whose Basalt mines only when told to, and whose first set stays in office for longer than a test takes.
 async fn in_its_first_epoch() -> Network {
-    let pace = Pace { epoch_blocks: 10_000, emergency_delay: 10_000, basalt_block_ms: 3_600_000 };
+    with_a_first_deadline_after(10_000).await
+}
+
+async fn with_a_first_deadline_after(emergency_delay: u32) -> Network {
+    let pace = Pace { epoch_blocks: 10_000, emergency_delay, basalt_block_ms: 3_600_000 };
     let mut network = Network::founded_at(pace).await;
     network.basalt().pause().await.unwrap();
     network.basalt().mine(1).await.unwrap();

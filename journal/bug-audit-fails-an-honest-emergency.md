@@ -1,0 +1,34 @@
+# The audit never passed an emergency without seals
+
+## How it showed
+
+An independent test of the promises found it on real processes. With two of five devices dead after the deadline, the audit exited with 4, even right after a settlement. Release 0.2.0 passed.
+
+## Cause
+
+[The fix for a short vault](bug-audit-passes-a-short-vault.md) demands a final block that was made once all of Basalt's buried blocks were buried. A payout settles its block only when it is buried itself, so a settled block is always older than that.
+
+## Fix
+
+If all is in order up to the newest final block, and Basalt has passed the deadline of the set in office, the audit replays the blocks that have no seal too. It passes once they are in order and show the present.
+That takes fresh blocks from rigs which made over a third of the last epoch's worth of final blocks. An honest rig never mines on a chain that lacks its node's final block, so those blocks hide no final credit or sighting that such a node has.
+
+Nobody has signed for those blocks, so whatever is wrong in them gives code 4 and never 3. So does a sighting for an elected set whose seating the node does not show, since the audit could not follow that payment.
+
+The rejected options were argued, and not built.
+
+| Option | Why not |
+|---|---|
+| Pass on the last settlement. | A deep reorg can undo a later settlement together with a deposit that it made final, and Basalt keeps no trace of either. |
+| Take any fresh tip, or one that is 12 deep. | One small rig can make that from its old tickets. |
+| Count the members that fresh blocks name as their producers. | This was our first plan. But a rig can name any key. |
+| Check a roll call. | It would be the best proof, but no route gives a client the devices' words. |
+
+## Cost
+
+In an emergency, a pass rests on less than a seal. A lying node can hide the present if rigs with over a third of that work help it, or are cut off from the newest final block. After a deadline, a node that withholds seals but serves every block gets a pass, which is then true.
+An honest emergency still gets code 4 if too few of those rigs mine within the audit's 20 minutes. So does an outage of seals before the deadline.
+
+## Tests
+
+`an_audit_passes_an_emergency_without_seals_unless_the_node_hides_its_newest_blocks` runs real processes, and `rigs_count_by_their_final_blocks_and_a_third_is_too_little` holds the threshold.
