@@ -3,10 +3,12 @@
 use std::fs;
 
 use api::{DepositAddress, DepositAddressQuery};
-use bitcoin::Txid;
+use bitcoin::{OutPoint, Txid};
 use primitives::{Epoch, Sats};
 use serde_json::{Value, from_value, json};
+use vault::testing::Keyring;
 
+use crate::audit::steal;
 use crate::deposits::{address, basalt_height, pay, with_basalt_paused};
 use crate::http::answer;
 use crate::network::{NODES, Network, RECIPIENT, until};
@@ -232,6 +234,43 @@ async fn a_redeposit_leaves_a_payment_whose_forward_would_cost_more_than_the_new
 
     assert!(refusal.message.contains("the new address allows only"), "{refusal:?}");
     assert_eq!(network.run(&["wallet", "redeposit"]).await.unwrap()[0]["deposit"], format!("{txid}:0"));
+}
+
+#[tokio::test]
+async fn a_redeposit_leaves_a_payment_while_the_new_address_is_good_for_no_time() {
+    let network = with_basalt_paused().await;
+    ripe_payments(&network, &[COIN]).await;
+    let stop_seals = |path: &str, _, answer: &mut Value| {
+        if path.contains("deposit-address") {
+            answer["good_for_seconds"] = json!(0);
+        }
+    };
+    let node = proxy::start(network.operator_url("device-1"), stop_seals).await;
+
+    let refusal = network.run(&["wallet", "redeposit", "--node", &node]).await.expect_err("it was moved");
+
+    assert!(refusal.message.contains("cannot promise a forward"), "{refusal:?}");
+}
+
+#[tokio::test]
+async fn a_scan_at_a_node_that_is_not_ready_does_not_take_a_thief_for_a_signer_set() {
+    let mut network = Network::founded().await;
+    let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
+    let (basalt, coin) = (network.basalt(), thieves.vault().output(COIN));
+    let own = thieves.vault().deposit_address(network.key("wallet"), Sats(256)).output(COIN);
+    until("Basalt answers", async || basalt.mine(1).await.ok()).await;
+    let txid = basalt.faucet(vec![coin.clone(), own], None).await.unwrap();
+    basalt.mine(1_008).await.unwrap();
+    steal(&network, &thieves, OutPoint::new(txid, 0), &coin).await;
+    network.start("device-1");
+    let url = network.operator_url("device-1");
+    until("it knows the first set", async || api::Client::new(&url).known_committees().await.ok()).await;
+
+    let scan = ["wallet", "reclaim", RECIPIENT, "--scan", "--through", "1008", "--node", &url];
+
+    assert_eq!(network.run(&scan).await.unwrap()[0]["deposit"], format!("{txid}:1"));
 }
 
 /// The unspecified address reaches this test's own server, and is not loopback.

@@ -226,7 +226,10 @@ impl Sender {
             };
         }
         let (amount, market_fee) = (paid.saturating_sub(fee), self.market_rate.map(|rate| fee_for(to, rate)));
-        if let Some(&api::DepositAddress { account, max_fee, customer, fee: charge, .. }) = deposit {
+        if let Some(&api::DepositAddress {
+            account, max_fee, customer, fee: charge, good_for_seconds, ..
+        }) = deposit
+        {
             let limit = AddressTerms { account, max_fee, customer }.fee_limit(amount);
             if amount <= charge {
                 return Attempt::TooSmall;
@@ -236,6 +239,11 @@ impl Sender {
                 let reason =
                     format!("its forward would cost {charge}, and the new address allows only {limit}");
                 return refused(basalt, utxo, reason).await;
+            }
+            if good_for_seconds == 0 {
+                let reason =
+                    "the node cannot promise a forward from the new address, as when seals have stopped";
+                return refused(basalt, utxo, reason.into()).await;
             }
         }
         let spend =

@@ -3,20 +3,24 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, ScriptBuf};
+use cosign::Commitment;
 use cosign::basalt::BasaltTx;
 
 #[derive(Default)]
 pub(super) struct Vaults {
+    given: BTreeSet<ScriptBuf>,
+    /// Those, and all to which their coins went. A sweep looks like a theft, so this may hold a thief's.
     addresses: BTreeSet<ScriptBuf>,
     /// The unspent outputs that it has seen at those.
     coins: BTreeSet<OutPoint>,
-    /// Whether it has found an address that it was not given.
+    /// Whether a payout has sent the baton to an address that it was not given.
     pub(super) has_found_more: bool,
 }
 
 impl Vaults {
     pub(super) fn new(addresses: impl Iterator<Item = ScriptBuf>) -> Self {
-        Self { addresses: addresses.collect(), ..Self::default() }
+        let given = BTreeSet::from_iter(addresses);
+        Self { addresses: given.clone(), given, ..Self::default() }
     }
 
     pub(super) fn contains(&self, address: &ScriptBuf) -> bool {
@@ -28,7 +32,9 @@ impl Vaults {
         if tx.inputs.iter().filter(|input| self.coins.remove(input)).count() > 0
             && let Some(output) = tx.outputs.first()
         {
-            self.has_found_more |= self.addresses.insert(output.script_pubkey.clone());
+            self.has_found_more |=
+                Commitment::of(tx).is_some() && !self.given.contains(&output.script_pubkey);
+            self.addresses.insert(output.script_pubkey.clone());
         }
         let paid =
             (0..).zip(&tx.outputs).filter(|(_, output)| self.addresses.contains(&output.script_pubkey));
