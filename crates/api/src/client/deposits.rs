@@ -7,6 +7,7 @@ use primitives::{Bech32Key, Key, Sats};
 
 use super::connection::Client;
 use super::error::Result;
+use super::pages::next_page;
 use crate::{
     AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery, Page,
     PageQuery,
@@ -51,7 +52,8 @@ impl Client {
         let (mut deposits, mut from) = (Vec::new(), None);
         let (mut followed, mut restarts_left) = (BTreeSet::new(), RESTARTS);
         while deposits.len() < limit {
-            let page = self.deposits_page(key, PageQuery { from, limit: Some(limit) }).await?;
+            let call = || self.deposits_page(key, PageQuery { from, limit: Some(limit) });
+            let page = next_page(from.is_none(), call).await?;
             Deposit::add_page(&mut deposits, page.items);
             let Some(next) = page.next else { break };
             if !followed.insert(next) {

@@ -1,4 +1,5 @@
 //! A typed client: one method for each route. It never retries, since only the caller knows where else to ask.
+//! A method that reads several pages does wait out the rate limit between them.
 
 mod amendments;
 mod connection;
@@ -8,8 +9,11 @@ mod error;
 mod events;
 mod network;
 mod operator;
+mod pages;
 mod requests;
 mod sse;
+#[cfg(test)]
+mod tests;
 
 pub use connection::{COOKIE_FILE, Client};
 pub use customers::FeedStream;

@@ -7,6 +7,7 @@ use primitives::{BlockHash, Epoch, Height};
 
 use super::connection::Client;
 use super::error::{ClientError, Result, invalid_response};
+use super::pages::next_page;
 use crate::{
     BlockRef, BlockSummary, Coin, Committee, CommitteesQuery, Election, Encoded, ErrorCode, Page, PageQuery,
     Signers, Status, StatusQuery, VaultSummary, Waypoint,
@@ -92,8 +93,9 @@ impl Client {
     async fn list_committees(&self, query: CommitteesQuery) -> Result<Vec<Committee>> {
         let (mut committees, mut next) = (Vec::new(), Some(0));
         while let Some(from) = next {
-            let page: Page<Committee> =
-                self.json(self.get("committees").query(&query).query(&PageQuery::starting_at(from))).await?;
+            let call =
+                || self.json(self.get("committees").query(&query).query(&PageQuery::starting_at(from)));
+            let page: Page<Committee> = next_page(from == 0, call).await?;
             next = page.next.filter(|next| *next > from);
             committees.extend(page.items);
         }
