@@ -554,3 +554,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [redeposit-to-an-address-that-is-not-good](bug-redeposit-to-an-address-that-is-not-good.md): `redeposit` locked a payment for another week while seals had stopped.
 - [scan-takes-a-thief-for-a-set](bug-scan-takes-a-thief-for-a-set.md): after a theft, every scan at a node that was not ready failed.
 - [long-list-never-ends](bug-long-list-never-ends.md): the client started a long list over whenever the rate limit refused a page.
+- [status-fails-while-stopping](bug-status-fails-while-stopping.md): `/status` answered 503 between a signal and the end of the process.
