@@ -538,6 +538,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [full-handover-is-not-replaced](bug-full-handover-is-not-replaced.md): a full payout took the baton to a set that had left office.
 - [one-device-burns-after-a-deadline](bug-one-device-burns-after-a-deadline.md): after a deadline, one device could burn the daily limit.
 - [late-handover-retires-a-skipped-set](bug-late-handover-retires-a-skipped-set.md): a handover that was a week late ended a set's forwarding before it began.
+- [sweep-lands-behind-a-handover](bug-sweep-lands-behind-a-handover.md): frequent handovers could keep a swept deposit from ever being credited.
+- [stranded-coins](bug-stranded-coins.md): partly open: the reserve's floor and the dust budget leave UTXOs at old addresses.
 - [backups-never-see-a-forward](bug-backups-never-see-a-forward.md): on a sped-up network, later devices never stepped in for forwards.
 - [wallet-needs-basalt](bug-wallet-needs-basalt.md): without Basalt, the wallet made no request.
 - [starved-flood-is-no-flood](bug-starved-flood-is-no-flood.md): on a starved machine, the test of a gossip flood sends too little to be one.

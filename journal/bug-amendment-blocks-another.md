@@ -27,3 +27,18 @@ Both layers together can now complete an amendment in every block, and each new 
 
 An independent review found that this broke promise 262, by which only one amendment can wait. Amendments in consecutive blocks would also each have refilled the daily fee limit, which could happen only once a week before.
 That is worse than the delay, so we undid the change and its tests. The stop stays a documented limit.
+
+## The other causes of a stop
+
+We looked for another cure for each way in which the whole queue waits. Each would break a promise, so we built none, and each stop has a test that is expected to fail.
+
+| The queue waits for | A cure would have to | Which breaks |
+|---|---|---|
+| A market over `fee_cap` | Make a payout there, if only a handover that keeps the emergency leaf shut. | Promise 81: none is made. |
+| A higher cap | Bring it into force sooner. | Promise 132: it is public for a week. |
+| An earlier amendment | Let two wait, or let the later one cancel the earlier. | Promise 262 in the first case. In the second, the cancelled settings would need a new week, so payments would wait longer. |
+| A reserve that cannot pay the fee | Take it from the payment, from other users' funds, or from the fees of withdrawals that the payout does not pay. | Promises 19, 46 and 290. |
+| A reserve that cannot pay for gathering | Gather what it can, or pay later withdrawals first. | Promise 289, and the order of payments. |
+| Lost UTXOs | Pay later withdrawals first, or pay a part. | The order of payments, and promise 19. |
+
+The tests are `new_rules_can_be_approved_while_new_fee_settings_wait` and the first four in `crates/cosign/tests/custody/dear_markets.rs`.

@@ -138,6 +138,18 @@ fn new_fee_settings_wait_for_a_whole_epoch_and_for_the_public_delay() {
 }
 
 #[test]
+#[should_panic(expected = "they must wait their turn")]
+fn new_rules_can_be_approved_while_new_fee_settings_wait() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    approve(&net, &mut chain, OF_FEES, &everyone());
+    assert!(chain.incoming_amendment().is_some());
+
+    let approval = chain.sign_amendment(&device(0), Amendment { number: 2, ..OF_RULES });
+    assert_ne!(approval.err(), Some(RequestError::StaleApproval), "they must wait their turn");
+}
+
+#[test]
 fn an_amendment_outlasts_a_restart_and_leaves_with_its_blocks() {
     let (net, store, all) = (Network::default(), MemoryStore::shared(), everyone());
     let mut chain = net.open(store.clone());

@@ -4,13 +4,16 @@
 //! half of the [daily limit](crate::books::limit).
 
 use chain::Params;
-use primitives::{FeeRate, Sats};
+use primitives::{FeeRate, Sats, VBytes};
 
 use super::delay::Delay;
 use crate::books::ledger::Books;
 
 /// The floor is this fraction of the reserve's target.
 const FLOOR_DIVISOR: u64 = 4;
+/// Once a recycle is [overdue](is_recycle_overdue), it is no more than ten full blocks cost at the posted price. A target that was set for a
+/// dear market could otherwise keep the whole vault under old keys in a cheap one.
+const AMPLE_FLOOR: VBytes = VBytes(10_000_000);
 
 /// A payout may spend this fraction of the reserve on evicting a pin: half of the cushion, which is half of the reserve.
 const RESCUE_DIVISOR: u64 = 4;
@@ -35,8 +38,16 @@ pub struct FeeBudget {
 
 impl FeeBudget {
     pub fn of(books: &Books, loss: Sats, params: &Params) -> Self {
+        Self::at_price(books, loss, params, books.baton().prices.rate)
+    }
+
+    /// For a payout that posts `price`.
+    pub(crate) fn at_price(books: &Books, loss: Sats, params: &Params, price: FeeRate) -> Self {
         let (reserve, limit) = (books.spendable_reserve(loss), books.limit().under(params.daily_fee_limit));
-        let floor = Sats(params.reserve_target.0 / FLOOR_DIVISOR);
+        let mut floor = Sats(params.reserve_target.0 / FLOOR_DIVISOR);
+        if is_recycle_overdue(books, reserve) {
+            floor = floor.min(price.fee_for(AMPLE_FLOOR));
+        }
         let any_pin = params.fee_cap.fee_for(params.max_cluster_size);
         Self {
             fee: half(reserve).min(limit.left_for_payouts()),
@@ -45,6 +56,13 @@ impl FeeBudget {
             cushion: half(reserve).min(any_pin.saturating_mul(2)),
         }
     }
+}
+
+/// Whether more than the `reserve` lies two or more sets behind the baton. Operators have then had a whole epoch to top it up.
+fn is_recycle_overdue(books: &Books, reserve: Sats) -> bool {
+    let previous = books.place_of(books.baton()).saturating_sub(1);
+    let older = books.holdings_before(books.baton().address).filter(|&(it, _)| !books.has_at(previous, it));
+    older.map(|(_, holding)| holding.value).sum::<Sats>() > reserve
 }
 
 /// The highest market fee rates at which a payout may evict any pin. Above either, a pin can hold the queue until the market falls.

@@ -13,7 +13,7 @@ use chain::Genesis;
 use itertools::Itertools;
 use primitives::{FeeRate, Sats, VBytes};
 
-use super::funding::Need;
+use super::funding::{self, Need};
 use super::sizes::{EMPTY_SWEEP, batch_len, largest_input};
 use super::spend::VAULT_OUTPUT_BYTES;
 use crate::books::baton::SMALLEST_COIN;
@@ -246,8 +246,10 @@ impl<'a> Planner<'a> {
 
     fn batches(&self, (address, holding): (Address, &Holding), budget: Sats) -> Vec<Batch> {
         match Need::of(self.genesis, self.books, address, self.to) {
-            Need::Nothing => self.dust_passed_over(address, holding),
-            Need::Afresh => self.afresh(address, holding),
+            Need::Nothing if self.on_the_way_to(address).is_empty() => {
+                self.dust_passed_over(address, holding)
+            }
+            Need::Nothing | Need::Afresh => self.afresh(address, holding),
             Need::More { waiting, smallest, cost } => {
                 let (len, room) = (batch_len(self.genesis), self.most_outputs().saturating_sub(waiting));
                 let (funded, proven) = (waiting * len, cost.saturating_mul(COST_FACTOR));
@@ -272,9 +274,29 @@ impl<'a> Planner<'a> {
             return Vec::new();
         }
         let taken = if address == self.books.baton().address { self.taken } else { 0 };
-        let amounts = holding.amounts_up_to(Sats::MAX).skip(taken).take(BATCHES_IN_SIGHT * len);
+        let amounts = holding.amounts_up_to(Sats::MAX).skip(taken);
+        let amounts = amounts.merge_by(self.on_the_way_to(address), Sats::ge).take(BATCHES_IN_SIGHT * len);
         let amounts = amounts.chain(std::iter::repeat_n(Sats::ZERO, left_over));
         self.divide(address, amounts, Round { doubled: held.saturating_mul(2), ..Round::FIRST })
+    }
+
+    /// What the sweeps that are funded will each bring to `address`, if the baton is about to leave it. The largest comes first.
+    ///
+    /// Basalt is likely to mine them together with the handover. If their coins then waited for another payout, the next handover could
+    /// overtake them in the same way.
+    pub(crate) fn on_the_way_to(&self, address: Address) -> Vec<Sats> {
+        if address != self.books.baton().address || address == self.to {
+            return Vec::new();
+        }
+        let mut amounts = Vec::new();
+        for (from, holding) in self.books.holdings_before(address) {
+            let (movers, _) = funding::sort_out(holding, address);
+            let dust = self.dust_limit(from);
+            let mut coins = holding.amounts_up_to(Sats::MAX).take_while(|&amount| amount > dust);
+            let fresh = movers.iter().filter(|(.., output)| funding::is_fresh(self.books, output));
+            amounts.extend(fresh.map(|_| coins.by_ref().take(batch_len(self.genesis)).sum::<Sats>()));
+        }
+        amounts.into_iter().filter(|&it| it > Sats::ZERO).sorted_by_key(|&it| Reverse(it)).collect()
     }
 
     /// The dust at an address whose fee outputs are for its other coins alone. It cannot wait for those, or a stranger could keep

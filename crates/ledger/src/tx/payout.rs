@@ -252,8 +252,8 @@ impl<'a> Builder<'a> {
         // An input's size is rounded up, and the transaction's only once.
         let most = params.max_tx_size.0 / input_size.0.saturating_sub(1).max(1) + 1;
         let inputs = [(baton.outpoint, baton.amount)].into_iter().chain(coins.take(most as usize)).collect();
-        let (budget, commitment_bytes) =
-            (FeeBudget::of(view.books, view.loss, params), commitment.output().size() as u64);
+        let budget = FeeBudget::at_price(view.books, view.loss, params, commitment.prices.rate);
+        let commitment_bytes = commitment.output().size() as u64;
         let holders = [from].into_iter().filter(|&from| from != to).chain([to]);
         let asked = terms.connector_for.and_then(|epoch| view.vault_of(epoch));
         let lacking = asked

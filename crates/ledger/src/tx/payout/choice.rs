@@ -179,7 +179,8 @@ impl Builder<'_> {
             let again = self.fee_outputs(Planner { taken, ..planner }, work, total(&planned));
             return again.into_iter().take(planned.len()).collect();
         }
-        planned.retain(|it| it.address != address || it.coins_before + taken < holding.largest_first().len());
+        let coins = holding.largest_first().len() + planner.on_the_way_to(address).len();
+        planned.retain(|it| it.address != address || it.coins_before + taken < coins);
         planned
     }
 
