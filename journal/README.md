@@ -471,6 +471,9 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [mined-withdrawal-to-the-vault](bug-mined-withdrawal-to-the-vault.md): a withdrawal to the vault that came by gossip or in a block was lost.
 - [undoing-was-unchecked](bug-undoing-was-unchecked.md): the check of the supply did not read the values for undoing a block.
 - [stops-that-stay](stops-that-stay.md): three repairs that we built and dropped, and why four other limits have none.
+- [lost-keys-freeze-funds](bug-lost-keys-freeze-funds.md): open: lost keys freeze funds, and two cures did more harm.
+- [five-lost-devices-end-seals](bug-five-lost-devices-end-seals.md): open: five lost devices end seals, and a smaller quorum let one liar deny a saved withdrawal.
+- [rented-hashrate-voids-elections](bug-rented-hashrate-voids-elections.md): open: one rented epoch voids all later elections, and forgetting it broke the bound on theft.
 - [old-build-catches-up-for-ever](bug-old-build-catches-up-for-ever.md): a batch could span a change of the rules.
 - [amendment-blocks-another](bug-amendment-blocks-another.md): open: a waiting amendment holds every other back for up to a week.
 - [lab-reads-two-moments](bug-lab-reads-two-moments.md): the lab failed sound runs, because it read Basalt and the balances after its closing state.

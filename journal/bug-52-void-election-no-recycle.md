@@ -64,3 +64,10 @@ It does not show that winners can get *no* seat. Three rules would give them one
 | Give newcomers a token weight. | The test would pass, and nobody would have gained a say. In a full committee it would also cost a sitting member its seat, at the devices' choice. |
 
 The second half of the argument holds too. Winners who are kept out could show that they are present only on a chain that the devices and the sitting majority can censor. The test keeps its mark.
+
+### The first of those rules, built
+
+We then built the first rule in its safest form. A void election's winners got their own rate as their weight, and the last valid winners shared what was missing to a valid election. Such sets did not build on each other.
+
+`a_slow_election_seats_its_winners` passed. We then had a miner with 19% of the hashrate win 23% of a valid election while some pools were silenced, and mine the next one alone. It got 42.5% of the weight, where the present rule leaves it 23%. The bound is a third.
+`no_seal_can_seat_the_miner_of_a_private_slow_election` and `votes_do_not_reach_back_to_seat_a_rigged_election` failed too. So did the flood in the simulation's `rigging.rs`, although only because the oracle did not know the new rule. We dropped it.

@@ -20,7 +20,7 @@ We promise that signing resumes only once both layers have accepted the loss. Wi
 
 ## Limits that no rule removes
 
-These are arguments, and we ran nothing for them.
+These were arguments. We later built a cure for each: [lost keys](bug-lost-keys-freeze-funds.md), [lost devices](bug-five-lost-devices-end-seals.md), [a slow election](bug-52-void-election-no-recycle.md#the-first-of-those-rules-built) and [a fifth twin](bug-08-lost-on-a-losing-fork.md#room-for-requests-that-no-money-backs). Only the last one held.
 
 **Lost keys.** An address that takes *k* of *n* keys freezes when *n* − *k* + 1 are lost, and no single key may move funds. A third leaf with a longer timelock would move that limit and not remove it.
 Five devices can wait out any timelock, so it would also lower the thresholds for theft by just as much.
