@@ -560,3 +560,5 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [scan-takes-a-thief-for-a-set](bug-scan-takes-a-thief-for-a-set.md): after a theft, every scan at a node that was not ready failed.
 - [long-list-never-ends](bug-long-list-never-ends.md): the client started a long list over whenever the rate limit refused a page.
 - [status-fails-while-stopping](bug-status-fails-while-stopping.md): `/status` answered 503 between a signal and the end of the process.
+- [nil-after-a-forgotten-vote](bug-nil-after-a-forgotten-vote.md): a device that has lost its record can vote nil in a round in which it voted for a block. This is open.
+- [saved-deposit-is-not-final](bug-saved-deposit-is-not-final.md): a deposit whose credit is sealed before its sighting is `saved` and not `final`. This is open.

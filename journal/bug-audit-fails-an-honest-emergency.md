@@ -32,3 +32,5 @@ An honest emergency still gets code 4 if too few of those rigs mine within the a
 ## Tests
 
 `an_audit_passes_an_emergency_without_seals_unless_the_node_hides_its_newest_blocks` runs real processes, and `rigs_count_by_their_final_blocks_and_a_third_is_too_little` holds the threshold.
+We saw the first fail with the program from before the fix. The case that showed the bug passes, with and without its trigger, and so do the three earlier cases of the audit.
+No test stages a false block above the final one, or the sighting for an unseated set. Nobody has attacked this fix.

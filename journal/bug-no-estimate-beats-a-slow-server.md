@@ -18,4 +18,4 @@ If the server in use hangs and the other has no estimate, the node moves only on
 
 ## Tests
 
-We saw `a_slow_server_is_used_if_the_quick_one_has_no_estimate` fail without the fix.
+We saw `a_slow_server_is_used_if_the_quick_one_has_no_estimate` fail without the fix. The case that showed the bug now passes on real processes.

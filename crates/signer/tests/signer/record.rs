@@ -13,6 +13,32 @@ fn prevotes_nil(bench: &Bench, round: u32) -> bool {
     vote.is_some()
 }
 
+/// Whether a device that prevoted for a block signs a nil prevote in that round too, once it has rebooted and is informed.
+fn votes_nil_after_a_reboot(keeps_its_disk: bool) -> bool {
+    let mut bench = Bench::warm();
+    let id = bench.lock(3).candidate.statement.id();
+    assert_eq!(bench.signer.vote(&bench.chain, 3, Choice::Prevote(id)).unwrap().statement, Some(id));
+    bench.step();
+    if !keeps_its_disk {
+        bench.disk = MemoryStore::shared();
+    }
+    bench.reboot();
+    bench.hear(1..=5, &bench.voter(3, Phase::Prevote));
+    assert_eq!(bench.permits(Act::TakePart), Ok(()));
+    prevotes_nil(&bench, 3)
+}
+
+#[test]
+fn a_rebooted_device_does_not_vote_nil_where_it_has_voted_for_a_block() {
+    assert!(!votes_nil_after_a_reboot(true));
+}
+
+#[test]
+#[should_panic(expected = "it signed two prevotes in one round")]
+fn a_device_that_has_lost_its_disk_too_does_not_vote_nil_where_it_has_voted_for_a_block() {
+    assert!(!votes_nil_after_a_reboot(false), "it signed two prevotes in one round");
+}
+
 #[test]
 fn the_anchor_overrules_an_old_disk_and_an_empty_one() {
     let mut bench = Bench::warm();

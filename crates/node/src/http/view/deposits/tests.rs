@@ -7,8 +7,7 @@ use store::MemoryStore;
 
 use super::*;
 
-#[test]
-fn a_saved_deposit_is_final_only_once_it_is_not_provisional() {
+fn saved_deposit(is_provisional: bool) -> Deposit {
     let config = Config {
         genesis: Network::default().genesis,
         id: PeerId([0; 32]),
@@ -23,21 +22,33 @@ fn a_saved_deposit_is_final_only_once_it_is_not_provisional() {
     let view = View::new(&replica, Network::LATE);
     let deposits = Deposits { view: &view, fees: None, delays: DepositDelays::new(&view) };
 
+    deposits.describe(&DepositStatus {
+        outpoint: OutPoint::null(),
+        account: None,
+        paid: None,
+        mined_at: None,
+        changed_at: BasaltHeight::ZERO,
+        repaid: Sats::ZERO,
+        announcement: None,
+        reclaimed_from: None,
+        sighted_in: None,
+        is_provisional,
+        is_unsure: false,
+        state: DepositState::Kept { output: OutPoint::null(), amount: Sats(1), height: None },
+    })
+}
+
+#[test]
+#[should_panic(expected = "a saved deposit is not final")]
+fn a_saved_deposit_is_final_although_its_sighting_is_late() {
+    let shown = saved_deposit(true);
+    assert_eq!(shown.is_final, shown.state == State::Saved, "a saved deposit is not final");
+}
+
+#[test]
+fn a_saved_deposit_is_final_only_once_it_is_not_provisional() {
     for is_provisional in [false, true] {
-        let shown = deposits.describe(&DepositStatus {
-            outpoint: OutPoint::null(),
-            account: None,
-            paid: None,
-            mined_at: None,
-            changed_at: BasaltHeight::ZERO,
-            repaid: Sats::ZERO,
-            announcement: None,
-            reclaimed_from: None,
-            sighted_in: None,
-            is_provisional,
-            is_unsure: false,
-            state: DepositState::Kept { output: OutPoint::null(), amount: Sats(1), height: None },
-        });
+        let shown = saved_deposit(is_provisional);
         assert_eq!(
             (shown.state, shown.provisional, shown.is_final),
             (State::Saved, is_provisional, !is_provisional)
