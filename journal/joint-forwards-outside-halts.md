@@ -34,3 +34,8 @@ No format changed. The signers of 0.2.0 would refuse such a forward, but peer pr
 
 `a_payment_to_the_last_set_is_credited_however_small_the_reserve_is` and `a_deposit_that_cannot_pay_yet_outlasts_the_forwards_of_seven_skipped_sets` were expected to fail, and now pass.
 The last tests of `crates/cosign/tests/custody/joint.rs` cover the turns, a set that never signs, a poor deposit and the script. Of those we saw only the one for the script fail.
+
+## Attacked independently
+
+A test on real processes let the market leave behind a forward of 100 tiny payments to the baton's set. A payment of 1 BTC to the previous set then waited for over 30 blocks, since a joint forward neither took a [spare connector](spare-connectors.md) nor asked for one.
+It now does both. `a_joint_forward_gets_past_a_stale_forward_of_the_batons_set_by_a_spare_connector` failed without that.

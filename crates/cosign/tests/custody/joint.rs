@@ -407,3 +407,28 @@ fn no_joint_forward_is_signed_for_an_old_set_that_can_forward_by_itself() {
         assert_eq!(half(&bench, signers, deposit, SpendPath::KeyPath).err(), Some(Refusal::NotReady));
     }
 }
+
+#[test]
+fn a_joint_forward_gets_past_a_stale_forward_of_the_batons_set_by_a_spare_connector() {
+    for has_rivals in [false, true] {
+        let mut bench = with_an_empty_reserve(1);
+        let terms = vault::AddressTerms::plain(account(9).key(), LIMIT);
+        let tiny = crate::forwarding::pay_to(&mut bench, 1, terms, 1_600);
+        bench.send(&vec![bench.vault(1).deposit_addresses().of(terms).output(tiny.amount); 300]);
+        mine(&mut bench, 1);
+        assert!(bench.ledger.mempool().spender(&tiny.outpoint).is_some());
+        bench.set_market(8);
+
+        let deposit = pay(&mut bench, 0, 1, COIN, LIMIT);
+        for _ in 0..2 * BURIED_DEPTH {
+            if has_rivals {
+                pay(&mut bench, 1, 2, COIN / 10, LIMIT);
+            }
+            mine(&mut bench, 1);
+            // The payouts' leader must have time to look at the forwards too.
+            bench.run(Millis(50_000));
+        }
+        let waits = [deposit, tiny].map(|it| bench.ledger.confirmed(&it.outpoint).is_some());
+        assert_eq!(waits, [false, true], "with rivals: {has_rivals}");
+    }
+}
