@@ -1,4 +1,4 @@
-# The audit never passed an emergency without seals
+# The audit never passes an emergency without seals
 
 ## How it showed
 
@@ -8,7 +8,7 @@ An independent test of the promises found it on real processes. With two of five
 
 [The fix for a short vault](bug-audit-passes-a-short-vault.md) demands a final block that was made once all of Basalt's buried blocks were buried. A payout settles its block only when it is buried itself, so a settled block is always older than that.
 
-## Fix
+## The fix that we built, and took out
 
 If all is in order up to the newest final block, and Basalt has passed the deadline of the set in office, the audit replays the blocks that have no seal too. It passes once they are in order and show the present.
 That takes fresh blocks from rigs which made over a third of the last epoch's worth of final blocks. An honest rig never mines on a chain that lacks its node's final block, so those blocks hide no final credit or sighting that such a node has.
@@ -24,13 +24,14 @@ The rejected options were argued, and not built.
 | Count the members that fresh blocks name as their producers. | This was our first plan. But a rig can name any key. |
 | Check a roll call. | It would be the best proof, but no route gives a client the devices' words. |
 
-## Cost
+## Why it stays open
 
-In an emergency, a pass rests on less than a seal. A lying node can hide the present if rigs with over a third of that work help it, or are cut off from the newest final block. After a deadline, a node that withholds seals but serves every block gets a pass, which is then true.
-An honest emergency still gets code 4 if too few of those rigs mine within the audit's 20 minutes. So does an outage of seals before the deadline.
+That fix passed its test, the case that first showed the bug, and the cases of a short vault and a stolen deposit. But it broke promise 274: a node that withheld its seals and served every block got a pass.
+A lying node could also hide the present if rigs with over a third of the work helped it.
 
-## Tests
+From genesis, Basalt and one node's blocks, an emergency without seals looks exactly like a node that withholds them. Promise 38 demands a pass for the first, and promise 274 forbids one for the second.
+A false pass is worse than "cannot tell", so we kept code 4. The one cure left is a route that gives the audit the devices' signed words on a challenge of its own. We have not built that.
 
-`an_audit_passes_an_emergency_without_seals_unless_the_node_hides_its_newest_blocks` runs real processes, and `rigs_count_by_their_final_blocks_and_a_third_is_too_little` holds the threshold.
-We saw the first fail with the program from before the fix. The case that showed the bug passes, with and without its trigger, and so do the three earlier cases of the audit.
-No test stages a false block above the final one, or the sighting for an unseated set. Nobody has attacked this fix.
+## Test
+
+`an_audit_passes_an_emergency_without_seals_unless_the_node_hides_its_newest_blocks` runs real processes, and is expected to fail.

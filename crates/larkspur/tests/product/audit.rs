@@ -306,6 +306,7 @@ async fn a_node_that_withholds_sealed_blocks_or_names_false_committees_leaves_an
 }
 
 #[tokio::test]
+#[should_panic(expected = "before any payout")]
 async fn an_audit_passes_an_emergency_without_seals_unless_the_node_hides_its_newest_blocks() {
     let mut network = with_a_first_deadline_after(DEADLINE).await;
     let basalt = network.basalt();

@@ -1,6 +1,5 @@
 //! `larkspur audit`: fetches the two chains for the `audit` crate, and prints its verdict.
 
-mod emergency;
 mod sources;
 mod verdict;
 
@@ -126,20 +125,17 @@ async fn compare(
     let stolen = sources.find_stolen(replay.sighted_payments(&later), &later).await?;
     let theft = later.theft().or(stolen);
     let rescan = sources.read_again(replay.rescan_for(history)).await?;
+    sources.progress.finish_and_clear();
     let offices = Vec::from_iter(replay.offices().cloned());
     let agrees = |(index, claim)| offices.get(index).is_some_and(|vault| is_the_same(claim, vault));
     let false_claim = (!claimed.iter().enumerate().all(agrees)).then_some(Finding::FalseCommittees);
-    let mut outcome = match (replay.reconcile(history, &rescan), unnamed) {
+    let outcome = match (replay.reconcile(history, &rescan), unnamed) {
         (Err(finding), _) if finding.is_conclusive() => Err(finding),
         (_, Some(finding)) | (Err(finding), None) => Err(finding),
         (Ok(report), None) => {
             false_claim.map_or_else(|| replay.check_is_up_to_date(history), Err).map(|()| report)
         }
     };
-    if matches!((&outcome, &theft), (Err(Finding::OutOfDate(..)), None)) {
-        outcome = sources.audit_unsealed(&genesis, replay, history, later).await?.unwrap_or(outcome);
-    }
-    sources.progress.finish_and_clear();
     // After a theft, the operators must learn whose keys were used before they make the vault whole.
     match (outcome, theft) {
         (Ok(report), None) => {

@@ -19,7 +19,7 @@ use crate::output::advise;
 const BLOCKS_TO_WAIT: u64 = 40;
 /// On a fast clock, the machines set the pace.
 const LEAST_WAIT: Duration = Duration::from_secs(30);
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Sources {
     pub(super) node: Client,
@@ -115,16 +115,16 @@ impl Sources {
 
     /// Gives the node time to show a final block that is as new as `history`. Nothing that it says here is believed, since the replay checks that.
     pub(super) async fn await_seal(&self, genesis: &Genesis, history: &VaultHistory) -> anyhow::Result<()> {
+        let patience = genesis.real_time(genesis.params.block_seconds.saturating_mul(BLOCKS_TO_WAIT));
         let began = Instant::now();
         self.progress.set_message("waiting for a seal that is as new as Basalt's buried blocks");
-        while began.elapsed() < patience(genesis) {
-            let status = with_retries(|| self.node.status()).await?;
-            let sealed = status.sealed.height;
+        while began.elapsed() < LEAST_WAIT.max(patience.into()) {
+            let sealed = with_retries(|| self.node.status()).await?.sealed.height;
             let page = PageQuery { from: Some(sealed.max(history.relies_on().height).0), limit: Some(1) };
             let newest = with_retries(|| self.node.raw_blocks(page)).await?.items.pop();
             let header =
                 newest.filter(|it| it.header.height > Height::ZERO).map_or(genesis.header(), |it| it.header);
-            if history.is_known_to(&header) || self.claims_an_emergency(&status, history).await {
+            if history.is_known_to(&header) {
                 break;
             }
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -163,11 +163,6 @@ impl Sources {
         }
         Ok(())
     }
-}
-
-/// How long the audit waits for the node to show the present.
-pub(super) fn patience(genesis: &Genesis) -> Duration {
-    LEAST_WAIT.max(genesis.real_time(genesis.params.block_seconds.saturating_mul(BLOCKS_TO_WAIT)).into())
 }
 
 pub(super) fn blame_basalt(error: node::basalt::Error) -> api::Error {
