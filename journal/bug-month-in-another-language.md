@@ -10,8 +10,8 @@ The comparison also had no direction, so it matched texts of which neither could
 
 ## Fix
 
-Lists no longer use the table. In `list/words.rs`, each text has the traces that it shows if a spreadsheet wrote it, and those that a spreadsheet could make of it. Two are twins if one could be made of the other.
-Any word may become any month's number, the number of its day, or an abbreviation of itself. A month's number may become any word. The date library knows the English names, which tells `JAN-01` from `FEB-01`.
+Within one language, the check no longer needs the table. In `list/words.rs`, each text has the traces that it shows if a spreadsheet wrote it, and those that a spreadsheet could make of it. Two are twins if one could be made of the other.
+Any word may become any month's number, the number of its day, or an abbreviation of itself. A month's number may become any word.
 
 A series excuses only two kinds of match: another number in the very same shape, and a word that the spreadsheet would have had to supply. For a row that may be the copy, the list must have a text such as `order-5`, which no spreadsheet would have left.
 For an earlier reference, it is enough that the account has that shape with one or three digits.
@@ -23,7 +23,16 @@ For an earlier reference, it is enough that the account has that shape with one 
 | Any two words with the same numbers | It would refuse `refund-1` after `order-1`. We did not try it. |
 | **What a spreadsheet can make of a text** | We had Gnumeric 1.12.55 save 14 forms of each month's names in 15 locales. Our first version missed 601 of the 10,385 rewritings, mostly years that had grown to four digits. Others were `Gsh` for `gusht` and `nov` for `noiembrie`. The present one finds all, in both directions. |
 
-The statement keeps the table, to decide which references get an apostrophe. One before every `order-17` would break programs that read it, and a miss there pays nobody.
+## Deleting the table was wrong
+
+We first deleted the table, and knew only the English names. An independent attack then had Gnumeric read `Okt-15` in German and export it in English, and the list was paid twice.
+Without a table, `Oct-15` after `Okt-15` is `refund-15` after `order-15`. So the table is back, for files that pass between two languages. An unknown word may also become any month that we know, and the reverse.
+
+The same attack cancelled `1-1`, after which every hundredth of `order-1001` to `order-1500` was refused. A far year now matches only a whole date, as LibreOffice writes it. And a cancelled reference without a word stops no row of a numbered series.
+
+Between two languages that the table both lacks, a month still passes unless its two names begin alike.
+
+With the first version, `pay --wait` paid 100,000 rows of `order-N` in 62 s on a busy machine, each once and exactly, and a second run paid none.
 
 ## What stays open
 
@@ -34,10 +43,10 @@ The usual order, in which the original is paid first, is caught.
 
 Every list with references such as `order-1017` now makes a machine read the chain once, since LibreOffice takes `MAR-450` for a date. References with two words do not.
 
-A twin matters only if it was cancelled or made the same payment. `46522` is then refused after `order-15`, as it must be after `TOUKO-15`. So is `Okt-27` after `Sep-27`, which the table told apart.
-The table also matched `Okt-27` with `ott-27`. Two copies from spreadsheets in two languages other than English are now no twins, unless their original was paid or their words are alike.
+A twin matters only if it was cancelled or made the same payment. `46522` is then refused after `order-15`, as it must be after `TOUKO-15`.
 
 ## Tests
 
 `a_date_with_an_unknown_month_is_found_although_the_list_numbers_other_rows_alike` and `an_order_number_is_not_taken_for_a_month_and_a_year` were expected to fail, and now pass with more forms.
 `a_month_in_any_language_stops_a_list_but_a_series_that_reaches_the_years_does_not` runs real processes. `an_original_is_found_although_its_copy_was_paid_first_and_looks_like_one_of_a_series` is expected to fail.
+`a_list_that_has_passed_between_two_languages_is_not_paid_again` and `a_cancelled_reference_that_may_be_a_date_stops_no_series_of_orders` cover the attack, whose scripts now pass.

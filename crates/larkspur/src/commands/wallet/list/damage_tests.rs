@@ -249,3 +249,35 @@ fn a_payment_whose_reference_could_become_anything_is_not_made_again_under_a_num
     }
     assert!(is_paid("2027-13-45", "2027-12-01", 5_000));
 }
+
+/// Whether a list with these `references` is paid after the `earlier` ones have made the same payment, or have been cancelled.
+fn is_paid_after(earlier: &str, are_cancelled: bool, references: &str) -> bool {
+    let withdrawal = Action::Withdraw { script: recipient(1), amount: Sats(5_000), max_fee: Sats::ZERO };
+    let action = if are_cancelled { Action::Cancel } else { withdrawal };
+    let earlier = Vec::from_iter(earlier.split(' ').map(|it| (it.parse().unwrap(), action.clone())));
+    let address = api::address_of(&recipient(1)).unwrap();
+    let rows = String::from_iter(references.split(' ').map(|it| format!("{it},{address},5000\n")));
+    paid(&format!("reference,address,amount (sat)\n{rows}"), &earlier).is_ok()
+}
+
+#[test]
+fn a_list_that_has_passed_between_two_languages_is_not_paid_again() {
+    for (opened, saved) in [
+        ("Okt-1 Okt-15", "Oct.15.2027"),
+        ("MAI-2027", "May.01.2027"),
+        ("15OKT2027", "15-Oct-2027"),
+        ("touko-1 touko-15", "Mai.15.2027"),
+    ] {
+        for is_cancelled in [false, true] {
+            assert!(!is_paid_after(opened, is_cancelled, saved), "{saved}");
+            assert!(!is_paid_after(saved, is_cancelled, opened), "{opened}");
+        }
+    }
+}
+
+#[test]
+fn a_cancelled_reference_that_may_be_a_date_stops_no_series_of_orders() {
+    let orders = "order-17 order-1001 order-1017 order-2027 order-3017 INV-30127";
+    assert!(is_paid_after("1-1 3-17 01/27 01/02/27", true, orders));
+    assert!(is_paid_after("1-1 3-17 01/27", false, "order-1001 order-1017 INV-30127"));
+}

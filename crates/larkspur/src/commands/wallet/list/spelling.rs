@@ -5,10 +5,26 @@ use std::collections::BTreeMap;
 
 use jiff::ToSpan;
 use jiff::civil::{Date, date};
-use jiff::fmt::strtime;
 
 use super::words::Words;
 
+/// The names of the months in English, German, French, Spanish, Italian, Portuguese, Dutch, the Scandinavian languages,
+/// Polish, Turkish and Indonesian, as far as a reference can spell them. [Any other word](super::words) may be any month, so this is
+/// needed only for a file that has passed between two languages, in which `Okt-27` becomes `Oct-27` and not `Sep-27`.
+const MONTHS: [&str; 12] = [
+    "january januar janvier enero gennaio janeiro januari styczen ocak",
+    "february februar fevrier febrero febbraio fevereiro februari luty",
+    "march mrz mars marzo marco maart mrt marts marzec maret",
+    "april avril abril aprile kwiecien nisan",
+    "may mai mayo maggio maio mei maj",
+    "june juni juin junio giugno junho czerwiec haziran",
+    "july juli juillet julio luglio julho lipiec temmuz",
+    "august aout agosto augustus augusti sierpien agustus",
+    "september septembre septiembre settembre setembro wrzesien eylul",
+    "october oktober octobre octubre ottobre outubro ekim",
+    "november novembre noviembre novembro listopad kasim",
+    "december dezember decembre diciembre dicembre dezembro desember grudzien aralik",
+];
 const FALSE_AND_TRUE: [&str; 2] =
     ["false falsch faux falso onwaar", "true wahr vrai verdadero vero verdadeiro waar"];
 /// A spreadsheet gives a date without a year the one in which it opens the file.
@@ -305,7 +321,7 @@ fn dates(text: &str) -> Vec<(&'static str, Value)> {
     let read = |order: &'static str| {
         let field = |name| order.find(name).map(|place| fields[place]);
         let small = |it: &str| it.parse::<i8>().ok().filter(|_| is_digits(it));
-        let month = field('m').and_then(|it| small(it).or_else(|| english_month(it)))?;
+        let month = field('m').and_then(|it| small(it).or_else(|| month_named(it)))?;
         let day = field('d').map_or(Some(1), small)?;
         let Some(year) = field('y') else {
             return Date::new(2000, month, day).ok().map(|_| (order, Value::Day { month, day }));
@@ -323,10 +339,9 @@ pub(super) fn truth_named(word: &str) -> Option<bool> {
     FALSE_AND_TRUE.iter().position(|names| names.split(' ').any(|it| it == word)).map(|it| it == 1)
 }
 
-/// Knowing these tells `JAN-01` from `FEB-01`. [Any other word](super::words) may be any month.
-pub(super) fn english_month(word: &str) -> Option<i8> {
-    let month = strtime::parse("%b", word.get(..3)?).ok()?.month()?;
-    date(2000, month, 1).strftime("%B").to_string().to_lowercase().starts_with(word).then_some(month)
+pub(super) fn month_named(word: &str) -> Option<i8> {
+    let is_it = |names: &&str| word.len() >= 3 && names.split(' ').any(|name| name.starts_with(word));
+    MONTHS.iter().position(is_it).map(|it| it as i8 + 1)
 }
 
 /// The date that shows as this number once it has lost its format. Smaller numbers lie before any year that two digits can name.
@@ -470,7 +485,10 @@ mod tests {
             ("2027-06-05", "5.lip 05-iun.-27 2027-Meh-05"),
             ("Jun-27", "iun-27"),
             ("TOUKO-15", "15.touko 15.05.2027 01.05.15 touko/15/2027 46522"),
-            ("Oct-27", "Okt-27"),
+            ("Okt-27", "Oct-27 ott-27 loka.27"),
+            ("DEZ-15", "Dec.15.2027 joulu.15.2027"),
+            ("TOUKO-15", "May.15.2027 15-mei"),
+            ("Jun-27", "lip-27"),
             ("toukokuu-2027", "touko.27 2027/05/01"),
             ("iun-2027", "iun-27"),
             ("5-touko-27", "2027-touko-05"),

@@ -8,6 +8,7 @@ use super::history::{Place, Used};
 use super::payment::Payment;
 use super::problems::Problems;
 use super::spelling::{Spellings, is_unpredictable, shape};
+use super::words::has_running_number;
 use crate::commands::wallet::Wallet;
 use crate::commands::wallet::fate::Records;
 
@@ -31,6 +32,8 @@ impl Wallet {
 pub(super) struct Twins<'a> {
     payments: &'a [Payment],
     listed: BTreeSet<String>,
+    /// The shapes that the list has with a running number.
+    series: BTreeSet<String>,
     /// Those of the payments that this run could still make.
     spellings: Spellings,
     /// Their places, by recipient and amount, and then by the shape of the reference.
@@ -55,7 +58,8 @@ impl<'a> Twins<'a> {
                 by_terms.entry(terms).or_default().entry(shape(&reference)).or_default().push(place);
             }
         }
-        Self { payments, listed, spellings, by_terms, suspects: Vec::new(), found: BTreeMap::new() }
+        let series = listed.iter().filter(|it| has_running_number(it)).map(|it| shape(it)).collect();
+        Self { payments, listed, series, spellings, by_terms, suspects: Vec::new(), found: BTreeMap::new() }
     }
 
     pub(super) fn compare(&mut self, used: &Used, found_in: Place) {
@@ -83,6 +87,12 @@ impl<'a> Twins<'a> {
             else {
                 continue;
             };
+            // A cancellation has no recipient to bear out a guess, and one of `3-17` must not stop every hundredth order for good.
+            let is_far_fetched = || {
+                !self.spellings.has(place)
+                    && self.series.contains(&shape(&reference))
+                    && !other.contains(char::is_alphabetic)
+            };
             let fact = match (earlier, found_in) {
                 (Some((payee, paid)), _) if *payee != to || !is_same_or_rounded(*paid, amount) => continue,
                 (Some(_), Place::Block) => format!("the same payment was made as {other}"),
@@ -90,6 +100,7 @@ impl<'a> Twins<'a> {
                 (Some(_), Place::Outbox) => format!("this wallet has signed the same payment as {other}"),
                 (Some(_), Place::Line(0)) => format!("the file also has the same payment as {other}"),
                 (Some(_), Place::Line(line)) => format!("line {line} has the same payment as {other}"),
+                (None, _) if is_far_fetched() => continue,
                 (None, _) => format!("{other} was cancelled"),
             };
             let why = "a spreadsheet may have rewritten it. Restore it, or give a new payment a reference such as order-1001";

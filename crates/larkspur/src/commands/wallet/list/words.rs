@@ -7,8 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use super::spelling::{ORDERS, YEARS, day_numbered, english_month, fields, is_digits, shape, truth_named};
+use super::spelling::{ORDERS, YEARS, day_numbered, fields, is_digits, month_named, shape, truth_named};
 
+/// Abbreviations that we know as one month, and that are another in some language.
+const DISPUTED: [&str; 9] = ["jui", "kas", "kwi", "lip", "lis", "maa", "maj", "out", "sie"];
 /// How many letters an abbreviation has.
 const ABBREVIATED: RangeInclusive<usize> = 3..=7;
 /// With a year outside these that has over two digits, a spreadsheet either leaves a text alone or writes its month as a number.
@@ -21,6 +23,8 @@ enum Name {
     Known,
     /// By a word of its own, which need not be like what it read.
     Translated,
+    /// By a word that we know, for one that we do not.
+    Familiar,
     /// By the word that it read, or an abbreviation, here in lower case.
     Kept(String),
 }
@@ -92,7 +96,8 @@ impl Words {
                         false => self.unharmed.contains(&shape(text)),
                     };
                     // A series explains `order-27` beside `order-2027` or `2027-05`, but not `15.touko` beside `TOUKO-15`.
-                    let is_chance = is_typed && (is_alike || trace.name == Name::Translated);
+                    let is_chance =
+                        is_typed && (is_alike || matches!(trace.name, Name::Translated | Name::Familiar));
                     text != other && !is_chance && !(is_listed && is_alike)
                 }));
             }
@@ -175,26 +180,31 @@ impl<'a> Written<'a> {
             return Vec::new();
         }
         let is_roman = self.month.chars().all(|it| "IVX".contains(it));
-        let may_be_translated = english_month(&word).is_none() && (is_roman || !is_in_capitals(self.month));
+        let may_be_translated = is_roman || !is_in_capitals(self.month);
+        let translation = if is_familiar(&word) { Name::Familiar } else { Name::Translated };
         let stem = stem(&word).filter(|_| word.len() == 3 && !is_in_capitals(self.month));
         let names = Vec::from_iter(stem.into_iter().chain([word]).map(Name::Kept));
         let mut traces = each(&names, &[self.day], &years);
         if may_be_translated {
             // Some languages number their months after a word, as in `Thg5-27`.
             let days = [self.day, self.day.filter(|&it| self.order != "mdy" || it > 12)];
-            traces.extend(each(&[Name::Translated], &days, &years));
+            traces.extend(each(&[translation], &days, &years));
         }
         traces
     }
 
     fn made(&self) -> Vec<Trace> {
         let word = self.month.to_ascii_lowercase();
-        // What becomes of a month that we know, in the same language, is for `spelling` to say.
-        let names = match (!is_word(&word) || english_month(&word).is_some(), self.is_far()) {
-            (true, true) => Vec::new(),
-            (true, false) => vec![Name::Translated],
-            (false, true) => vec![Name::Known],
-            (false, false) => abbreviations(&word).into_iter().map(Name::Kept).chain([Name::Known]).collect(),
+        // Two months that we both know are for `spelling` to compare.
+        let translation = if is_familiar(&word) { Name::Translated } else { Name::Familiar };
+        let names = match (is_word(&word), self.is_far()) {
+            (false, true) => Vec::new(),
+            (false, false) => vec![Name::Translated],
+            (true, true) => Vec::from_iter((!is_familiar(&word)).then_some(Name::Known)),
+            (true, false) => {
+                let number = (!is_familiar(&word)).then_some(Name::Known);
+                abbreviations(&word).into_iter().map(Name::Kept).chain(number).chain([translation]).collect()
+            }
         };
         let Some(year) = self.year else {
             return each(&names, &[self.day], &[Year::Absent, Year::Supplied]);
@@ -205,7 +215,8 @@ impl<'a> Written<'a> {
             _ => vec![year, u32::from(year as u16) % 100],
         };
         // A date without a day is the first of its month.
-        let days = if self.day <= Some(1) { vec![None, Some(1)] } else { vec![self.day] };
+        let may_lack_its_day = self.day <= Some(1) && !self.is_far();
+        let days = if may_lack_its_day { vec![None, Some(1)] } else { vec![self.day.or(Some(1))] };
         let mut traces = each(&names, &days, &Vec::from_iter(years.into_iter().map(Year::Written)));
         if self.day.is_some() {
             traces.extend(each(&names, &[self.day], &[Year::Absent]));
@@ -245,6 +256,16 @@ fn each(names: &[Name], days: &[Option<u32>], years: &[Year]) -> Vec<Trace> {
     dates
         .flat_map(|(day, year)| names.iter().map(move |name| Trace { day, year, name: name.clone() }))
         .collect()
+}
+
+fn is_familiar(word: &str) -> bool {
+    month_named(word).is_some() && !DISPUTED.contains(&word)
+}
+
+/// Whether it has a number that is neither a day nor a year of our time.
+pub(super) fn has_running_number(text: &str) -> bool {
+    let fits = |it: &str| it.parse().is_ok_and(|it| it < 100 || YEARS.contains(&it));
+    fields(text).into_iter().any(|it| is_digits(it) && !fits(it))
 }
 
 fn is_word(text: &str) -> bool {
@@ -295,7 +316,7 @@ mod tests {
             (&["2017-02-01"], &["order-1017"]),
             (&["INV-17"], &["FEB-17"]),
             (&["order-5"], &["JAN-05"]),
-            (&["bonus-15", "bonus-1"], &["jan-15"]),
+            (&["bonus-15", "bonus-1"], &["jan-15", "jan-1"]),
             (&["order-27", "order-1"], &["order-2027"]),
             (&["order-2027"], &["order-27", "order-100"]),
             (&["order-017"], &["order-2017"]),

@@ -116,24 +116,10 @@ fn cells(line: &Line) -> [String; COLUMNS.len()] {
     ]
 }
 
-/// Months in other languages than English. An apostrophe before every word with a number would spoil `order-17` for programs.
-const MONTHS: &str = "januar janvier enero gennaio janeiro januari styczen ocak februar fevrier febrero \
-    febbraio fevereiro februari luty mrz mars marzo marco maart mrt marts marzec maret \
-    avril abril aprile kwiecien nisan mai mayo maggio maio mei maj juni juin junio \
-    giugno junho czerwiec haziran juli juillet julio luglio julho lipiec temmuz aout \
-    agosto augustus augusti sierpien agustus septembre septiembre settembre setembro \
-    wrzesien eylul oktober octobre octubre ottobre outubro ekim novembre noviembre \
-    novembro listopad kasim dezember decembre diciembre dicembre dezembro desember \
-    grudzien aralik";
-
 /// Any stranger can put a reference into a statement, by a transfer. An apostrophe keeps a spreadsheet from running it as a formula, or
 /// from rewriting it as a number or a date. One also follows each semicolon, at which some spreadsheets begin a new cell.
 fn as_text(reference: &str) -> String {
-    let lower = reference.to_ascii_lowercase();
-    let word = lower.trim_matches(|it: char| !it.is_ascii_alphabetic());
-    let is_a_month = word.len() >= 3 && MONTHS.split(' ').any(|it| it.starts_with(word));
-    let is_at_risk = could_rewrite(reference) || is_a_month && could_rewrite(&lower.replace(word, "jan"));
-    format!("{}{}", if is_at_risk { "'" } else { "" }, reference.replace(';', ";'"))
+    format!("{}{}", if could_rewrite(reference) { "'" } else { "" }, reference.replace(';', ";'"))
 }
 
 #[cfg(test)]
@@ -148,7 +134,7 @@ mod tests {
         for marked in ["=1+1", "+A1", "-2", "@SUM(A1)", "\"=1\"", "007", "1e5", "1-2", "123456789012345678"] {
             assert_eq!(as_text(marked), format!("'{marked}"));
         }
-        for marked in ["JAN-01", "1Jan", "SEPT2", "OKT-15", "true", "9pm", "2027-01-05T10:00"] {
+        for marked in ["JAN-01", "1Jan", "SEPT2", "true", "9pm", "2027-01-05T10:00"] {
             assert_eq!(as_text(marked), format!("'{marked}"));
         }
         assert_eq!(as_text("a;=1+1"), "a;'=1+1");
