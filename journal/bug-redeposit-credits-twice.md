@@ -12,6 +12,12 @@ A scan finds every unspent payment, and the wallet never asked whether one had b
 The command looks up each payment that only the scan has found, and leaves one that is credited. It sends nothing if the node cannot say.
 We did not use the account's list, since a scan goes on without that. Nor did we send the payment to the account's own address, since a client without customers' numbers would still count a new txid.
 
+## An undone redeposit
+
+An independent attack then undid a redeposit that was saved. The payment was `not_forwarded` again, and the next `redeposit` moved it under another txid.
+The wallet now rebuilds the reclaim that would have made each of that customer's smaller credited deposits, and leaves the payment if a txid matches. So a redeposit now needs the account's list, and derives those deposits' addresses.
+The test is `a_redeposit_leaves_a_payment_whose_earlier_redeposit_is_credited`, and the attack's script passes.
+
 ## Cost
 
 One call for each such transaction. The payment stays until it is forwarded again or reclaimed.

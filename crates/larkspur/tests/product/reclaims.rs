@@ -305,3 +305,31 @@ async fn a_redeposit_leaves_a_payment_that_is_credited_already() {
     assert_eq!(outcomes[0]["deposit"], format!("{txid}:0"));
     assert_eq!([&outcomes[0]["result"], &outcomes[1]["result"]], ["credited", "sent"]);
 }
+
+/// The proxy plays the credit of a redeposit that Basalt has not mined, as after a deep reorg.
+#[tokio::test]
+async fn a_redeposit_leaves_a_payment_whose_earlier_redeposit_is_credited() {
+    let network = with_basalt_paused().await;
+    ripe_payments(&network, &[COIN]).await;
+    let sent = network.run(&["wallet", "redeposit"]).await.unwrap()[0].clone();
+    let to = address(&network.client("device-1"), network.key("wallet"), None).await;
+    let credit = move |path: &str, _, answer: &mut Value| {
+        let Some(Value::Array(items)) = answer.get_mut("items").filter(|_| path.contains("/deposits")) else {
+            return;
+        };
+        // The vault may have moved since the redeposit.
+        for epoch in to.epoch.0.saturating_sub(1)..=to.epoch.0 {
+            let mut it = items[0].clone();
+            (it["txid"], it["state"]) = (sent["txid"].clone(), json!("saved"));
+            (it["epoch"], it["max_fee"], it["customer"]) =
+                (json!(epoch), json!(to.max_fee), json!(to.customer));
+            it["paid"] = json!(COIN.0 - sent["fee"].as_u64().unwrap());
+            items.push(it);
+        }
+    };
+    let node = proxy::start(network.operator_url("device-1"), credit).await;
+
+    let outcome = network.run(&["wallet", "redeposit", "--fee-rate", "20", "--node", &node]).await;
+
+    assert!(outcome.unwrap_err().message.contains("was credited"));
+}

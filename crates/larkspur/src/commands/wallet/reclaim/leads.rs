@@ -156,7 +156,10 @@ impl Wallet {
 }
 
 /// What the deposit addresses of each of `sets` are derived from.
-fn derive(genesis: &Genesis, sets: &[Committee]) -> anyhow::Result<BTreeMap<Epoch, DepositAddresses>> {
+pub(super) fn derive(
+    genesis: &Genesis,
+    sets: &[Committee],
+) -> anyhow::Result<BTreeMap<Epoch, DepositAddresses>> {
     let mut progress = Progress::new();
     if !sets.is_empty() {
         progress.show((), "deriving old addresses, which takes up to a second for each epoch".into());

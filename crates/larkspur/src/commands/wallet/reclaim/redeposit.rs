@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use api::{AnnounceDeposit, DepositAddressQuery, DepositState, ErrorCode};
+use api::{AnnounceDeposit, Deposit, DepositAddressQuery, DepositState, ErrorCode};
 use bitcoin::{OutPoint, Txid};
-use primitives::Bech32Key;
-use vault::RECLAIM_AFTER_BLOCKS;
+use cosign::basalt::Utxo;
+use primitives::{Bech32Key, Sats, SecretKey};
+use vault::{AddressTerms, DepositAddress, OWN_NUMBER, RECLAIM_AFTER_BLOCKS};
 
+use super::leads::derive;
 use super::report::{self, Attempt, Outcome};
 use super::{Search, Sender};
 use crate::commands::wallet::{Wallet, with_retries};
@@ -29,7 +31,8 @@ impl Wallet {
         found.outcomes.retain(|it| !on_time.contains(&it.deposit));
         let known = BTreeSet::from_iter(leads.known.iter().map(|it| OutPoint::new(it.txid, it.vout)));
         let scanned = found.unspent.iter().map(|(_, it)| it.outpoint).filter(|it| !known.contains(it));
-        let credited = self.credited_in(scanned.map(|it| it.txid).collect()).await?;
+        let mut credited = self.credited_in(scanned.map(|it| it.txid).collect()).await?;
+        credited.extend(self.credited_as_redeposits(&sender.secret, &found.unspent).await?);
         for (address, utxo) in found.unspent.extract_if(.., |(_, it)| credited.contains(&it.outpoint)) {
             found.outcomes.push(Outcome::of(&address, &utxo, Attempt::Credited));
         }
@@ -69,9 +72,54 @@ impl Wallet {
                 Err(error) if error.code() == Some(ErrorCode::NotFound) => continue,
                 deposits => deposits?,
             };
-            deposits.retain(|it| matches!(it.state, DepositState::Credited | DepositState::Saved));
+            deposits.retain(is_credited);
             credited.extend(deposits.iter().map(|it| OutPoint::new(it.txid, it.vout)));
         }
         Ok(credited)
     }
+
+    /// The same for payments whose earlier redeposit is credited and undone. Basalt may have forgotten that, so the wallet builds it
+    /// again from the deposit's entry, and compares the txid.
+    async fn credited_as_redeposits(
+        &self,
+        secret: &SecretKey,
+        unspent: &[(DepositAddress, Utxo)],
+    ) -> anyhow::Result<Vec<OutPoint>> {
+        let account = secret.key();
+        let mut by_customer = BTreeMap::<_, Vec<_>>::new();
+        for it in self.deposits_down_to(account, |_| false).await? {
+            if is_credited(&it) && it.vout == 0 {
+                by_customer.entry(it.customer.unwrap_or(OWN_NUMBER)).or_default().push(it);
+            }
+        }
+        let mut pairs = Vec::new();
+        for (address, utxo) in
+            unspent.iter().filter(|(_, it)| it.confirmations >= RECLAIM_AFTER_BLOCKS.into())
+        {
+            let deposits =
+                by_customer.get(&address.terms().customer.unwrap_or(OWN_NUMBER)).into_iter().flatten();
+            pairs.extend(
+                deposits.filter(|it| it.paid < Some(utxo.output.value.into())).map(|it| (address, utxo, it)),
+            );
+        }
+        let epochs = BTreeSet::from_iter(pairs.iter().filter_map(|(.., it)| it.epoch));
+        let mut sets = with_retries(async || self.node.working_committees().await).await?;
+        sets.retain(|it| epochs.contains(&it.epoch));
+        let sets = derive(&with_retries(async || self.node.genesis().await).await?, &sets)?;
+        let its_input = |(address, utxo, it): (&DepositAddress, &Utxo, &Deposit)| {
+            let to = sets.get(&it.epoch?)?.of(AddressTerms {
+                account,
+                max_fee: it.max_fee?,
+                customer: it.customer,
+            });
+            let tx =
+                address.reclaim(secret, utxo.outpoint, Sats::from(utxo.output.value), to.output(it.paid?));
+            (tx.compute_txid() == it.txid).then_some(utxo.outpoint)
+        };
+        Ok(pairs.into_iter().filter_map(its_input).collect())
+    }
+}
+
+fn is_credited(deposit: &Deposit) -> bool {
+    matches!(deposit.state, DepositState::Credited | DepositState::Saved)
 }

@@ -144,7 +144,9 @@ fn line(Outcome { deposit, paid, customer, result }: &Outcome, block_seconds: Op
         Attempt::TooSmall => {
             "could not pay for its forward, and is left for `larkspur wallet reclaim`".into()
         }
-        Attempt::Credited => "was credited before a reorg undid its forward, and is left".into(),
+        Attempt::Credited => {
+            "was credited before a reorg undid its forward or its redeposit, and is left".into()
+        }
         Attempt::Dust => format!(
             "is dust, and is left. After {RECLAIM_AFTER_BLOCKS} blocks, --fee-rate 0.1 can send it to a P2WPKH address"
         ),
