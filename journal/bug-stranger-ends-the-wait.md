@@ -10,18 +10,15 @@ The wallet followed the first payment that it saw, and never looked at the list 
 
 Once a payment has stopped, the wallet looks for a larger one that is new or on its way. It reports the largest. With an amount, it passes over payments of less than half of that, which leaves room for a sender's fee.
 
-That left a stranger's payment that is the larger. Waiting for every payment would let a stranger keep the command running cheaply, so the wallet reads the list once more, when the largest has stopped.
-It follows the 20 largest payments on it, and gives one up as soon as it is late or held up. Those that are saved join the report, and the others are named on standard error.
-
-## Cost
-
-The command can take one deposit's time longer. Its `deposits` can now be of several transactions, of which `txid` names the largest.
+That left a stranger's payment that is the larger. We made the wallet also follow the smaller payments that were mined by then, unless they were late, and report them all. Its test passed.
+But an independent attack ran the command once for each deposit, as a script for 0.2.0 may. The first run took both of two deposits, and the second never ended. A run that outlasts the smaller payment hides it from the next, so we undid that.
+The command now only names the other payments on standard error.
 
 ## What no fix can do
 
-Given neither a txid nor an amount, the command ends on a payment that is saved or lost before any other is mined. The wallet then sees exactly what it would see if the owner had made that payment, and in that case it must end. What it reports is true of the txid that it names.
+Given neither a txid nor an amount, the command ends on a payment that is saved or lost before any larger one is mined. The wallet then sees exactly what it would see if the owner had made that payment, and in that case it must end. What it reports is true of the txid that it names.
 
 ## Tests
 
 `the_wait_outlasts_a_strangers_payment_that_is_credited` was expected to fail, and now passes. `the_wait_for_a_named_amount_outlasts_a_strangers_payment_that_is_saved` is new.
-`the_wait_outlasts_a_strangers_payment_that_is_the_larger` and `a_strangers_smaller_payment_that_is_late_does_not_prolong_the_wait` failed before the second fix. `the_wait_outlasts_a_strangers_payment_that_is_saved_first` is expected to fail.
+`a_strangers_smaller_payment_that_is_late_does_not_prolong_the_wait` checks the naming, and failed without it. `the_wait_outlasts_a_strangers_payment_that_is_the_larger` and `the_wait_outlasts_a_strangers_payment_that_is_saved_first` are expected to fail.
