@@ -34,3 +34,9 @@ This stays, with a warning in the log. `a_device_whose_settings_name_no_signer_k
 We had `larkspurd` start a signer of its own whenever the settings named none, with the old data directory, and keep its own store below that. A network of real processes then started and paid.
 But of five independent scripts that follow the released documents, one could no longer copy a data directory, because of the sockets in it. Another got 401 for its override, since only a signer's socket takes an operator's commands. Passing those on would give them to a hacked node.
 The two processes also had one user, so the node could still read the key file. Only the operator can supply a second user.
+
+## What an independent attack found
+
+- A server that was stalled for a second at the node's start turned the check of its user off for good, since we took the timeout for a forwarded port. The kernel does tell an unaccepted socket from none, so the node now waits for the first, and never gives up the check.
+- A proxy that refused `invalidateblock` with 401, 500 or a lone error object locked the signer out. Only an answer which shows that the call ran does so now.
+- The changelog lacked the step for a server that changes its user.

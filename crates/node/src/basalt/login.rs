@@ -21,7 +21,7 @@ pub(super) const FORBIDDEN_METHOD: &str = "invalidateblock";
 pub(super) struct Login(Mutex<Option<Instant>>);
 
 impl Login {
-    /// Fails unless the server forbids the call, or has no such call.
+    /// Fails if the server runs the call.
     pub(super) async fn check_limited(&self, rpc: &Rpc) -> Result<(), Error> {
         let passed_at = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
         if passed_at().is_some_and(|at| at.elapsed() < timeouts::BASALT_LOGIN_INTERVAL) {
@@ -33,10 +33,10 @@ impl Login {
             Err(Error::Refused { code: MISCELLANEOUS, message }) if message.starts_with(FORBIDDEN_METHOD) => {
                 return Err(Error::UnlimitedLogin);
             }
+            // The next check of the server asks again.
+            Err(Error::Unreachable(_) | Error::Busy | Error::WarmingUp(_)) => return Ok(()),
             // A proxy that filters the calls has its own way of saying so.
-            Err(Error::Forbidden | Error::NoSuchMethod | Error::Refused { .. }) => {}
-            Err(Error::Status(status)) if status.is_client_error() => {}
-            Err(error) => return Err(error),
+            Err(_) => {}
         }
         *passed_at() = Some(Instant::now());
         Ok(())

@@ -23,8 +23,8 @@ const CORES_USER: &str = "bitcoin";
 #[derive(Clone)]
 pub(super) struct Owners {
     pub(super) known: Arc<[u32]>,
-    /// If the first user to answer is believed too: who that was, or `None` if the kernel could not say.
-    pub(super) first: Option<Arc<OnceLock<Option<u32>>>>,
+    /// If the first user to answer is believed too: who that was.
+    pub(super) first: Option<Arc<OnceLock<u32>>>,
 }
 
 impl Owners {
@@ -62,35 +62,41 @@ impl Owners {
 
     /// It waits until the server has accepted the connection, which the caller's timeout must bound.
     async fn check(&self, server: SocketAddr, client: SocketAddr) -> Result<(), Error> {
-        match self.first.as_ref().map(|first| (first, first.get())) {
-            Some((_, Some(None))) => return Ok(()),
-            Some((first, None)) => {
-                let user = tokio::time::timeout(timeouts::BASALT_FIRST_ACCEPT, user_of(server, client)).await;
-                if first.get_or_init(|| user.ok().and_then(Result::ok).flatten()).is_none() {
-                    return Ok(());
-                }
-            }
-            _ => {}
-        }
-        let first = self.first.as_ref().and_then(|first| *first.get()?);
-        match user_of(server, client).await? {
-            Some(user) if !self.known.contains(&user) && first != Some(user) => Err(Error::Impostor(user)),
-            _ => Ok(()),
-        }
+        let is_first = self.first.as_ref().is_some_and(|first| first.get().is_none());
+        let user = match user_of(server, client, is_first).await {
+            Ok(Some(user)) => user,
+            Err(error) if !is_first => return Err(error),
+            Ok(None) | Err(_) => return Ok(()),
+        };
+        let first = self.first.as_ref().map(|first| *first.get_or_init(|| user));
+        if self.known.contains(&user) || first == Some(user) { Ok(()) } else { Err(Error::Impostor(user)) }
     }
 }
 
+/// The server's end of a connection.
+enum End {
+    HeldBy(u32),
+    Unaccepted,
+    /// It is closed, or the port is forwarded, as to a container.
+    Unseen,
+}
+
 /// Who has accepted the connection, once somebody has. `None` if the server is on another machine, or this is not Linux.
-async fn user_of(server: SocketAddr, client: SocketAddr) -> Result<Option<u32>, Error> {
+async fn user_of(
+    server: SocketAddr,
+    client: SocketAddr,
+    may_be_forwarded: bool,
+) -> Result<Option<u32>, Error> {
     let unknown = |error: io::Error| Error::UnknownOwner(error.to_string());
     if !cfg!(target_os = "linux") || !is_local(server.ip(), client.ip()).map_err(unknown)? {
         return Ok(None);
     }
     loop {
-        if let Some(user) = accepted_by(server, client).map_err(unknown)? {
-            return Ok(Some(user));
+        match accepted_by(server, client).map_err(unknown)? {
+            End::HeldBy(user) => return Ok(Some(user)),
+            End::Unseen if may_be_forwarded => return Ok(None),
+            End::Unaccepted | End::Unseen => tokio::time::sleep(timeouts::BASALT_ACCEPT_POLL).await,
         }
-        tokio::time::sleep(timeouts::BASALT_ACCEPT_POLL).await;
     }
 }
 
@@ -113,7 +119,7 @@ fn is_local(server: IpAddr, client: IpAddr) -> io::Result<bool> {
 /// The user who holds the `server`'s end of an open connection. See sock_diag(7).
 ///
 /// A socket that is not yet accepted, or is already closed, can show root as its user. It has no inode, and counts as nobody's.
-fn accepted_by(server: SocketAddr, client: SocketAddr) -> io::Result<Option<u32>> {
+fn accepted_by(server: SocketAddr, client: SocketAddr) -> io::Result<End> {
     const AF_NETLINK: i32 = 16;
     const NETLINK_SOCK_DIAG: i32 = 4;
     const TCP_ESTABLISHED: u8 = 1;
@@ -130,7 +136,11 @@ fn accepted_by(server: SocketAddr, client: SocketAddr) -> io::Result<Option<u32>
     let length = kernel.read(&mut answer)?;
     let number = |at: usize| u32::from_ne_bytes(std::array::from_fn(|byte| answer[at + byte]));
     let is_found = length >= INODE + 4 && answer[KIND..][..2] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
-    Ok((is_found && answer[STATE] == TCP_ESTABLISHED && number(INODE) != 0).then(|| number(USER)))
+    Ok(match number(INODE) {
+        _ if !is_found || answer[STATE] != TCP_ESTABLISHED => End::Unseen,
+        0 => End::Unaccepted,
+        _ => End::HeldBy(number(USER)),
+    })
 }
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;

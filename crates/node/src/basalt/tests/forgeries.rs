@@ -23,8 +23,8 @@ fn block_on(parent: Option<&Block>, bits: u32, meets_its_target: bool) -> Block 
     block
 }
 
-/// A server whose chain ends with `blocks`, the last of them at `height`. It treats `invalidateblock` as Core does.
-async fn server_of(blocks: Vec<Block>, height: u32, limits_the_login: bool) -> Settings {
+/// A server whose chain ends with `blocks`, the last of them at `height`. It gives `invalidateblock` that `refusal`, or else Core's answer.
+async fn server_of(blocks: Vec<Block>, height: u32, refusal: Option<StatusCode>) -> Settings {
     let answer = move |call: &Value| {
         let named = || blocks.iter().find(|it| json!(it.block_hash()) == call["params"][0]).unwrap();
         let at = |asked: u64| blocks.iter().nth_back(height as usize - asked as usize).unwrap().block_hash();
@@ -38,7 +38,8 @@ async fn server_of(blocks: Vec<Block>, height: u32, limits_the_login: bool) -> S
             "getblockhash" => json!(at(call["params"][0].as_u64().unwrap())),
             "getblockheader" => json!(serialize_hex(&named().header)),
             "getblock" => json!(serialize_hex(named())),
-            "invalidateblock" if !limits_the_login => {
+            "invalidateblock" => {
+                refusal.map_or(Ok(()), Err)?;
                 assert_eq!(call["params"], json!([]));
                 let help = "invalidateblock \"blockhash\"\n\nPermanently marks a block as invalid";
                 return Ok(json!({"id": call["id"], "error": {"code": -1, "message": help}}));
@@ -75,7 +76,7 @@ async fn a_block_must_meet_its_parents_target_or_after_a_retarget_a_quarter_of_i
         let parent = block_on(None, BITS, true);
         let blocks = vec![parent.clone(), block_on(Some(&parent), BITS, true)];
         let newest = block_on(blocks.last(), bits, meets_its_target);
-        let settings = server_of([blocks, vec![newest]].concat(), height, true).await;
+        let settings = server_of([blocks, vec![newest]].concat(), height, Some(StatusCode::FORBIDDEN)).await;
         for has_read_the_parent in [false, true] {
             let client = signers_client(&settings).unwrap();
             if has_read_the_parent {
@@ -94,12 +95,20 @@ async fn a_block_must_meet_its_parents_target_or_after_a_retarget_a_quarter_of_i
 
 #[tokio::test]
 async fn a_separate_signer_follows_no_server_whose_chain_its_node_could_change() {
-    let settings = server_of(vec![block_on(None, REGTEST, true)], 0, false).await;
+    let settings = server_of(vec![block_on(None, REGTEST, true)], 0, None).await;
     let client = signers_client(&settings).unwrap();
 
     assert!(matches!(fetch(&client, 0, None).await, Fetched::Unreachable));
     assert!(client.trouble(Need::Blocks).unwrap().contains("`rpcwhitelist`"));
     block(&Client::for_node(&settings, &chain::testing::Setup::default().genesis()).unwrap(), 0, None).await;
+}
+
+#[tokio::test]
+async fn a_proxy_may_forbid_that_call_in_its_own_way() {
+    for refusal in [StatusCode::UNAUTHORIZED, StatusCode::INTERNAL_SERVER_ERROR, StatusCode::OK] {
+        let settings = server_of(vec![block_on(None, REGTEST, true)], 0, Some(refusal)).await;
+        block(&signers_client(&settings).unwrap(), 0, None).await;
+    }
 }
 
 /// Nothing but work tells a made-up block from a true one.
@@ -108,7 +117,8 @@ async fn a_separate_signer_follows_no_server_whose_chain_its_node_could_change()
 async fn a_signer_takes_no_block_that_its_server_has_made_up() {
     let first = basalt::genesis_block(&[output(COIN)]);
     let forged = block_on(Some(&first), REGTEST, true);
-    let client = signers_client(&server_of(vec![first, forged], 1, true).await).unwrap();
+    let client =
+        signers_client(&server_of(vec![first, forged], 1, Some(StatusCode::FORBIDDEN)).await).unwrap();
 
     assert!(
         !matches!(fetch(&client, 1, None).await, Fetched::Block { .. }),

@@ -67,14 +67,28 @@ async fn a_node_with_keys_believes_the_first_user_that_it_finds_at_the_port_and_
     for (earlier, is_believed) in [(None, true), (Some(own), true), (Some(own + 1), false)] {
         let owners = Owners { known: [].into(), ..Owners::with_the_first(None) };
         let first = owners.first.clone().unwrap();
-        earlier.into_iter().for_each(|user| first.set(Some(user)).unwrap());
+        earlier.into_iter().for_each(|user| first.set(user).unwrap());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let connection = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let _accepted = listener.accept().await.unwrap();
 
         assert_eq!(owners.admit(connection).await.is_ok(), is_believed);
-        assert_eq!(first.get(), Some(&earlier.or(Some(own))));
+        assert_eq!(first.get(), Some(&earlier.unwrap_or(own)));
     }
+}
+
+#[tokio::test]
+async fn a_server_that_is_slow_to_accept_still_becomes_the_first_user() {
+    let (owners, listener) = (Owners::with_the_first(None), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let connection = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let accept = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        listener.accept().await.unwrap()
+    };
+    let (admitted, _accepted) = tokio::join!(owners.clone().admit(connection), accept);
+
+    assert!(admitted.is_ok());
+    assert_eq!(owners.first.unwrap().get(), Some(&geteuid().as_raw()));
 }
 
 #[test]
