@@ -11,25 +11,25 @@ A signer took its node's word for who had sent a proposal or a fee estimate. A c
 A device signs each proposal, request for nonces and report with its hot key, together with its Basalt height. A receiver drops one that is unsigned, from an earlier term, or over six blocks old.
 Answers are not signed, since a false one only spoils a session, as dropping it would.
 
-A certificate now names its process's start, as the record's identity and its count of writes. A node that has seen a start refuses the earlier ones of that identity. A device that becomes warm after a reboot also names where the history on its disk ended.
+A certificate now names its process's start, as the record's identity and its count of writes. A node that has seen a start refuses the earlier ones of that identity.
 
 ## What we rejected
 
 - **Ordering certificates by a clock, a counter or a seal's number.** Each can go back with a wrong clock or an old disk, and the device would then have revoked the key that it uses.
 - **Believing the certificate that was seen last.** A thief could then revoke the honest key.
-- **Revoking while still cold.** Starting a backup beside the running device would silence that device.
+- **Revoking at a reboot.** We built that: a device that became warm also revoked the history on its disk. An independent attack then started a spare from a copy of a cut-off device's disk, stopped it, and let the first machine return. That one passed `/readyz`, but its words counted nowhere. A reboot looks just like such a spare, so we took the rule out. Only a copy of the anchor too can still do that, until the first machine restarts.
 - **Some grace after a term ends.** We promise that a copy is useless from then on.
 
 ## Cost
 
-A word grows by 32 bytes, and a coordinator's message by 201 bytes, one signature and one check at each receiver. We did not measure the time. A message that crosses a change of office or a multiple of 144 blocks is lost, and its session times out.
+A word grows by 16 bytes, and a coordinator's message by about 190 bytes, one signature and one check at each receiver. We did not measure the time. A message that crosses a change of office or a multiple of 144 blocks is lost, and its session times out.
 
-A node that hears only the thief cannot know of a restart, and a node forgets revocations when it restarts itself. A device that loses both its disk and its anchor revokes nothing, and nothing revokes the key of a process that never became warm.
+A node that hears only the thief cannot know of a restart, and a node forgets revocations when it restarts itself. A device that loses its anchor revokes nothing, and nothing revokes the key of a process that never became warm.
 A node that is hacked together with a hot key can still have waste signed in that device's name.
 
 ## Tests
 
-`nodes_that_send_their_signers_every_attack_in_an_honest_devices_name_get_nothing_signed` and `a_restart_or_a_reboot_revokes_the_earlier_hot_keys_at_a_node_that_has_heard_the_new_one` both failed with their checks turned off.
+`nodes_that_send_their_signers_every_attack_in_an_honest_devices_name_get_nothing_signed` and `a_restart_revokes_the_earlier_hot_keys_at_a_node_that_has_heard_the_new_one` both failed with their checks turned off.
 The old story keeps all its demands, and now gives the thief the hot keys. `a_restart_revokes_a_hot_key_at_a_node_that_hears_only_its_thief` is expected to fail.
 
 ## Two stories that had passed by luck

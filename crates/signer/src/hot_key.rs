@@ -29,7 +29,7 @@ pub(crate) struct Term {
 }
 
 /// Where in a record's history a process began. Starts are ordered only within one history, in which no old disk or wrong clock can take
-/// the number back. So a device never revokes the key that it is using.
+/// the number back. Across histories they are not, since a spare that took over for a while would revoke the key of the machine that returns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Start {
     /// It is drawn anew whenever the device becomes warm.
@@ -45,8 +45,6 @@ pub struct Certificate {
     pub key: Key,
     /// That of the process which holds it.
     pub start: Start,
-    /// Where the history on its disk ended, if that process was cold and has become warm. Otherwise the same as `start`.
-    pub follows: Start,
     /// By the device's own key.
     pub signature: Signature,
 }
@@ -80,21 +78,15 @@ impl Start {
 
 impl Certificate {
     fn digest(&self, term: Term) -> Digest {
-        Digest::of("roll call/hot key", &(term, self.key, self.start, self.follows))
+        Digest::of("roll call/hot key", &(term, self.key, self.start))
     }
 }
 
 impl HotKey {
     /// Each term has a key of its own. Certificates are public, so a second one for the same key would serve its thief too.
-    pub(crate) fn new(
-        device: &SecretKey,
-        term: Term,
-        [start, follows]: [Start; 2],
-        entropy: [u8; 32],
-    ) -> Self {
+    pub(crate) fn new(device: &SecretKey, term: Term, start: Start, entropy: [u8; 32]) -> Self {
         let secret = SecretKey::from_seed(&Digest::of("signer/hot key", &(entropy, term, start)).0);
-        let mut certificate =
-            Certificate { key: secret.key(), start, follows, signature: Signature([0; 64]) };
+        let mut certificate = Certificate { key: secret.key(), start, signature: Signature([0; 64]) };
         certificate.signature = device.sign(&certificate.digest(term));
         Self { term, secret, certificate }
     }
@@ -121,10 +113,8 @@ impl Certified {
             return false;
         }
         self.last = Some((term, certificate));
-        for start in [certificate.follows, certificate.start] {
-            if !self.starts.contains(&(term, start)) {
-                self.starts.push((term, start));
-            }
+        if !self.starts.contains(&(term, certificate.start)) {
+            self.starts.push((term, certificate.start));
         }
         self.starts.sort_by_key(|(term, start)| Reverse((term.office, term.day, start.number)));
         self.starts.truncate(REMEMBERED_STARTS);

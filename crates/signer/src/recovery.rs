@@ -94,8 +94,8 @@ pub(crate) struct State {
     /// Secret, and different at every start.
     pub(crate) entropy: [u8; 32],
     started_at: Millis,
-    /// The `start` of its hot keys' [certificates](crate::Certificate), and what that `follows`.
-    pub(crate) starts: [Start; 2],
+    /// The `start` of its hot keys' [certificates](crate::Certificate).
+    pub(crate) start: Start,
     pub(crate) timer: Timer,
     /// The last statement that this process has voted for. In the record, a later nil vote takes its place.
     pub(crate) last_backed: Option<StatementId>,
@@ -125,7 +125,7 @@ impl State {
         let history =
             record.identity.filter(|_| is_warm).map_or(next_history(entropy, &record), |it| it.random);
         Self {
-            starts: [Start::new(history, record.writes); 2],
+            start: Start::new(history, record.writes),
             record,
             is_dirty: false,
             recovery: if is_warm { Recovery::Warm } else { Recovery::Cold },
@@ -320,11 +320,9 @@ impl State {
 
     pub(crate) fn become_warm(&mut self, device: Key, because: &str) {
         if !self.is_warm() {
-            let (random, writes) = (next_history(self.entropy, &self.record), self.record.writes);
-            let former = self.record_mut().identity.replace(Identity { device, random });
-            // Not sooner, or a cold copy of a running device would revoke that one's key.
-            let start = Start::new(random, writes);
-            self.starts = [start, former.map_or(start, |it| Start::new(it.random, writes.saturating_add(1)))];
+            let random = next_history(self.entropy, &self.record);
+            self.record_mut().identity = Some(Identity { device, random });
+            self.start = Start::new(random, self.record.writes);
             self.recovery = Recovery::Warm;
             tracing::info!("this device is warm, because {because}");
         }

@@ -124,11 +124,9 @@ impl Signer {
         sign: impl FnOnce(&HotKey) -> T,
     ) -> T {
         let shared = &mut *self.lock();
-        let starts = shared.state.starts;
-        shared
-            .hot_key
-            .take_if(|it| it.term != term || [it.certificate.start, it.certificate.follows] != starts);
-        let certify = || HotKey::new(device, term, starts, shared.state.entropy);
+        let start = shared.state.start;
+        shared.hot_key.take_if(|it| it.term != term || it.certificate.start != start);
+        let certify = || HotKey::new(device, term, start, shared.state.entropy);
         sign(shared.hot_key.get_or_insert_with(|| self.meter.operate(Purpose::Certificate, certify)))
     }
 

@@ -52,24 +52,35 @@ fn takes(node: &Bench, word: &Word) -> bool {
     node.signer.is_genuine(&node.chain, CHALLENGE, word)
 }
 
-#[test]
-fn a_restart_or_a_reboot_revokes_the_earlier_hot_keys_at_a_node_that_has_heard_the_new_one() {
-    for reboots in [false, true] {
-        let (mut bench, node) = (Bench::warm(), Bench::cold());
-        let first = word(&bench);
-        bench.restart();
-        let second = word(&bench);
-        assert!(takes(&node, &first));
-        if reboots {
-            bench.reboot();
-            bench.signer.confirm_disk().unwrap();
-        } else {
-            bench.restart();
-        }
-        let third = word(&bench);
+fn expect_to_revoke_the_earlier_keys(start_again: fn(&mut Bench)) {
+    let (mut bench, node) = (Bench::warm(), Bench::cold());
+    let first = word(&bench);
+    bench.restart();
+    let second = word(&bench);
+    assert!(takes(&node, &first));
+    start_again(&mut bench);
+    let third = word(&bench);
 
-        assert_eq!([third, first, second, third].map(|it| takes(&node, &it)), [true, false, false, true]);
-    }
+    assert_eq!(
+        [third, first, second, third].map(|it| takes(&node, &it)),
+        [true, false, false, true],
+        "the copy still counts"
+    );
+}
+
+#[test]
+fn a_restart_revokes_the_earlier_hot_keys_at_a_node_that_has_heard_the_new_one() {
+    expect_to_revoke_the_earlier_keys(|bench| _ = bench.restart());
+}
+
+/// It looks just like a spare that was started from a copy of the disk.
+#[test]
+#[should_panic(expected = "the copy still counts")]
+fn a_reboot_revokes_the_earlier_hot_keys() {
+    expect_to_revoke_the_earlier_keys(|bench| {
+        bench.reboot();
+        bench.signer.confirm_disk().unwrap();
+    });
 }
 
 #[test]
@@ -89,11 +100,13 @@ fn an_old_or_empty_disk_never_leaves_a_device_with_a_revoked_key() {
 }
 
 #[test]
-fn a_cold_copy_of_a_device_revokes_nothing() {
+fn a_spare_with_a_copy_of_the_disk_revokes_nothing_whether_it_is_cold_or_warm() {
     let (mut bench, node) = (Bench::warm(), Bench::cold());
     bench.pass_deadline();
     let running = word(&bench);
     bench.reboot();
+    assert!(takes(&node, &word(&bench)) && takes(&node, &running));
+    bench.signer.confirm_disk().unwrap();
     assert!(takes(&node, &word(&bench)) && takes(&node, &running));
 }
 
