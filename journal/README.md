@@ -543,6 +543,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [late-handover-retires-a-skipped-set](bug-late-handover-retires-a-skipped-set.md): a handover that was a week late ended a set's forwarding before it began.
 - [sweep-lands-behind-a-handover](bug-sweep-lands-behind-a-handover.md): frequent handovers could keep a swept deposit from ever being credited.
 - [stranded-coins](bug-stranded-coins.md): partly open: the reserve's floor and the dust budget leave UTXOs at old addresses.
+- [reserve-pays-for-a-jump](bug-reserve-pays-for-a-jump.md): open: the reserve pays for a jump of the market and for strangers' dust.
+- [sweeps-by-the-script](bug-sweeps-by-the-script.md): open: with more than six members away, a recycle may need the script.
 - [backups-never-see-a-forward](bug-backups-never-see-a-forward.md): on a sped-up network, later devices never stepped in for forwards.
 - [wallet-needs-basalt](bug-wallet-needs-basalt.md): without Basalt, the wallet made no request.
 - [starved-flood-is-no-flood](bug-starved-flood-is-no-flood.md): on a starved machine, the test of a gossip flood sends too little to be one.

@@ -33,3 +33,15 @@ It takes blocks that refuse hundreds of times the estimate for a whole epoch. Th
 ## Cost
 
 Such a replacement can cost the reserve a quarter of an allowance more, plus 1 sat/vB. The policy is unchanged.
+
+## The other ways in which a set is skipped
+
+We read the skips that [the check of the promises](promise-check.md) records against promise 7, and ran none of them again.
+
+| During the set's whole term | Why no handover can be made |
+|---|---|
+| A layer has no quorum, or Basalt mines no block. | Nothing can be signed or mined. |
+| Signers are halted. | By promise 272 they sign only forwards. |
+| The market is over `fee_cap`. | By promise 81 no payout is made. |
+| A withdrawal is overdue. | A handover would [keep the emergency leaf shut](bug-38-handover-restarts-timelock.md). |
+| The address is still being derived. | Nobody knows it yet. That took up to 47 s on starved cores, where a term lasted 24 s. A real one lasts a day. |

@@ -113,6 +113,6 @@ Up to three of these ran at once on three cores of a busy machine, with their fi
 On seed 9313 the processes that fail held exactly half of the first committee's weight, since an election of 120 blocks is a small sample. Seals stopped, as they must, and the status named that cause. We ended the run after 25 minutes, with nothing broken.
 
 On seed 9320 the sweeps were signed in 843 s. Seed 9322 reached its time limit after 58 minutes, with nothing broken. All its mined sweeps took the normal leaf, at 713 vB a UTXO, and used the five blocks that they had as well as space allowed.
-Perhaps no two-key leaf had only live members, but we did not check.
+No two-key leaf had only live members, as we [found later](bug-sweeps-by-the-script.md).
 
 These presets hurry both chains once the recycle is over, and do not time the withdrawals of that part. Behind the proxy, 40 of those missed a block.

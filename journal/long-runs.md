@@ -28,7 +28,7 @@ These are at **765a2c68**, on one machine of 32 cores, beside each other. Only t
 
 In 1009436, five deposits to an old address were not credited within the calm's 80 Basalt blocks. That run has two hostile devices of seven throughout, and epochs of 25 blocks, so the vault moves about every five Basalt blocks.
 Twice the sweep with those deposits was mined in the same block as a handover, and so arrived at an address that had just become old. With a longer calm, which we tried only to find this out, they were credited and every check passed.
-It is a delay, and at full length an epoch has 144 Basalt blocks. We changed neither the rule nor the limit.
+It is a delay, and at full length an epoch has 144 Basalt blocks. We changed neither the rule nor the limit then, and [fixed it later](bug-sweep-lands-behind-a-handover.md).
 
 ## The runs after the testers' finds
 
