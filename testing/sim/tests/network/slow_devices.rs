@@ -323,9 +323,25 @@ fn a_payout_of_over_720_inputs_is_signed_in_80_s() {
 #[test]
 #[should_panic(expected = "a withdrawal waited")]
 fn no_withdrawal_waits_longer_although_earlier_payouts_stay_pending() {
-    for seed in 0..12 {
-        let longest = longest_wait_up_to_a_large_payout(seed, false, |_| ());
-        assert!(longest <= seconds(80), "a withdrawal waited {longest}");
+    expect_no_wait_over(seconds(80), false, |_| ());
+}
+
+#[test]
+#[should_panic(expected = "a withdrawal waited")]
+fn no_withdrawal_waits_over_190_s_beside_earlier_payouts_and_lost_spare_nonces() {
+    expect_no_wait_over(seconds(190), false, lose_spare_nonces);
+}
+
+#[test]
+#[should_panic(expected = "a withdrawal waited")]
+fn a_large_payout_that_is_alone_is_signed_in_80_s_under_every_draw() {
+    expect_no_wait_over(seconds(80), true, |_| ());
+}
+
+fn expect_no_wait_over(limit: Millis, is_alone: bool, meddle: fn(&mut Cluster)) {
+    for seed in 0..24 {
+        let longest = longest_wait_up_to_a_large_payout(seed, is_alone, meddle);
+        assert!(longest <= limit, "a withdrawal waited {longest}");
     }
 }
 
