@@ -113,3 +113,6 @@ Our other fear had been right: a node that lacks the sealed block refuses it as 
 
 **Cost.** Withdrawals take twice as long to save, for twice the error. The audit goes by its own clock, so it refuses the newest blocks for that long, where it used to for the error alone.
 While a node catches up, a miner can make it store the blocks of 12 more hours of its tickets, until the seal prunes them. No format or rule of consensus changed.
+
+An independent attack on real processes found one more cost. A producer that restarts meanwhile goes on from the sealed block again, so its tip trails by up to 11 blocks until the clocks have caught up.
+It made 6 of 70 final blocks, against 36 of 100 without the restart, and 16 more of its blocks counted as orphans. Seals went on. Starting from the stored tip might mend that, but we have not tried it.
