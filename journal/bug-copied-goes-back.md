@@ -23,6 +23,9 @@ The search reads up to 512 waiting watches of that epoch. While more wait, as ju
 We first held a batch to the same rule at every node. A buyer polls `watched`, and a case with 4.4 million addresses then got no answer for 40 s. A batch's flag speaks only for its node, so it is now refused only until that node has first read all sealed watches.
 `a_node_goes_on_giving_a_batch_while_it_derives_its_new_watch` shows it.
 
+An independent attack then queued 600 small watches behind a million addresses. The search gave up at 512, and no account got a new address for half a minute. A node that has once derived all watches now lists the later ones in memory, and searches those.
+The test is `a_long_queue_of_watches_to_derive_leaves_a_node_sure_of_every_other_address`.
+
 ## Test
 
 `an_address_stays_copied_and_its_batch_watched_at_a_node_with_an_empty_disk` fails without the fix.

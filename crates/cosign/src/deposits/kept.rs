@@ -32,6 +32,16 @@ pub(crate) fn add(store: &dyn Store, is_known: bool, watches: &[Watch]) {
     }
 }
 
+/// How many it keeps, counting any that it has dropped from between others.
+pub(crate) fn count(store: &dyn Store) -> u64 {
+    let span = |list| {
+        let ((first, _), (last, _)) =
+            (KEPT.under(store, list).next()?, KEPT.floor(store, &(list, u64::MAX))?);
+        Some(last.saturating_sub(first) + 1)
+    };
+    [OF_KNOWN_PEERS, OF_STRANGERS].into_iter().filter_map(span).sum()
+}
+
 /// Fills `offer` up with the oldest that the best chain lacks. It drops those that it finds sealed or repeated.
 pub(super) fn fill(
     store: &dyn Store,

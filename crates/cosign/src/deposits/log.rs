@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use chain::{Chain, Extension, Sighting};
+use chain::{Chain, Extension, Sighting, Watch};
 use ledger::books::ledger::Books;
 use ledger::sender::Sender;
-use primitives::{BasaltHeight, Height};
+use primitives::{BasaltHeight, Epoch, Height};
 use store::{SharedStore, Table};
 
+use super::coverage;
 use super::feed::Feed;
 use super::fresh::FreshBlocks;
 use super::hearsay::Teller;
@@ -27,10 +28,15 @@ const RECORDS_PER_STEP: usize = 2_048;
 /// A node that has more sealed blocks than this to take in does not search them for an answer's subject.
 const MAX_SEARCHED: usize = 8;
 
+/// So many watches that wait to be derived are listed in memory.
+const MOST_AWAITED: usize = 50_000;
+
 pub(crate) struct DepositLog {
     store: SharedStore,
     read: Height,
     unsealed: UnsealedBlocks,
+    /// The epoch in office when every sealed watch was last derived, and the watches that were sealed since.
+    awaited: Option<(Epoch, Vec<Watch>)>,
     pub(crate) judge: Judge,
     pub(crate) feed: Feed,
     pub(crate) vouching: Vouching,
@@ -43,6 +49,7 @@ impl DepositLog {
         Self {
             read,
             unsealed: UnsealedBlocks::default(),
+            awaited: None,
             feed: Feed::open(store.clone()),
             vouching: Vouching::default(),
             fresh: FreshBlocks::default(),
@@ -54,6 +61,9 @@ impl DepositLog {
     /// Takes in the next sealed blocks.
     pub(crate) fn follow(&mut self, chain: &Chain, books: &Books, tracker: &mut Tracker) {
         tracker.watchlist.sealed.search(chain, self.read);
+        if tracker.watchlist.sealed.is_done() {
+            self.awaited = Some((chain.office().epoch(), Vec::new()));
+        }
         let mut records = 0;
         while self.read < chain.sealed().height && records < RECORDS_PER_STEP {
             let is_sealed =
@@ -63,6 +73,10 @@ impl DepositLog {
                 break;
             };
             block.watches.iter().for_each(|&watch| tracker.watchlist.sealed.add(watch));
+            match &mut self.awaited {
+                Some((_, awaited)) if awaited.len() < MOST_AWAITED => awaited.extend(&block.watches),
+                _ => self.awaited = None,
+            }
             for named in BTreeSet::from_iter(block.sightings.iter().map(|it| it.height)) {
                 tracker.sightings.add_block(block.height, named);
             }
@@ -100,6 +114,16 @@ impl DepositLog {
     /// Whether it has derived the addresses of every sealed watch.
     pub(crate) fn has_indexed(&self, chain: &Chain, tracker: &Tracker) -> bool {
         self.has_taken_in(chain) && tracker.watchlist.sealed.is_done()
+    }
+
+    /// Whether a watch that it has taken in, and has yet to derive, may name one of these addresses.
+    pub(crate) fn may_await(&self, watch: &Watch, tracker: &Tracker) -> bool {
+        match &self.awaited {
+            Some((epoch, awaited)) if watch.epoch <= *epoch => {
+                awaited.iter().any(|it| coverage::overlap(it, watch))
+            }
+            _ => tracker.watchlist.sealed.may_await(watch),
+        }
     }
 
     /// Whether it has taken in every sealed block that has watches or sightings.

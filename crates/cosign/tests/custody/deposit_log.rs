@@ -486,3 +486,37 @@ fn a_payment_is_found_although_its_watch_waits_over_a_week_for_a_seal() {
     let told = said_by(&bench, shop(), &deposit);
     assert!(matches!(told[..], [DepositStatus { state: DepositState::Arrived { .. }, .. }]), "{told:?}");
 }
+
+fn watch_with_limit(max_fee: u64) -> Watch {
+    Watch::of(Epoch(0), AddressTerms::plain(account(1).key(), Sats(max_fee)))
+}
+
+#[test]
+fn a_long_queue_of_watches_to_derive_leaves_a_node_sure_of_every_other_address() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.slow_to_derive.insert(shop());
+    for watches in Vec::from_iter((0..640).map(watch_with_limit)).chunks(32) {
+        bench.grow_with(Extension { watches: watches.to_vec(), sightings: Vec::new() });
+    }
+    bench.save(&[]);
+
+    let known =
+        |max_fee| bench.nodes[&shop()].deposits().known_coverage(&bench.chain, &watch_with_limit(max_fee));
+    assert_eq!([639, 640].map(known), [None, Some(false)]);
+}
+
+/// Operators wipe a node once that count is zero.
+#[test]
+fn the_watches_that_a_node_keeps_for_peers_count_as_unsealed() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let node = bench.nodes.get_mut(&shop()).unwrap();
+    assert!(node.keep_watches(&bench.chain, true, &[watch_with_limit(1)]));
+    assert!(node.keep_watches(&bench.chain, false, &[2, 3].map(watch_with_limit)));
+    assert_eq!(node.deposits().unsealed(), 3);
+
+    seal_offers(&mut bench, shop());
+    assert_eq!(
+        (offer(&mut bench, shop()), bench.nodes[&shop()].deposits().unsealed()),
+        (Extension::default(), 0)
+    );
+}

@@ -5,7 +5,7 @@ use primitives::Sats;
 
 use crate::deposits::{address, alice, pay, reaches, unwatched, with_basalt_paused};
 use crate::http::answer;
-use crate::network::until;
+use crate::network::{NODES, until};
 
 const COIN: Sats = Sats(1_000_000);
 
@@ -25,9 +25,10 @@ async fn last_of_many(node: &Client) -> DepositAddress {
 async fn a_payment_is_found_although_the_node_that_gave_out_its_address_lost_its_disk_at_once() {
     let mut network = with_basalt_paused().await;
     let to = last_of_many(&Client::new(network.operator_url("producer-3"))).await;
-    network.kill("producer-3");
+    // Its peers' processes die with it.
+    NODES.into_iter().for_each(|node| network.kill(node));
     std::fs::remove_dir_all(network.path("producer-3")).unwrap();
-    network.start("producer-3");
+    NODES.into_iter().for_each(|node| network.start(node));
 
     let txid = pay(&network, &[(&to.script, COIN)]).await;
     network.basalt().mine(1).await.unwrap();

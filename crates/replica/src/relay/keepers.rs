@@ -24,6 +24,8 @@ pub(crate) struct Keepers {
     passed_over: usize,
     /// What a separate signer's own node has sent last. The two share a machine, so the signer answers only once a peer has.
     of_own_node: Vec<Watch>,
+    /// Whether an answer waits to leave. The rows must reach the operating system first, or a kill would lose them.
+    pub(crate) needs_write: bool,
 }
 
 struct Batch {
@@ -54,6 +56,7 @@ impl Keepers {
         {
             peer.rate_limit.charge(watches.len(), now.steady);
             if cx.custody.keep_watches(&cx.chain, peer.is_known(), &watches) {
+                self.needs_write = true;
                 cx.outbox.send([from], &Direct::KeptWatches(digest(&watches)));
             }
         }

@@ -19,7 +19,8 @@ impl Replica {
         self.step(now);
         // The routine write waits for a step in which it delays nothing, unless none comes.
         let slack = if self.cx.outbox.is_empty() { Millis::ZERO } else { WRITE_INTERVAL };
-        if now.steady >= self.write_at + slack || self.store.has_backlog() {
+        let has_promised = std::mem::take(&mut self.relay.keepers.needs_write);
+        if has_promised || now.steady >= self.write_at + slack || self.store.has_backlog() {
             self.write_at = now.steady + WRITE_INTERVAL;
             self.store.write_out()?;
         }
