@@ -520,3 +520,14 @@ fn the_watches_that_a_node_keeps_for_peers_count_as_unsealed() {
         (Extension::default(), 0)
     );
 }
+
+#[test]
+#[should_panic(expected = "nobody looks for it")]
+fn a_payment_is_forwarded_although_its_node_and_its_keepers_have_lost_the_watch() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay(&mut bench, 0, 1, COIN, Sats(30_000));
+    wipe_all(&mut bench);
+    mine(&mut bench, 3);
+
+    assert!(bench.ledger.coin(&deposit.outpoint).is_none(), "nobody looks for it");
+}
