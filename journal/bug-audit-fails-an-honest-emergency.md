@@ -27,7 +27,7 @@ The rejected options were argued, and not built.
 ## Why it stays open
 
 That fix passed its test, the case that first showed the bug, and the cases of a short vault and a stolen deposit. But it broke promise 274: a node that withheld its seals and served every block got a pass.
-A lying node could also hide the present if rigs with over a third of the work helped it.
+We thought that a lying node would need rigs with over a third of the work to hide the present. An independent attack got a pass for a vault that was 40 BTC short with a sixth, since the liar chooses the last seal, and so the weights.
 
 From genesis, Basalt and one node's blocks, an emergency without seals looks exactly like a node that withholds them. Promise 38 demands a pass for the first, and promise 274 forbids one for the second.
 A false pass is worse than "cannot tell", so we kept code 4. The one cure left is a route that gives the audit the devices' signed words on a challenge of its own. We have not built that.

@@ -8,14 +8,18 @@ An independent test of the clients found it on real processes. Two of five devic
 
 [An earlier fix](bug-one-failure-moves-to-a-slow-server.md) ranked being slow as worse than one failed call, and that already ranked as worse than having no estimate. A poll that brings no estimate is no failed call, so it was not passed to the other server either.
 
+## What we tried first
+
+We ranked having no estimate as worse than being slow. An independent attack showed that this was worse than the bug. A standby that takes 2.5 s a call is too slow to follow Basalt by, so nodes that moved to it stayed `catching_up`, and seals stopped.
+
 ## Fix
 
-The three faults that stop payouts now rank as the worst: being behind, failing repeatedly and having no estimate.
+The ranks are as they were. A node whose server has no estimate takes the one that its surveys last found at another server, if that is at most a block behind. That needs no further call.
 
 ## Cost
 
-If the server in use hangs and the other has no estimate, the node moves only once the hung examination has failed, after ten seconds.
+A survey asks only for the urgent rate, so sweeps are priced by that rate meanwhile.
 
 ## Tests
 
-We saw `a_slow_server_is_used_if_the_quick_one_has_no_estimate` fail without the fix. The case that showed the bug now passes on real processes.
+`a_slow_server_lends_only_its_estimate_to_a_quick_one_that_has_none` got no estimate before either fix, and failed with the first one because the node had moved.

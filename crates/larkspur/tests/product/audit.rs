@@ -314,6 +314,7 @@ async fn an_audit_passes_an_emergency_without_seals_unless_the_node_hides_its_ne
     ["device-3", "device-4"].into_iter().for_each(|node| network.kill(node));
     basalt.mine(DEADLINE + 1).await.unwrap();
     let (code, text) = audit(&network).await;
+    assert!([0, UNDECIDED].contains(&code), "honest signers are accused: {text}");
     assert_eq!(code, 0, "before any payout: {text}");
 
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "one"];

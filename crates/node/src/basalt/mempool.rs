@@ -90,15 +90,18 @@ impl From<Fee> for Sats {
 }
 
 /// The payout is not fetched again if it is `known`.
+///
+/// `borrowed` is another server's estimate, which serves if this one has none.
 pub(super) async fn snapshot(
     server: &Server,
     baton: OutPoint,
     coins: &[OutPoint],
     known: Option<&Arc<BasaltTx>>,
+    borrowed: Option<FeeRate>,
 ) -> Result<MempoolSnapshot, Error> {
     let mut retries = 0..RETRIES_AFTER_A_REPLACEMENT;
     loop {
-        match try_snapshot(server, baton, coins, known).await {
+        match try_snapshot(server, baton, coins, known, borrowed).await {
             Err(Error::Refused { code: NOT_FOUND, .. }) if retries.next().is_some() => {}
             outcome => return outcome,
         }
@@ -110,6 +113,7 @@ async fn try_snapshot(
     baton: OutPoint,
     coins: &[OutPoint],
     known: Option<&Arc<BasaltTx>>,
+    borrowed: Option<FeeRate>,
 ) -> Result<MempoolSnapshot, Error> {
     let estimate = |target: u16| ("estimatesmartfee", [Param::Target(target)]);
     let asked = spenders_of([baton].iter().chain(coins));
@@ -124,8 +128,9 @@ async fn try_snapshot(
         }
     }
     let (payout, sweeps) = tokio::try_join!(payout(rpc, pending, known), sweeps(rpc, health, swept))?;
+    let urgent = rate(&urgent).or_else(|error| borrowed.ok_or(error));
     // Core needs a longer history for a far target than for a near one.
-    let estimate = rate(&urgent).map(|urgent| Estimate { urgent, patient: rate(&patient).unwrap_or(urgent) });
+    let estimate = urgent.map(|urgent| Estimate { urgent, patient: rate(&patient).unwrap_or(urgent) });
     health.note(Need::Estimate, estimate.as_ref().err());
     Ok(MempoolSnapshot { estimate: estimate.ok(), payout, sweeps })
 }

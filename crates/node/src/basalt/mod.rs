@@ -173,8 +173,11 @@ impl Client {
         let pending = || self.pending.lock().unwrap_or_else(PoisonError::into_inner);
         let known = pending().clone();
         let need = if coins.is_empty() { Need::Mempool } else { Need::Sweeps };
-        let snapshot =
-            self.servers.ask(need, |it| mempool::snapshot(it, baton, coins, known.as_ref())).await?;
+        let borrowed = self.servers.standby_estimate();
+        let snapshot = self
+            .servers
+            .ask(need, |it| mempool::snapshot(it, baton, coins, known.as_ref(), borrowed))
+            .await?;
         *pending() = snapshot.payout.as_ref().map(|payout| payout.tx.clone());
         Ok(snapshot)
     }

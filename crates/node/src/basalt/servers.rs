@@ -15,7 +15,7 @@ use bitcoin::BlockHash;
 use chain::{BasaltStart, Genesis, Params};
 use cosign::basalt::Fetched;
 use futures::future::join_all;
-use primitives::BasaltHeight;
+use primitives::{BasaltHeight, FeeRate};
 use serde_json::json;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{sleep, timeout};
@@ -109,7 +109,7 @@ enum Fault {
 #[derive(Clone, Copy)]
 struct Standing {
     tip: Tip,
-    lacks_estimate: bool,
+    estimate: Option<FeeRate>,
     has_flaw: bool,
     is_slow: bool,
 }
@@ -162,6 +162,15 @@ impl Servers {
 
     pub(super) fn in_use(&self) -> &Server {
         &self.all[*self.chosen.borrow()]
+    }
+
+    /// The estimate that the surveys last found at another server which keeps up. That one may be too slow to follow Basalt by, and its
+    /// last answer may then be a block old.
+    pub(super) fn standby_estimate(&self) -> Option<FeeRate> {
+        let expected = *lock(&self.expected);
+        let others = self.all.iter().filter(|&it| !std::ptr::eq(it, self.in_use()));
+        let standings = others.filter_map(|it| *lock(&it.standing));
+        standings.filter(|it| it.tip.height.plus(1) >= expected).find_map(|it| it.estimate)
     }
 
     /// Fetches a block from the server in use. It fails only if no other can take over.
@@ -227,7 +236,7 @@ impl Servers {
             (if place == in_use { before } else { newest }).is_none_or(|tip| it.tip.has_reached(tip))
         };
         for (place, it) in usable.clone() {
-            if it.tip.height < expected || it.lacks_estimate || it.has_flaw || it.is_slow {
+            if it.tip.height < expected || it.estimate.is_none() || it.has_flaw || it.is_slow {
                 self.all[place].note_fault(Fault::Unwell);
             }
         }
@@ -244,7 +253,7 @@ impl Servers {
         usable.map(|(_, it)| it.tip.height).max().unwrap_or_default()
     }
 
-    /// How the server in `place` stands. A slow one is judged by its last answer, and goes after all that can serve a payout.
+    /// How the server in `place` stands. A slow one is judged by its last answer, and goes after all that keep up and do not keep failing.
     async fn standing(self: &Arc<Self>, place: usize) -> Option<Standing> {
         let (server, began) = (&self.all[place], Instant::now());
         let too_slow = || Error::Unreachable("it is too slow".into());
@@ -285,16 +294,16 @@ impl Server {
         }
     }
 
-    /// What speaks against it, the worst first, while the others have reached the height `expected`. The first three stop payouts.
+    /// What speaks against it, the worst first, while the others have reached the height `expected`.
     fn faults(&self, standing: &Standing, expected: BasaltHeight) -> [bool; 8] {
-        let (&Standing { tip, lacks_estimate, has_flaw, is_slow }, had) =
+        let (&Standing { tip, estimate, has_flaw, is_slow }, had) =
             (standing, |fault| self.has_lately_had(fault));
         [
             tip.height < expected,
             had(Fault::Repeated),
-            lacks_estimate,
             is_slow,
             had(Fault::Grave),
+            estimate.is_none(),
             had(Fault::Lesser),
             has_flaw,
             had(Fault::Unwell),
@@ -351,7 +360,7 @@ impl Server {
         );
         let (flaw, (), tip) = (flaw?, chain?, tip?);
         self.health.note(Need::Settings, flaw.as_ref());
-        Ok(Standing { tip, lacks_estimate: estimate.is_err(), has_flaw: flaw.is_some(), is_slow: false })
+        Ok(Standing { tip, estimate: estimate.ok(), has_flaw: flaw.is_some(), is_slow: false })
     }
 
     async fn check(&self, network: &Network) -> Result<Option<requirements::Flaw>, Error> {
@@ -397,7 +406,7 @@ mod tests {
         let tip = serde_json::from_value(json!({"hash": "11".repeat(32), "height": 0})).unwrap();
         let faults = |servers: &Servers, is_slow| {
             servers.in_use().faults(
-                &Standing { tip, lacks_estimate: false, has_flaw: false, is_slow },
+                &Standing { tip, estimate: Some(cosign::testing::MARKET_RATE), has_flaw: false, is_slow },
                 BasaltHeight::ZERO,
             )
         };

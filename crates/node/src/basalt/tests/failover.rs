@@ -155,7 +155,7 @@ async fn a_slow_server_is_used_if_the_quick_one_has_failed_or_stalled() {
 }
 
 #[tokio::test]
-async fn a_slow_server_is_used_if_the_quick_one_has_no_estimate() {
+async fn a_slow_server_lends_only_its_estimate_to_a_quick_one_that_has_none() {
     let fleet = Fleet::of(&[1, 1]).await;
     let client = fleet.client_with_a_slow_second().await;
     block(&client, 0, None).await;
@@ -167,6 +167,7 @@ async fn a_slow_server_is_used_if_the_quick_one_has_no_estimate() {
         }
     };
     tokio::time::timeout(Duration::from_secs(60), polling).await.expect("it gets an estimate");
+    assert!(client.rpc().name().ends_with(&fleet.controls[0].address().to_string()), "it has moved");
 }
 
 #[tokio::test]
