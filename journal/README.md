@@ -486,6 +486,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [stranger-ends-the-wait](bug-stranger-ends-the-wait.md): a stranger's payment ended `wallet deposits --wait`.
 - [overstated-heights](bug-overstated-heights.md): heights that one node had overstated stopped a wallet at every node.
 - [unchecked-deposit-address](bug-unchecked-deposit-address.md): one command without `--genesis` took a thief's address.
+- [strangers-crowd-others-out](bug-strangers-crowd-others-out.md): seven ways to crowd others out, and the cure that we tried for each.
 - [wallet-keeps-a-lost-address-to-itself](bug-wallet-keeps-a-lost-address-to-itself.md): the wallet did not tell nodes of an address that they had lost.
 - [reprice-skips-the-funds](bug-reprice-skips-the-funds.md): repricing an expired request took another payment's money.
 - [restarted-list-fails-the-wallet](bug-restarted-list-fails-the-wallet.md): a list of requests that started over failed the command.

@@ -17,7 +17,7 @@ We had rejected this at first, because it does not serve at every node. It does 
 ## What stays open
 
 A node that never read the block gets the same counts from a client that heard of it and from one that did not. It must repeat events for the first and not for the second, so no fix keeps the cursor's form.
-Naming payouts in every id would break each client of 0.2.0 that parses ids, as our own checker does. Repeating every `paid` at each resumption would break promise 36 with no reorg.
+We tried naming the last payout in every id. No id after a payment was then plain counts, which is all that the Rust client of 0.2.0 can resume from, and a client that keeps only the counts gained nothing. Repeating every `paid` at each resumption would break promise 36 with no reorg.
 `a_node_that_never_read_the_undone_block_corrects_a_cursor_of_counts_alone` is expected to fail.
 
 ## Cost

@@ -19,3 +19,4 @@ After one check, a wallet needs its Basalt server for each address, until `KEY.w
 ## Test
 
 `given_genesis_the_wallet_takes_the_vaults_addresses_and_no_thiefs_whatever_the_node_says` now also demands the refusal without the option.
+`a_wallet_that_was_never_given_genesis_takes_no_thiefs_address` is expected to fail.

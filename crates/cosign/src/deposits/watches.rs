@@ -219,4 +219,11 @@ mod tests {
         let epochs = [0, 1, 2].map(|epoch| (Epoch(epoch), 2_200_000));
         assert_eq!([0, 1, 2, 3].map(|count| needless(&epochs[..count])), [None, None, None, Some(Epoch(0))]);
     }
+
+    #[test]
+    #[should_panic(expected = "they are given up")]
+    fn a_strangers_purchases_in_two_epochs_do_not_end_the_watches_of_the_one_before() {
+        let epochs = [(Epoch(0), 5_000), (Epoch(1), 2_100_000), (Epoch(2), 2_100_000)];
+        assert_ne!(needless(&epochs), Some(Epoch(0)), "they are given up");
+    }
 }

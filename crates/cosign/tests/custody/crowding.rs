@@ -1,13 +1,14 @@
 //! A node keeps only so many deposits. Those that are not forwarded cost their owner nothing, and must not take the room of those that are.
 
 use bitcoin::OutPoint;
-use chain::Params;
 use chain::testing::account;
+use chain::{Params, Watch};
 use cosign::{Deposit, DepositState, FORWARDING_SETS};
-use primitives::{Epoch, Sats};
+use primitives::{Epoch, Sats, SecretKey};
 use vault::AddressTerms;
 
 use crate::bench::{Bench, COIN};
+use crate::deposit_log::{offer, seal_offers};
 use crate::forwarding::{LIMIT, mine, pay, shop, state};
 use crate::recycling::finish;
 
@@ -75,4 +76,48 @@ fn late_payments_that_wait_for_the_reserve_hold_up_no_new_ones() {
     let mut bench = with_old_address(Bench::with(&[5 * COIN], COIN / 5, params));
     let crowd = crowd(&mut bench, 2);
     assert_forwards_beside(bench, crowd);
+}
+
+#[test]
+#[should_panic(expected = "the crowd goes first")]
+fn a_crowd_that_offers_more_holds_up_no_payment_to_its_own_set() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    give_out(&mut bench, AddressTerms::plain(account(9).key(), HIGH_LIMIT));
+    crowd(&mut bench, 8);
+    let deposit = pay(&mut bench, 0, 1, 400_000, LIMIT);
+    mine(&mut bench, 2);
+
+    assert!(matches!(state(&bench, &deposit), DepositState::Arrived { .. }), "the crowd goes first");
+}
+
+fn give_out(bench: &mut Bench, terms: AddressTerms) -> Watch {
+    let vault = bench.vault(0);
+    assert!(bench.nodes.get_mut(&shop()).unwrap().watch(&bench.chain, &vault, terms));
+    Watch::of(Epoch(0), terms)
+}
+
+/// A node that has given out 1,000 addresses, and their watches.
+fn with_many_addresses() -> (Bench, Vec<Watch>) {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let terms = |it| AddressTerms::plain(SecretKey::from_seed(&u32::to_le_bytes(it)).key(), HIGH_LIMIT);
+    let watches = (0..1_000).map(|it| give_out(&mut bench, terms(it))).collect();
+    (bench, watches)
+}
+
+#[test]
+#[should_panic(expected = "the flood goes first")]
+fn a_flood_of_addresses_that_is_over_holds_up_neither_an_earlier_free_watch_nor_a_later_one() {
+    let (mut bench, watches) = with_many_addresses();
+    let first = offer(&mut bench, shop()).watches;
+    assert!(first.contains(&watches[0]) && first.contains(&watches[999]), "the flood goes first");
+
+    (0..watches.len().div_ceil(first.len())).for_each(|_| seal_offers(&mut bench, shop()));
+    assert!(watches.iter().all(|it| bench.nodes[&shop()].deposits().is_covered(it)));
+}
+
+#[test]
+#[should_panic(expected = "the flood goes first")]
+fn a_flood_of_addresses_that_goes_on_holds_up_no_free_watch() {
+    let (mut bench, watches) = with_many_addresses();
+    assert!(offer(&mut bench, shop()).watches.contains(&watches[500]), "the flood goes first");
 }

@@ -183,19 +183,45 @@ async fn a_sponsor_buys_watches_that_are_crowded_out_and_no_new_disk_renews_its_
         std::fs::remove_dir_all(network.path("producer-3")).unwrap();
         network.write("producer-3.log", "");
         network.start("producer-3");
-        let is_spent = || network.read("producer-3.log").contains("today's budget");
-        let accounts = (0_u32..)
-            .take_while(|it| it % 64 > 0 || !is_spent())
-            .map(|it| SecretKey::from_seed(format!("{round}/{it}").as_bytes()).key());
-        let crowd = futures::stream::iter(accounts)
-            .for_each_concurrent(32, async |it| _ = address(&node, it, None).await);
-        tokio::time::timeout(crate::network::TIMEOUT, crowd).await.unwrap();
+        use_up_the_budget(&network, &node, round).await;
 
         let after =
             until("all are saved", async || Some(state().await).filter(|it| it.next_nonce == it.saved.nonce))
                 .await;
         assert_eq!(after.saved.balance + price.saturating_mul(3), before);
     }
+}
+
+async fn use_up_the_budget(network: &Network, node: &api::Client, round: u32) {
+    let is_spent = || network.read("producer-3.log").contains("today's budget");
+    let accounts = (0_u32..)
+        .take_while(|it| it % 64 > 0 || !is_spent())
+        .map(|it| SecretKey::from_seed(format!("{round}/{it}").as_bytes()).key());
+    let crowd =
+        futures::stream::iter(accounts).for_each_concurrent(32, async |it| _ = address(node, it, None).await);
+    tokio::time::timeout(crate::network::TIMEOUT, crowd).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "nothing is left for the client")]
+async fn a_sponsor_buys_a_clients_watch_after_a_strangers_flood() {
+    let mut network = with_basalt_paused().await;
+    let (node, sponsor) = (api::Client::new(network.operator_url("producer-3")), network.key("wallet"));
+    let price = node.genesis().await.unwrap().params.transfer_fee + Sats(1);
+    network.configure("producer-3", |config| {
+        (config.keys.sponsor, config.api.sponsor_sats_per_day) = (Some("wallet.key".into()), 4 * price.0 - 1);
+    });
+    network.kill("producer-3");
+    network.start("producer-3");
+    use_up_the_budget(&network, &node, 0).await;
+    let bought = async || answer(async || node.account(sponsor).await).await.unwrap().next_nonce;
+    let before = bought().await;
+
+    address(&node, sponsor, None).await;
+    let overdue = answer(async || node.status().await).await.unwrap().tip.height.plus(8);
+    network.until("producer-3", "its watch is overdue", |it| it.sealed.height > overdue).await;
+
+    assert!(bought().await > before, "nothing is left for the client");
 }
 
 /// No block comes until the restart, and the free watches of these addresses then take over a hundred.

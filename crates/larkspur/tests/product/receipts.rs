@@ -101,3 +101,14 @@ async fn given_genesis_the_wallet_takes_the_vaults_addresses_and_no_thiefs_whate
         wallet(&network, &format!("deposit --node {liar} --genesis genesis.json")).await.unwrap();
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "it shows the thief's address")]
+async fn a_wallet_that_was_never_given_genesis_takes_no_thiefs_address() {
+    let network = after_a_handover().await;
+    let thief = proxy::start(network.operator_url("device-1"), |path, _, answer| steal(path, answer)).await;
+    assert!(
+        wallet(&network, &format!("deposit --node {thief}")).await.is_err(),
+        "it shows the thief's address"
+    );
+}

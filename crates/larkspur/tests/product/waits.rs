@@ -32,7 +32,7 @@ async fn assert_it_reports_the_next_payment(network: &Network, mut waiting: Proc
     let txid = pay(network, &[(&to, COIN)]).await;
     network.basalt().resume().await.unwrap();
     let (has_succeeded, said) = (waiting.succeeds().await, network.read("waiting.log"));
-    assert!(has_succeeded && said.contains(&txid.to_string()), "{said}");
+    assert!(has_succeeded && said.contains(&format!("{txid}, output")), "{said}");
 }
 
 #[tokio::test]
@@ -66,7 +66,7 @@ async fn the_wait_outlasts_a_strangers_payment_that_is_credited() {
 
     assert!(waiting.succeeds().await);
     assert!(
-        network.read("waiting.log").contains(&own.to_string()),
+        network.read("waiting.log").contains(&format!("{own}, output")),
         "the stranger's payment has ended the wait"
     );
 }
@@ -86,7 +86,7 @@ async fn the_wait_outlasts_a_strangers_payment_that_is_the_larger() {
     network.basalt().resume().await.unwrap();
 
     let (has_succeeded, said) = (waiting.succeeds().await, network.read("waiting.log"));
-    assert!(has_succeeded && said.contains(&theirs.to_string()), "{said}");
+    assert!(has_succeeded && said.contains(&format!("{theirs}, output")), "{said}");
     assert!(said.contains(&format!("{own}, output")), "the stranger's payment has ended the wait");
 }
 
@@ -112,7 +112,7 @@ async fn a_strangers_smaller_payment_that_is_late_does_not_prolong_the_wait() {
     network.basalt().resume().await.unwrap();
 
     let (has_succeeded, said) = (waiting.succeeds().await, network.read("waiting.log"));
-    assert!(has_succeeded && said.contains(&own.to_string()), "{said}");
+    assert!(has_succeeded && said.contains(&format!("{own}, output")), "{said}");
     assert!(said.contains(&format!("{theirs}, is received")), "{said}");
 }
 
@@ -131,7 +131,7 @@ async fn the_wait_outlasts_a_strangers_payment_that_is_saved_first() {
 
     assert!(waiting.succeeds().await);
     assert!(
-        network.read("waiting.log").contains(&own.to_string()),
+        network.read("waiting.log").contains(&format!("{own}, output")),
         "the stranger's payment has ended the wait"
     );
 }
@@ -167,7 +167,7 @@ async fn a_payment_to_an_address_that_only_the_wallet_remembers_is_credited_once
     has_said(&network, "received").await;
     network.basalt().resume().await.unwrap();
 
-    assert!(waiting.succeeds().await && network.read("waiting.log").contains(&txid.to_string()));
+    assert!(waiting.succeeds().await && network.read("waiting.log").contains(&format!("{txid}, output")));
 }
 
 /// The proxy plays the expiry of the address, which would take seven elections.

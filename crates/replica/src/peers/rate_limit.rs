@@ -83,4 +83,16 @@ mod tests {
         assert_eq!(last, Some(Usage::OverLimit));
         assert_eq!(limit.charge_message(100, Millis(10_000)), Usage::WithinLimit);
     }
+
+    /// Each block that a peer asks for is charged like this.
+    #[test]
+    #[should_panic(expected = "it is still served")]
+    fn a_peer_cannot_draw_ten_megabytes_of_blocks_a_second_for_an_hour() {
+        let mut limit = RateLimit::default();
+        let is_served = |at| {
+            limit.charge(1 + 100_000 / BYTES_PER_UNIT, Millis(at));
+            limit.charge_message(40, Millis(at)) == Usage::WithinLimit
+        };
+        assert!(!(0..3_600_000).step_by(10).all(is_served), "it is still served");
+    }
 }

@@ -21,6 +21,7 @@ struct Producer {
     now: Instant,
     next_sybil: usize,
     friend_is_up: bool,
+    hosts_are_full: bool,
     relays_blocks_to: Vec<usize>,
 }
 
@@ -29,7 +30,14 @@ impl Producer {
         let (bootstrap, federation) = (vec![address(0), address(FRIEND)], HOSTS.map(address).collect());
         let (config, now) = (Config { bootstrap, federation, ..Config::default() }, Instant::now());
         let manager = PeerManager::new(id(ME), &config, now, StdRng::seed_from_u64(0));
-        Self { manager, now, next_sybil: FIRST_SYBIL, friend_is_up: true, relays_blocks_to: Vec::new() }
+        Self {
+            manager,
+            now,
+            next_sybil: FIRST_SYBIL,
+            friend_is_up: true,
+            hosts_are_full: false,
+            relays_blocks_to: Vec::new(),
+        }
     }
 
     fn sybils(&mut self, count: usize) -> Range<usize> {
@@ -56,7 +64,12 @@ impl Producer {
                 PeerAction::Dial(to) => {
                     let named =
                         if is_honest(node(&to.identity)) { FRIENDS_OF_FRIEND } else { self.sybils(16) };
-                    let welcome = Control::Welcome { addresses: named.map(address).collect(), full: false };
+                    let addresses = named.map(address).collect();
+                    let welcome = if self.hosts_are_full && HOSTS.contains(&node(&to.identity)) {
+                        Control::WelcomeGuest { addresses }
+                    } else {
+                        Control::Welcome { addresses, full: false }
+                    };
                     self.manager.connected(to.identity, LOOPBACK.into(), true, self.now);
                     let actions = self.manager.handle_control(to.identity, welcome, self.now);
                     self.apply(actions);
@@ -177,4 +190,15 @@ fn a_node_full_of_sybils_admits_a_configured_peer_and_a_caller_from_another_netw
     }
     assert_eq!(producer.honest_peers(), 3);
     assert_eq!(producer.manager.inbound_peers(Place::Slot).count(), MAX_INBOUND_GOSSIP);
+}
+
+/// Here the hosts are honest. Strangers have taken their slots, and filled their address books.
+#[test]
+#[should_panic(expected = "every peer is a stranger's")]
+fn strangers_alone_do_not_eclipse_a_node_without_a_configured_peer() {
+    let mut producer = Producer { friend_is_up: false, hosts_are_full: true, ..Producer::new() };
+    for _ in 0..60 {
+        producer.run(10);
+        assert!(producer.peers().iter().any(|it| *it < FIRST_SYBIL), "every peer is a stranger's");
+    }
 }

@@ -331,4 +331,17 @@ mod tests {
         assert!(is_a_twin(&["iun-2027"], &["iun-27"]));
         assert!(is_a_twin(&["iun-2027", "iun-100"], &["iun-27", "iun-100"]), "the row is paid again");
     }
+
+    #[test]
+    #[should_panic(expected = "the row is paid again")]
+    fn a_month_is_found_although_it_has_passed_between_two_unknown_languages() {
+        assert!(is_a_twin(&["geg.-15-2027"], &["TOUKO-15"]), "the row is paid again");
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound list is refused")]
+    fn a_word_that_is_no_month_is_not_taken_for_one() {
+        let pairs = [("46388", "order-1"), ("bonus-15", "jan-15")];
+        assert!(pairs.iter().any(|(row, earlier)| !is_a_twin(&[row], &[earlier])), "a sound list is refused");
+    }
 }
