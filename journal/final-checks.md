@@ -3,6 +3,10 @@
 The fault scenarios had not all been played since the store, gossip, roll calls and the coordinator were reworked. No run of 1,000 nodes on one machine had had the probe, and [none](long-runs.md) could be repeated from the repository.
 So we played the scenarios once before the nodes' code was frozen, to find what to fix, and everything again afterwards. All runs were on one machine of 32 cores, with their stores in memory.
 
+## Sixteen of them at b0c8a940
+
+We played the first sixteen by name, from `address-burst` to `fee-limit`, once each, three at a time on nine cores. All passed, so `address-burst`'s failures below did not recur. We stopped there, with three more under way, because the machine's load had reached 200.
+
 ## A part of them again, at 6dbef38f
 
 Nobody had played the scenarios since the peers, the sync and the planner changed. We played eleven once each, with seed 1, on release programs and three cores. Other work shared those cores, and the machine's load reached 270 around the two failures.

@@ -51,8 +51,19 @@ Every first fix was checked independently, although for many that check was a re
 These are the newest, and have had no attack: connectors only for deposits that can pay, evicting a pin from an old handover, a backup's first look, refusing a fetch, reclaims across the upgrade, noting undone payouts, storing Basalt's time,
 the wallet's rate limits, listing unsaved requests without Basalt, and parking a withdrawal to the winners from the election on. No fix to roll calls, anchors or rounds was put in the model first.
 
+Attacks on the fixes after b0c8a940 found fifteen faults. Nobody has attacked their repairs: months in a file that changes language, undone redeposits, one deposit for each wait, spare connectors for joint forwards, kept and awaited watches,
+hot keys at a reboot, the checks of a server's user and login, and the borrowed estimate. The handover's replacement fee, the undecided seating, lost twins, crossing dials, the review at Basalt's tip and the two uses of the chain's time were only read. Direct roll calls and forged proof of work were not tried.
+
 These gaps are known:
 
+- Once the server in use has gone back, a node may [move to another](bug-false-branch-blocks-failover.md) that also lacks its newest block, against the letter of promise 292. Nobody has run that.
+- A device may [lower a false mark](bug-false-halt-outlasts-the-repair.md) on the word of eight witnesses, although promise 240 has it wait for its marks. The proof is in prose, and not in the model.
+- By reading, one revoked word discards a whole relayed answer to a roll call, and a restarted relay forgets the revocation. With five devices no read was refused.
+- A Basalt server that lacks an old block still leaves some accounts' deposits `not_ready`. That has had no attempt, and has no expected failure.
+- `a_saved_deposit_is_final_although_its_sighting_is_late` sets its state directly, so a real fix would not flip it.
+- Two stories of `slow_devices` were eased when signed proposals redrew them. Three expected failures keep what they had demanded, and one wait of 92 s is not traced.
+- About sixteen of the newest tests were never seen to fail without their fixes. They cover the founding, hot keys, the server's user and login, the undecided seating, version files, lost twins, false branches and kept watches.
+- An independent test at full size, on five cores, once took 102 s to become ready after its faults had ended.
 - An independent test saw the audit stay undecided after `seating_undecided`.
 - After every node had been wiped under 0.1.0, upgraded nodes once showed final deposits with null fields.
 - With uplinks of 256 kbit/s, a recycle of 4,000 UTXOs was unfinished after four minutes. With members at 64 kbit/s, seals stopped for two.
@@ -95,8 +106,8 @@ No record has a `status` event to check promise 69 on. The checks that an act no
 
 ## Tests
 
-- `scripts/promises` [last ran](promise-check.md#seed-9413-at-6dbef38f) at 6dbef38f, where three promises broke. No whole run has had the fixes since then, or the mended harness. The hard hours of seed 9201 have not been played since [the lab was mended](bug-lab-reads-two-moments.md), nor has `scripts/fuzz` run with [its new settings](tests-brought-back.md).
-- Only 13 of the 38 fault scenarios [have been played](final-checks.md#a-part-of-them-again-at-6dbef38f) since the peers, the sync and the planner changed, and none on the final code. `address-burst` failed twice on a busy machine, where several devices signed the same forward at once.
+- `scripts/promises` [last ran whole](promise-check.md#seed-9413-at-b0c8a940) at b0c8a940, where one event broke ten promises. No whole run has had the fixes since then. The hard hours of seed 9201 have not been played since [the lab was mended](bug-lab-reads-two-moments.md), nor has `scripts/fuzz` run with [its new settings](tests-brought-back.md).
+- Only 16 of the 38 fault scenarios [were played](final-checks.md#sixteen-of-them-at-b0c8a940) at b0c8a940, and only `all-killed`, which CI plays, on later code.
 - `scripts/thousand` has run once at full size, and [its pause lasted only a second](final-checks.md#the-first-faults-came-late). It has not run since the lab was mended. `scenarios/long` has not been played on the final code.
 - `fee-limit` [no longer shows](final-checks.md#four-hostile-devices-no-longer-reach-the-fee-limit) the daily limit stopping hostile devices alone.
 - The simulation's hostile devices propose no joint forwards and send no floods of stamps, and no run on real processes has had a payment to a lapsed set.
