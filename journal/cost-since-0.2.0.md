@@ -29,3 +29,21 @@ The same runs, after the next fixes. All six kept every promise.
 | Wall time, s | 278, 295, 297 | 291, 319, 300 |
 
 The new code missed 99% twice, and the release once. Its recycle has now taken five blocks in all six runs, and the release's in three. We traced neither.
+
+## The recycle's fifth block
+
+We found no fix that slows the sweeps.
+
+By reading, the only one that changes which UTXOs share a sweep is that [late deposits go first](bug-low-reserve-strands-a-deposit.md). In a test with 800 UTXOs, small blocks and late deposits in each, as many were left after every block with that order as without it.
+
+We then played seed 9101 once on each of three builds, with `--nodes 8 --keys 200 --hours 1 --share-derivations`, on a shared machine. All kept every promise, and block space allowed four blocks in each.
+
+| Build | Basalt's height when the set took office | Signing 90 sweeps, s | Recycle, blocks |
+|---|---|---|---|
+| cfacc378 | 16 | 3.2 | 4 |
+| b0c8a940 | 17 | 3.1 | 6 |
+| A later test build, run beside the first | 17 | 6.2 | 9 |
+
+In the last run, the headers of blocks 19 to 25 are each one second apart. So a recycle that starts a block later runs into a burst of blocks, which come before its sweeps are signed. The count then says little about the signers.
+
+We take that for the likely cause of the fifth block, but have no records of the full-size runs to prove it. Nor do we know whether the later start is chance, or follows from a change to the lab or to the nodes.
