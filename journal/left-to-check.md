@@ -52,10 +52,11 @@ These are the newest, and have had no attack: connectors only for deposits that 
 the wallet's rate limits, listing unsaved requests without Basalt, and parking a withdrawal to the winners from the election on. No fix to roll calls, anchors or rounds was put in the model first.
 
 Attacks on the fixes after b0c8a940 found fifteen faults. Nobody has attacked their repairs: months in a file that changes language, undone redeposits, one deposit for each wait, spare connectors for joint forwards, kept and awaited watches,
-hot keys at a reboot, the checks of a server's user and login, and the borrowed estimate. The handover's replacement fee, the undecided seating, lost twins, crossing dials, the review at Basalt's tip and the two uses of the chain's time were only read. Direct roll calls and forged proof of work were not tried.
+hot keys at a reboot, the checks of a server's user and login, and the borrowed estimate. The handover's replacement fee, the undecided seating, lost twins, crossing dials, the review at Basalt's tip and the two uses of the chain's time were only read. Direct roll calls, forged proof of work, funding sweeps that are about to land, and the lower floor of a late recycle were not tried.
 
 These gaps are known:
 
+- One hostile device can still ask for the connector that retires an older set. That has no expected failure, and nor have the remaining causes of a skipped recycle.
 - Once the server in use has gone back, a node may [move to another](bug-false-branch-blocks-failover.md) that also lacks its newest block, against the letter of promise 292. Nobody has run that.
 - A device may [lower a false mark](bug-false-halt-outlasts-the-repair.md) on the word of eight witnesses, although promise 240 has it wait for its marks. The proof is in prose, and not in the model.
 - By reading, one revoked word discards a whole relayed answer to a roll call, and a restarted relay forgets the revocation. With five devices no read was refused.
