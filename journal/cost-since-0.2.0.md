@@ -30,6 +30,22 @@ The same runs, after the next fixes. All six kept every promise.
 
 The new code missed 99% twice, and the release once. Its recycle has now taken five blocks in all six runs, and the release's in three. We traced neither.
 
+## At fc85013f
+
+The same runs again. All six kept every promise.
+
+| Measure | cfacc378 | fc85013f |
+|---|---|---|
+| Paid in the first block, % | 99.64, 99.27, 98.86 | 98.90, 99.68, 99.93 |
+| p99 wait, blocks | 1, 1, 2 | 2, 1, 1 |
+| Mean signing wait, ms | 31.1, 33.1, 33.1 | 38.7, 35.9, 41.1 |
+| p99 signing wait, ms | 58, 62, 57 | 91, 65, 254 |
+| Recycle, blocks | 4, 5, 4 | 6, 4, 5 |
+| CPU time, s | 1,108, 1,198, 1,129 | 1,332, 1,222, 1,195 |
+| Wall time, s | 296, 286, 287 | 318, 282, 294 |
+
+Signing was slower in every run. We did not trace that.
+
 ## The recycle's fifth block
 
 We found no fix that slows the sweeps.

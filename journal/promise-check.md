@@ -478,3 +478,5 @@ We played all four parts on 16 cores that nothing else used, in 33 minutes. The 
 
 All ten come from one event in `long_outage`. The nodes needed about 150 s to read 2,000 Basalt blocks, where `resumes` allows 120 s. That check belongs to promises 11, 60, 61, 124, 166, 169, 173 and 266.
 One term passed meanwhile with no set in office, which broke 7 and 101. The fault was the product's: [a stranger's dust slowed every block](bug-dust-slows-every-block.md). Promise 203, which broke at 6dbef38f, did not break.
+
+We played the part `recoveries` again with the fix, at 9d680495. It exited with 0, and the nodes resumed in 8 s.
