@@ -30,14 +30,34 @@ Without a table, `Oct-15` after `Okt-15` is `refund-15` after `order-15`. So the
 
 The same attack cancelled `1-1`, after which every hundredth of `order-1001` to `order-1500` was refused. A far year now matches only a whole date, as LibreOffice writes it. And a cancelled reference without a word stops no row of a numbered series.
 
-Between two languages that the table both lacks, a month still passes unless its two names begin alike.
+Between two languages that the table both lacked, a month still passed unless its two names began alike.
 
 With the first version, `pay --wait` paid 100,000 rows of `order-N` in 62 s on a busy machine, each once and exactly, and a second run paid none.
 
+## Knowing the languages after all
+
+Two double payments remained. If the copy `iun-27` was paid first, and the account had `iun-100`, the original `iun-2027` was paid too. And `TOUKO-15` was paid again as the Lithuanian `geg.-15-2027`.
+With `order` for `iun`, the first are the references of a sound shop, so no rule can tell the two without knowing the language.
+
+| Option | Outcome |
+|---|---|
+| Refuse whenever the recipient and the amount are the same, and the numbers fit | A twin already counts only then. It would refuse `order-2027` after `order-27` in any series of equal payments, and a salary's `touko-27` after `huhti-27`. Our tests demand both, so we did not build it. |
+| Also demand another layout of the same numbers | It misses `geg-27` for `touko-27`, and all of the first bug. We did not build it. |
+| Replace the small table with one of all languages | Pooled, `mar` and `may` are both May, and `oct` and `nov` both November. An English salary would be refused. |
+| Let no series excuse a word of the large table | `pay`, `fee`, `doc` and `sal` are all months somewhere, so `pay-2027` would be refused after `pay-27`. |
+| **A large table beside the small one** | Two words that the small table lacks are twins if they name the same month anywhere. For a month's name, only a used reference such as `iun-5` shows a series, since a spreadsheet would have rewritten that. |
+
+`scripts/month-names` makes `list/months.txt` from glibc 2.36, CLDR 49 and LibreOffice 7.4. It has 2,040 words, of which LibreOffice alone gave about 200. We had no Excel, and a name that only it uses is treated as `order` is.
+Our first version took `pay-2027` for a translation of `pay-27`, which the new test of running numbers caught.
+
+The table also showed that salaries were refused in many languages, as for the Romanian `feb-27` after `ian-27`. Two words are now no twins if one language has both and they never name the same month.
+Of the 13,774 pairs of months within a language, 3,048 were refused for the same payment, and now 370 are. Of those, 247 are new, such as the Croatian `srp-27` after `lip-27`, which is also how a Polish July comes out in Croatian.
+The Swedish `maj-27` after `mar-27` is still refused, and so is `refund-15` after `ref-15`.
+
 ## What stays open
 
-If the copy `iun-27` is paid first, and the account has `iun-100`, the original `iun-2027` is paid too. With `order` for `iun`, those are the references of a sound shop, so no rule can tell the two without knowing the language.
-The usual order, in which the original is paid first, is caught.
+An account that has paid `pay-5` and `pay-27` must be able to pay `pay-2027`, although in Asturian the second may have been a copy of the third. The same goes for any month that the small table lacks. And `may-27` must be paid after `mar-27`, although one language writes May as `mar`.
+The wallet sees the same references either way. `a_twin_is_found_although_a_sound_account_could_have_the_very_same_references` is expected to fail.
 
 ## Cost
 
@@ -48,5 +68,9 @@ A twin matters only if it was cancelled or made the same payment. `46522` is the
 ## Tests
 
 `a_date_with_an_unknown_month_is_found_although_the_list_numbers_other_rows_alike` and `an_order_number_is_not_taken_for_a_month_and_a_year` were expected to fail, and now pass with more forms.
-`a_month_in_any_language_stops_a_list_but_a_series_that_reaches_the_years_does_not` runs real processes. `an_original_is_found_although_its_copy_was_paid_first_and_looks_like_one_of_a_series` is expected to fail.
+`a_month_in_any_language_stops_a_list_but_a_series_that_reaches_the_years_does_not` runs real processes. So does `neither_the_original_of_a_paid_copy_nor_a_translation_is_paid`, which we did not run without the fix.
+`an_original_is_found_although_its_copy_was_paid_first_and_looks_like_one_of_a_series` and `a_month_is_found_although_it_has_passed_between_two_unknown_languages` were expected to fail, and now pass unchanged.
+`a_date_is_not_paid_again_in_any_language_although_the_account_numbers_other_rows_alike` and `a_salary_is_paid_under_the_name_of_each_month` failed without the large table. `running_numbers_are_paid_although_every_row_makes_the_same_payment` passes with and without it.
 `a_list_that_has_passed_between_two_languages_is_not_paid_again` and `a_cancelled_reference_that_may_be_a_date_stops_no_series_of_orders` cover the attack, whose scripts now pass.
+
+With the large table, the seeded lists still pass. Two lists were saved again in 126 ways, with the same results as before. `pay --wait` paid `pay-1` to `pay-4000` in two lists, all with one recipient and one amount.

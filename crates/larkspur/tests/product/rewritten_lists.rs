@@ -68,6 +68,24 @@ async fn a_month_in_any_language_stops_a_list_but_a_series_that_reaches_the_year
 }
 
 #[tokio::test]
+async fn neither_the_original_of_a_paid_copy_nor_a_translation_is_paid() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    write_list(&network, ["iun-27", "iun-100", "TOUKO-15"]);
+    wallet(&network, "pay list.csv --yes --wait").await.unwrap();
+
+    write_list(&network, ["iun-2027", "iun-100", "geg.-15-2027"]);
+
+    assert_eq!(
+        refusal(&network).await,
+        [
+            "line 2: the reference is iun-2027, and the same payment was made as iun-27",
+            "line 4: the reference is geg.-15-2027, and the same payment was made as TOUKO-15"
+        ]
+    );
+}
+
+#[tokio::test]
 async fn a_row_that_waits_or_was_cancelled_is_not_paid_in_another_spelling() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;

@@ -281,3 +281,48 @@ fn a_cancelled_reference_that_may_be_a_date_stops_no_series_of_orders() {
     assert!(is_paid_after("1-1 3-17 01/27 01/02/27", true, orders));
     assert!(is_paid_after("1-1 3-17 01/27", false, "order-1001 order-1017 INV-30127"));
 }
+
+#[test]
+fn a_date_is_not_paid_again_in_any_language_although_the_account_numbers_other_rows_alike() {
+    for (opened, saved) in [
+        ("iun-2027 iun-100", "iun-27 iun-100"),
+        ("2027-06 iun-100", "iun-27 iun-100"),
+        ("TOUKO-15 TOUKO-100", "geg.-15-2027 TOUKO-100"),
+        ("touko-27", "geg-27"),
+        ("touko-2027", "V.27"),
+        ("touko-2027", "Thg5-27"),
+        ("lip-27", "srp-27"),
+    ] {
+        for is_cancelled in [false, true] {
+            assert!(!is_paid_after(opened, is_cancelled, saved), "{saved} after {opened}");
+            assert!(!is_paid_after(saved, is_cancelled, opened), "{opened} after {saved}");
+        }
+    }
+}
+
+#[test]
+fn a_salary_is_paid_under_the_name_of_each_month() {
+    for year in [
+        "jan feb mar apr may jun jul aug sep oct nov dec",
+        "jan feb mrt apr mei jun jul aug sep okt nov dec",
+        "ian feb mar apr mai iun iul aug sep oct nov dec",
+        "tammi helmi maalis huhti touko elo syys loka marras joulu",
+    ] {
+        for ending in ["-27", "-2027", "-15"] {
+            let references = Vec::from_iter(year.split(' ').map(|month| format!("{month}{ending}")));
+            for (paid, next) in references.iter().enumerate().skip(1) {
+                assert!(is_paid_after(&references[..paid].join(" "), false, next), "{next} of {year}");
+            }
+        }
+    }
+}
+
+#[test]
+fn running_numbers_are_paid_although_every_row_makes_the_same_payment() {
+    for word in ["order", "INV", "row", "pay", "ref", "r", "X"] {
+        let [first, second] = [1..=150, 1_900..=2_100]
+            .map(|numbers| Vec::from_iter(numbers.map(|it| format!("{word}-{it}"))).join(" "));
+        assert!(is_paid_after(&first, false, &second), "{word}");
+        assert!(is_paid_after(&first, false, &first.replace(word, "bonus")), "{word}");
+    }
+}

@@ -9,6 +9,7 @@ mod delivery;
 #[cfg(feature = "lab")]
 pub(super) mod fuzzing;
 mod history;
+mod months;
 mod payment;
 mod plan;
 mod problems;

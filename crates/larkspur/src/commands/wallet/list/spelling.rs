@@ -93,8 +93,8 @@ pub(super) struct Spellings {
 
 impl Spellings {
     /// Learns from a reference of the list, or from an earlier one, how the account numbers them.
-    pub(super) fn note(&mut self, text: &str, is_listed: bool) {
-        self.words.note(text, is_listed);
+    pub(super) fn note(&mut self, text: &str, is_a_row: bool) {
+        self.words.note(text, is_a_row);
     }
 
     /// Adds `text` under the number `place`, unless no spreadsheet would change it or make it of another text.

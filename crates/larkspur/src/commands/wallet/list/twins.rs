@@ -64,7 +64,7 @@ impl<'a> Twins<'a> {
 
     pub(super) fn compare(&mut self, used: &Used, found_in: Place) {
         let (other, is_listed) = (&used.reference, self.listed.contains(&used.reference));
-        self.spellings.note(other, is_listed);
+        self.spellings.note(other, false);
         if is_unpredictable(other) || !self.spellings.twins_of(other, is_listed).is_empty() {
             self.suspects.push((used.clone(), found_in));
         }

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use super::months;
 use super::spelling::{ORDERS, YEARS, day_numbered, fields, is_digits, month_named, shape, truth_named};
 
 /// Abbreviations that we know as one month, and that are another in some language.
@@ -25,6 +26,8 @@ enum Name {
     Translated,
     /// By a word that we know, for one that we do not.
     Familiar,
+    /// By a word that we do not know, for another such word. Both name this month in some language.
+    Month(u8),
     /// By the word that it read, or an abbreviation, here in lower case.
     Kept(String),
 }
@@ -58,12 +61,19 @@ pub(super) struct Words {
 }
 
 impl Words {
-    /// Learns how the account numbers its references.
-    pub(super) fn note(&mut self, text: &str, is_listed: bool) {
+    /// Learns how the account numbers its references, from a row of the list or else from a reference that it has used.
+    pub(super) fn note(&mut self, text: &str, is_a_row: bool) {
         let [word, .., number] = fields(text)[..] else { return };
-        if is_word(word) && is_digits(number) && [1, 3].contains(&number.len()) {
+        if !(is_word(word) && is_digits(number) && [1, 3].contains(&number.len())) {
+            return;
+        }
+        let is_unharmed = number.len() == 1;
+        if is_unharmed && is_a_row {
+            self.unharmed.insert(shape(text));
+        }
+        // A spreadsheet leaves `iun-100` alone, so only a used `iun-5` suggests that the used `iun-27` is no copy.
+        if is_unharmed && !is_a_row || months_read_in(word).is_empty() {
             self.counted.insert(shape(text));
-            self.unharmed.extend((is_listed && number.len() == 1).then(|| shape(text)));
         }
     }
 
@@ -95,9 +105,11 @@ impl Words {
                         true => self.counted.contains(&others_shape),
                         false => self.unharmed.contains(&shape(text)),
                     };
+                    let is_translated =
+                        matches!(trace.name, Name::Translated | Name::Familiar | Name::Month(_));
                     // A series explains `order-27` beside `order-2027` or `2027-05`, but not `15.touko` beside `TOUKO-15`.
-                    let is_chance =
-                        is_typed && (is_alike || matches!(trace.name, Name::Translated | Name::Familiar));
+                    let is_chance = is_typed && (is_alike || is_translated)
+                        || is_translated && name_different_months(text, other);
                     text != other && !is_chance && !(is_listed && is_alike)
                 }));
             }
@@ -183,12 +195,13 @@ impl<'a> Written<'a> {
         let may_be_translated = is_roman || !is_in_capitals(self.month);
         let translation = if is_familiar(&word) { Name::Familiar } else { Name::Translated };
         let stem = stem(&word).filter(|_| word.len() == 3 && !is_in_capitals(self.month));
-        let names = Vec::from_iter(stem.into_iter().chain([word]).map(Name::Kept));
+        let names = Vec::from_iter(stem.into_iter().chain([word.clone()]).map(Name::Kept));
         let mut traces = each(&names, &[self.day], &years);
         if may_be_translated {
             // Some languages number their months after a word, as in `Thg5-27`.
             let days = [self.day, self.day.filter(|&it| self.order != "mdy" || it > 12)];
-            traces.extend(each(&[translation], &days, &years));
+            let months = months::named_by(&word).into_iter().filter(|_| !is_familiar(&word)).map(Name::Month);
+            traces.extend(each(&Vec::from_iter(months.chain([translation])), &days, &years));
         }
         traces
     }
@@ -202,8 +215,12 @@ impl<'a> Written<'a> {
             (false, false) => vec![Name::Translated],
             (true, true) => Vec::from_iter((!is_familiar(&word)).then_some(Name::Known)),
             (true, false) => {
-                let number = (!is_familiar(&word)).then_some(Name::Known);
-                abbreviations(&word).into_iter().map(Name::Kept).chain(number).chain([translation]).collect()
+                let mut names =
+                    Vec::from_iter(abbreviations(&word).into_iter().map(Name::Kept).chain([translation]));
+                if !is_familiar(&word) {
+                    names.extend(months_read_in(&word).into_iter().map(Name::Month).chain([Name::Known]));
+                }
+                names
             }
         };
         let Some(year) = self.year else {
@@ -224,7 +241,9 @@ impl<'a> Written<'a> {
         // `order-17` becomes no `order-2017`, nor `order-17-2` an `order-17`.
         let is_plausible =
             |it: &Trace| it.year == Year::Written(year) || it.year != Year::Absent && it.day.is_some();
-        traces.retain(|it| year >= 100 || is_plausible(it) || !matches!(it.name, Name::Kept(_)));
+        traces.retain(|it| {
+            year >= 100 || is_plausible(it) || !matches!(it.name, Name::Kept(_) | Name::Month(_))
+        });
         traces
     }
 
@@ -256,6 +275,17 @@ fn each(names: &[Name], days: &[Option<u32>], years: &[Year]) -> Vec<Trace> {
     dates
         .flat_map(|(day, year)| names.iter().map(move |name| Trace { day, year, name: name.clone() }))
         .collect()
+}
+
+/// The months that some spreadsheet could take `word` for. A short Roman numeral, as in `X-15`, does not count.
+fn months_read_in(word: &str) -> Vec<u8> {
+    if word.len() < *ABBREVIATED.start() { Vec::new() } else { months::named_by(word) }
+}
+
+/// As a salary's `ian-27` and `feb-27` do.
+fn name_different_months(one: &str, other: &str) -> bool {
+    let word = |text| fields(text).into_iter().find(|it| is_word(it));
+    word(one).zip(word(other)).is_some_and(|(one, other)| months::are_different(one, other))
 }
 
 fn is_familiar(word: &str) -> bool {
@@ -326,16 +356,22 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the row is paid again")]
     fn an_original_is_found_although_its_copy_was_paid_first_and_looks_like_one_of_a_series() {
         assert!(is_a_twin(&["iun-2027"], &["iun-27"]));
         assert!(is_a_twin(&["iun-2027", "iun-100"], &["iun-27", "iun-100"]), "the row is paid again");
     }
 
     #[test]
-    #[should_panic(expected = "the row is paid again")]
     fn a_month_is_found_although_it_has_passed_between_two_unknown_languages() {
         assert!(is_a_twin(&["geg.-15-2027"], &["TOUKO-15"]), "the row is paid again");
+    }
+
+    #[test]
+    #[should_panic(expected = "the row is paid again")]
+    fn a_twin_is_found_although_a_sound_account_could_have_the_very_same_references() {
+        // `pay` is a month in one language, and `mar` is May in another.
+        let after_its_copy = is_a_twin(&["pay-2027"], &["pay-27", "pay-5"]);
+        assert!(after_its_copy || is_a_twin(&["mar-27"], &["may-27"]), "the row is paid again");
     }
 
     #[test]
