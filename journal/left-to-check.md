@@ -86,15 +86,11 @@ Of [promises 164 to 300](../testing/promises/PROMISES.md), these have no check, 
 | Promise | Lacks | What is missing |
 |---|---|---|
 | 164. Released clients keep working | A part | No released client is run against this build's API on every route. |
-| 165. Released data opens whole | A part | No receipt that a release wrote is checked. |
 | 168. A full disk does not spoil a migration | A part | The space that it needs is not measured. |
-| 184. Batches and references have their stated sizes | A part | No test is known to send exactly 1,000 items. |
 | 187. A node without the devices' word still takes requests | A part | No test named here stops a seal in the middle. |
 | 193. Unread answers cut off no upload | A part | No test holds 10,000 streams. |
 | 195. Nothing says that all is well while payments wait | A part | Nothing demands a cause for each wait under load and faults. |
-| 214. A payment to an expired address is shown | A part | The tests read the deposit, and not the feed's `pending`. |
 | 228. Every usual form of a list pays the same | A part | No test pays 100,000 rows. |
-| 238. A redeposit enters the feed once | A part | The tests read the new deposit, and not the feed. |
 | 243. A cold device neither signs nor answers | A part | The record shows only devices that are cold together, when no roll call succeeds anyway. |
 | 249. The documents' commands work as written | Any check | Nothing runs the README's or the runbook's blocks. |
 | 251. The files in `deploy/` work | Any check | Nothing compares their comments with what they do. |

@@ -43,6 +43,11 @@ async fn a_late_payment_is_deposited_again_for_the_same_customer() {
     let late = pay(&network, &[(&old.script, COIN)]).await;
     let stuck = reaches(&node, late, DepositState::NotForwarded).await;
     assert_eq!((stuck.customer, stuck.problem.unwrap().cause), (Some(7), DepositCause::SetRetired));
+    let feed = async || node.deposit_feed(old.account, FeedQuery::default()).await.ok();
+    let pending =
+        until("the feed shows it", async || feed().await?.pending.pop().filter(|it| it.problem.is_some()))
+            .await;
+    assert_eq!((pending.txid, pending.problem.unwrap().cause), (late, DepositCause::SetRetired));
 
     let early = network.run(&["wallet", "redeposit"]).await.unwrap_err();
     assert!(early.message.contains("of customer 7") && early.message.contains("only after"), "{early:?}");
@@ -56,6 +61,13 @@ async fn a_late_payment_is_deposited_again_for_the_same_customer() {
     let rest = COIN.saturating_sub(from_value(sent["fee"].clone()).unwrap());
     assert_eq!((saved.customer, saved.paid), (Some(7), Some(rest)));
     assert_eq!(reaches(&node, late, DepositState::Reclaimed).await.spent_by, Some(saved.txid));
+    let is_saved = |it: &api::FeedEntry| it.kind == FeedEntryKind::Saved;
+    let is_settled = |it: &api::FeedPage| it.pending.is_empty() && it.items.iter().any(is_saved);
+    let mut entries = until("the feed has it", async || feed().await.filter(is_settled)).await.items;
+    // Its credit may be sealed before its sighting.
+    entries.retain(|it| (it.kind, it.txid) != (FeedEntryKind::Unattributed, saved.txid));
+    let entries = Vec::from_iter(entries.iter().map(|it| (it.txid, it.customer, it.paid)));
+    assert_eq!(entries, [(saved.txid, Some(7), Some(rest))]);
 }
 
 #[tokio::test]

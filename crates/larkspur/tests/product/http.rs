@@ -228,6 +228,32 @@ async fn a_bad_request_is_refused_with_its_reason_and_a_good_one_is_taken_once_h
 }
 
 #[tokio::test]
+async fn a_batch_and_a_lookup_take_a_thousand_items_and_no_more() {
+    let network = Network::running().await;
+    let (node, sign) = (network.client("device-1"), signer(&network).await);
+    let requests = Vec::from_iter((0..1_001).map(|nonce| sign(nonce, recipient(), 1_000)));
+    let ids = Vec::from_iter(requests.iter().map(Request::id));
+
+    let batch = answer(async || node.submit_batch(&requests).await).await.unwrap_err();
+    let lookup = answer(async || node.requests(ids.clone()).await).await.unwrap_err();
+    assert_eq!([batch.code(), lookup.code()], [Some(ErrorCode::TooLarge); 2]);
+
+    let is_put_off = |it: &Outcome| matches!(it, Outcome::Refused(error) if error.is_transient());
+    let outcomes = until("the node has judged every request", async || {
+        Some(answer(async || node.submit_batch(&requests[..1_000]).await).await.unwrap())
+            .filter(|it| !it.iter().any(is_put_off))
+    })
+    .await;
+    assert_eq!(outcomes.iter().filter(|it| !matches!(it, Outcome::Refused(_))).count(), 1_000);
+    let found = until("the node shows them all", async || {
+        let statuses = answer(async || node.requests(ids[..1_000].to_vec()).await).await.unwrap();
+        statuses.into_iter().map(|it| Some(it?.id)).collect::<Option<Vec<_>>>()
+    })
+    .await;
+    assert_eq!(found, ids[..1_000]);
+}
+
+#[tokio::test]
 async fn a_withdrawal_to_a_past_present_or_incoming_address_of_the_vault_is_refused_even_by_a_new_node() {
     let mut network = Network::running().await;
     let (node, sign) = (network.client("device-1"), signer(&network).await);

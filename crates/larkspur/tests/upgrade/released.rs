@@ -15,7 +15,7 @@ use tokio::process::{Child, Command};
 pub(crate) const NODES: [&str; 7] =
     ["device-1", "device-2", "device-3", "device-4", "producer-1", "producer-2", "follower"];
 
-const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/golden/released");
+pub(crate) const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/golden/released");
 
 /// The ports in the packed settings. A node's are the first three plus its place in [`NODES`].
 const PEER_PORT: usize = 11_400;

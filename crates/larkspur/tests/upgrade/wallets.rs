@@ -1,10 +1,12 @@
 //! Wallets whose files the release wrote, with payments that are open, cancelled and recorded.
 
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 
 use serde_json::Value;
 
-use crate::released::Released;
+use crate::released::{ARCHIVES, Released};
 use crate::{RECIPIENT, is_paid, payments, text};
 
 async fn wallet(network: &Released, name: &str, command: &[&str]) -> Result<Value, Value> {
@@ -71,4 +73,22 @@ async fn the_open_and_cancelled_payments_in_a_wallet_of_release_0_2_0_stay_so() 
     let mut paid = payments(&network).await;
     paid.sort_unstable();
     assert_eq!(paid, [1_000_001, 1_000_002, 1_000_003, 2_000_001, 2_000_004]);
+}
+
+/// The folder has what that release's `receipt` wrote after a handover, and what its `check-receipt` printed for that block.
+#[test]
+fn a_receipt_of_release_0_2_0_still_proves_its_payment() {
+    let folder = Path::new(ARCHIVES).join("0.2.0-receipt");
+    let read = |file| fs::read_to_string(folder.join(file)).unwrap();
+
+    let output = Command::new(env!("CARGO_BIN_EXE_larkspur"))
+        .args(["wallet", "check-receipt", "receipt.json", "--genesis", "genesis.json", "--json"])
+        .args(["--block", read("block.txt").trim()])
+        .current_dir(&folder)
+        .output()
+        .unwrap();
+
+    assert!(output.status.success(), "{output:?}");
+    let proven: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(proven, serde_json::from_str::<Value>(&read("proven.json")).unwrap());
 }
