@@ -74,7 +74,7 @@ pub(crate) struct State {
     /// Whether it has been at its marks, and level with its peers, at some time since it started.
     pub(crate) has_caught_up: bool,
     pub(crate) basalt: Basalt,
-    /// Since when it has been warm and below its mark on Basalt.
+    /// Since when it has been warm, below its mark on Basalt, and never above its present height.
     below_basalt_mark_since: Option<Millis>,
     /// An emergency quorum has stated this Basalt height, or greater ones, in one roll call.
     pub(crate) agreed_height: BasaltHeight,
@@ -202,11 +202,15 @@ impl State {
     /// Notes what the node has read.
     pub(crate) fn follow_basalt(&mut self, basalt: Basalt, now: Millis) {
         let is_below = self.is_warm() && self.record.marks.is_some_and(|it| basalt.height < it.basalt);
+        // It states a deadline even below its mark, and a roll call may still count that word.
+        if basalt.height < self.basalt.height {
+            self.below_basalt_mark_since = None;
+        }
         self.below_basalt_mark_since = is_below.then(|| self.below_basalt_mark_since.unwrap_or(now));
         self.basalt = basalt;
     }
 
-    /// Whether by `time` it had been below its mark on Basalt for so long that no roll call with such a word was open.
+    /// Whether by `time` it had been below its mark on Basalt for so long that no roll call with a word above its present height was open.
     pub(crate) fn doubts_basalt_mark(&self, time: Millis) -> bool {
         self.below_basalt_mark_since.is_some_and(|since| time >= since + OLD_WORDS_EXPIRE_AFTER)
     }

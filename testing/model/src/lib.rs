@@ -30,8 +30,10 @@
 //! | a fourth, of the deadlines that a witness has stated | `upgrade.rs` |
 //! | a fifth, of a founder whose memory is restored | `founding.rs` |
 //! | a sixth, of the pledges on a disk that may be old | `old_pledges.rs` |
+//! | a seventh, of a device that lowers its Basalt mark | `false_marks.rs` |
 
 mod device;
+mod false_marks;
 mod fixture;
 mod founding;
 mod histories;
@@ -48,6 +50,7 @@ mod steps;
 mod upgrade;
 
 pub use device::SignRequest;
+pub use false_marks::MarkPromise;
 pub use founding::FounderPromise;
 pub use old_pledges::PledgePromise;
 pub use protocol::Protocol;

@@ -3,7 +3,10 @@
 #![cfg(test)]
 
 use model::Clash::{HeightDenied, SealAndPayout, SealDenied, TwoSeals};
-use model::{FounderPromise, PledgePromise, RecoveryRule, Restores, StallPromise, StallRule, WitnessPromise};
+use model::{
+    FounderPromise, MarkPromise, PledgePromise, RecoveryRule, Restores, StallPromise, StallRule,
+    WitnessPromise,
+};
 
 const FIVE: Restores = Restores { federation: (5, 4, 3), liars: 0, restores: None, without: None };
 
@@ -77,4 +80,14 @@ fn a_disk_that_was_warm_under_a_later_set_needs_no_stamp() {
 #[test]
 fn no_old_disk_makes_a_device_warm_without_its_pledge() {
     assert!(PledgePromise::NoneIsForgotten.holds());
+}
+
+#[test]
+fn a_device_that_lowers_its_mark_keeps_a_deadline_that_a_roll_call_has_counted() {
+    assert!(MarkPromise::KeepsACountedHeight.holds());
+}
+
+#[test]
+fn a_device_lowers_a_mark_that_no_witness_has_reached() {
+    assert!(MarkPromise::LeavesAFalseHeight.holds());
 }

@@ -107,6 +107,22 @@ fn the_record_of_another_key_or_network_counts_for_nothing() {
     }
 }
 
+/// It lowers its mark instead, so that a false branch does not keep it out until its operator comes.
+#[test]
+#[should_panic(expected = "it goes on below the height that it has stated")]
+fn a_device_waits_for_its_basalt_mark_although_eight_witnesses_are_below_it() {
+    let mut bench = Bench::warm();
+    bench.basalt.height = BasaltHeight(5);
+    assert_eq!(bench.word(), Some(Assurance::Full));
+    bench.basalt.height = BasaltHeight(4);
+    bench.restart();
+    bench.outwait_old_words();
+
+    assert!(bench.hear(1..=7, &bench.witness()).is_absent, "seven witnesses were enough");
+    bench.hear([8], &bench.witness());
+    assert_eq!(bench.word(), None, "it goes on below the height that it has stated");
+}
+
 #[test]
 fn a_device_does_nothing_until_it_is_back_at_what_it_has_stated() {
     let mut bench = Bench::warm();
