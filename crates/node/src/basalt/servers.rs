@@ -39,8 +39,10 @@ pub(super) struct Servers {
     all: Vec<Server>,
     /// The place of the one in use.
     chosen: watch::Sender<usize>,
-    /// The highest tip that a server in use has shown, since one last said that its chain ends.
+    /// The highest tip that a server in use has shown, unless the node has left that branch.
     newest: Mutex<Option<Tip>>,
+    /// The tip of the server in use, if its last answer was that its chain ends there.
+    end: Mutex<Option<Tip>>,
     /// The greatest height at the last regular survey. A server that is still below it has stalled.
     expected: Mutex<BasaltHeight>,
     surveys: OnceCell<()>,
@@ -156,8 +158,8 @@ impl Servers {
             })
         };
         let all = urls.iter().enumerate().map(server).collect::<Result<_, Error>>()?;
-        let (chosen, newest, expected, surveys, unmet, is_out, work) = Default::default();
-        Ok(Arc::new(Self { all, chosen, newest, expected, surveys, unmet, is_out, work, network }))
+        let (chosen, newest, end, expected, surveys, unmet, is_out, work) = Default::default();
+        Ok(Arc::new(Self { all, chosen, newest, end, expected, surveys, unmet, is_out, work, network }))
     }
 
     pub(super) fn in_use(&self) -> &Server {
@@ -176,6 +178,11 @@ impl Servers {
     /// Fetches a block from the server in use. It fails only if no other can take over.
     pub(super) async fn follow(self: &Arc<Self>, height: BasaltHeight, parent: Option<BlockHash>) -> Fetched {
         self.surveys.get_or_init(|| self.begin_surveys()).await;
+        // A repaired server takes back a false branch, whose tip no other server may reach for long. That tip counts for as long as the
+        // node holds it, and so until the node asks for a block of the shorter chain, or for the one after its end.
+        if let Some(end) = lock(&self.end).take_if(|it| height <= it.height || parent == Some(it.hash)) {
+            *lock(&self.newest) = Some(end);
+        }
         let mut chosen = self.chosen.subscribe();
         for _ in 0..self.all.len() {
             let place = *chosen.borrow_and_update();
@@ -189,10 +196,9 @@ impl Servers {
             if let Ok((fetched, tip)) = fetched {
                 let mut run = lock(&server.read_ahead);
                 *run = run.take().or_else(|| ReadAhead::start(self, place, height.plus(1), tip));
+                *lock(&self.end) = matches!(fetched, Fetched::NoneYet { .. }).then_some(tip);
                 let mut newest = lock(&self.newest);
-                // A repaired server takes back a false branch, whose tip no other server may reach for long.
-                let is_the_end = matches!(fetched, Fetched::NoneYet { .. });
-                *newest = newest.filter(|it| it.height >= tip.height && !is_the_end).or(Some(tip));
+                *newest = newest.filter(|it| it.height >= tip.height).or(Some(tip));
                 self.note_outage(false);
                 return fetched;
             }

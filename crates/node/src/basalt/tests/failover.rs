@@ -170,8 +170,8 @@ async fn a_slow_server_lends_only_its_estimate_to_a_quick_one_that_has_none() {
     assert!(client.rpc().name().ends_with(&fleet.controls[0].address().to_string()), "it has moved");
 }
 
-#[tokio::test]
-async fn the_next_server_takes_over_from_one_that_was_repaired_after_it_had_shown_a_longer_false_branch() {
+/// The client's first server has shown five blocks, and is then the fleet's second, which has none. Its other server is the fleet's third.
+async fn client_whose_server_has_gone_back() -> (Fleet, Client) {
     let fleet = Fleet::of(&[1, 1, 1]).await;
     let [faulty, repaired, second] = [0, 1, 2].map(|it| format!("http://{}", fleet.controls[it].address()));
     fleet.controls[0].mine(5).await.unwrap();
@@ -190,6 +190,24 @@ async fn the_next_server_takes_over_from_one_that_was_repaired_after_it_had_show
     block(&client, 5, None).await;
     repair.send(repaired).unwrap();
     assert!(matches!(fetch(&client, 6, None).await, Fetched::NoneYet { .. }));
+    (fleet, client)
+}
+
+#[tokio::test]
+async fn a_server_that_lacks_the_nodes_newest_block_does_not_take_over_from_one_that_has_gone_back() {
+    let (fleet, client) = client_whose_server_has_gone_back().await;
+
+    fleet.controls[1].play(Condition::WarmingUp).await.unwrap();
+    fleet.controls[2].mine(1).await.unwrap();
+
+    assert!(matches!(fetch(&client, 6, None).await, Fetched::Unreachable), "it has moved");
+}
+
+#[tokio::test]
+async fn the_next_server_takes_over_from_one_that_was_repaired_after_it_had_shown_a_longer_false_branch() {
+    let (fleet, client) = client_whose_server_has_gone_back().await;
+    // The node drops the false branch, and begins to read Basalt again.
+    block(&client, 0, None).await;
 
     fleet.controls[1].play(Condition::WarmingUp).await.unwrap();
     fleet.controls[2].mine(1).await.unwrap();
