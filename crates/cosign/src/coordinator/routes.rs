@@ -24,6 +24,7 @@ const JOINT_TURN_EVERY: u32 = 3;
 
 pub(super) struct Routes<'a> {
     view: &'a View<'a>,
+    pool: &'a Pool,
     rate: FeeRate,
     /// The sets whose deposits may be forwarded now, oldest first.
     waiting: Vec<(&'a Vault, Vec<Deposit>)>,
@@ -38,12 +39,12 @@ pub(super) struct Route<'a> {
 }
 
 impl<'a> Routes<'a> {
-    pub(super) fn new(view: &'a View<'a>, mempool: &MempoolView, pool: &Pool) -> Self {
+    pub(super) fn new(view: &'a View<'a>, mempool: &MempoolView, pool: &'a Pool) -> Self {
         let waiting = pool.by_set().into_iter().filter_map(|(epoch, mut deposits)| {
             deposits.retain(|it| view.forwards_for(it.account));
             Some((view.vault_of(epoch).filter(|_| !deposits.is_empty())?, deposits))
         });
-        Self { view, rate: bid::forward_rate(mempool), waiting: waiting.collect() }
+        Self { view, pool, rate: bid::forward_rate(mempool), waiting: waiting.collect() }
     }
 
     /// The forwards that have their turn, the newest set's first. In a halt, all have.
@@ -72,7 +73,7 @@ impl<'a> Routes<'a> {
             && !view.is_halted
             && late_deposits::can_be_swept(view)
             && can_pay(deposits, ForwardFees::at(view, from, rate))
-            && !self.waiting.iter().any(|&(it, _)| view.books.connector_ends(from.into(), it.into()))
+            && !connector_strands_deposits(view, self.pool, from)
     }
 
     /// Whether its signers are there, and its deposits can pay for their spend paths.
@@ -105,6 +106,12 @@ pub(super) fn awaiting_connector(view: &View, mempool: &MempoolView, pool: &Pool
     let routes = Routes::new(view, mempool, pool);
     let awaiting = routes.waiting.iter().find(|(from, deposits)| routes.awaits_connector(from, deposits));
     awaiting.map(|(from, _)| from.epoch())
+}
+
+/// Whether a first connector for `set` would end the forwarding of a set whose deposits still wait.
+pub(super) fn connector_strands_deposits(view: &View, pool: &Pool, set: &Vault) -> bool {
+    let ends = |older: &Vault| view.books.connector_ends(set.into(), older.into());
+    lacks_connector(view, set) && pool.waiting_sets().into_iter().filter_map(|it| view.vault_of(it)).any(ends)
 }
 
 fn lacks_connector(view: &View, set: &Vault) -> bool {

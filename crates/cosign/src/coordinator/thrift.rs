@@ -9,8 +9,8 @@
 //!
 //! - It accepts a high fee that more devices have asked for than can be hostile.
 //! - It accepts anything once two Basalt blocks have brought no progress on what it refused, but for a forward that charges a deposit's
-//!   higher limit for the script, or that is a [trap](traps), and for a fetch from signers who are away. That many devices must always
-//!   have asked for one.
+//!   higher limit for the script, or that is a [trap](traps), for a fetch from signers who are away, and for a connector that would
+//!   strand an older set's deposits. That many devices must always have asked for one.
 //! - In a halt it judges only the first of those. It judges nothing while it knows of no quorum itself.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -30,7 +30,7 @@ use vault::{SpendPath, Tier};
 
 use super::ages::Ages;
 use super::answers::Duty;
-use super::routes::Routes;
+use super::routes::{self, Routes};
 use super::unresponsive::{SpendPaths, Unresponsive};
 use super::{need, plan, traps};
 use crate::deposits::pool::{KnownDeposits, Pool};
@@ -89,6 +89,7 @@ struct Ask {
     surplus: Sats,
     is_costly_script: bool,
     is_futile_fetch: bool,
+    strands_deposits: bool,
 }
 
 impl Thrift {
@@ -151,6 +152,7 @@ impl Thrift {
         let is_costly_joint = is_costly_joint(cx, view, mempool, terms, spend);
         let flaws = traps::Flaws::of(view, mempool, spend, |it| deposits.is_mined(view, it));
         let fetch = check_fetch(cx, view, terms, spend);
+        let strands_deposits = strands_deposits(view, deposits.pool, terms);
 
         let history =
             self.duties.entry(duty).or_insert_with(|| History { began: height, ..History::default() });
@@ -164,12 +166,14 @@ impl Thrift {
             surplus: surplus.max(most.surplus),
             is_costly_script: is_costly_script || is_costly_joint || most.is_costly_script,
             is_futile_fetch: fetch.is_err() || most.is_futile_fetch,
+            strands_deposits: strands_deposits || most.strands_deposits,
         };
         let most = |it: &Conduct| it.most.get(&contested).copied().unwrap_or_default();
         let is_backed = rate <= history.backed(view, |it| most(it).rate)
             && surplus <= history.backed(view, |it| most(it).surplus);
         let needs_script = history.backed(view, |it| most(it).is_costly_script);
         let needs_fetch = history.backed(view, |it| most(it).is_futile_fetch);
+        let needs_connector = history.backed(view, |it| most(it).strands_deposits);
         let trap = history.judge_flaws(view, coordinator, contested, &flaws);
         let spare_witness = history.backed(view, |it| it.excess_witness) + SPARE_WITNESS;
 
@@ -186,6 +190,7 @@ impl Thrift {
         if !needs_fetch {
             fetch?;
         }
+        require(!strands_deposits || needs_connector, Refusal::Wasteful)?;
         // Only a payout has outputs by which a stranger could pin it.
         let underpays = duty == Duty::Payout && rate < mempool.lowest_urgent;
         let waiting = whose_turn(cx, view, mempool, deposits.pool, duty);
@@ -257,6 +262,13 @@ fn check_fetch(cx: &Context, view: &View, terms: &Terms, spend: &Spend) -> Resul
         }
         _ => Ok(()),
     }
+}
+
+/// Whether a payout asks for a skipped set's connector, which would retire a set whose deposits this device knows to wait.
+fn strands_deposits(view: &View, pool: &Pool, terms: &Terms) -> bool {
+    let Terms::Payout(terms) = terms else { return false };
+    let set = terms.connector_for.and_then(|epoch| view.vault_of(epoch));
+    set.is_some_and(|set| routes::connector_strands_deposits(view, pool, set))
 }
 
 /// Whether `spend` is a joint forward that charges a deposit's higher limit for more than the signers of that deposit's set need.

@@ -54,6 +54,8 @@ pub(crate) struct Pool {
     checked: BTreeMap<OutPoint, (Announcement, u32)>,
     /// What was checked when the newest block came.
     earlier: BTreeSet<OutPoint>,
+    /// The sets whose checked deposits a block has sent to be checked again, until that is done.
+    rechecked: BTreeSet<Epoch>,
     others: OtherLookups,
 }
 
@@ -93,6 +95,9 @@ impl Pool {
     /// restarted. Other nodes wait to hear of them again.
     pub(crate) fn block_connected(&mut self, is_coordinator: bool) {
         self.earlier = self.checked.keys().copied().collect();
+        if is_coordinator {
+            self.rechecked = self.waiting_sets();
+        }
         let known = std::mem::take(&mut self.checked).into_values().filter(|_| is_coordinator);
         self.own.extend(known.map(|(announcement, _)| announcement));
         self.own.extend(self.asked.iter_mut().flat_map(std::mem::take));
@@ -165,6 +170,9 @@ impl Pool {
         for dropped in by_priority(self.checked.values().map(|&(it, _)| it)).iter().skip(MAX_POOLED) {
             self.checked.remove(&dropped.deposit.outpoint);
         }
+        if self.own.is_empty() && self.failed.is_empty() {
+            self.rechecked.clear();
+        }
         confirmed.retain(|it| self.checked.contains_key(&it.deposit.outpoint));
         confirmed
     }
@@ -180,6 +188,11 @@ impl Pool {
     /// Whether it was here before the newest block.
     pub(crate) fn has_waited(&self, outpoint: &OutPoint) -> bool {
         self.earlier.contains(outpoint)
+    }
+
+    /// The sets at which a deposit waited when Basalt last answered for it.
+    pub(crate) fn waiting_sets(&self) -> BTreeSet<Epoch> {
+        self.checked.values().map(|(it, _)| it.epoch).chain(self.rechecked.iter().copied()).collect()
     }
 
     /// The deposits of each set, oldest first.
