@@ -304,3 +304,36 @@ fn approvals_wait_while_the_chains_time_lags_so_that_the_whole_delay_is_public()
     work_until(&mut trial, |cluster| approved(cluster) == 1 && has_change(cluster));
     trial.finish().unwrap();
 }
+
+/// The honest approvals are recorded before the lag, and lack one device.
+#[test]
+#[should_panic(expected = "the notice is short")]
+fn a_device_that_saves_the_last_approval_for_a_lag_does_not_shorten_the_notice() {
+    let mut trial = busy_network(Topology { epoch_blocks: 10_000, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    let amendment = of_fees(cluster, |it| it.fee_cap = FeeRate::from_sat_per_vb(3_000));
+    let (host, hostile) = (observer(cluster), usize::from(amendment.devices) - 1);
+    let honest = Vec::from_iter(
+        cluster.devices().take(hostile).chain(cluster.producers().take(cluster.topology().committee_size)),
+    );
+    approve(cluster, amendment, honest.clone());
+    let has_them_all =
+        |it: &Chain| it.proposed_amendments().iter().any(|(_, seats)| seats.len() >= honest.len());
+    crate::run_until(cluster, |cluster| has_them_all(chain(cluster, host)));
+    cluster.run_for(seconds(10));
+    for host in cluster.hosts() {
+        cluster.crash(host);
+        cluster.skew_clock(host, 120_000);
+    }
+    cluster.hosts().for_each(|host| cluster.start(host));
+    crate::run_until(cluster, |cluster| cluster.is_ready(host));
+
+    let last = chain(cluster, host).sign_amendment(&chain::testing::device(hostile), amendment).unwrap();
+    let sent_at = cluster.call(host, |replica, now| replica.submit(last).map(|_| now.wall)).unwrap().unwrap();
+    crate::run_until(cluster, |cluster| approved(cluster) == 1);
+
+    let (chain, genesis) = (chain(cluster, host), chain(cluster, host).genesis());
+    let promised = sent_at + genesis.real_time(genesis.params.device_change_delay_seconds);
+    let lacking = promised.since(genesis.start_of(chain.incoming_amendment().unwrap().due_at));
+    assert!(lacking <= chain::MAX_CLOCK_SKEW + seconds(1), "the notice is short by {lacking}");
+}
