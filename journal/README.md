@@ -558,6 +558,9 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [lagging-member-feels-censored](bug-lagging-member-feels-censored.md): a member withheld its vote while the chain's time lagged.
 - [no-estimate-beats-a-slow-server](bug-no-estimate-beats-a-slow-server.md): a node kept a server with no fee estimate, because its other one was slow.
 - [false-branch-blocks-failover](bug-false-branch-blocks-failover.md): after a server had shown a longer false branch, no other could take over.
+- [hostile-connector-retires-a-set](bug-hostile-connector-retires-a-set.md): partly open: one device could end the forwarding of a set whose deposits waited.
+- [lowered-mark-takes-back-a-deadline](bug-lowered-mark-takes-back-a-deadline.md): a device could lower its Basalt mark under a word that a roll call had counted.
+- [last-approver-shortens-the-notice](bug-last-approver-shortens-the-notice.md): open: a hostile last approver can wait until the chain's time lags.
 - [audit-fails-an-honest-emergency](bug-audit-fails-an-honest-emergency.md): open: the audit demands a new final block, which an emergency does not make.
 - [redeposit-to-an-address-that-is-not-good](bug-redeposit-to-an-address-that-is-not-good.md): `redeposit` locked a payment for another week while seals had stopped.
 - [scan-takes-a-thief-for-a-set](bug-scan-takes-a-thief-for-a-set.md): after a theft, every scan at a node that was not ready failed.

@@ -65,3 +65,5 @@ The first member of a successful roll call to go below that call's height would 
 **Cost.** A device below its mark asks the others ten times a second. With 3 and 2 of 4 it needs all three others. One lying witness can make it lower a true mark, but one liar could already make two roll calls disagree.
 
 **What stays open.** If eight devices have stated the false height, clients may have been told of it, and no quorum is left to contradict it. They are then in the position of the halted signers above.
+
+That proof had [a gap](bug-lowered-mark-takes-back-a-deadline.md), and the lowering breaks promise 240 as it is written.

@@ -27,7 +27,7 @@ We had not expected the second half to wait its own 30 s before it tried the scr
 While an older set's deposits go jointly, a third of those to the baton's set wait one block more. A stranger can cause that by paying an old set while the reserve is almost empty. An older set's deposits wait three blocks on average for each such set.
 A joint forward needs both sets online. If blocks leave one set's forward out, the next set pays for evicting it, within its deposits' limits.
 
-One hostile device can still ask for the connector, and so retire the older set. No device refuses that, since their lists of waiting deposits may differ.
+One hostile device could still ask for the connector, and so retire the older set. At first no device refused that, since their lists of waiting deposits may differ. [They now do](bug-hostile-connector-retires-a-set.md).
 No format changed. The signers of 0.2.0 would refuse such a forward, but peer protocol 6 keeps them apart anyway.
 
 ## Tests

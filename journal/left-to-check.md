@@ -14,8 +14,6 @@ These were each seen once, and not traced:
 Independent tests of the latest fixes left these leads:
 
 - With 15 devices on overloaded cores, some deposits waited 30 blocks through swings of the market.
-- One hostile last approver might shorten an amendment's notice while the chain's time lags.
-- An order to discard a record may stay armed at a device that has its frontier.
 
 These leads are settled:
 
@@ -37,6 +35,11 @@ These leads are settled:
 | A device with a founding mark might vote before it has its frontier. | By reading, the mark makes a device warm only while neither chain shows a signature. Afterwards it waits for its frontier like any other, and the tests notice [every mutant](mutants.md#the-signer) of that rule. |
 | A scan might succeed at a node that is behind Basalt. | By reading, it fails unless `--through` names a height that the wallet's server has reached. |
 | Genesis accepted an `emergency_delay_blocks` beyond any valid height. | It was real, and is [refused](genesis-units.md). |
+| One hostile last approver might shorten an amendment's notice while the chain's time lags. | It is real, and [stays open](bug-last-approver-shortens-the-notice.md). |
+| An order to discard a record may stay armed at a device that has its frontier. | It was real, and had been [fixed](bug-discard-stays-armed.md). By reading, the refusal does not depend on the frontier. |
+| One hostile device could ask for the connector that retires an older set. | It was real. Devices that know of the deposit now [refuse it](bug-hostile-connector-retires-a-set.md). |
+| Once the server in use had gone back, a node could move to another that lacked its newest block. | It was real, and is [fixed](bug-false-branch-blocks-failover.md#the-fix-broke-a-promise). |
+| The proof that a device may lower a false mark was only in prose. | It had [a gap](bug-lowered-mark-takes-back-a-deadline.md), which is closed. The lowering still breaks promise 240, and has an expected failure. |
 
 ## Repairs that have had no attack of their own
 
@@ -56,9 +59,6 @@ hot keys at a reboot, the checks of a server's user and login, and the borrowed 
 
 These gaps are known:
 
-- One hostile device can still ask for the connector that retires an older set. That has no expected failure, and nor have the remaining causes of a skipped recycle.
-- Once the server in use has gone back, a node may [move to another](bug-false-branch-blocks-failover.md) that also lacks its newest block, against the letter of promise 292. Nobody has run that.
-- A device may [lower a false mark](bug-false-halt-outlasts-the-repair.md) on the word of eight witnesses, although promise 240 has it wait for its marks. The proof is in prose, and not in the model.
 - By reading, one revoked word discards a whole relayed answer to a roll call, and a restarted relay forgets the revocation. With five devices no read was refused.
 - A Basalt server that lacks an old block still leaves some accounts' deposits `not_ready`. That has had no attempt, and has no expected failure.
 - `a_saved_deposit_is_final_although_its_sighting_is_late` sets its state directly, so a real fix would not flip it.
