@@ -143,9 +143,7 @@ impl Thrift {
         spend: &Spend,
     ) -> Result<(), Refusal> {
         let ((basis, tiers), height) = (basis(view, terms, spend), view.books.height());
-        // Both halves of a joint forward count for the set whose connector it spends, so that no device need ask twice.
-        let partner = view.home().filter(|_| matches!(terms, Terms::Joint(_)));
-        let duty = partner.map_or(Duty::of(terms), |home| Duty::Forward(home.epoch()));
+        let duty = counted_duty(view, terms);
         let own = Unresponsive::default().spend_paths(cx, &spend.vault, tiers, &[]);
         let Some(own) = own.filter(|_| mempool.estimate.is_some()) else { return Ok(()) };
         let is_costly_script = forward::is_costly_script(spend);
@@ -223,6 +221,12 @@ impl Thrift {
         conduct.grant(duty, spend, excess, height);
         Ok(())
     }
+}
+
+/// Both halves of a joint forward count for the set whose connector it spends, so that no device need ask twice.
+fn counted_duty(view: &View, terms: &Terms) -> Duty {
+    let partner = view.home().filter(|_| matches!(terms, Terms::Joint(_)));
+    partner.map_or(Duty::of(terms), |home| Duty::Forward(home.epoch()))
 }
 
 /// The block that this device would pay up to in the coordinator's place, and the leaves that it could spend by.
