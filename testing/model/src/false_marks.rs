@@ -73,7 +73,7 @@ impl MarkPromise {
             match event {
                 Event::ReadToDeadline => height = deadline,
                 Event::ReadBelowDeadline => height = below,
-                Event::Wait => now = now + LEASE.times(2),
+                Event::Wait => now += LEASE.times(2),
                 Event::Ask => question = Some((now, others)),
                 Event::Hear => {
                     let Some((asked_at, stated)) = question else { continue };
