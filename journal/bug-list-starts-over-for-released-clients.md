@@ -19,7 +19,7 @@ We weighed three other ways, and built none. Going on by position, as 0.2.0 did,
 
 The branches are kept in memory. After a fork, each payment and arrival costs one more read for 512 blocks.
 
-A released client gets an error if its node has restarted since the reorg or never read the undone blocks, if a rewind was sealed, or if it waits over 383 blocks between two pages near the tip. It must then read the list again.
+A released client gets an error if its node has restarted since the reorg or never read the undone blocks, if a rewind was sealed, or if it waits over 383 blocks between two pages near the tip. We [removed those errors later](bug-deposit-cursor-is-refused.md).
 
 An account's requests still start over. They could repeat in 0.2.0 too, since a request moves down the list when it is mined.
 

@@ -68,13 +68,8 @@ impl Client {
 
     /// One page of them. If the node cannot go on from the cursor, the list starts over, which [`Deposit::add_page`] allows for.
     pub async fn deposits_page(&self, key: Key, page: PageQuery) -> Result<Page<Deposit>> {
-        let call = |page| self.json(self.get(&format!("accounts/{}/deposits", Bech32Key(key))).query(&page));
-        let answer: Page<Deposit> = match call(page).await {
-            Err(error) if page.from.is_some() && error.code() == Some(crate::ErrorCode::Malformed) => {
-                call(PageQuery { from: None, ..page }).await?
-            }
-            answer => answer?,
-        };
+        let path = format!("accounts/{}/deposits", Bech32Key(key));
+        let answer: Page<Deposit> = self.json(self.get(&path).query(&page)).await?;
         // A page may be empty, so a caller would follow for ever one that leads to itself. A list that starts over leads elsewhere.
         if answer.next.is_some() && answer.next == page.from {
             return Err(crate::Error::repeated_page().into());

@@ -9,7 +9,7 @@ use primitives::BasaltHeight;
 
 use super::records::Source;
 
-/// A cursor tells no more heights apart.
+/// A list whose branch was undone longer ago starts over.
 const KEPT_BLOCKS: u32 = 512;
 
 #[derive(Default)]

@@ -1,23 +1,23 @@
 //! The cursor of an account's deposits, which is a position in Basalt's chain.
 //!
 //! A reorg can move a deposit up past the reader. So near the tip, the cursor also names the highest block that the reader has yet to
-//! finish, and so the branch whose order the list keeps. It all fits a JavaScript number: from the highest bit, two flags,
+//! finish, and so the branch whose order the list keeps. It all fits a JavaScript number: from the highest bit, a flag, the laps that are left,
 //! the end of the block's height, a place in it, and part of its hash.
 //!
-//! **Each cursor is below the one before it.** The client of 0.2.0 takes any other for the list's end.
+//! **Each cursor is below the one before it.** The client of 0.2.0 takes any other for the list's end. So a list uses up a lap
+//! when it starts over, or the end of the height wraps around. Without laps it goes on by position alone, and so it always ends.
 
 use primitives::{BasaltHeight, Digest};
 
 use crate::deposits::records::ORDER_BITS;
 
-const HEIGHT_BITS: u32 = 9;
+const HEIGHT_BITS: u32 = 8;
 const POSITION_BITS: u32 = HEIGHT_BITS + ORDER_BITS;
 const HASH_BITS: u32 = 14;
 const NAMES_A_BLOCK: u64 = 1 << 52;
-/// Cleared once the end of the height has wrapped around, which happens at most once near the tip.
-const HAS_NOT_WRAPPED: u64 = 1 << (POSITION_BITS + HASH_BITS);
+const LAP: u64 = 1 << (POSITION_BITS + HASH_BITS);
 
-/// How far below the tip a cursor names its block. The rest of the heights that it can tell apart is the reader's time.
+/// How far below the tip a cursor names its block.
 const NEAR_THE_TIP: u32 = 128;
 
 /// Basalt as a node sees it: its tip, and a digest that changes if the deposits up to a height may have moved.
@@ -29,40 +29,35 @@ pub(crate) struct Cursors<F> {
 impl<F: Fn(BasaltHeight) -> Digest> Cursors<F> {
     /// The cursor of the page that starts at `position`, and follows the one that `previous` led to.
     pub(crate) fn after(&self, previous: Option<u64>, position: u64) -> u64 {
-        let cursor = self.encode(position);
-        if cursor < NAMES_A_BLOCK {
-            return cursor;
-        }
-        let descends = |it: &u64| previous.is_none_or(|previous| *it < previous);
-        [cursor | HAS_NOT_WRAPPED, cursor].into_iter().find(descends).unwrap_or(position)
-    }
-
-    fn encode(&self, position: u64) -> u64 {
-        let height = BasaltHeight((position >> ORDER_BITS) as u32);
-        if height.plus(NEAR_THE_TIP) < self.tip {
+        if height_of(position).plus(NEAR_THE_TIP) < self.tip {
             return position;
         }
-        let Digest([a, b, ..]) = (self.digest_at)(height);
+        let cursor = NAMES_A_BLOCK | self.abridge(position);
+        let mut laps = (0..NAMES_A_BLOCK / LAP).rev().map(|left| cursor + left * LAP);
+        laps.find(|&it| previous.is_none_or(|previous| it < previous)).unwrap_or(position)
+    }
+
+    /// Whether `cursor` stands for `position` on this branch.
+    pub(crate) fn leads_to(&self, cursor: u64, position: u64) -> bool {
+        cursor % LAP == self.abridge(position)
+    }
+
+    fn abridge(&self, position: u64) -> u64 {
+        let Digest([a, b, ..]) = (self.digest_at)(height_of(position));
         let hash = u64::from(u16::from_be_bytes([a, b])) % (1 << HASH_BITS);
-        NAMES_A_BLOCK | ((position % (1 << POSITION_BITS)) << HASH_BITS) | hash
+        ((position % (1 << POSITION_BITS)) << HASH_BITS) | hash
     }
+}
 
-    /// The height of the block that a cursor names, if it names one.
-    pub(crate) fn height_of(&self, cursor: u64) -> Option<BasaltHeight> {
-        let depth = self.tip.0.wrapping_sub((cursor >> (HASH_BITS + ORDER_BITS)) as u32) % (1 << HEIGHT_BITS);
-        self.tip.0.checked_sub(depth).map(BasaltHeight)
-    }
+pub(crate) fn height_of(position: u64) -> BasaltHeight {
+    BasaltHeight((position >> ORDER_BITS) as u32)
+}
 
-    /// The position at which to go on, unless the cursor is of another branch.
-    pub(crate) fn decode(&self, cursor: u64) -> Option<u64> {
-        if cursor < NAMES_A_BLOCK {
-            return Some(cursor);
-        }
-        let (cursor, place) = (cursor & !HAS_NOT_WRAPPED, cursor >> HASH_BITS);
-        let height = self.height_of(cursor)?;
-        let position = (u64::from(height.0) << ORDER_BITS) | (place % (1 << ORDER_BITS));
-        (Cursors { tip: height, digest_at: &self.digest_at }.encode(position) == cursor).then_some(position)
-    }
+/// The positions up to `tip` for which a cursor may stand, highest first. `None` if it is a position itself.
+pub(crate) fn candidates(cursor: u64, tip: BasaltHeight) -> Option<impl Iterator<Item = u64>> {
+    let (top, period) = (((u64::from(tip.0) + 1) << ORDER_BITS) - 1, 1 << POSITION_BITS);
+    let highest = top.checked_sub(top.wrapping_sub(cursor >> HASH_BITS) % period);
+    (cursor >= NAMES_A_BLOCK).then(|| std::iter::successors(highest, move |it| it.checked_sub(period)))
 }
 
 #[cfg(test)]
@@ -73,13 +68,33 @@ mod tests {
         Cursors { tip: BasaltHeight(tip), digest_at: move |height| Digest::of("test", &(branch, height)) }
     }
 
+    fn finds(cursors: &Cursors<impl Fn(BasaltHeight) -> Digest>, cursor: u64, position: u64) -> bool {
+        match candidates(cursor, cursors.tip) {
+            Some(mut all) => all.any(|it| it == position) && cursors.leads_to(cursor, position),
+            None => cursor == position,
+        }
+    }
+
+    #[test]
+    fn a_list_that_keeps_starting_over_descends_and_then_goes_by_position() {
+        let (position, mut previous) = (1_000 << ORDER_BITS, u64::MAX);
+        for branch in 0..100 {
+            let cursor = on(branch, 1_000).after(Some(previous), position);
+            assert!(cursor < std::mem::replace(&mut previous, cursor));
+            if cursor == position {
+                return assert!(branch >= 4);
+            }
+        }
+        panic!("the list never ends");
+    }
+
     #[test]
     fn each_cursor_of_a_list_is_below_the_one_before() {
         let (cursors, mut previous) = (on(0, 1_060), None);
         for position in (900..=1_060).rev().flat_map(|height| [9, 8].map(|it| (height << ORDER_BITS) + it)) {
             let cursor = cursors.after(previous, position);
             assert!(previous.replace(cursor).is_none_or(|it| cursor < it));
-            assert_eq!(cursors.decode(cursor), Some(position));
+            assert!(finds(&cursors, cursor, position));
             assert_eq!(cursor >= NAMES_A_BLOCK, position >> ORDER_BITS >= 932);
         }
     }
@@ -90,8 +105,8 @@ mod tests {
         for tip in [900_000, 900_128, 900_129] {
             let cursor = on(0, tip).after(None, position);
             assert!(cursor < 1 << 53);
-            assert_eq!(on(0, tip + 383).decode(cursor), Some(position));
-            assert_eq!(on(1, tip + 1).decode(cursor).is_some(), tip > 900_128);
+            assert!(finds(&on(0, tip + 5_000), cursor, position));
+            assert_eq!(finds(&on(1, tip + 1), cursor, position), tip > 900_128);
         }
     }
 }

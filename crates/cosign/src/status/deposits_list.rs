@@ -1,23 +1,25 @@
 //! An account's deposits in pages, each deposit once, although a reorg may move them between two pages.
+//!
+//! A node that does not know a cursor's branch cannot tell which deposits the reader has. It starts over, and so skips none.
 
 use bitcoin::OutPoint;
 use primitives::{BasaltHeight, Digest, Key};
 
 use super::deposits::{DepositPage, DepositState, DepositStatus, Reader};
-use super::deposits_cursor::Cursors;
+use super::deposits_cursor::{Cursors, candidates, height_of};
 use crate::deposits::records::Source;
 
-/// A cursor from which this node can go on.
-pub struct ListPlace {
-    cursor: u64,
+/// Where a cursor leads.
+struct Place {
     position: u64,
     /// The blocks of its branch that have left the best chain, highest first.
     undone: Vec<Source>,
 }
 
 impl Reader<'_> {
-    pub(crate) fn list(&self, account: Key, from: Option<&ListPlace>, limit: usize) -> DepositPage {
-        let (position, undone) = from.map_or((u64::MAX, &[][..]), |it| (it.position, &it.undone));
+    pub(crate) fn list(&self, account: Key, from: Option<u64>, limit: usize) -> DepositPage {
+        let place = from.and_then(|cursor| self.place_of(account, cursor));
+        let (position, undone) = place.as_ref().map_or((u64::MAX, &[][..]), |it| (it.position, &it.undone));
         let counts = |it: &DepositStatus, height| {
             let listed_at = it.mined_at.unwrap_or(it.changed_at);
             match it.state {
@@ -28,19 +30,30 @@ impl Reader<'_> {
         };
         let (page, next) =
             self.page(account, self.tracker.records.of_account(account, position), limit, counts);
-        (page, next.map(|next| self.cursors(undone).after(from.map(|it| it.cursor), next)))
+        (page, next.map(|next| self.cursors(undone).after(from, next)))
     }
 
-    pub(crate) fn place_of(&self, cursor: u64) -> Option<ListPlace> {
-        let (records, best) = (&self.tracker.records, self.cursors(&[]));
-        if let Some(position) = best.decode(cursor) {
-            return Some(ListPlace { cursor, position, undone: Vec::new() });
-        }
-        records.rivals_at(best.height_of(cursor)?).into_iter().find_map(|top| {
-            let undone = records.undone_up_to(self.books, top)?;
-            let position = self.cursors(&undone).decode(cursor)?;
-            Some(ListPlace { cursor, position, undone })
-        })
+    fn place_of(&self, account: Key, cursor: u64) -> Option<Place> {
+        let Some(positions) = candidates(cursor, self.books.height()) else {
+            return Some(Place { position: cursor, undone: Vec::new() });
+        };
+        // Among many heights a short hash would match by chance. But every cursor was made from a row, which another node may lack.
+        let mut positions = positions.peekable();
+        let highest = positions.peek().copied();
+        let rows = positions.map_while(|it| Some((it, self.tracker.records.of_account(account, it).next()?)));
+        let with_a_row =
+            rows.filter(|(position, row)| row.position == *position).map(|(position, _)| position);
+        with_a_row
+            .chain(highest)
+            .find_map(|position| Some(Place { position, undone: self.branch_of(cursor, position)? }))
+    }
+
+    /// The undone blocks of the branch on which `cursor` stands for `position`, if this node knows one.
+    fn branch_of(&self, cursor: u64, position: u64) -> Option<Vec<Source>> {
+        let records = &self.tracker.records;
+        let rivals = records.rivals_at(height_of(position)).into_iter();
+        let undone = rivals.filter_map(|top| records.undone_up_to(self.books, top));
+        std::iter::once(Vec::new()).chain(undone).find(|it| self.cursors(it).leads_to(cursor, position))
     }
 
     /// The height of the lowest of the `undone` blocks that paid, forwarded or reclaimed a deposit.

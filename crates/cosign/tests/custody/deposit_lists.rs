@@ -1,8 +1,8 @@
-//! A reader that only follows `next` gets each of an account's deposits once, or is told that it cannot.
+//! A reader that only follows `next` gets each of an account's deposits, and only once if its node knows the cursor's branch.
 
 use bitcoin::OutPoint;
 use chain::testing::{account, device};
-use primitives::Millis;
+use primitives::{BasaltHeight, Key, Millis};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -38,8 +38,7 @@ fn each_deposit_is_listed_once_however_reorgs_move_them_between_the_pages() {
         let (mut listed, mut from) = (Vec::new(), None);
         loop {
             let node = bench.nodes[&shop()].deposits();
-            let place = from.map(|cursor| node.place_of(&bench.chain, cursor).unwrap());
-            let (page, next) = node.of_account(&bench.chain, account(1).key(), place, 2);
+            let (page, next) = node.of_account(&bench.chain, account(1).key(), from, 2);
             listed.extend(page.iter().map(|it| it.outpoint));
             let Some(next) = next else { break };
             assert!(from.replace(next).is_none_or(|from| next < from), "release 0.2.0 would stop here");
@@ -60,19 +59,50 @@ fn each_deposit_is_listed_once_however_reorgs_move_them_between_the_pages() {
     }
 }
 
-#[test]
-fn a_node_that_never_read_the_cursors_branch_refuses_it() {
+/// Two deposits in two blocks, and the cursor that follows the newer.
+fn with_a_list_half_read() -> (Bench, [OutPoint; 2], u64) {
     let mut bench = Bench::new(&[COIN; 5]);
-    for sats in [300_000, 400_000] {
-        bench.deposit(0, &account(1), sats);
+    bench.mute = devices(0..15);
+    let deposits = [300_000, 400_000].map(|sats| {
+        let deposit = bench.deposit(0, &account(1), sats);
         bench.mine(1);
-    }
+        deposit
+    });
     let next = bench.witness().deposits().of_account(&bench.chain, account(1).key(), None, 1).1.unwrap();
+    (bench, deposits, next)
+}
+
+fn rest_of_list(bench: &Bench, node: Key, mut from: u64) -> Vec<OutPoint> {
+    let (node, mut listed) = (bench.nodes[&node].deposits(), Vec::new());
+    loop {
+        let (page, next) = node.of_account(&bench.chain, account(1).key(), Some(from), 1);
+        listed.extend(page.iter().map(|it| it.outpoint));
+        let Some(next) = next else { return listed };
+        assert!(next < std::mem::replace(&mut from, next), "release 0.2.0 would stop here");
+    }
+}
+
+#[test]
+fn a_node_that_never_read_the_cursors_branch_skips_no_deposit() {
+    let (mut bench, [older, newer], next) = with_a_list_half_read();
+    let swapped = [newer, older].map(|it| bench.ledger.transaction(&it.txid).unwrap().clone());
 
     bench.ledger.reorg(2).unwrap();
+    swapped.into_iter().for_each(|it| _ = bench.ledger.mine_privately([it]));
     bench.restart(device(7), store::MemoryStore::shared());
-    bench.mine(2);
+    bench.mine(1);
 
-    let goes_on = |node| bench.nodes[&node].deposits().place_of(&bench.chain, next).is_some();
-    assert_eq!([device(7).key(), shop()].map(goes_on), [false, true]);
+    assert_eq!(rest_of_list(&bench, shop(), next), [older]);
+    assert_eq!(rest_of_list(&bench, device(7).key(), next), [older, newer]);
+}
+
+#[test]
+fn a_list_goes_on_where_it_stopped_however_long_its_reader_waits() {
+    let (mut bench, [older, _], next) = with_a_list_half_read();
+    for _ in 0..3 {
+        (0..200).for_each(|_| _ = bench.ledger.mine_privately([]));
+        bench.mine(1);
+        assert_eq!(bench.nodes[&shop()].basalt().height(), Some(BasaltHeight(bench.ledger.height())));
+        assert_eq!(rest_of_list(&bench, shop(), next), [older]);
+    }
 }
