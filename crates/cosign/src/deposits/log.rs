@@ -35,7 +35,7 @@ pub(crate) struct DepositLog {
     store: SharedStore,
     read: Height,
     unsealed: UnsealedBlocks,
-    /// The epoch in office when every sealed watch was last derived, and the watches that were sealed since.
+    /// The epoch up to which every sealed watch was last derived, and the watches that were sealed since.
     awaited: Option<(Epoch, Vec<Watch>)>,
     pub(crate) judge: Judge,
     pub(crate) feed: Feed,
@@ -61,8 +61,8 @@ impl DepositLog {
     /// Takes in the next sealed blocks.
     pub(crate) fn follow(&mut self, chain: &Chain, books: &Books, tracker: &mut Tracker) {
         tracker.watchlist.sealed.search(chain, self.read);
-        if tracker.watchlist.sealed.is_done() {
-            self.awaited = Some((chain.office().epoch(), Vec::new()));
+        if let Some(epoch) = tracker.watchlist.sealed.done_up_to() {
+            self.awaited = Some((epoch, Vec::new()));
         }
         let mut records = 0;
         while self.read < chain.sealed().height && records < RECORDS_PER_STEP {
@@ -113,7 +113,8 @@ impl DepositLog {
 
     /// Whether it has derived the addresses of every sealed watch.
     pub(crate) fn has_indexed(&self, chain: &Chain, tracker: &Tracker) -> bool {
-        self.has_taken_in(chain) && tracker.watchlist.sealed.is_done()
+        let newest = chain.newest_election(chain.sealed()).map(|it| it.epoch());
+        self.has_taken_in(chain) && tracker.watchlist.sealed.done_up_to().is_some_and(|it| Some(it) >= newest)
     }
 
     /// Whether a watch that it has taken in, and has yet to derive, may name one of these addresses.

@@ -110,7 +110,12 @@ impl SealedWatches {
         self.progress.pages
     }
 
-    /// Whether all are indexed whose sets have been elected.
+    /// The newest election when nothing was last found pending. A later one may have been sealed since.
+    pub(super) fn done_up_to(&self) -> Option<Epoch> {
+        self.done_up_to
+    }
+
+    /// Whether all are indexed whose sets had been elected by then.
     pub(super) fn is_done(&self) -> bool {
         self.done_up_to.is_some()
     }

@@ -505,6 +505,19 @@ fn a_long_queue_of_watches_to_derive_leaves_a_node_sure_of_every_other_address()
     assert_eq!([639, 640].map(known), [None, Some(false)]);
 }
 
+#[test]
+fn a_node_does_not_deny_a_watch_that_was_bought_ahead_while_it_derives_that_for_the_new_office() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let watch = Watch { epoch: Epoch(1), ..customers(1..=100) };
+    buy(&mut bench, watch);
+    bench.save(&[]);
+    bench.slow_to_derive.insert(shop());
+    bench.hand_over();
+
+    let known = |node| bench.nodes[&node].deposits().known_coverage(&bench.chain, &watch);
+    assert_eq!([peer(), shop()].map(known), [Some(true), None]);
+}
+
 /// Operators wipe a node once that count is zero.
 #[test]
 fn the_watches_that_a_node_keeps_for_peers_count_as_unsealed() {
