@@ -98,11 +98,20 @@ fn nodes_answer_again_after_every_disk_and_every_server_has_lost_an_undone_forwa
 }
 
 #[test]
-#[should_panic(expected = "the stuck deposit counts as repaid")]
 fn the_balance_sheet_counts_a_stuck_deposit_as_lost_too() {
     let (mut bench, _, before) = with_an_undone_deposit_at_a_silent_address();
-    bench.mine_slowly(4 * BURIED_DEPTH);
+    let shown = |bench: &Bench| {
+        let reserve = bench.witness().reserve();
+        [reserve.known_balance(&bench.chain).unwrap().reserve, reserve.secure(&bench.chain).unwrap()]
+    };
+    bench.mine_slowly(2 * BURIED_DEPTH);
+    let while_it_may_be_swept = shown(&bench);
 
-    let loss = bench.witness().reserve().loss(&bench.chain);
-    assert_eq!(loss, before.loss, "the stuck deposit counts as repaid");
+    bench.mine_slowly(2 * BURIED_DEPTH);
+
+    assert_eq!(
+        shown(&bench).map(|it| it + before.loss),
+        while_it_may_be_swept,
+        "the stuck deposit counts as repaid"
+    );
 }
