@@ -121,6 +121,23 @@ fn the_signers_of_a_forward_name_its_customers_after_a_power_cut_and_the_loss_of
     assert!(bench.stores[&peer()].rows().iter().all(|(table, ..)| *table != "deposits/signed"));
 }
 
+/// The API calls a saved deposit final unless it is provisional. No producer has heard of this payment.
+#[test]
+#[should_panic(expected = "a saved deposit is not final")]
+fn a_saved_deposit_is_final_although_its_sighting_is_late() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay_as(&mut bench, 7, 400_000);
+    mine(&mut bench, 2 + BURIED_DEPTH);
+    bench.save(&[]);
+    let (was_saved, told) =
+        (bench.chain.last_sealed_credit().is_some(), entry(&bench, shop(), deposit.outpoint).unwrap());
+    seal_offers(&mut bench, shop());
+    bench.save(&[]);
+
+    assert_eq!(customers(&mut bench, shop()).last(), Some(&(true, Some(7))));
+    assert!(!(was_saved && told.is_provisional), "a saved deposit is not final");
+}
+
 /// The customer number is no part of the txid.
 #[test]
 fn a_coordinator_cannot_give_a_payment_to_another_customer_by_having_false_terms_signed() {

@@ -3,6 +3,7 @@
 use chain::BURIED_DEPTH;
 use chain::testing::account;
 use cosign::DepositState;
+use primitives::{Millis, Seq};
 
 use crate::attribution::entry;
 use crate::bench::{Bench, COIN};
@@ -39,4 +40,20 @@ fn no_node_denies_a_payment_that_another_has_shown_as_provisional() {
 
     let [shown, known] = [shop(), peer()].map(|node| entry(&bench, node, deposit.outpoint).is_some());
     assert!(known || !shown, "the other node knows nothing of it");
+}
+
+#[test]
+#[should_panic(expected = "it is only saved again")]
+fn a_withdrawal_stays_pending_at_a_node_whose_new_basalt_server_lacks_its_payout() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.save(&[100_000]);
+    bench.run(Millis(3_000));
+    let payout = |bench: &Bench, node| bench.nodes[&node].payouts().of(Seq::ZERO);
+    let pending = payout(&bench, shop()).unwrap();
+
+    bench.lagging.insert(shop());
+    bench.run(Millis(3_000));
+
+    assert_eq!(payout(&bench, peer()), Some(pending.clone()));
+    assert_eq!(payout(&bench, shop()), Some(pending), "it is only saved again");
 }

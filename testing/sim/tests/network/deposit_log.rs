@@ -252,6 +252,17 @@ fn no_node_denies_a_binding_payment_however_many_devices_fall_behind() {
     }
 }
 
+#[test]
+#[should_panic(expected = "it refuses although its peers have the block")]
+fn a_node_whose_basalt_server_lacks_an_old_block_lists_the_deposits_in_it() {
+    let (mut cluster, txid, behind) = lagging(0);
+    cluster.run_for(seconds(60));
+
+    let answers = cluster.replica(behind[0]).unwrap().may_list_deposits(owner());
+    assert!(answers, "it refuses although its peers have the block");
+    assert_eq!(binding(&cluster, behind[0], txid), 1);
+}
+
 /// Eight devices had the payment. Seven of them are down, and the eighth has lost it.
 #[test]
 fn nor_is_it_denied_if_seven_devices_are_behind_and_an_eighth_loses_its_disk() {

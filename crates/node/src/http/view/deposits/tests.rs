@@ -39,13 +39,6 @@ fn saved_deposit(is_provisional: bool) -> Deposit {
 }
 
 #[test]
-#[should_panic(expected = "a saved deposit is not final")]
-fn a_saved_deposit_is_final_although_its_sighting_is_late() {
-    let shown = saved_deposit(true);
-    assert_eq!(shown.is_final, shown.state == State::Saved, "a saved deposit is not final");
-}
-
-#[test]
 fn a_saved_deposit_is_final_only_once_it_is_not_provisional() {
     for is_provisional in [false, true] {
         let shown = saved_deposit(is_provisional);
