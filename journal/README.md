@@ -508,6 +508,9 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [unswept-deposit-has-no-delay](bug-unswept-deposit-has-no-delay.md): nothing reported a deposit that could not be swept.
 - [clients-misread-a-list-of-deposits](bug-clients-misread-a-list-of-deposits.md): a list of deposits repeated items, failed or ended early.
 - [list-starts-over-for-released-clients](bug-list-starts-over-for-released-clients.md): after a reorg, a client of 0.2.0 repeated deposits or ended their list early.
+- [deposit-cursor-is-refused](bug-deposit-cursor-is-refused.md): a node refused its own cursor after a reorg and a restart, or after 383 blocks.
+- [server-lacks-an-old-block](bug-server-lacks-an-old-block.md): some accounts' deposits stay `not_ready` while Basalt's server lacks a block. This is open.
+- [pending-goes-back-to-saved](bug-pending-goes-back-to-saved.md): a change of Basalt server can take back `pending`. This is open.
 - [copied-goes-back](bug-copied-goes-back.md): `copied` went from true to false at a wiped node.
 - [restart-forgets-an-acceptance](bug-restart-forgets-an-acceptance.md): a restart forgot that the operator had accepted a loss.
 - [market-outgrows-the-last-fetch](bug-market-outgrows-the-last-fetch.md): operators had to pay twice if the market outgrew the fourth fetch.

@@ -21,6 +21,14 @@ Signers that are away for three hours therefore look gone, and the command says 
 
 `an_undone_deposit_counts_as_lost_while_it_is_stuck_at_an_address_whose_signers_are_gone` was expected to fail. It now reads the operators' figures, and passes. `a_stuck_deposit_holds_up_no_withdrawal_and_counts_again_once_its_signers_return` guards the payouts.
 
+### `/vault` and the audit
+
+We first left those two with the payouts' figure, for fear that a short vault would fund no sweep. But no rule reads either of them, so they now use the operators' figure too. The audit cannot know that the signers are gone, so a vault that is short only by a stuck deposit gets code 4, and not 3.
+It does not know of a halt either, and can give that code between the end of a long one and the sweep. For the same reason, two nodes can differ for some blocks on when a deposit is stuck.
+
+`the_balance_sheet_counts_a_stuck_deposit_as_lost_too` was expected to fail, but it read the payouts' figure, which must not change. It now reads the two reserves that `/vault` shows, and failed in that form before the fix.
+The audit's tests are `an_undone_deposit_is_no_part_of_the_reserve_once_it_is_stuck_at_an_old_address` and `a_vault_that_is_whole_only_with_a_stuck_deposit_neither_passes_nor_is_at_fault`.
+
 ## The depositor keeps the money
 
 This has no fix. Whatever the number of confirmations, the account can withdraw a sealed credit, and a saved withdrawal must be paid. A deeper reorg then removes the deposit, and somebody else has to make it good.

@@ -23,4 +23,4 @@ One more round trip for each change of the rules.
 ## Two other stops
 
 A store whose two version files are both damaged kept its node from starting. That is [fixed](bug-damaged-version-file.md#both-files).
-A node whose Basalt server lacks an old block cannot know what that block paid, and says `not_ready` until it has a server that does. Peers could send it the block, but we have not built that.
+A node whose Basalt server lacks an old block cannot know what that block paid, and says `not_ready` until it has a server that does. That [stays open](bug-server-lacks-an-old-block.md).

@@ -13,7 +13,7 @@ Consensus lets a credit be sealed before the sighting that says whose the paymen
 
 ## Why no answer can be right
 
-We built none of these. In that state a node has three choices, and each breaks a promise.
+In that state a node has three choices, and each breaks a promise.
 
 | It says | What breaks |
 |---|---|
@@ -21,8 +21,11 @@ We built none of these. In that state a node has three choices, and each breaks 
 | `credited` | It denies a seal, and takes back the `saved` of an older release. If nobody knows the payment any more, it stays so for ever, although the money can be spent. |
 | `saved` and not final | A client that waits for `final` waits longer. We keep this one, since it only costs time. |
 
+We built the first on the custody bench. The marked test passed, but `the_signers_of_a_forward_name_its_customers_after_a_power_cut_and_the_loss_of_the_disk_that_knew_them` failed.
+A wiped node called the deposit final before it knew the customer, so an exchange would have credited nobody. We took it out.
+
 Only a rule of consensus could remove the state, by making a credit wait for its sighting. But credits come in order, so one payment that no node knows any more would hold up all later ones.
 
 ## Tests
 
-`a_saved_deposit_is_final_although_its_sighting_is_late` is expected to fail. It stages the state at the API's view, and not the late sighting.
+`a_saved_deposit_is_final_although_its_sighting_is_late` is expected to fail. It has a real payment forwarded, and its credit sealed before its sighting. Its first form set that state by hand, so no fix could have made it pass.

@@ -60,8 +60,6 @@ hot keys at a reboot, the checks of a server's user and login, and the borrowed 
 These gaps are known:
 
 - By reading, one revoked word discards a whole relayed answer to a roll call, and a restarted relay forgets the revocation. With five devices no read was refused.
-- A Basalt server that lacks an old block still leaves some accounts' deposits `not_ready`. That has had no attempt, and has no expected failure.
-- `a_saved_deposit_is_final_although_its_sighting_is_late` sets its state directly, so a real fix would not flip it.
 - Two stories of `slow_devices` were eased when signed proposals redrew them. Three expected failures keep what they had demanded, and one wait of 92 s is not traced.
 - About sixteen of the newest tests were never seen to fail without their fixes. They cover the founding, hot keys, the server's user and login, the undecided seating, version files, lost twins, false branches and kept watches.
 - An independent test at full size, on five cores, once took 102 s to become ready after its faults had ended.
