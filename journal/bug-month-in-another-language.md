@@ -54,6 +54,9 @@ The table also showed that salaries were refused in many languages, as for the R
 Of the 13,774 pairs of months within a language, 3,048 were refused for the same payment, and now 370 are. Of those, 247 are new, such as the Croatian `srp-27` after `lip-27`, which is also how a Polish July comes out in Croatian.
 The Swedish `maj-27` after `mar-27` is still refused, and so is `refund-15` after `ref-15`.
 
+An independent attack then had LibreOffice save the Croatian `listopad-2027` as `10/01/27`, and it was paid twice, since the small table knew `listopad` only as the Polish November. That word is now disputed, as `lis` was.
+Each other word of the small table also matches the number of any month that it names elsewhere, as `Jan` does June in Sotho. `a_date_is_not_paid_again_although_we_know_its_word_as_another_month` failed without that.
+
 ## What stays open
 
 An account that has paid `pay-5` and `pay-27` must be able to pay `pay-2027`, although in Asturian the second may have been a copy of the third. The same goes for any month that the small table lacks. And `may-27` must be paid after `mar-27`, although one language writes May as `mar`.

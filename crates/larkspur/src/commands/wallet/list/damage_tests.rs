@@ -326,3 +326,20 @@ fn running_numbers_are_paid_although_every_row_makes_the_same_payment() {
         assert!(is_paid_after(&first, false, &first.replace(word, "bonus")), "{word}");
     }
 }
+
+#[test]
+fn a_date_is_not_paid_again_although_we_know_its_word_as_another_month() {
+    for (word, number) in [
+        ("listopad-2027", "10/01/27"),
+        ("15-listopad-2027", "10/15/27"),
+        ("Jan-27", "2027-06"),
+        ("jan-15", "46553"),
+    ] {
+        assert!(!is_paid_after(word, false, number), "{number} after {word}");
+        assert!(!is_paid_after(number, false, word), "{word} after {number}");
+    }
+    assert!(
+        !is_paid_after("listopad-2027", false, "Oct-27") && !is_paid_after("listopad-2027", false, "Nov-27")
+    );
+    assert!(is_paid_after("jan-2027", false, "2027-02"));
+}

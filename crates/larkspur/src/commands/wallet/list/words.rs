@@ -10,8 +10,8 @@ use std::ops::RangeInclusive;
 use super::months;
 use super::spelling::{ORDERS, YEARS, day_numbered, fields, is_digits, month_named, shape, truth_named};
 
-/// Abbreviations that we know as one month, and that are another in some language.
-const DISPUTED: [&str; 9] = ["jui", "kas", "kwi", "lip", "lis", "maa", "maj", "out", "sie"];
+/// Words that we know as one month, and that are another in some language.
+const DISPUTED: [&str; 10] = ["jui", "kas", "kwi", "lip", "lis", "listopad", "maa", "maj", "out", "sie"];
 /// How many letters an abbreviation has.
 const ABBREVIATED: RangeInclusive<usize> = 3..=7;
 /// With a year outside these that has over two digits, a spreadsheet either leaves a text alone or writes its month as a number.
@@ -28,6 +28,10 @@ enum Name {
     Familiar,
     /// By a word that we do not know, for another such word. Both name this month in some language.
     Month(u8),
+    /// As this number, for a word that we know as another month. `Jan` is June in Sotho.
+    OtherNumber(u8),
+    /// By such a word, for this number.
+    OtherWord(u8),
     /// By the word that it read, or an abbreviation, here in lower case.
     Kept(String),
 }
@@ -133,7 +137,11 @@ impl Traces {
             traces.add_truth(text);
         } else if let Some(date) = day_numbered(text) {
             let (day, year) = (date.day() as u32, date.year() as u32);
-            traces.shown = each(&[Name::Known], &[Some(day)], &shown_years(Some(year)));
+            traces.shown = each(
+                &[Name::Known, Name::OtherNumber(date.month() as u8)],
+                &[Some(day)],
+                &shown_years(Some(year)),
+            );
         }
         let fields = fields(text);
         for date in ORDERS.into_iter().filter_map(|order| Written::read(&fields, order)) {
@@ -185,7 +193,8 @@ impl<'a> Written<'a> {
     fn shown(&self) -> Vec<Trace> {
         let (word, years) = (self.month.to_ascii_lowercase(), shown_years(self.year));
         if !is_word(&word) {
-            return each(&[Name::Known], &[self.day], &years);
+            let names = self.month.parse().map(Name::OtherNumber).into_iter().chain([Name::Known]);
+            return each(&Vec::from_iter(names), &[self.day], &years);
         }
         // `10-lot-11` is not `11-lot-10`.
         if self.is_oddly_padded || self.is_far() || self.order == "ymd" && self.year < Some(100) {
@@ -201,7 +210,8 @@ impl<'a> Written<'a> {
             // Some languages number their months after a word, as in `Thg5-27`.
             let days = [self.day, self.day.filter(|&it| self.order != "mdy" || it > 12)];
             let months = months::named_by(&word).into_iter().filter(|_| !is_familiar(&word)).map(Name::Month);
-            traces.extend(each(&Vec::from_iter(months.chain([translation])), &days, &years));
+            let names = months.chain(other_months(&word).map(Name::OtherWord)).chain([translation]);
+            traces.extend(each(&Vec::from_iter(names), &days, &years));
         }
         traces
     }
@@ -210,9 +220,11 @@ impl<'a> Written<'a> {
         let word = self.month.to_ascii_lowercase();
         // Two months that we both know are for `spelling` to compare.
         let translation = if is_familiar(&word) { Name::Translated } else { Name::Familiar };
-        let names = match (is_word(&word), self.is_far()) {
+        let mut names = match (is_word(&word), self.is_far()) {
             (false, true) => Vec::new(),
-            (false, false) => vec![Name::Translated],
+            (false, false) => {
+                word.parse().map(Name::OtherWord).into_iter().chain([Name::Translated]).collect()
+            }
             (true, true) => Vec::from_iter((!is_familiar(&word)).then_some(Name::Known)),
             (true, false) => {
                 let mut names =
@@ -223,6 +235,7 @@ impl<'a> Written<'a> {
                 names
             }
         };
+        names.extend(other_months(&word).map(Name::OtherNumber));
         let Some(year) = self.year else {
             return each(&names, &[self.day], &[Year::Absent, Year::Supplied]);
         };
@@ -280,6 +293,11 @@ fn each(names: &[Name], days: &[Option<u32>], years: &[Year]) -> Vec<Trace> {
 /// The months that some spreadsheet could take `word` for. A short Roman numeral, as in `X-15`, does not count.
 fn months_read_in(word: &str) -> Vec<u8> {
     if word.len() < *ABBREVIATED.start() { Vec::new() } else { months::named_by(word) }
+}
+
+/// The months that a word which we know names only in other languages.
+fn other_months(word: &str) -> impl Iterator<Item = u8> {
+    months::named_by(word).into_iter().filter(|&it| is_familiar(word) && month_named(word) != Some(it as i8))
 }
 
 /// As a salary's `ian-27` and `feb-27` do.
