@@ -8,6 +8,7 @@ mod damage_tests;
 mod delivery;
 #[cfg(feature = "lab")]
 pub(super) mod fuzzing;
+mod gaps;
 mod history;
 mod months;
 mod payment;

@@ -87,6 +87,13 @@ pub(super) fn read(text: &str) -> Result<Vec<Row>, api::Error> {
             problems.add(record.line, why);
         }
     }
+    for record in title {
+        if let Some(total) = Total::in_title(record, &columns).filter(|_| record.line < header_line)
+            && let Err(why) = reader.check_sum(record, &total)
+        {
+            problems.add(record.line, why);
+        }
+    }
     reader.doubts.into_values().for_each(|(line, why)| problems.add(line, why));
     find_comments(&payments, &columns, &mut problems);
     find_repeats(&reader.rows, &mut problems);
@@ -193,6 +200,13 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
+    /// Returns how many of the last payments `total` bears out.
+    fn check_sum(&mut self, record: &Record, total: &Total) -> Result<usize, String> {
+        let (unit, mark) = (self.columns.unit(record)?.or(self.unit), self.mark);
+        // A total may name a unit of its own.
+        self.sums.check(total, |it| amount_in(it, None, mark).or_else(|_| amount_in(it, unit, mark)))
+    }
+
     fn take(&mut self, record: &Record, kind: Kind) -> Result<(), String> {
         let (columns, mark) = (self.columns, self.mark);
         match kind {
@@ -200,10 +214,7 @@ impl Reader<'_> {
             Kind::Total(total) => {
                 let above = &self.payments[..self.payments.partition_point(|it| it.line < record.line)];
                 let can_bear_out = self.layout.check_total(record, above)?;
-                let unit = columns.unit(record)?.or(self.unit);
-                // A total may name a unit of its own.
-                let read = |it: &str| amount_in(it, None, mark).or_else(|_| amount_in(it, unit, mark));
-                let borne_out = self.sums.check(&total, read)?;
+                let borne_out = self.check_sum(record, &total)?;
                 if can_bear_out {
                     self.doubts.split_off(&(self.sums.count() - borne_out));
                 }

@@ -377,3 +377,70 @@ fn a_name_that_ends_with_a_comma_and_a_number_is_not_taken_for_an_amount() {
         assert_amounts(&list(sound), &[5_000, 25_000]);
     }
 }
+
+#[test]
+fn a_row_that_lacks_its_reference_or_its_amount_is_not_paid_from_the_next_column() {
+    for (header, rows, cause) in [
+        ("address,reference,amount (BTC),usd", "@,a-1,0.001,50.00\n@,0.0005,25.00", "`0.0005` or `25.00`"),
+        (
+            "address,reference,amount (BTC),usd",
+            "@,1,0.001,50.00\n@,0.0005,25.00\n@,3,0.002,100.00",
+            "`0.0005` or `25.00`",
+        ),
+        (
+            "address,reference,amount (sat),id,note",
+            "@,a-1,5000,700\n@,6000,701\n@,a-3,7000,702",
+            "`6000` or `701`",
+        ),
+        ("reference,address,amount (BTC),usd,name", "a,@,0.001,50.00,Al\nb,@,25.00,Bo", "the next column"),
+        (
+            "reference;address;amount (BTC);usd",
+            "a;@;0,001;50,00\nb;@;25,00\nc;@;0,002;100,00",
+            "the next column",
+        ),
+        ("address,amount (BTC),reference,name", "@,0.5,a-1,Al\n@,0.5,Bo\n@,0.5,a-3,Cy", "the next column"),
+        (
+            "address,reference,amount (sat),note",
+            "@,a-1,50000\n@,a-2,1002,6000\n@,a-3,7000,rent",
+            "`1002` or `6000`",
+        ),
+    ] {
+        assert_refused(&format!("{header}\n{rows}"), 3, cause);
+    }
+}
+
+#[test]
+fn a_row_may_leave_out_its_last_cells() {
+    for (header, rows) in [
+        ("address,reference,amount (sat),id", "@,a-1,5000,234\n@,a-2,6000\n@,a-3,7000,236"),
+        ("reference,address,amount (sat),usd,name", "a,@,5000,5.00,Al\nb,@,6000,6.00\nc,@,7000"),
+        ("reference,address,amount (sat),id,note", "a,@,5000,1001,rent\nb,@,6000,1002\nc,@,7000,1003,rent"),
+        ("reference,address,amount (sat),id", "a,@,5000,1001\nb,@,6000,\nc,@,7000,1003"),
+        ("reference,address,amount (sat),id", "a,@,5000,1001\nb,@,6000\nc,@,7000,1003\nTotal,,18000"),
+        ("address,amount (sat),reference,name", "@,5000,a-1,Al\n@,6000,a-2\n@,7000,a-3,Cy"),
+    ] {
+        assert_amounts(&format!("{header}\n{rows}"), &[5_000, 6_000, 7_000]);
+    }
+}
+
+#[test]
+fn a_total_must_be_right_although_it_has_a_remark_or_stands_above_the_header() {
+    const ROWS: &str = "reference,address,amount (BTC)\na,@,0.5\nb,@,10";
+    for label in ["Total (excl. fees): ", "Total without fees: ", "Total payout ", "Total to be sent "] {
+        assert_refused(&format!("{ROWS}\n{label}1.5"), 4, "add up to 10.5 BTC");
+        assert_amounts(&format!("{ROWS}\n{label}10.5"), &[50_000_000, 1_000_000_000]);
+    }
+    assert_refused(&format!("{ROWS}\nTotal payout 15"), 4, "add up to 10.5 BTC");
+    for label in ["Total,,", "Total: ", "Grand total (BTC),"] {
+        assert_refused(&format!("{label}1.5\n{ROWS}"), 1, "add up to 10.5 BTC");
+        assert_amounts(&format!("{label}10.5\n{ROWS}\nTotal,,10.5"), &[50_000_000, 1_000_000_000]);
+    }
+    for (title, end) in [
+        ("Total paid last month: 3.5", "Total fees: 0.001"),
+        ("Total: 2 payments", "Total (incl. fees): 10.501"),
+        ("Total: 2", "Total in USD (excl. fees): 997500.00"),
+        ("Totals for May 2027", "Totals for 15.05"),
+    ] {
+        assert_amounts(&format!("{title}\n{ROWS}\n{end}"), &[50_000_000, 1_000_000_000]);
+    }
+}

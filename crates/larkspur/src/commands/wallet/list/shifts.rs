@@ -11,13 +11,16 @@ use bitcoin::Denomination;
 use primitives::Sats;
 
 use super::columns::Columns;
+use super::gaps::Gaps;
 use super::records::Record;
 use super::spelling::{could_rewrite, is_digits, shape};
 use crate::amount::{self, DecimalMark, is_in_thousands, is_number};
 use crate::commands::wallet::names;
 
 const MARK_IT: &str = "put quotation marks around it, or write it with a decimal point";
+const ADD_A_TOTAL: &str = "end the list with its total";
 const QUOTE_IT: &str = "put quotation marks around a cell that has a comma";
+const FILL_IT: &str = "give the row a cell for each column, even if that is empty";
 /// How many columns from the amount's on are searched for numbers.
 const MAX_NUMBERS: usize = 16;
 /// The dust limit of the cheapest address.
@@ -41,6 +44,7 @@ pub(super) struct Layout<'a> {
     shapes: BTreeMap<(usize, String), usize>,
     /// How the numbers after the amount are [written](form), in the rows whose amount cannot have been cut.
     forms: BTreeSet<(usize, bool)>,
+    gaps: Gaps<'a>,
 }
 
 /// The count of a number's whole digits, and whether it is padded with zeros.
@@ -63,6 +67,7 @@ impl<'a> Layout<'a> {
             numbers: BTreeMap::new(),
             shapes: BTreeMap::new(),
             forms: BTreeSet::new(),
+            gaps: Gaps::of(payments, columns),
         };
         for record in payments {
             for column in amount.saturating_sub(1)..width.max(amount + 3).min(amount + MAX_NUMBERS) {
@@ -90,13 +95,31 @@ impl<'a> Layout<'a> {
         if self.follows_an_ignored_column(self.columns.reference) {
             self.check_reference(record)?;
         }
+        if self.may_lack_its_reference(record) {
+            let cell = record.cell(self.columns.reference);
+            return Err(format!(
+                "a cell is missing, so the reference `{cell:.40}` could belong to the next column; {FILL_IT}"
+            ));
+        }
         Ok(())
     }
 
     /// Why a row that has passed the [check](Self::check) may still have another amount: it is just as sound if one of its commas
-    /// belongs to a number, and it leaves out its last cell.
+    /// belongs to a number and it leaves out its last cell, or if it [lacks an earlier cell](Gaps).
     pub(super) fn doubt(&self, record: &Record) -> Option<String> {
         let Columns { address, amount, reference, .. } = *self.columns;
+        if self.gaps.may_move_the_amount(record, reference) {
+            let readings = either(record, amount - 1);
+            return Some(format!(
+                "a cell is missing, so the amount could be {readings}; {FILL_IT}, or {ADD_A_TOTAL}"
+            ));
+        }
+        if self.gaps.may_move_the_amount(record, amount) {
+            let cell = record.cell(amount);
+            return Some(format!(
+                "a cell is missing, so the amount `{cell:.40}` could belong to the next column; {FILL_IT}, or {ADD_A_TOTAL}"
+            ));
+        }
         let is_text = |column: &usize| !record.cell(*column).is_empty() && !is_number(record.cell(*column));
         let cannot_move_left = address > amount
             || reference > amount && names::reference(record.cell(reference + 1)).is_err()
@@ -112,7 +135,7 @@ impl<'a> Layout<'a> {
         } else {
             return None;
         };
-        Some(format!("the amount could be {readings}; {remedy}, or end the list with its total"))
+        Some(format!("the amount could be {readings}; {remedy}, or {ADD_A_TOTAL}"))
     }
 
     /// A total may have a remark after it, or the sum of the next column, but nothing else that could be the rest of its amount.
@@ -188,6 +211,16 @@ impl<'a> Layout<'a> {
         Ok(())
     }
 
+    /// Whether a short row alone has another kind of reference than all the others. A gap before the amount is for [`Gaps`] to find.
+    fn may_lack_its_reference(&self, record: &Record) -> bool {
+        let Columns { address, amount, reference, .. } = *self.columns;
+        let shapes = self.shapes.range((reference, String::new())..(reference + 1, String::new()));
+        (address.max(amount) + 1..record.cells.len()).contains(&reference)
+            && self.gaps.is_unusually_short(record)
+            && self.count(reference, &shape(record.cell(reference))) == 1
+            && shapes.take(3).count() == 2
+    }
+
     /// Whether the amount and the next cell could be one amount that a comma has cut in two.
     fn may_be_cut(&self, record: &Record) -> bool {
         let column = self.columns.amount;
@@ -244,11 +277,11 @@ impl<'a> Layout<'a> {
     /// before its amount and a number after it could be read so. It takes a space that the row's other cells lack, or a next cell that
     /// the other rows leave out.
     fn may_end_a_text(&self, record: &Record) -> bool {
-        let column = self.columns.amount;
+        let Columns { address, amount: column, reference, .. } = *self.columns;
         let (amount, next) = (record.cell(column), record.cell(column + 1));
         let unit = self.columns.unit(record).unwrap_or_default();
         self.delimiter == b','
-            && self.follows_an_ignored_column(column)
+            && (self.follows_an_ignored_column(column) || address < reference && reference + 1 == column)
             && record.cell(column - 1).contains(char::is_alphabetic)
             && is_digits(amount)
             && amount::in_cell(next, unit, DecimalMark::Shown('.')).is_ok_and(|it| it >= LEAST_WITHDRAWAL)

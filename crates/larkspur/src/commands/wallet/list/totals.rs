@@ -8,7 +8,14 @@ use crate::amount::{Amount, is_number, unit_named};
 
 const COUNTED: [&str; 8] =
     ["payments", "payouts", "rows", "lines", "items", "count", "recipients", "transactions"];
-const OTHER_MONEY: [&str; 6] = ["fee", "fees", "usd", "eur", "gbp", "chf"];
+const CURRENCIES: [&str; 4] = ["usd", "eur", "gbp", "chf"];
+const FEES: [&str; 2] = ["fee", "fees"];
+/// With one of these, a label that speaks of fees means the payments alone.
+const WITHOUT: [&str; 9] =
+    ["without", "before", "no", "not", "ex", "excl", "excluding", "excluded", "exclusive"];
+/// A whole number after one of these is a sum.
+const ANNOUNCING: [&str; 10] =
+    ["amount", "sum", "of", "is", "paid", "due", "pay", "payout", "payable", "value"];
 
 /// Which rows a sum covers.
 #[derive(Clone, Copy, PartialEq)]
@@ -45,6 +52,8 @@ pub(super) struct Total {
     /// Whether its label is like `Total payments`, which may be their count.
     may_count: bool,
     is_in_the_amounts_column: bool,
+    /// Whether its label has no other word than a unit.
+    is_plain: bool,
 }
 
 impl Total {
@@ -61,14 +70,24 @@ impl Total {
         let is_in_the_amounts_column = column != columns.amount && !record.cell(columns.amount).is_empty();
         let figures = match record.cell(columns.amount) {
             amount if is_in_the_amounts_column => vec![amount.into()],
-            _ if has_word(name, &OTHER_MONEY) => Vec::new(),
+            _ if names_other_money(name) => Vec::new(),
             _ => {
                 let others =
                     record.cells.iter().enumerate().filter(|it| it.0 != column).map(|it| it.1.as_str());
                 others.chain([rest]).flat_map(figures_in).collect()
             }
         };
-        Some(Self { label, figures, may_count: has_word(name, &COUNTED), is_in_the_amounts_column })
+        let is_plain =
+            name.split(|it: char| !it.is_alphabetic()).all(|it| it.is_empty() || unit_named(it).is_some());
+        Some(Self { label, figures, may_count: has_word(name, &COUNTED), is_in_the_amounts_column, is_plain })
+    }
+
+    /// The sum or the count of all the payments, if a row above the header states it. `Total paid last month` does not.
+    pub(super) fn in_title(record: &Record, columns: &Columns) -> Option<Self> {
+        let total =
+            Self::stated_by(record, columns).filter(|it| it.is_plain && it.label != Label::Subtotal)?;
+        let figures = total.figures.into_iter().filter(|it| is_number(it)).collect();
+        Some(Self { label: Label::GrandTotal, figures, may_count: true, ..total })
     }
 }
 
@@ -84,22 +103,29 @@ fn figures_in(text: &str) -> Vec<String> {
         return vec![last];
     }
     let words = Vec::from_iter(text.split_whitespace());
+    let may_have_a_date = has_word(text, &["for", "on", "at", "from", "until"]);
     let figure = |(place, word): (usize, &&str)| {
         let before = place.checked_sub(1).map_or("", |it| words[it]);
         let after = words.get(place + 1).copied().unwrap_or_default();
         let is_announced = before.is_empty()
             || before.ends_with([':', '=', ')'])
             || unit_named(before).is_some()
-            || ["amount", "sum", "of", "is", "paid", "due", "pay"].contains(&before.to_lowercase().as_str());
+            || ANNOUNCING.contains(&before.to_lowercase().as_str())
+            || bare(word).contains(['.', ',']) && !may_have_a_date;
         let number = Some(bare(word)).filter(|it| is_number(it))?;
         match unit_named(&bare(after)) {
             Some(_) => Some(format!("{number} {}", bare(after))),
             None if number.ends_with(char::is_alphabetic) => Some(number),
-            None => (is_announced && !has_word(after, &COUNTED) && !has_word(after, &OTHER_MONEY))
-                .then_some(number),
+            None => {
+                (is_announced && !has_word(after, &COUNTED) && !names_other_money(after)).then_some(number)
+            }
         }
     };
     words.iter().enumerate().filter_map(figure).collect()
+}
+
+fn names_other_money(text: &str) -> bool {
+    has_word(text, &CURRENCIES) || has_word(text, &FEES) && !has_word(text, &WITHOUT)
 }
 
 fn has_word(text: &str, words: &[&str]) -> bool {
@@ -160,6 +186,6 @@ impl Sums {
             return Ok(if total.figures.len() == 1 && !may_count { stated.count } else { 0 });
         }
         let sum = if sum.amount == Sats::ZERO { self.grand_total.amount } else { sum.amount };
-        Err(format!("the total is {}, but the rows above add up to {}", Amount(read(first)?), Amount(sum)))
+        Err(format!("the total is {}, but its rows add up to {}", Amount(read(first)?), Amount(sum)))
     }
 }
