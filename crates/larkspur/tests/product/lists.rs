@@ -1,7 +1,9 @@
 //! An exchange that pays lists, signs with a cold key, and reconciles its books.
 
 use std::collections::BTreeSet;
+use std::fs::{self, Permissions};
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
 use api::{ErrorCode, PageQuery, RequestsQuery};
@@ -122,7 +124,7 @@ async fn a_list_whose_references_have_lost_their_leading_zeros_is_not_paid_again
 async fn a_key_that_never_meets_a_node_pays_a_list_and_cancels_a_reference() {
     let network = Network::running().await;
     let account = Bech32Key(network.key("wallet"));
-    std::fs::rename(network.path("wallet.key"), network.path("cold.key")).unwrap();
+    fs::rename(network.path("wallet.key"), network.path("cold.key")).unwrap();
     let hot = wallet(&network, "new --key hot.key").await.unwrap()["account"].take();
     let hot = hot.as_str().unwrap();
     write_list(&network, 0..2, &format!("refill,{hot},5000000"));
@@ -346,4 +348,30 @@ async fn a_statement_adds_up_to_the_balance_and_each_range_opens_where_the_one_b
     );
     let (_, csv) = network.output(network.command(&["wallet", "statement", "--csv"])).await;
     assert!(csv.contains(",transfer,'=1+1,,100000000,0,0,"), "{csv}");
+}
+
+/// In a user namespace of its own, even root is bound by the folder's mode.
+#[tokio::test]
+async fn a_list_is_paid_with_a_key_whose_folder_cannot_be_written() {
+    let network = Network::running().await;
+    let set_mode = |mode| fs::set_permissions(network.path("secrets"), Permissions::from_mode(mode)).unwrap();
+    fs::create_dir(network.path("secrets")).unwrap();
+    fs::copy(network.path("wallet.key"), network.path("secrets/wallet.key")).unwrap();
+    set_mode(0o500);
+    write_list(&network, 0..2, "");
+
+    let said = until("the node answers", async || {
+        let mut command = network.program("unshare");
+        command.args(["--user", env!("CARGO_BIN_EXE_larkspur")]);
+        command.args("wallet pay list.csv --yes --json --key secrets/wallet.key".split(' '));
+        let (succeeded, said) = network.output(command).await;
+        let error = serde_json::from_str::<api::Error>(said.lines().last().unwrap_or_default());
+        assert!(succeeded || error.is_ok_and(|it| it.is_transient()), "{said}");
+        succeeded.then_some(said)
+    })
+    .await;
+
+    set_mode(0o700);
+    assert!(said.contains("the outbox cannot be written"), "{said}");
+    network.until("device-1", "both are paid", |status| status.withdrawals.paid == 2).await;
 }

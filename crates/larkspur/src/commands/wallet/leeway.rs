@@ -61,9 +61,10 @@ impl Leeway {
 }
 
 impl Wallet {
-    /// Files some rows of a list that are about to be sent. A machine without the key has no outbox.
+    /// Files some rows of a list that are about to be sent. A machine without the key has no outbox, and nor has a key in a
+    /// read-only folder. The references alone then see to it that no row is paid twice.
     pub(super) async fn keep_batch(&self, leeway: &mut Leeway, requests: &[Request]) -> anyhow::Result<()> {
-        if !self.has_key_of(leeway.account)? {
+        if !self.has_key_of(leeway.account)? || self.outbox().await?.is_read_only() {
             return Ok(());
         }
         let outbox = self.outbox().await?;
