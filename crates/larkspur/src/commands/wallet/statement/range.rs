@@ -11,7 +11,7 @@ const DAY_MS: i64 = 24 * 3_600 * 1_000;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(in crate::commands::wallet) enum End {
     Height(Height),
-    /// The first and the last millisecond of a day or an instant.
+    /// The first and the last millisecond of a day, a second or an instant.
     Time(Millis, Millis),
 }
 
@@ -24,7 +24,9 @@ impl FromStr for End {
             return Ok(Self::Height(Height(height)));
         }
         let day = format!("{typed}T00:00Z").parse::<Timestamp>().ok().map(|it| (it, DAY_MS));
-        let (start, length) = day.or(typed.parse::<Timestamp>().ok().map(|it| (it, 1))).ok_or(
+        // Entries are dated to the second, so a time without a fraction includes all that show it.
+        let precision = if typed.contains(['.', ',']) { 1 } else { 1_000 };
+        let (start, length) = day.or(typed.parse::<Timestamp>().ok().map(|it| (it, precision))).ok_or(
             "give a height, a day in UTC such as 2027-01-31, or a time with its zone such as 2027-01-31T17:00+01:00",
         )?;
         let after = |offset: i64| Millis(u64::try_from(start.as_millisecond() + offset).unwrap_or(0));
@@ -46,7 +48,9 @@ mod tests {
     fn a_day_is_all_of_that_day_in_utc_and_a_time_needs_its_zone() {
         let (first, last) = (Millis(1_735_689_600_000), Millis(1_735_775_999_999));
         assert_eq!("2025-01-01".parse(), Ok(End::Time(first, last)));
-        assert_eq!("2025-01-01T01:00+01:00".parse(), Ok(End::Time(first, first)));
+        assert_eq!("2025-01-01T01:00+01:00".parse(), Ok(End::Time(first, Millis(first.0 + 999))));
+        assert_eq!(in_utc(last).parse(), Ok(End::Time(Millis(last.0 - 999), last)));
+        assert_eq!("2025-01-01T23:59:59.999Z".parse(), Ok(End::Time(last, last)));
         assert_eq!("17".parse(), Ok(End::Height(Height(17))));
         assert_eq!(in_utc(last), "2025-01-01T23:59:59Z");
         for unclear in ["01/02/2025", "2025-01-01 09:00", "2025-01-01T09:00", "2025-02-30", "yesterday"] {
