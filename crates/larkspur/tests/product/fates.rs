@@ -608,6 +608,23 @@ async fn a_command_does_not_take_the_money_or_the_reference_of_one_that_has_over
     }
 }
 
+#[tokio::test]
+async fn a_higher_fee_does_not_take_the_money_of_another_payment_that_is_held_up() {
+    let network = Network::running().await;
+    let node = network.client("device-1");
+    let balance = answer(async || node.account(network.key("wallet")).await).await.unwrap().latest.balance;
+    let half = format!("{}sat", balance.0 / 2 - 1);
+    let rent = withdraw(&network, &half, &[&HELD, &["--reference", "rent"]]).await.unwrap();
+    withdraw(&network, &half, &[&HELD, &["--reference", "wage"]]).await.unwrap();
+
+    for command in [&["reprice", id_of(&rent)][..], &["withdraw", &half, RECIPIENT, "--reference", "rent"]] {
+        let refusal = wallet(&network, &[command]).await.expect_err("it spent that money");
+        assert_eq!(refusal.code, ErrorCode::InsufficientBalance, "{refusal:?}");
+        assert!(refusal.what_to_do.contains("stays valid"), "{refusal:?}");
+    }
+    withdraw(&network, &half, &[&HELD, &["--reference", "rent"]]).await.expect("it offers no more");
+}
+
 /// A day passes for the first request when the outbox gets a signature that has ended.
 #[tokio::test]
 async fn a_request_that_has_expired_is_not_repriced_with_the_money_of_a_later_one() {

@@ -90,7 +90,11 @@ impl Wallet {
         }
         let action = if outbids { order.action.clone() } else { order.repeating(earlier) };
         self.rule_out_displacing(records, earlier).await?;
-        self.approve(&action, None, order.options.consent).await?;
+        if action.max_fee() > earlier.action.max_fee() {
+            self.approve_again(records, earlier, &action, order.options.consent).await?;
+        } else {
+            self.approve(&action, None, order.options.consent).await?;
+        }
         let request =
             self.sign(self.renewed(earlier).await?, action, earlier.reference.clone(), order.is_all).await?;
         Ok((request, Leeway::new(records, BTreeSet::new(), Sats::MAX)))
