@@ -489,6 +489,10 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [strangers-crowd-others-out](bug-strangers-crowd-others-out.md): seven ways to crowd others out, and the cure that we tried for each.
 - [wallet-keeps-a-lost-address-to-itself](bug-wallet-keeps-a-lost-address-to-itself.md): the wallet did not tell nodes of an address that they had lost.
 - [reprice-skips-the-funds](bug-reprice-skips-the-funds.md): repricing an expired request took another payment's money.
+- [list-pays-the-next-column](bug-list-pays-the-next-column.md): a short row was paid its amount in dollars as BTC.
+- [statement-drops-its-last-second](bug-statement-drops-its-last-second.md): `--to` left out entries that were dated at that time.
+- [reorg-ends-the-walk](bug-reorg-ends-the-walk.md): after a reorg of one block, the wallet showed no address without `--genesis`.
+- [list-needs-a-writable-folder](bug-list-needs-a-writable-folder.md): `pay` failed if the key's folder was read-only.
 - [restarted-list-fails-the-wallet](bug-restarted-list-fails-the-wallet.md): a list of requests that started over failed the command.
 - [outbid-watch](bug-outbid-watch.md): a watch that the price had overtaken held up its account, and a sponsor.
 - [sponsor-forgets](bug-sponsor-forgets.md): a sponsor forgot its addresses at a restart.

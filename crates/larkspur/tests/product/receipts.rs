@@ -103,6 +103,42 @@ async fn given_genesis_the_wallet_takes_the_vaults_addresses_and_no_thiefs_whate
 }
 
 #[tokio::test]
+async fn a_walk_leaves_the_file_alone_that_another_command_is_reading() {
+    let network = Network::running().await;
+    network.write("wallet.key.walk", "the earlier walk");
+    let opened = std::fs::File::open(network.path("wallet.key.walk")).unwrap();
+
+    wallet(&network, "deposit --genesis genesis.json").await.unwrap();
+
+    assert_eq!(std::io::read_to_string(opened).unwrap(), "the earlier walk");
+    wallet(&network, "deposit").await.unwrap();
+}
+
+/// To the wallet, a reorg has put another block where its last walk ended.
+#[tokio::test]
+async fn the_wallet_goes_on_checking_addresses_without_genesis_after_a_reorg() {
+    let network = Network::running().await;
+    let forge = |path: &str, _, answer: &mut Value| {
+        if path == "/v1/genesis" {
+            answer["name"] = "the thief's".into();
+        }
+    };
+    let forger = proxy::start(network.operator_url("device-1"), forge).await;
+    let thief = proxy::start(network.operator_url("device-1"), |path, _, answer| steal(path, answer)).await;
+    wallet(&network, "deposit --genesis genesis.json").await.unwrap();
+    let mut checkpoint: Value = serde_json::from_str(&network.read("wallet.key.walk")).unwrap();
+    checkpoint["block"] = "07".repeat(32).into();
+    let after_a_reorg = async |node: &str| {
+        network.write("wallet.key.walk", &checkpoint.to_string());
+        wallet(&network, &format!("deposit --node {node}")).await
+    };
+
+    after_a_reorg(&network.operator_url("device-1")).await.expect("the reorg has ended the walk");
+    assert!(after_a_reorg(&forger).await.unwrap_err().message.contains("does not fit"));
+    assert!(after_a_reorg(&thief).await.unwrap_err().message.contains("does not show"));
+}
+
+#[tokio::test]
 #[should_panic(expected = "it shows the thief's address")]
 async fn a_wallet_that_was_never_given_genesis_takes_no_thiefs_address() {
     let network = after_a_handover().await;

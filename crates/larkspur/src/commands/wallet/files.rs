@@ -25,6 +25,14 @@ pub(super) fn exists(file: &Path) -> anyhow::Result<bool> {
     file.try_exists().with_context(|| format!("looking for {}", file.display()))
 }
 
+/// Another command reads either the old contents or the new. After a crash the file may be cut short, which leaves no valid JSON.
+pub(super) fn replace(file: &Path, contents: &impl Serialize) -> io::Result<()> {
+    let temporary = tempfile::NamedTempFile::new_in(file.parent().unwrap_or(Path::new(".")))?;
+    fs::write(&temporary, serde_json::to_vec(contents)?)?;
+    temporary.persist(file)?;
+    Ok(())
+}
+
 pub(super) fn text_if_there(file: &Path) -> anyhow::Result<Option<String>> {
     let text = fs::read(file).and_then(|bytes| Ok(text::decode(&bytes)?.into_owned()));
     if_there(text).with_context(|| format!("reading {}", file.display()))

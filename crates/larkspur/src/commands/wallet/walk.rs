@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pages::Pages;
 use super::progress::Progress;
-use super::{Wallet, files};
+use super::{Wallet, files, with_retries};
 use crate::commands::audit::read_genesis;
 use crate::output::advise;
 
@@ -88,12 +88,23 @@ impl Wallet {
             basalt => basalt?,
         };
         let network = self.first_status().await?.genesis;
-        let start = match (Checkpoint::read(&file, network, &basalt).await?, &genesis) {
-            (Some(walk), _) => walk,
-            (None, Some(genesis)) => found(genesis, &basalt).await?.0,
-            (None, None) => {
-                return Err(cannot_go_on("its last walk does not fit this node and server").into());
+        let unfit = || cannot_go_on("its last walk does not fit this node");
+        let start = match (Checkpoint::read(&file, network)?, &genesis) {
+            (Some(saved), _) if saved.stands(&basalt).await? => saved.walk,
+            (_, Some(genesis)) => found(genesis, &basalt).await?.0,
+            (Some(saved), None) => {
+                // A server that is merely behind would take the walk back to sets that have left.
+                if basalt.height().await? < saved.walk.height() {
+                    return Err(cannot_go_on("your Basalt server is behind its last walk").into());
+                }
+                // After a reorg it starts over. The checkpoint's hash vouches for the node's copy of genesis.
+                let genesis = with_retries(async || self.node.genesis().await).await?;
+                if genesis.hash() != saved.genesis {
+                    return Err(unfit().into());
+                }
+                found(&genesis, &basalt).await?.0
             }
+            (None, None) => return Err(unfit().into()),
         };
         let (waypoints, tip) = (self.waypoints(start.height()).await?, basalt.height().await?);
         let mut walker = Walker::new(&basalt, start);
@@ -102,8 +113,7 @@ impl Wallet {
         }
         let block = walker.go_to_the_unspent_baton().await?;
         let checkpoint = Checkpoint { genesis: network, block, walk: walker.finish().0 };
-        let written = fs::write(&file, serde_json::to_string(&checkpoint)?);
-        written.with_context(|| format!("writing {}", file.display()))?;
+        files::replace(&file, &checkpoint).with_context(|| format!("writing {}", file.display()))?;
         Ok(Some(checkpoint.walk))
     }
 
@@ -210,19 +220,15 @@ impl<'a> Walker<'a> {
 }
 
 impl Checkpoint {
-    /// The walk in `file`, unless it is damaged, is for another network, or was undone by a reorg.
-    async fn read(
-        file: &Path,
-        network: GenesisHash,
-        basalt: &basalt::Client,
-    ) -> anyhow::Result<Option<Walk>> {
+    /// The one in `file`, unless it is damaged or is for another network.
+    fn read(file: &Path, network: GenesisHash) -> anyhow::Result<Option<Self>> {
         let saved = files::if_there(fs::read(file)).with_context(|| format!("reading {}", file.display()))?;
-        let Some(saved) = saved.and_then(|it| serde_json::from_slice::<Self>(&it).ok()) else {
-            return Ok(None);
-        };
-        let fits = saved.genesis == network
-            && saved.walk.height() <= basalt.height().await?
-            && saved.block == basalt.block_hash(saved.walk.height()).await?;
-        Ok(fits.then_some(saved.walk))
+        Ok(saved.and_then(|it| serde_json::from_slice::<Self>(&it).ok()).filter(|it| it.genesis == network))
+    }
+
+    /// Whether the server's chain has its block.
+    async fn stands(&self, basalt: &basalt::Client) -> anyhow::Result<bool> {
+        let height = self.walk.height();
+        Ok(height <= basalt.height().await? && self.block == basalt.block_hash(height).await?)
     }
 }

@@ -5,20 +5,18 @@
 
 use std::fs;
 use std::ops::Range;
-use std::path::Path;
 
 use anyhow::ensure;
 use api::{AccountRequest, EntryKind, MAX_PAGE, PageQuery, RequestsQuery};
 use chain::{Action, Reference, Request};
 use primitives::{Digest, Key, Sats};
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 
 use crate::commands::wallet::fate::Records;
 use crate::commands::wallet::pages::Pages;
 use crate::commands::wallet::progress::Progress;
 use crate::commands::wallet::spend::Payee;
-use crate::commands::wallet::{Wallet, with_retries};
+use crate::commands::wallet::{Wallet, files, with_retries};
 
 /// How many blocks one file covers.
 const SPAN: u64 = 250;
@@ -101,7 +99,7 @@ impl Wallet {
                     let uses = self.uses_in(account, heights.clone()).await?;
                     if heights.end == first + SPAN {
                         // Without the file, the next list only takes longer.
-                        keep(&directory, &file, &uses).ok();
+                        fs::create_dir_all(&directory).and_then(|()| files::replace(&file, &uses)).ok();
                     }
                     uses
                 }
@@ -131,13 +129,4 @@ impl Wallet {
         }
         Ok(uses)
     }
-}
-
-/// A file that a crash cuts short is no JSON, so it needs no sync.
-fn keep(directory: &Path, file: &Path, uses: &[Used]) -> anyhow::Result<()> {
-    fs::create_dir_all(directory)?;
-    let temporary = NamedTempFile::new_in(directory)?;
-    fs::write(&temporary, serde_json::to_vec(uses)?)?;
-    temporary.persist(file)?;
-    Ok(())
 }
