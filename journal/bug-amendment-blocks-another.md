@@ -42,3 +42,9 @@ We looked for another cure for each way in which the whole queue waits. Each wou
 | Lost UTXOs | Pay later withdrawals first, or pay a part. | The order of payments, and promise 19. |
 
 The tests are `new_rules_can_be_approved_while_new_fee_settings_wait` and the first four in `crates/cosign/tests/custody/dear_markets.rs`.
+
+## Paying over the cap, built
+
+We then built the first row's cure: coordinators and signers ignored `fee_cap` for payouts, and left the bound to the band and the daily limit.
+`withdrawals_are_paid_while_the_market_is_over_the_cap` passed, the boundary had its recycle, and the tests of the daily limit in `fee_limits.rs` still passed.
+But `a_market_above_the_cap_delays_payments_until_it_falls` and `a_fee_in_the_band_that_is_above_the_cap` failed. The stop is itself promise 81, so no cure can keep that promise, and we dropped this one. We built none for the other rows.

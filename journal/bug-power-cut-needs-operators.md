@@ -11,3 +11,10 @@ Asking the members, Basalt or the clock does not help. The backups include the m
 Calling a withdrawal saved only once Basalt shows its seal would help, but we promise that at depth 12.
 
 `devices_go_on_by_themselves_after_a_power_cut_at_all_of_them` is expected to fail.
+
+## A second attempt
+
+We let a cold device with a record become warm once its old words had expired, and it had reached a quorum of devices that all had records. That needs no operator even if four machines stay down.
+The expected failure then passed, and the same test of old disks failed with the same message. We dropped it.
+
+We did not build the hardware counter, since we have no such device to test with. A counter in a file or a virtual TPM comes back with the backup, so the argument above covers it.

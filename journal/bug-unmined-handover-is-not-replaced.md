@@ -45,3 +45,15 @@ We read the skips that [the check of the promises](promise-check.md) records aga
 | The market is over `fee_cap`. | By promise 81 no payout is made. |
 | A withdrawal is overdue. | A handover would [keep the emergency leaf shut](bug-38-handover-restarts-timelock.md). |
 | The address is still being derived. | Nobody knows it yet. That took up to 47 s on starved cores, where a term lasted 24 s. A real one lasts a day. |
+
+Each of those rows now has an expected failure in `crates/cosign/tests/custody/skipped_recycles.rs`, and so has a reorg that undoes the handover as the term ends. The first test there shows that the same steps pass without a fault.
+
+## Handing over to each set in turn, built
+
+We tried making up for a missed boundary: the baton went to the set after its holder, and not straight to the one in office. The four tests in which the fault ends with the term then passed.
+In the other two the halt and the backlog outlast the test, so they say nothing of this rule.
+
+`a_full_payout_that_hands_over_is_replaced_once_a_later_set_takes_office` failed, because the vault went to set 1 while set 4 was in office. That is the rule's very purpose, and it is unsafe. Members are anonymous and may leave once their term is over,
+so one absent set among those skipped would stop all payments until its deadline, and could freeze the vault. We dropped it.
+
+No other rule is left. While the fault lasts no handover can be mined, and afterwards that set is out of office.
