@@ -516,7 +516,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [server-lacks-an-old-block](bug-server-lacks-an-old-block.md): some accounts' deposits stay `not_ready` while Basalt's server lacks a block. This is open.
 - [pending-goes-back-to-saved](bug-pending-goes-back-to-saved.md): a change of Basalt server can take back `pending`. This is open.
 - [copied-goes-back](bug-copied-goes-back.md): `copied` went from true to false at a wiped node.
-- [restart-forgets-an-acceptance](bug-restart-forgets-an-acceptance.md): a restart forgot that the operator had accepted a loss.
+- [restart-forgets-an-acceptance](bug-restart-forgets-an-acceptance.md): open: a restart forgets that the operator had accepted a loss.
+- [backup-revives-an-acceptance](bug-backup-revives-an-acceptance.md): a restored disk accepted a loss again after its operator had taken that back.
 - [market-outgrows-the-last-fetch](bug-market-outgrows-the-last-fetch.md): operators had to pay twice if the market outgrew the fourth fetch.
 - [lookups-refused-in-a-burst](bug-lookups-refused-in-a-burst.md): starved nodes refused lookups during a burst of deposits, and rightly.
 - [reminders-use-up-the-rate-limit](bug-reminders-use-up-the-rate-limit.md): `wallet deposits` failed on its own calls.

@@ -24,3 +24,8 @@ The operator must accept again after a wipe, or if a seal brought another undone
 ## Tests
 
 Both are in `crates/cosign/tests/custody/accepting.rs`. The first fails without the fix. The second guards it, and we have not seen that one fail.
+
+## Undone
+
+The backup that we had listed as a cost [let a signer sign against its operator's will](bug-backup-revives-an-acceptance.md). That is worse than a delay, so an acceptance is again kept only in memory. The fix for the sibling stays.
+`an_acceptance_outlasts_a_restart` is expected to fail.

@@ -3,19 +3,17 @@
 //! The alarm stops attestations and votes, so no seal can cover the rewind until the operators of both layers have lifted it.
 //! That seal then ends the alarm on every node, including one whose operator did nothing and one that syncs years later.
 //!
-//! No money rests on this file. Whatever an operator has accepted, the signing policy counts the advances
+//! No money rests on this file, and nothing in it is stored. Whatever an operator has accepted, the signing policy counts the advances
 //! as owed, and approves no payment while the vault is short.
+//!
+//! An acceptance must stay in memory, since an old disk would bring back one that the operator had taken back.
 
 use chain::{Chain, Credit, Peg};
 use ledger::books::alarm::Alarm;
 use ledger::books::follower::Follower;
 use ledger::books::ledger::Books;
 use ledger::tx::top_ups;
-use primitives::{Digest, Height, Sats};
-use store::{Store, Table};
-
-/// What the operator has accepted, with the digest of the recovery's cause. So an old disk brings no acceptance to a later reorg.
-const ACCEPTED: Table<(), (Digest, Sats)> = Table::new("recovery/accepted");
+use primitives::{Height, Sats};
 
 /// Where a node stands after Basalt has undone a credit.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,37 +44,7 @@ pub enum Awaits {
 
 impl Recovery {
     /// The recovery that is under way now, given the one that was.
-    pub(super) fn update(
-        earlier: Option<Self>,
-        chain: &Chain,
-        follower: &Follower,
-        store: &dyn Store,
-    ) -> Option<Self> {
-        let before = earlier.as_ref().and_then(Self::acceptance);
-        let recovery = Self::after(earlier, chain, follower, store);
-        if recovery.as_ref().and_then(Self::acceptance) != before {
-            Self::save(recovery.as_ref(), store);
-        }
-        recovery
-    }
-
-    pub(super) fn accept(&mut self, most: Sats, store: &dyn Store) {
-        self.accepted = Some(most);
-        Self::save(Some(self), store);
-    }
-
-    fn acceptance(&self) -> Option<(Digest, Sats)> {
-        self.accepted.map(|most| (self.cause.0.digest(), most))
-    }
-
-    fn save(recovery: Option<&Self>, store: &dyn Store) {
-        match recovery.and_then(Self::acceptance) {
-            Some(acceptance) => ACCEPTED.put(store, &(), &acceptance),
-            None => ACCEPTED.remove(store, &()),
-        }
-    }
-
-    fn after(earlier: Option<Self>, chain: &Chain, follower: &Follower, store: &dyn Store) -> Option<Self> {
+    pub(super) fn update(earlier: Option<Self>, chain: &Chain, follower: &Follower) -> Option<Self> {
         let firm = chain.last_firm_credit();
         let undone =
             || firm.filter(|it| follower.has_undone(it)).map(|it| (it.clone(), chain.sealed().height));
@@ -91,12 +59,7 @@ impl Recovery {
             Some(earlier) => (earlier.alarm, undone().unwrap_or(earlier.cause), earlier.accepted),
             None => {
                 let (credit, sealed) = undone().filter(|_| follower.can_read())?;
-                let accepted = ACCEPTED.get(store, &()).filter(|&(cause, _)| cause == credit.digest());
-                (
-                    Alarm::CreditUndone { deposit: credit.deposit },
-                    (credit, sealed),
-                    accepted.map(|(_, most)| most),
-                )
+                (Alarm::CreditUndone { deposit: credit.deposit }, (credit, sealed), None)
             }
         };
         let (books, loss) = (follower.books(), follower.loss(chain));
