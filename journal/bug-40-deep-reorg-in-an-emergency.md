@@ -120,3 +120,15 @@ as it must, since it may have precommitted that block. So two of the three devic
 To pay they must drop that lock. But they would see the same if the payout had been kept back, its signers' pledges had ended with a burial that the reorg undid, and the locked block had then been sealed at a node that is now away.
 Dropping the lock would then pay against a seal. Only the stale blocks, or operators who know what every node holds, separate the two.
 `without_stale_blocks_payments_resume_once_the_locked_devices_discard_their_records` plays the operators' way out, which the runbook now gives.
+
+## Two cures for that stop, built
+
+| A signed settlement becomes final | Result |
+|---|---|
+| If a connected device says that it holds that block as final | The expected failure passed. `a_device_cannot_make_a_fork_final_with_a_payout_that_it_kept_back` failed with "a block that Basalt never settled is final". |
+| If any peer shows it | The same. |
+
+The second stands in for peers that send the stale blocks themselves. We did not build that message, since anyone can make six blocks at the simulated Basalt's difficulty. With real work it would be worth building.
+
+A first form of the first rule also asked that the device be the payout's sender. The test of the liar passed that form, although a liar could as well send the payout itself.
+`a_device_settles_an_undone_block_only_once_its_server_has_the_stale_blocks` caught it. We dropped all three.

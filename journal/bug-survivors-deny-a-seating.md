@@ -44,3 +44,10 @@ Our first staging took the leader's proposal in its record for a lock, so the te
 
 The two expected failures in the simulation are gone. They demanded that a survivor answer nothing at all, which would close the emergency path. `two_of_four_devices_that_go_round_a_seating_call_it_undecided` and
 `survivors_that_lack_a_seating_and_their_followers_call_it_undecided` play the same histories.
+
+## Marking the survivors' answers, built
+
+A review suggested marking the answers that could deny an undone settlement as possibly behind. The survivors have no trace of it, so that must be every answer in an emergency. Released clients would not read a new mark, so we built it as a refusal.
+
+`nor_if_its_whole_machine_is_replaced` then lost its staging, since no node ever called the withdrawal saved. With that check left out it passed, but the settled block was still not on the survivors' chain.
+`nodes_answer_after_the_deadline_although_one_survivor_alone_is_locked_and_nobody_withdraws` failed with "no node answers". So the rule hides the denial, keeps the loss, and closes the emergency path to wallets. We dropped it.

@@ -21,13 +21,25 @@ fn awaits_after_a_restart(bench: &mut Bench) -> Awaits {
 }
 
 #[test]
-fn an_acceptance_outlasts_a_restart_and_so_does_its_withdrawal() {
+#[should_panic(expected = "its operator must accept again")]
+fn an_acceptance_outlasts_a_restart() {
     let mut bench = Bench::new(&[COIN; 5]);
     lose_a_deposit(&mut bench, COIN / 100);
 
     accept(&mut bench, COIN / 100);
-    assert_eq!(awaits_after_a_restart(&mut bench), Awaits::Seal);
+    assert_eq!(awaits_after_a_restart(&mut bench), Awaits::Seal, "its operator must accept again");
+}
+
+#[test]
+fn an_old_disk_brings_back_no_acceptance_that_was_taken_back() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    lose_a_deposit(&mut bench, COIN / 100);
+    accept(&mut bench, COIN / 100);
+    let backup = bench.stores[&peer()].after_crash();
     accept(&mut bench, 0);
+
+    bench.restart(device(7), backup);
+
     assert_eq!(awaits_after_a_restart(&mut bench), Awaits::Operator);
 }
 
