@@ -32,6 +32,7 @@ Books that are ahead of their server ask only for the block above their own.
 We considered using only the second sign. A server that failed while the node read Basalt again would then have kept the others out.
 
 `a_server_that_lacks_the_nodes_newest_block_does_not_take_over_from_one_that_has_gone_back` failed before. The older test never had its node leave the branch, so it demanded the very move that the promise forbids. It now asks for the first block after the repair, as a node does.
+An independent test also showed the move on real processes, and its case now passes.
 
 **Cost.** If the repaired server fails before the node has left the branch, the others stay out until it returns or the node is restarted.
 By reading, a node that has just started remembers no tip, so its first choice can be a server that is behind its books. Those then wait, as they always have.
