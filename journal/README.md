@@ -131,6 +131,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [oracle](oracle.md): one check of the promises for the lab and the simulation.
 - [simulation](simulation.md), [model](model.md) and [fuzzing](fuzzing.md): the rare orderings and the odd inputs.
 - [mutants](mutants.md): what the tests missed when the rules were broken on purpose.
+- [seeing-tests-fail](seeing-tests-fail.md): taking fixes out again, for the tests that nobody had seen fail.
+- [limits-are-bugs](limits-are-bugs.md): the known limits that had no expected failure.
 - [hostile-parties](hostile-parties.md): attacks that can succeed.
 - [ideal-payer](ideal-payer.md): judging a run against the best that its blocks allowed.
 - [tests-that-failed-by-chance](tests-that-failed-by-chance.md): three races in the product, and how we made them show.

@@ -73,3 +73,5 @@ Our first version evicted by key, and told only the newest reorg's requests from
 `an_unbacked_withdrawal_outlasts_twins_that_fill_the_shared_room` is the case of the proof, and is expected to fail.
 
 **Cost.** The bound on the disk is the same, but a miner no longer needs money to reach it, and its junk stays until something displaces it. A full room takes a few megabytes of memory, and a hundred blocks to offer to the mempool once. No format changed.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

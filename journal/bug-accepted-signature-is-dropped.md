@@ -29,3 +29,5 @@ In `crates/chain/tests/chain/named.rs`: `the_highest_offer_that_has_not_expired_
 ## Checked independently
 
 The case that first showed it now holds. Another tester repriced requests on real processes and found no fault, but did not try several signatures under reorgs.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -18,6 +18,6 @@ One announcement traces up to 16 outputs, each against up to 16 signer sets. A n
 
 ## Tests
 
-`a_client_can_name_the_customer_of_an_old_forwarded_payment_that_every_node_has_forgotten` is in `crates/cosign/tests/custody/attribution.rs`. It calls a function that the fix added, so we did not run it on the earlier code.
+`a_client_can_name_the_customer_of_an_old_forwarded_payment_that_every_node_has_forgotten` is in `crates/cosign/tests/custody/attribution.rs`. It calls a function that the fix added, so it cannot run on the earlier code. It fails if that function traces nothing.
 
 The first case now passes on real processes.

@@ -24,7 +24,7 @@ We first held a batch to the same rule at every node. A buyer polls `watched`, a
 `a_node_goes_on_giving_a_batch_while_it_derives_its_new_watch` shows it.
 
 An independent attack then queued 600 small watches behind a million addresses. The search gave up at 512, and no account got a new address for half a minute. A node that has once derived all watches now lists the later ones in memory, and searches those.
-The test is `a_long_queue_of_watches_to_derive_leaves_a_node_sure_of_every_other_address`.
+The test is `a_long_queue_of_watches_to_derive_leaves_a_node_sure_of_every_other_address`. It fails without the fix.
 
 That list had a fault, which a further attack found. A watch was bought ahead, and a node was paused while its set took office. The node took its old finding that nothing was pending for one about the new office, and said `copied: false` until it had derived the watch.
 The list now speaks only for the epochs that were searched, and so does the lookup of an address. `a_node_does_not_deny_a_watch_that_was_bought_ahead_while_it_derives_that_for_the_new_office` failed before.

@@ -19,3 +19,5 @@ A disk that holds nothing but pauses counts as empty. It binds the device to not
 ## Checked independently
 
 The case that first showed it now holds. Another tester tried 14 mixes of bad sectors, cuts, pauses and reboots, and found no fault.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

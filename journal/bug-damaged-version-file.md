@@ -35,7 +35,7 @@ With the copy made by hand, all eight kept their stores.
 We had argued that a store without either number looks like another build's. But its manifest and its segments have checksums, and opening them writes nothing. If neither file holds a number and those pass in this build's format, the node now warns and opens the store.
 The row with the store's version is still checked. The node does not write the two files again, since a crash between them would have the store set aside.
 
-`a_sound_store_keeps_its_rows_although_both_version_files_are_damaged` shows it. We did not run that test without the fix, but `a_store_of_an_unknown_version_or_of_none_is_refused_…` had required the refusal of just such a store.
+`a_sound_store_keeps_its_rows_although_both_version_files_are_damaged` shows it. It fails without the fix, and `a_store_of_an_unknown_version_or_of_none_is_refused_…` had required the refusal of just such a store.
 That one now gives its stores without a version a foreign manifest too, and asserts what it did before.
 
 A node still stops if the damage leaves another number and no right one, or if the store is one of 0.1.0 that was never converted. No format changed.

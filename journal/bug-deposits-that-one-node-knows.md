@@ -46,11 +46,11 @@ An address is still lost if its node loses its disk and both keepers lose or dro
 `no_node_denies_a_payment_that_another_has_shown_as_provisional` is still expected to fail.
 
 The marked test for addresses ran on nodes that have no peers. `a_payment_is_found_although_the_node_that_gave_out_its_address_lost_its_disk_at_once` replaces it on real processes, and failed before the fix.
-`addresses_that_a_peer_keeps_are_sealed_although_their_node_loses_its_disk_at_once` does the same in the simulation, far from any device.
+`addresses_that_a_peer_keeps_are_sealed_although_their_node_loses_its_disk_at_once` does the same in the simulation, far from any device. It fails if peers keep nothing.
 
 ## Attacked independently
 
 An attack on real processes lost addresses in two ways.
 
-- **A keeper answered while the watch was only in its process,** so a kill lost it. It now hands the rows to the operating system first. The test on real processes now kills every node. We have not seen that form fail.
-- **The gauge that allows a wipe left out kept watches.** After the first node's loss, wiping the devices in turn lost 94% of its addresses. The gauge now counts them, so a peer that keeps sending watches can keep it above 0. The test is `the_watches_that_a_node_keeps_for_peers_count_as_unsealed`.
+- **A keeper answered while the watch was only in its process,** so a kill lost it. It now hands the rows to the operating system first. The test on real processes now kills every node. It fails without that write.
+- **The gauge that allows a wipe left out kept watches.** After the first node's loss, wiping the devices in turn lost 94% of its addresses. The gauge now counts them, so a peer that keeps sending watches can keep it above 0. `the_watches_that_a_node_keeps_for_peers_count_as_unsealed` fails without that.

@@ -67,3 +67,5 @@ The first member of a successful roll call to go below that call's height would 
 **What stays open.** If eight devices have stated the false height, clients may have been told of it, and no quorum is left to contradict it. They are then in the position of the halted signers above.
 
 That proof had [a gap](bug-lowered-mark-takes-back-a-deadline.md), and the lowering breaks promise 240 as it is written.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -19,3 +19,5 @@ One more call. A request that arrives at just that moment counts twice, which ca
 ## Tests
 
 `a_request_that_was_filed_but_not_yet_sent_when_the_balance_was_read_keeps_its_money`, in `crates/larkspur/tests/product/fates.rs`.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -42,3 +42,5 @@ Nobody can forge that vote, so neither a late start nor a hostile device can hol
 
 If no device that saw the votes can be heard, the restored devices and the absent one have exactly the disks, memories and messages of a new network with one device down, which must start.
 `restored_founders_make_no_second_seal_although_the_only_other_voter_is_cut_off` is expected to fail.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -40,3 +40,5 @@ It counted the waits of all earlier withdrawals, one of which was 184 s, in a lo
 The stories now mine earlier payouts at once, and count from the block before the large one. Their limits are the same, and they passed five of seven draws. We did not trace the other two.
 The old staging, which counts every wait, is now `no_withdrawal_waits_longer_although_earlier_payouts_stay_pending`, and is expected to fail. Dropping the void payout at once would not meet its limit, since 38 s had been spent on it. We take the 184 s for a replacement that waited for more payments, but did not confirm that.
 The old demand of the story that allows 190 s, and the draws in which a payout misses 80 s alone, are expected failures too.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -53,3 +53,5 @@ We built the only cure that we see, by which a node stops doubting once its serv
 But `a_node_whose_basalt_server_lacks_an_undone_forward_knows_that_it_cannot_deny_a_deposit` failed: the node was then sure, and knew nothing of a saved deposit. A longer wait would end in the same wrong answer, so the first test is expected to fail.
 
 The sealed blocks cannot settle it. They hold the forward's txid and an account's total, so of two equal payments they do not show which it took.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

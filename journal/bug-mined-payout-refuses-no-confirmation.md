@@ -21,3 +21,5 @@ A true disk that lacks a mined payout's seal is refused while the peers with tha
 ## Tests
 
 `a_confirmation_that_a_mined_payout_contradicts_is_refused_although_the_device_never_catches_up`, in `testing/sim/tests/network/overriding.rs`.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -37,7 +37,7 @@ Whoever works an address out ahead of its election can still pay it with their o
 ## Tests
 
 They are in `crates/chain/tests/chain/recipients.rs`. The simulation has `even_under_the_first_rules_no_mempool_takes_a_withdrawal_to_the_vault`.
-`under_the_second_rules_no_miner_gets_a_withdrawal_to_a_new_address_of_the_vault_saved` failed before the second fix. We did not turn off the three limits to see their own tests fail.
+`under_the_second_rules_no_miner_gets_a_withdrawal_to_a_new_address_of_the_vault_saved` failed before the second fix. The limits' own tests fail if no verdict is taken back, if every derived set counts, or if overtaken winners never count again.
 
 ## A short fork got round it
 

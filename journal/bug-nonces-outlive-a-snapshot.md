@@ -25,3 +25,5 @@ A stall of 1.5 s costs coordinators the nonces that this signer sent ahead, and 
 ## Tests
 
 `a_signer_whose_clock_jumps_as_after_a_restored_snapshot_uses_no_nonce_from_before` in the simulation, and `voiding_reaches_the_stock_and_the_orders_under_way_but_no_later_order` in the signer.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -22,3 +22,5 @@ The wallet is still refused for about six minutes after the lie, and for as long
 ## Tests
 
 `overstated_heights_lapse_once_a_younger_block_is_saved` is new. The older test, in which the wallet is refused until the file is deleted, now dates the file a day ahead.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -16,7 +16,7 @@ We did not use the account's list, since a scan goes on without that. Nor did we
 
 An independent attack then undid a redeposit that was saved. The payment was `not_forwarded` again, and the next `redeposit` moved it under another txid.
 The wallet now rebuilds the reclaim that would have made each of that customer's smaller credited deposits, and leaves the payment if a txid matches. So a redeposit now needs the account's list, and derives those deposits' addresses.
-The test is `a_redeposit_leaves_a_payment_whose_earlier_redeposit_is_credited`, and the attack's script passes.
+`a_redeposit_leaves_a_payment_whose_earlier_redeposit_is_credited` fails without that, and the attack's script passes.
 
 ## Cost
 
@@ -24,4 +24,4 @@ One call for each such transaction. The payment stays until it is forwarded agai
 
 ## Test
 
-`a_redeposit_leaves_a_payment_that_is_credited_already`, which we did not run without the fix. The script that showed the bug on real processes now passes.
+`a_redeposit_leaves_a_payment_that_is_credited_already` fails without the fix. The script that showed the bug on real processes now passes.

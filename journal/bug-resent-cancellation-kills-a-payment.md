@@ -21,3 +21,5 @@ Three more calls whenever such a cancellation is sent, and a few more if the nod
 ## Tests
 
 `a_lost_cancellation_is_not_sent_against_another_payment_with_its_nonce`, in `crates/larkspur/tests/product/fates.rs`.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -7,3 +7,5 @@ That fix hid the alarm until the peers had confirmed the chain, which too few pe
 The cost is that a node which was down during a recovery, and comes back without peers, shows the old halt until it meets one.
 
 The test is `a_halted_node_that_restarts_without_peers_still_says_why_it_has_halted`, in the simulation.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

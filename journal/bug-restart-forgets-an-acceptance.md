@@ -23,7 +23,7 @@ The operator must accept again after a wipe, or if a seal brought another undone
 
 ## Tests
 
-Both are in `crates/cosign/tests/custody/accepting.rs`. The first fails without the fix. The second guards it, and we have not seen that one fail.
+Both are in `crates/cosign/tests/custody/accepting.rs`. The first fails without the fix. The second guards it, and failed when a stored acceptance counted for any recovery. The sibling has [its own test](seeing-tests-fail.md#what-did-not).
 
 ## Undone
 

@@ -23,3 +23,5 @@ A sound list is refused if its rows end in a comma that the header lacks, and ev
 ## Tests
 
 In `sheet_tests.rs`: `a_comma_before_the_amount_is_noticed_although_every_row_has_it`, `a_comma_too_many_is_noticed_although_it_pushes_only_an_empty_cell_beyond_the_header` and `a_total_that_a_comma_has_cut_and_a_comment_over_several_rows_are_refused`.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -22,6 +22,6 @@ The feed has a third kind. A client that decodes kinds strictly, as the wallet o
 
 ## Tests
 
-`the_feed_lists_what_a_second_credit_adds_once_others_have_repaid_the_advance`, in `crates/cosign/tests/custody/attribution.rs`, failed without the fix. The seeded trials check that the feed adds up to the balance. `a_new_deposit_has_its_own_line_although_it_shares_its_credit_with_one_that_was_mined_again` is beside the statement's code, and we did not run it without the fix.
+`the_feed_lists_what_a_second_credit_adds_once_others_have_repaid_the_advance`, in `crates/cosign/tests/custody/attribution.rs`, failed without the fix. The seeded trials check that the feed adds up to the balance. `a_new_deposit_has_its_own_line_although_it_shares_its_credit_with_one_that_was_mined_again` is beside the statement's code, and fails without the line for the rest.
 
 The first cases now pass on real processes.

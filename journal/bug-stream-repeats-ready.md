@@ -35,3 +35,5 @@ Two things remain by that reading, and neither skips an event or sends a wrong o
 
 The rule behind both was that a stream sent a status first, and read its withdrawals afterwards. It now holds a `ready` status until they are sent, and drops it if the read fails and a newer one has come.
 That delays a status by one roll call. It also makes the order testable without a cut: see `a_stream_sends_a_ready_status_only_after_the_withdrawals_that_it_counts`.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

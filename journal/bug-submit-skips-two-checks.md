@@ -23,3 +23,5 @@ Both commands price rows with one function, and the check has moved into `survey
 ## Tests
 
 In `crates/larkspur/tests/product/fates.rs`: `a_signed_file_is_refused_if_only_its_fees_would_take_a_held_payments_money`, `paying_or_cancelling_a_reference_spares_another_payment_that_has_taken_its_nonce` and `a_signed_file_that_cannot_raise_the_fee_of_its_held_row_says_so`.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

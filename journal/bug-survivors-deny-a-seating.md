@@ -40,7 +40,7 @@ We did not make `office` null, since the released wallets could then not read th
 **Cost.** A client that waits for `ready` before it does anything waits for as long as the alarm lasts. The dashboard's overview stays empty, as it was.
 
 **Test.** `survivors_of_an_undecided_seating_deny_it_on_no_route_and_still_pay` runs on real processes. A slow key keeps one device between its two votes, and the test freezes it there.
-Our first staging took the leader's proposal in its record for a lock, so the test now reads two records. We did not run it without the fix.
+Our first staging took the leader's proposal in its record for a lock, so the test now reads two records. It fails if any one of the three routes loses its check.
 
 The two expected failures in the simulation are gone. They demanded that a survivor answer nothing at all, which would close the emergency path. `two_of_four_devices_that_go_round_a_seating_call_it_undecided` and
 `survivors_that_lack_a_seating_and_their_followers_call_it_undecided` play the same histories.

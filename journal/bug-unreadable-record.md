@@ -24,4 +24,4 @@ None.
 ## Tests
 
 `an_unreadable_record_is_replaced_from_the_anchor_and_left_alone_without_one` and `unreadable_slots_leave_the_newest_value_or_none_but_never_the_one_before` are in `crates/node/src/record/`. The second tries every set of unreadable slots.
-Both call functions that the fix added, so we did not run them on the earlier code. On real processes, three of five devices with such a file did not start before the fix, and are now ready again.
+Both call functions that the fix added, so they cannot run on the earlier code. The first fails if the error ends the start again, and the second if a value is trusted without a sound slot in each half. On real processes, three of five devices with such a file did not start before the fix, and are now ready again.

@@ -23,7 +23,7 @@ The guide of 0.2.0 already demanded the whitelist. Core logs each forbidden call
 
 Only a separate signer checked who runs a local server, because released settings need not name that user. A node with keys now believes the first user that answers it, and refuses any later stranger.
 That covers a port that is taken while Core restarts, but not one that is taken before the node starts. If Core moves to another user, the node needs a restart.
-The test is `a_node_with_keys_believes_the_first_user_that_it_finds_at_the_port_and_no_later_one`.
+The test is `a_node_with_keys_believes_the_first_user_that_it_finds_at_the_port_and_no_later_one`. It passed when the node's client left the check out, so `no_client_with_keys_writes_before_it_knows_who_has_accepted` now covers that. [Each of these tests fails without its rule.](seeing-tests-fail.md)
 
 The runbook of 0.2.0 allows plain HTTP to another machine, and a node cannot tell a VPN's address from an open network's. We made a signer refuse it, and a network whose settings named the server by another address than loopback no longer started. So a signer only warns, and `a_signer_refuses_plain_http_to_another_machine` is expected to fail.
 

@@ -18,3 +18,5 @@ Two reads of the store for each waiting deposit at each block, once a status is 
 ## Test
 
 `a_deposit_that_nobody_sweeps_is_called_late_until_it_is_swept_unless_it_is_too_small`.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

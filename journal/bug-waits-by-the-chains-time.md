@@ -21,3 +21,5 @@ A node that starts while the chain lags counts as before until its next block.
 ## Tests
 
 `a_block_whose_time_lags_is_new_only_to_a_node_that_was_in_sync_when_it_came` and `a_block_has_waited_since_its_own_seal_whatever_comes_later` test the two new measures. No test stages either on real processes, or the signer's older word.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -15,3 +15,5 @@ Up to 21 more calls for each `deposits`. The owner still has to run it within a 
 ## Test
 
 `a_payment_to_an_address_that_only_the_wallet_remembers_is_credited_once_it_looks_for_deposits`.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -16,4 +16,4 @@ Without Basalt, any estimate in that list rests on what the node last read.
 
 ## Test
 
-`the_wallet_makes_a_request_at_a_node_that_has_lost_basalt`. We did not run it without the fix.
+`the_wallet_makes_a_request_at_a_node_that_has_lost_basalt`. It fails without the fix.

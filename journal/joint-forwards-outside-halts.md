@@ -33,7 +33,7 @@ No format changed. The signers of 0.2.0 would refuse such a forward, but peer pr
 ## Tests
 
 `a_payment_to_the_last_set_is_credited_however_small_the_reserve_is` and `a_deposit_that_cannot_pay_yet_outlasts_the_forwards_of_seven_skipped_sets` were expected to fail, and now pass.
-The last tests of `crates/cosign/tests/custody/joint.rs` cover the turns, a set that never signs, a poor deposit and the script. Of those we saw only the one for the script fail.
+The last tests of `crates/cosign/tests/custody/joint.rs` cover the turns, a set that never signs, a poor deposit and the script. Each fails without its rule.
 
 ## Attacked independently
 

@@ -22,7 +22,7 @@ These leads are settled:
 |---|---|
 | A higher fee with an earlier last height displaced a named request, and short-lived ones could multiply gossip 25 times. | Both were real, and are [fixed](references.md#attacked-independently). |
 | One hostile device could make a large deposit pay for a forward by the script. | Three ways are [closed](attacking-the-segments-and-thrift.md#the-costly-forward). It [still can](attacking-old-payouts-and-flowing-sweeps.md#a-second-attack-on-the-repair) after the deadline, and four devices can at other times. |
-| `Trial::finish` had a stale checker, and proofs of conflicting votes were not stored. | Both are fixed and tested. Nobody has seen those two tests fail. |
+| `Trial::finish` had a stale checker, and proofs of conflicting votes were not stored. | Both are fixed, and their tests fail without the fixes. |
 | A small demo said that a new deposit address was good for 7 s. | Its genesis had the lab's spare rig, with 30 times the hashrate. The demo stages no forks, so it now has none, and says 224 s. |
 | A wiped device passed `/readyz` while it still voted nil for its blank pledge. | [The anchor](anchor.md) replaced blank pledges, and `/readyz` now asks the function that permits votes. |
 | With thresholds of 3 and 2 of 4, an emergency and a cut, nodes said `ready` at the old office after one device had shown the new one. | It stays [a known issue](bug-roll-call-misses-a-seating.md#what-remains), whose test gives the same symptom with the same thresholds. Any two of four devices include one that precommitted the seating, and by reading it backs the old office only after such a settlement. Four more runs on real processes did not repeat it. |
@@ -49,7 +49,7 @@ Every first fix was checked independently, although for many that check was a re
 - Listing [skipped sets in parts](seed-2004753.md).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
-- [A row's allowed length](bug-row-with-a-cell-too-many.md) in its second form, [the sponsor's budget at midnight](bug-sponsor-overspends-at-midnight.md), [the alarm after a restart](bug-restart-drops-the-halt.md) and [the alerts' rule on old books](bug-frozen-books-raise-alerts.md). Of their tests, only the last was seen to fail without its fix.
+- [A row's allowed length](bug-row-with-a-cell-too-many.md) in its second form, [the sponsor's budget at midnight](bug-sponsor-overspends-at-midnight.md), [the alarm after a restart](bug-restart-drops-the-halt.md) and [the alerts' rule on old books](bug-frozen-books-raise-alerts.md).
 - Checking every old signature, the upgrade's mending of thefts and of an expired epoch, raising a forward that pays every estimate, and the stream's status while its deposits are refused. The slow link's fix and the bound on an old record's emergencies were only read, and no hostile device has tried the new refusals of forwards on real processes.
 
 These are the newest, and have had no attack: connectors only for deposits that can pay, evicting a pin from an old handover, a backup's first look, refusing a fetch, reclaims across the upgrade, noting undone payouts, storing Basalt's time,
@@ -62,7 +62,7 @@ These gaps are known:
 
 - By reading, one revoked word discards a whole relayed answer to a roll call, and a restarted relay forgets the revocation. With five devices no read was refused.
 - Two stories of `slow_devices` were eased when signed proposals redrew them. Three expected failures keep what they had demanded, and one wait of 92 s is not traced.
-- About sixteen of the newest tests were never seen to fail without their fixes. They cover the founding, hot keys, the server's user and login, the undecided seating, version files, lost twins, false branches and kept watches.
+- About 35 bugs' files [do not say](seeing-tests-fail.md#what-is-left) whether their tests were seen to fail without their fixes.
 - An independent test at full size, on five cores, once took 102 s to become ready after its faults had ended.
 - An independent test saw the audit stay undecided after `seating_undecided`.
 - After every node had been wiped under 0.1.0, upgraded nodes once showed final deposits with null fields.

@@ -403,3 +403,19 @@ The reader wrote [the times of faults](promise-check.md#seed-9413-at-6dbef38f) a
 - `no_device_steps_in_while_the_leader_replaces_a_payout_of_sixty_inputs` counted 318 signatures for 257 inputs. A Basalt block had spent the baton 20 signatures into a payout of 61 inputs, which so never reached the mempool. The count now allows for that one payout, and only if a block came while it was being signed.
 - Amendments no longer wait side by side, and the missing open bugs are listed.
 - Someone else read the harness's new times of faults and the checker's new end of a run, and found both as strict. Nobody else has read the first three changes of this list.
+
+## Since ab1451a9
+
+Someone who wrote none of these changes read every test and judge that lost or changed a line.
+
+| Change | Verdict |
+|---|---|
+| The expected failures of `slow_devices` (14e692f4) | They demand all that the two eased stories had, under more draws. But an expected failure guards nothing, so **no passing test bounded a wait beside a pending payout.** `some_draws_keep_every_wait_within_its_limit_…` now demands both old limits in the old staging. One of six draws must keep each, where the old stories had one fixed draw. |
+| The payment to an address whose node lost its disk (14693ac1) | Stricter, since its keepers are killed too. The simulation keeps the case in which they live. |
+| The slow server's estimate, and the audit of an emergency (27980580) | Stricter. Each keeps its assertions and gains one. |
+| The waits for deposits (03805ec4) | Stricter. A txid must now be reported as the payment, where any mention had passed. The sponsor's and the eclipse's old tests are the same. |
+| Two expected failures about months (c668c8c6) | They pass with their assertions unchanged. |
+| `the_balance_sheet_counts_a_stuck_deposit_as_lost_too` | As strict. It now reads the figures that are shown, and demands the exact loss in both. |
+| `a_saved_deposit_is_final_although_its_sighting_is_late` | Stricter. It now stages the late sighting. |
+| A statement's last second (85153dbe) | The old assertion demanded the bug. The new ones are as exact. |
+| A cursor of deposits at a node that never read its branch | **A trade.** The old test demanded a refusal, and the new one demands a list that repeats a deposit. It is as strict about skipping one, and release 0.2.0 could repeat one too. |

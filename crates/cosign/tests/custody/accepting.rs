@@ -57,3 +57,39 @@ fn a_disk_from_an_earlier_recovery_accepts_no_later_loss() {
 
     assert_eq!(awaits_after_a_restart(&mut bench), Awaits::Operator);
 }
+
+#[test]
+fn a_node_that_slept_from_one_recovery_into_the_next_accepts_no_later_loss() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    lose_a_deposit(&mut bench, COIN / 100);
+    accept(&mut bench, COIN);
+    let (sleeper, old_chain) = (bench.nodes.remove(&peer()).unwrap(), bench.chain.snapshot());
+    // Another process stands in for it meanwhile.
+    bench.restart(device(7), bench.stores[&peer()].after_crash());
+    bench.run(Millis(1_000));
+    bench.save(&[]);
+    assert_eq!(bench.witness().recovery(), None);
+    lose_a_deposit(&mut bench, COIN / 50);
+
+    // It wakes alone, and reads Basalt before it gets the seals.
+    bench.down = bench.nodes.keys().copied().filter(|&it| it != peer()).collect();
+    bench.nodes.insert(peer(), sleeper);
+    let chain = std::mem::replace(&mut bench.chain, std::sync::Arc::into_inner(old_chain).unwrap());
+    bench.run(Millis(1_000));
+    bench.chain = chain;
+    bench.run(Millis(1_000));
+
+    assert_eq!(bench.witness().recovery().unwrap().awaits, Awaits::Operator);
+}
+
+/// Whoever can reorganize Basalt could then take the reserve again after each top-up.
+#[test]
+#[should_panic(expected = "it waits for its operator")]
+fn a_loss_that_the_reserve_covers_needs_no_operator() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    lose_a_deposit(&mut bench, COIN / 100);
+    bench.run(Millis(60_000));
+
+    let awaits = bench.witness().recovery().map(|it| it.awaits);
+    assert_ne!(awaits, Some(Awaits::Operator), "it waits for its operator");
+}

@@ -4,6 +4,7 @@ use cosign::Message;
 use primitives::Millis;
 
 use crate::bench::{Bench, COIN, SESSION_TIMEOUT, devices, members};
+use crate::hostile::POOLS;
 
 #[test]
 fn weight_counts_and_heads_do_not() {
@@ -108,4 +109,16 @@ fn a_device_that_stepped_in_gives_way_when_the_first_pays_again() {
     bench.save(&[50_000]);
     bench.run(Millis(600));
     assert_eq!(bench.signed.len(), before + 1);
+}
+
+#[test]
+#[should_panic(expected = "the withdrawal waits")]
+fn payments_go_on_while_the_three_largest_of_twenty_members_are_away() {
+    let mut bench = Bench::with_committee(&POOLS, &[COIN; 5], COIN, chain::Params::default());
+    bench.down = members(0..3);
+    bench.save(&[50_000]);
+    bench.run(Millis(60_000));
+    bench.mine(1);
+
+    assert_eq!(bench.paid(), bench.requested, "the withdrawal waits");
 }

@@ -163,3 +163,15 @@ fn nor_does_it_while_a_reorg_could_put_it_back_there() {
     bench.mine(1);
     assert_eq!(bench.witness().reserve().loss(&bench.chain), Sats::ZERO);
 }
+
+#[test]
+#[should_panic(expected = "the old keys have taken it")]
+fn old_keys_cannot_take_a_deposit_that_reaches_their_address() {
+    let mut bench = with_stolen_keys(1_000_000, Params::default());
+    let deposit = bench.deposit(0, &account(1), COIN);
+    bench.mine(1);
+    let theft = spend_as_old_signers(&bench, &[deposit], vec![output(&wallet(9).0, COIN - FEE)]);
+    bench.ledger.mine_privately([theft]);
+
+    assert!(bench.ledger.coin(&deposit).is_some(), "the old keys have taken it");
+}

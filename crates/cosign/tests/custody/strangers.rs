@@ -12,7 +12,7 @@ use primitives::{BasaltHeight, Millis, Sats};
 use store::MemoryStore;
 
 use crate::bench::{Bench, COIN, members, open_script};
-use crate::deposits::credited;
+use crate::deposits::{amend_to_the_second_rules, credited};
 use crate::recycling::finish;
 
 /// Somebody's own Taproot address, and the witness that spends from it.
@@ -150,4 +150,27 @@ fn a_rescan_that_is_sent_a_block_of_another_branch_starts_again() {
         }
     }
     assert_eq!((times_asked, node.basalt().credits()), (3, 1));
+}
+
+fn expect_not_to_lose(paid: u64, memo: Option<TxOut>) {
+    let mut bench = Bench::new(&[COIN; 5]);
+    amend_to_the_second_rules(&mut bench);
+    bench.mine_slowly(2);
+    let before = bench.balance().reserve;
+    bench.send(&Vec::from_iter([bench.vault(1).output(Sats(paid))].into_iter().chain(memo)));
+    bench.mine(chain::BURIED_DEPTH);
+
+    assert!(bench.balance().reserve < before + Sats(paid), "the reserve keeps all of it");
+}
+
+#[test]
+#[should_panic(expected = "the reserve keeps all of it")]
+fn a_payment_to_the_vault_without_a_memo_is_not_lost() {
+    expect_not_to_lose(COIN, None);
+}
+
+#[test]
+#[should_panic(expected = "the reserve keeps all of it")]
+fn a_payment_that_is_short_of_a_memo_for_several_accounts_is_not_lost() {
+    expect_not_to_lose(2 * COIN - 200, Some(memo(&[(1, COIN), (2, COIN)])));
 }

@@ -150,6 +150,11 @@ impl Cluster {
         self.fingerprint.finish()
     }
 
+    /// What all the signers have done with their nonces.
+    pub fn nonces(&self) -> &NonceWatch {
+        &self.nonces
+    }
+
     /// How many times a key has signed in a session.
     pub fn partial_signatures(&self) -> usize {
         self.nonces.uses()

@@ -67,3 +67,24 @@ fn a_signer_whose_clock_jumps_as_after_a_restored_snapshot_uses_no_nonce_from_be
     assert!(!old_nonces_are_refused_after(|_, _| {}));
     assert!(old_nonces_are_refused_after(|cluster, host| cluster.skew_clock(host, 2_000)));
 }
+
+/// A second run of one seed stands for a snapshot of every machine's memory. Each then signs another payout.
+#[test]
+#[should_panic(expected = "a nonce signs two payouts")]
+fn a_signer_that_is_restored_with_its_clocks_uses_no_nonce_twice() {
+    let used_to_pay = |amount, jump| {
+        let mut trial = after_a_session();
+        trial.finish().unwrap();
+        let Trial { cluster, users, .. } = &mut trial;
+        let (saved, earlier) = (cluster.saved(), cluster.nonces().used().clone());
+        users.withdraw(cluster, HostId(0), 0, Sats(amount));
+        run_until(cluster, |cluster| cluster.saved() > saved);
+        cluster.hosts().for_each(|host| cluster.skew_clock(host, jump));
+        run_until(cluster, |cluster| cluster.partial_signatures() > earlier.len());
+        cluster.nonces().used() - &earlier
+    };
+    let first = used_to_pay(100_000, 0);
+
+    assert!(first.is_disjoint(&used_to_pay(200_000, 2_000)));
+    assert!(first.is_disjoint(&used_to_pay(200_000, 0)), "a nonce signs two payouts");
+}

@@ -12,6 +12,10 @@ const LATE: HostId = HostId(4);
 
 /// A withdrawal is saved, and its payout waits in the mempool. Every machine is then restored to before it, except one that stays down.
 fn restored_behind_a_payout() -> (Trial, RequestId, SealNumber) {
+    restored_once_saved_and(|it| it.replica(LATE).unwrap().custody().payouts().pending().is_some())
+}
+
+fn restored_once_saved_and(is_time: fn(&Cluster) -> bool) -> (Trial, RequestId, SealNumber) {
     let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
     cluster.hosts().for_each(|host| cluster.call(host, |it, _| it.sync().unwrap()).unwrap());
@@ -19,9 +23,7 @@ fn restored_behind_a_payout() -> (Trial, RequestId, SealNumber) {
     let backups = Vec::from_iter(others.map(|host| (host, cluster.backup(host))));
     cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
     let id = users.withdraw(cluster, LATE, 0, Sats(50_000)).unwrap().id();
-    run_until(cluster, |it| {
-        is_saved_at(it, LATE, id) && it.replica(LATE).unwrap().custody().payouts().pending().is_some()
-    });
+    run_until(cluster, |it| is_saved_at(it, LATE, id) && is_time(it));
     cluster.call(LATE, |it, _| it.sync().unwrap());
     let newest = chain(cluster, LATE).last_seal_number();
     cluster.reboot(LATE);
@@ -165,4 +167,20 @@ fn an_order_to_discard_the_record_that_waits_for_nothing_takes_effect_at_a_warm_
     cluster.call(LATE, |it, _| it.operator().order_override(named, true).unwrap());
     cluster.run_for(seconds(5));
     assert_eq!(standing(cluster, LATE), (false, Override::None));
+}
+
+#[test]
+#[should_panic(expected = "they seal a history without it")]
+fn an_override_loses_no_withdrawal_that_only_a_stopped_node_has_saved() {
+    let (mut trial, id, _) = restored_once_saved_and(|_| true);
+    let cluster = &mut trial.cluster;
+    cluster.run_for(seconds(3));
+    let named = newest_of_the_running(cluster);
+    hosts(0..4).into_iter().for_each(|host| _ = order(cluster, host, named));
+    cluster.run_for(seconds(30));
+
+    assert!(
+        newest_of_the_running(cluster) == named || is_saved_at(cluster, HostId(0), id),
+        "they seal a history without it"
+    );
 }

@@ -319,6 +319,16 @@ fn a_payout_of_over_720_inputs_is_signed_in_80_s() {
     assert!((time_for(721)..=seconds(80)).contains(&sign_a_large_payout(|_| ())));
 }
 
+/// The expected failures below would not notice if every draw came to miss its limit.
+#[test]
+fn some_draws_keep_every_wait_within_its_limit_although_earlier_payouts_stay_pending() {
+    let some_keep = |limit, meddle| {
+        (0..6).any(|seed| longest_wait_up_to_a_large_payout(seed, false, meddle) <= seconds(limit))
+    };
+    assert!(some_keep(80, (|_| ()) as fn(&mut Cluster)));
+    assert!(some_keep(190, lose_spare_nonces));
+}
+
 /// About half of all draws miss it.
 #[test]
 #[should_panic(expected = "a withdrawal waited")]

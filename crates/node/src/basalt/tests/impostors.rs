@@ -99,3 +99,30 @@ fn a_user_is_given_by_name_or_by_number() {
     let error = signers_client("http://127.0.0.1:1".into(), "roo").err().unwrap();
     assert!(error.to_string().contains("`basalt.user`"), "{error}");
 }
+
+/// The client shares this thread, so it cannot write between the accepting and the reading.
+#[tokio::test]
+async fn no_client_with_keys_writes_before_it_knows_who_has_accepted() {
+    for client in [Client::for_signer, Client::for_signing_node] {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let settings = Settings::one(format!("http://{}", listener.local_addr().unwrap()), None);
+        let client = client(&settings, &chain::testing::Setup::default().genesis()).unwrap();
+        let call = async {
+            loop {
+                _ = client.height().await;
+            }
+        };
+        let hear = async {
+            loop {
+                tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+                if let Ok((connection, _)) = listener.accept() {
+                    connection.set_nonblocking(true).unwrap();
+                    break connection.peek(&mut [0]).unwrap_or(0);
+                }
+            }
+        };
+
+        assert_eq!(tokio::select! { heard = hear => heard, never = call => never }, 0);
+    }
+}

@@ -128,3 +128,17 @@ fn a_burst_goes_by_express_in_one_message_and_the_next_waits_longer() {
     let routes = [2, 3, 3].map(|client| express_route(&mut harness, client));
     assert_eq!(routes, [vec![], vec![], hub]);
 }
+
+/// So a peer that times its neighbours can guess which are members.
+#[test]
+#[should_panic(expected = "only the member has it early")]
+fn the_express_does_not_single_out_the_members() {
+    let mut hub = Harness::new(vec![device(10)]);
+    hub.meet_signers([producer(0)]);
+    let members = hub.replica.cx.peers.ids_where(|_, peer| peer.holds(&producer(0).key()));
+    hub.direct(members[0], &Direct::Status(Status { is_signer: true, ..hub.status() }));
+    make_busy(&mut hub);
+    assert!(members.len() == 1 && hub.replica.cx.peers.len() > 1);
+
+    assert_ne!(express_route(&mut hub, 1), members, "only the member has it early");
+}
