@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
+use std::io::Write;
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
@@ -373,5 +374,28 @@ async fn a_list_is_paid_with_a_key_whose_folder_cannot_be_written() {
 
     set_mode(0o700);
     assert!(said.contains("the outbox cannot be written"), "{said}");
+    network.until("device-1", "both are paid", |status| status.withdrawals.paid == 2).await;
+}
+
+#[tokio::test]
+async fn a_list_is_paid_if_a_command_that_has_overtaken_it_has_left_enough() {
+    let network = Network::running().await;
+    network.write("list.csv", &format!("reference,address,amount\nshop-order-1,{RECIPIENT},6btc"));
+    let mut pay = until("it asks", async || {
+        let mut command = network.command(&["wallet", "pay", "list.csv"]);
+        let log = fs::File::create(network.path("pay.log")).unwrap();
+        let mut pay = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn().unwrap();
+        let has_asked = || network.read("pay.log").contains("[y/N]");
+        until("it asks or ends", async || (has_asked() || pay.try_wait().unwrap().is_some()).then_some(()))
+            .await;
+        has_asked().then_some(pay)
+    })
+    .await;
+    wallet(&network, "withdraw 3.995btc @ --reference rent --max-fee 0.009btc").await.unwrap();
+
+    pay.stdin.take().unwrap().write_all(b"y\n").unwrap();
+
+    until("it ends", async || pay.try_wait().unwrap()).await;
+    assert!(!network.read("pay.log").contains("meanwhile"), "{}", network.read("pay.log"));
     network.until("device-1", "both are paid", |status| status.withdrawals.paid == 2).await;
 }

@@ -22,13 +22,31 @@ pub(super) struct Leeway {
     own: BTreeSet<ReferenceKey>,
     /// What other commands may spend without leaving this one short.
     spare: Sats,
+    /// What a list takes in all.
+    needed: Sats,
     newcomers: Vec<Request>,
+    /// How many of those `spare` already allows for.
+    counted: usize,
 }
 
 impl Leeway {
     pub(super) fn new(records: &Records, own: BTreeSet<ReferenceKey>, spare: Sats) -> Self {
         let (files, ids) = (records.files().cloned().collect(), records.open().map(Request::id).collect());
-        Self { account: records.account.key, files, ids, own, spare, newcomers: Vec::new() }
+        Self {
+            account: records.account.key,
+            files,
+            ids,
+            own,
+            spare,
+            needed: Sats::MAX,
+            newcomers: Vec::new(),
+            counted: 0,
+        }
+    }
+
+    pub(super) fn of_list(records: &Records, own: BTreeSet<ReferenceKey>, funds: Sats, needed: Sats) -> Self {
+        let spare = if needed == Sats::ZERO { Sats::MAX } else { funds.saturating_sub(needed) };
+        Self { needed, ..Self::new(records, own, spare) }
     }
 
     /// Locks the outbox, unless another command has filed a rival of one of `requests`, or has spent their money. It then gives that one's id.
@@ -45,11 +63,11 @@ impl Leeway {
         let (places, references): (BTreeSet<_>, BTreeSet<_>) =
             requests.iter().map(|it| (it.place(), it.reference_key())).unzip();
         let mut spare = Some(self.spare);
-        for other in &self.newcomers {
+        for (index, other) in self.newcomers.iter().enumerate() {
             let reference = other.reference_key();
             let may_compete =
                 places.contains(&other.place()) || reference.is_some() && references.contains(&reference);
-            if reference.is_none_or(|it| !self.own.contains(&it)) {
+            if index >= self.counted && reference.is_none_or(|it| !self.own.contains(&it)) {
                 spare = spare.and_then(|it| it.checked_sub(most_spent_by(other)));
             }
             if spare.is_none() || may_compete && requests.iter().any(|it| competes(it, other)) {
@@ -68,11 +86,28 @@ impl Wallet {
             return Ok(());
         }
         let outbox = self.outbox().await?;
-        let _lock = leeway.lock(outbox, requests)?.map_err(|id| {
-            advise(format!("another command has meanwhile made {id}, which needs a reference or the money of this list"), "")
-        })?;
+        let _lock = loop {
+            let id = match leeway.lock(outbox, requests)? {
+                Ok(lock) => break lock,
+                Err(id) => id,
+            };
+            if leeway.counted == leeway.newcomers.len() || !self.recount(leeway).await? {
+                let problem = format!(
+                    "another command has meanwhile made {id}, which needs a reference or the money of this list"
+                );
+                return Err(advise(problem, "").into());
+            }
+        };
         leeway.files.insert(outbox.keep_batch(requests)?);
         Ok(())
+    }
+
+    /// Whether the funds still cover the list. The balance that it was checked against may have had the newcomers taken off already.
+    async fn recount(&self, leeway: &mut Leeway) -> anyhow::Result<bool> {
+        let records = self.records().await?;
+        let funds = self.funds(&records, |it, _| leeway.own.contains(&it.key(leeway.account))).await?;
+        (leeway.spare, leeway.counted) = (funds.saturating_sub(leeway.needed), leeway.newcomers.len());
+        Ok(funds >= leeway.needed)
     }
 }
 

@@ -176,8 +176,7 @@ impl Wallet {
             let error = advise(problem, "Nothing was sent. Deposit more, or cancel one of those.");
             return Err(api::Error { code: api::ErrorCode::InsufficientBalance, ..error }.into());
         }
-        let spare = if amount == Sats::ZERO { Sats::MAX } else { funds.saturating_sub(amount) };
-        let leeway = Leeway::new(&records, own, spare);
+        let leeway = Leeway::of_list(&records, own, funds, amount);
         self.deliver_all(&mut payments, leeway, args.wait).await
     }
 

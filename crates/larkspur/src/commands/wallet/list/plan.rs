@@ -52,8 +52,7 @@ impl Wallet {
         eprintln!("to pay     {}, by {} of them", Amount(amount), new.len());
         eprintln!("fees       {} now, and at most {}", Amount(fee), Amount(max_fee));
         eprintln!("available  {}", Amount(funds));
-        let spare = if new.is_empty() { Sats::MAX } else { funds.saturating_sub(amount.saturating_add(fee)) };
-        Ok((payments, Leeway::new(&records, own, spare)))
+        Ok((payments, Leeway::of_list(&records, own, funds, amount.saturating_add(fee))))
     }
 
     /// Learns where each payment stands. Returns the rows whose reference names some other payment, or respells that of the same.
