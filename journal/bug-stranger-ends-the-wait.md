@@ -14,9 +14,14 @@ That left a stranger's payment that is the larger. We made the wallet also follo
 But an independent attack ran the command once for each deposit, as a script for 0.2.0 may. The first run took both of two deposits, and the second never ended. A run that outlasts the smaller payment hides it from the next, so we undid that.
 The command now only names the other payments on standard error.
 
+A second attack paid the smaller deposit first. The first run reported only the larger, and the second never ended. Those are the very payments of a stranger and the owner, so the chain cannot tell the two cases apart.
+But a program reads one txid from each run, while a person sees every payment that is named. With `--json`, the wait therefore ends on the first payment of 32,768 sat or more, as in 0.2.0. A script that reads the text is still told only of the larger.
+`a_program_that_waits_once_for_each_deposit_is_told_of_the_smaller_one_first` failed without that.
+
 ## What no fix can do
 
 Given neither a txid nor an amount, the command ends on a payment that is saved or lost before any larger one is mined. The wallet then sees exactly what it would see if the owner had made that payment, and in that case it must end. What it reports is true of the txid that it names.
+We looked for another way once more. Waiting a fixed time longer only moves the moment at which the owner's payment is too late. Demanding a txid breaks promise 90. An address of its own for each wait would not help `deposits --wait`, which gives out none.
 
 ## Tests
 

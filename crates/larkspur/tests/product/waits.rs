@@ -90,6 +90,33 @@ async fn the_wait_outlasts_a_strangers_payment_that_is_the_larger() {
     assert!(said.contains(&format!("{own}, output")), "the stranger's payment has ended the wait");
 }
 
+#[tokio::test]
+async fn a_program_that_waits_once_for_each_deposit_is_told_of_the_smaller_one_first() {
+    let network = with_basalt_paused().await;
+    let node = network.client("device-1");
+    let to = address(&node, network.key("wallet"), None).await.script;
+    let first = pay(&network, &[(&to, COIN)]).await;
+    network.basalt().mine(1).await.unwrap();
+    reaches(&node, first, DepositState::Received).await;
+    let (follows, mut has_followed) = tokio::sync::watch::channel(());
+    let note = move |path: &str, _, _: &mut Value| {
+        if path == format!("/v1/deposits/{first}") {
+            follows.send_replace(());
+        }
+    };
+    let watched = proxy::start(network.operator_url("device-1"), note).await;
+    let pay_more = async {
+        has_followed.changed().await.unwrap();
+        pay(&network, &[(&to, COIN + COIN)]).await;
+        network.basalt().resume().await.unwrap();
+    };
+
+    let command = ["wallet", "deposits", "--wait", "--node", &watched];
+    let (told, ()) = tokio::join!(network.run(&command), pay_more);
+
+    assert_eq!(told.unwrap()["txid"], json!(first));
+}
+
 /// The proxy plays a forward that never comes.
 #[tokio::test]
 async fn a_strangers_smaller_payment_that_is_late_does_not_prolong_the_wait() {
