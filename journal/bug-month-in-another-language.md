@@ -57,6 +57,9 @@ The Swedish `maj-27` after `mar-27` is still refused, and so is `refund-15` afte
 An independent attack then had LibreOffice save the Croatian `listopad-2027` as `10/01/27`, and it was paid twice, since the small table knew `listopad` only as the Polish November. That word is now disputed, as `lis` was.
 Each other word of the small table also matches the number of any month that it names elsewhere, as `Jan` does June in Sotho. `a_date_is_not_paid_again_although_we_know_its_word_as_another_month` failed without that.
 
+The same attack cancelled the copies `05/01/15` and `05/01/50`, and their originals `TOUKO-15` and `TOUKO-450` were paid, because a cancelled date stopped no row of a numbered series. It now does if the row's word names one of the date's numbers as a month.
+So a cancelled `7-17` stops `pay-17`, `pay-117` and so on. `the_original_of_a_cancelled_copy_is_not_paid_although_the_list_has_running_numbers` failed without that.
+
 ## What stays open
 
 An account that has paid `pay-5` and `pay-27` must be able to pay `pay-2027`, although in Asturian the second may have been a copy of the third. The same goes for any month that the small table lacks. And `may-27` must be paid after `mar-27`, although one language writes May as `mar`.

@@ -343,3 +343,10 @@ fn a_date_is_not_paid_again_although_we_know_its_word_as_another_month() {
     );
     assert!(is_paid_after("jan-2027", false, "2027-02"));
 }
+
+#[test]
+fn the_original_of_a_cancelled_copy_is_not_paid_although_the_list_has_running_numbers() {
+    assert!(!is_paid_after("05/01/15", true, "TOUKO-15 TOUKO-450"));
+    assert!(!is_paid_after("05/01/50", true, "TOUKO-450"));
+    assert!(is_paid_after("05/01/15 05/01/50", true, "pay-15 pay-450"));
+}

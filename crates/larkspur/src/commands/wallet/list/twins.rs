@@ -8,7 +8,7 @@ use super::history::{Place, Used};
 use super::payment::Payment;
 use super::problems::Problems;
 use super::spelling::{Spellings, is_unpredictable, shape};
-use super::words::has_running_number;
+use super::words::{has_running_number, names_a_month_of};
 use crate::commands::wallet::Wallet;
 use crate::commands::wallet::fate::Records;
 
@@ -92,6 +92,7 @@ impl<'a> Twins<'a> {
                 !self.spellings.has(place)
                     && self.series.contains(&shape(&reference))
                     && !other.contains(char::is_alphabetic)
+                    && !names_a_month_of(&reference, other)
             };
             let fact = match (earlier, found_in) {
                 (Some((payee, paid)), _) if *payee != to || !is_same_or_rounded(*paid, amount) => continue,

@@ -300,6 +300,15 @@ fn other_months(word: &str) -> impl Iterator<Item = u8> {
     months::named_by(word).into_iter().filter(|&it| is_familiar(word) && month_named(word) != Some(it as i8))
 }
 
+/// Whether a word of `text` is, in some language, a month that `date` has as a number.
+pub(super) fn names_a_month_of(text: &str, date: &str) -> bool {
+    let mut months = fields(text).into_iter().flat_map(months_read_in);
+    months.any(|month| {
+        fields(date).iter().any(|it| it.parse() == Ok(month))
+            || day_numbered(date).is_some_and(|it| it.month() == month as i8)
+    })
+}
+
 /// As a salary's `ian-27` and `feb-27` do.
 fn name_different_months(one: &str, other: &str) -> bool {
     let word = |text| fields(text).into_iter().find(|it| is_word(it));
