@@ -495,6 +495,8 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [statement-drops-its-last-second](bug-statement-drops-its-last-second.md): `--to` left out entries that were dated at that time.
 - [reorg-ends-the-walk](bug-reorg-ends-the-walk.md): after a reorg of one block, the wallet showed no address without `--genesis`.
 - [list-needs-a-writable-folder](bug-list-needs-a-writable-folder.md): `pay` failed if the key's folder was read-only.
+- [list-ignores-a-second-unit](bug-list-ignores-a-second-unit.md): 5 mBTC was read as 5 BTC, and `0.5 1` as 0.51.
+- [list-counts-a-newcomer-twice](bug-list-counts-a-newcomer-twice.md): `pay` was refused for lack of money beside other commands.
 - [restarted-list-fails-the-wallet](bug-restarted-list-fails-the-wallet.md): a list of requests that started over failed the command.
 - [outbid-watch](bug-outbid-watch.md): a watch that the price had overtaken held up its account, and a sponsor.
 - [sponsor-forgets](bug-sponsor-forgets.md): a sponsor forgot its addresses at a restart.

@@ -28,6 +28,9 @@ That costs about 30 s. The next such payment had to wait for a seal anyway. The 
 We also built that wait for references and lists, and its test passed. But `pay` then ran for 20 blocks on a list of 300 rows at ten a block, where users are promised an end once the node has every row, and a script that relies on that could not be staged.
 Each `withdraw --reference` would also take 30 s. Those collisions need the owner to give one name to two payments, so we took that part out.
 
+We considered two more ways, and built neither. Failing every command whose payment is held up would pass the test, but 0.2.0's scripts rely on its success, and one that took the failure for final would pay again.
+Storing the mempool would survive a restart, but not a cut, nor a request that never arrived.
+
 No wait short of a seal is certain, and a payment that is held up may never get one. `no_command_succeeds_for_a_payment_whose_reference_another_machine_has_used` shows that later commands do fail, as they did before.
 
 `a_lost_payment_can_still_be_made_after_another_machine_has_made_one` and `two_machines_do_not_both_succeed_with_one_reference_although_every_node_has_forgotten_the_first` are expected to fail.

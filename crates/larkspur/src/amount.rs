@@ -165,7 +165,10 @@ fn ungrouped(number: &str, unit: Denomination) -> Result<String, String> {
     let number = number.replace('_', "");
     let is_gap = |it: char| it.is_whitespace() || "'’".contains(it);
     let whole = number.split(['.', ',']).next().unwrap_or_default();
-    if whole.contains(is_gap) && !is_in_thousands(whole.split(is_gap)) {
+    let fraction = number.rsplit_once(['.', ',']).map_or("", |it| it.1);
+    if whole.contains(is_gap) && !is_in_thousands(whole.split(is_gap))
+        || !are_decimals(fraction.split(is_gap))
+    {
         return Err("the digits are not in groups of three; write them without gaps".into());
     }
     let number = number.replace(is_gap, "");
@@ -192,6 +195,14 @@ fn ungrouped(number: &str, unit: Denomination) -> Result<String, String> {
 pub(crate) fn is_in_thousands<'a>(mut groups: impl Iterator<Item = &'a str>) -> bool {
     groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && !first.starts_with('0'))
         && groups.all(|group| group.len() == 3)
+}
+
+/// Such as `012 345 6` and `01 234 560`. The `5 1` of `0.5 1` may be two numbers.
+fn are_decimals<'a>(groups: impl Iterator<Item = &'a str>) -> bool {
+    match Vec::from_iter(groups.map(str::len))[..] {
+        [] | [_] | [2, 3, 3] => true,
+        [first, ref middle @ .., last] => first >= last.max(3) && middle.iter().all(|&it| it == first),
+    }
 }
 
 impl TryFrom<String> for Amount {

@@ -14,6 +14,8 @@ pub(super) struct Columns {
     unit: Option<Denomination>,
     /// A column that gives each row's unit. To ignore it would pay a row of another currency in BTC.
     currency: Option<usize>,
+    /// A column such as `units`, which may give the unit too, or else a quantity.
+    denomination: Option<usize>,
     /// Up to the last heading that is not empty.
     pub(super) width: usize,
     /// Whether the heading after the amount's is that of an id, such as `customer id`.
@@ -90,7 +92,10 @@ impl Columns {
         check_direction(cells, &cells[amount])?;
         let is_id = |it: &String| ["id", "no", "nr", "number"].contains(&it.as_str());
         let has_id_after_amount = cells.get(amount + 1).is_some_and(|it| words(it).iter().any(is_id));
-        Ok(Self { reference, address, amount, unit, currency, width, has_id_after_amount })
+        let denomination = cells
+            .iter()
+            .position(|it| ["units", "denomination", "denom"].contains(&words(it).concat().as_str()));
+        Ok(Self { reference, address, amount, unit, currency, denomination, width, has_id_after_amount })
     }
 
     pub(super) fn is_read(&self, column: usize) -> bool {
@@ -99,6 +104,16 @@ impl Columns {
 
     /// The row's unit, unless only its amount's own cell can say.
     pub(super) fn unit(&self, record: &Record) -> Result<Option<Denomination>, String> {
+        let unit = self.stated_unit(record)?;
+        let name = self.denomination.map_or("", |column| record.cell(column));
+        let is_a_word = !name.is_empty() && name.chars().all(char::is_alphabetic);
+        if is_a_word && unit.is_some() && unit_named(name) != unit {
+            return Err(format!("it also names another unit, {name:.40}"));
+        }
+        Ok(unit)
+    }
+
+    fn stated_unit(&self, record: &Record) -> Result<Option<Denomination>, String> {
         let Some(name) = self.currency.map(|column| record.cell(column)).filter(|it| !it.is_empty()) else {
             return Ok(self.unit);
         };

@@ -444,3 +444,25 @@ fn a_total_must_be_right_although_it_has_a_remark_or_stands_above_the_header() {
         assert_amounts(&format!("{title}\n{ROWS}\n{end}"), &[50_000_000, 1_000_000_000]);
     }
 }
+
+#[test]
+fn a_second_column_for_the_unit_must_agree_with_the_first() {
+    let list = |heading, cell| format!("reference,address,amount,currency,{heading}\na,@,0.5,BTC,{cell}");
+    for (heading, cell) in [("units", "mBTC"), ("Denomination", "sat")] {
+        assert_refused(&list(heading, cell), 2, "another unit");
+    }
+    for cell in ["BTC", "", "12"] {
+        assert_amounts(&list("units", cell), &[50_000_000]);
+    }
+}
+
+#[test]
+fn a_number_after_the_amount_in_its_cell_is_not_taken_for_more_decimals() {
+    let list = |cell| format!("reference,address,amount (BTC)\na,@,{cell}");
+    for cell in ["0.5 1", "0.25 12", "0.125 2027"] {
+        assert_refused(&list(cell), 2, "without gaps");
+    }
+    for cell in ["0.012 345 6", "0.01 234 560", "0.0123 4560"] {
+        assert_amounts(&list(cell), &[1_234_560]);
+    }
+}
