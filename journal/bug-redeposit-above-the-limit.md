@@ -24,4 +24,4 @@ Its control reports a bug, although we first wrote here that it passed. The cont
 so the signers now forward the payment as soon as the market falls. It was `confirming` before the command ran, and nothing was left to move. We kept that, since the API allows a forward until a reclaim is mined, and it saves the owner a fee.
 
 A copy of the case pays an address with a limit of 4,096 sat, which no forward fits in either market. It also demands that the control's new deposit is credited.
-This build is right in it with and without the trigger. Release 0.2.0 shows the bug, and passes the control.
+This build is right in it with and without the trigger. Release 0.2.0 shows the bug, and passes the control. An independent reading found the copy at least as strict as the original.
