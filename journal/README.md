@@ -580,3 +580,5 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [status-fails-while-stopping](bug-status-fails-while-stopping.md): `/status` answered 503 between a signal and the end of the process.
 - [nil-after-a-forgotten-vote](bug-nil-after-a-forgotten-vote.md): a device that has lost its record can vote nil in a round in which it voted for a block. This is open.
 - [saved-deposit-is-not-final](bug-saved-deposit-is-not-final.md): a deposit whose credit is sealed before its sighting is `saved` and not `final`. This is open.
+- [stream-misses-a-confirmed-payout](bug-stream-misses-a-confirmed-payout.md): a node that had missed the newest undone payout did not correct the confirmed ones before it.
+- [stream-repeats-for-an-old-reorg](bug-stream-repeats-for-an-old-reorg.md): a stream that moved to another node repeated payments for a reorg from before it began.

@@ -53,8 +53,9 @@ impl StreamPosition {
     pub(super) fn id(&self) -> EventId {
         let confirmed = self.cursor.confirmed.or(self.end.confirmed);
         let is_unconfirmed = |it: &&ToldPayout| it.seq >= self.buried_before && Some(it.seq.0) >= confirmed;
-        // Counts alone would have the correction repeated.
-        let needs_proof = self.cursor.paid <= self.undone_end.0;
+        // Counts alone would draw a needless correction, from this node or from one that has seen a shallow reorg.
+        let needs_proof = self.cursor.paid <= self.undone_end.0
+            || self.cursor.confirmed.is_some_and(|next| next < self.cursor.paid);
         let is_named = |it: &&ToldPayout| is_unconfirmed(it) || (needs_proof && self.sent.back() == Some(it));
         EventId { cursor: self.cursor, payouts: self.sent.iter().filter(is_named).copied().collect() }
     }
@@ -130,7 +131,8 @@ impl StreamPosition {
             self.cursor.paid = self.cursor.paid.min(undone.seq.0);
         }
         if self.sent.is_empty() {
-            self.cursor.paid = self.cursor.paid.min(unaffected.paid);
+            // This node may have missed the newest undone payouts, so that only the rewound counts fit those that it read.
+            self.cursor.paid = undone.iter().fold(self.cursor, before).paid.min(unaffected.paid);
         }
         self.buried_before = self.buried_before.min(Seq(self.cursor.paid));
         // A payment that is reported again is confirmed again.
@@ -266,6 +268,32 @@ mod tests {
 
         position.skip_to(ALL);
         assert_eq!(resumed_after_a_reorg(&position), 1, "the subscriber keeps a dead txid");
+    }
+
+    #[test]
+    fn a_node_that_missed_the_last_undone_payout_still_corrects_the_confirmed_ones_before_it() {
+        let [_, read] = last_three(true);
+        assert_eq!(resumed_from("4-4-3-3.0000002b", &[read]), 1, "the subscriber keeps a dead txid");
+    }
+
+    /// The id after four payments that were told as buried, by a node that knows of no reorg.
+    fn after_the_history(start: &str) -> String {
+        let mut position = StreamPosition::new(start.parse().unwrap(), ALL);
+        for payment in (0..4).map(Seq).map(paid_by([1, 7, 7, 7])) {
+            position.advance_past_payment(payment.map(|it| Payment { confirmations: BURIED_DEPTH, ..it }));
+        }
+        position.id().to_string()
+    }
+
+    #[test]
+    fn another_node_repeats_nothing_for_a_reorg_from_before_the_stream() {
+        assert_eq!(resumed_from(&after_the_history("4-0-0"), &last_three(false)), 4);
+    }
+
+    #[test]
+    #[should_panic(expected = "its payments come again")]
+    fn another_node_repeats_nothing_for_an_old_reorg_although_the_id_is_counts_alone() {
+        assert_eq!(resumed_from(&after_the_history("4-0"), &last_three(false)), 4, "its payments come again");
     }
 
     #[test]
