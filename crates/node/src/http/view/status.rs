@@ -243,10 +243,13 @@ alarm("key_in_use_elsewhere", message, false)
     fn seal_from_the_future(&self) -> Option<String> {
         let wait = self.genesis.start_of(self.chain.header(self.chain.sealed())?.slot).since(self.now.wall);
         (wait > MAX_CLOCK_SKEW).then(|| {
-            format!(
-                "the sealed block is {} s ahead of this node's clock; either that clock is slow, or the signers' clocks were ahead and the chain runs at half speed for twice that long",
-                wait.0 / 1000
-            )
+            let seconds = wait.0 / 1000;
+            match self.chain.sealed().height.0 {
+                0 => format!("by this node's clock, the network starts only in {seconds} s"),
+                _ => format!(
+                    "the sealed block is {seconds} s ahead of this node's clock; either that clock is slow, or the signers' clocks were ahead and the chain runs at half speed for twice that long"
+                ),
+            }
         })
     }
 
