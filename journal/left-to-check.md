@@ -103,7 +103,7 @@ No record has a `status` event to check promise 69 on. The checks that an act no
 
 ## Tests
 
-- `scripts/promises` [last ran whole](promise-check.md#seed-9413-at-b0c8a940) at b0c8a940, where one event broke ten promises. No whole run has had the fixes since then. The hard hours of seed 9201 have not been played since [the lab was mended](bug-lab-reads-two-moments.md), nor has `scripts/fuzz` run with [its new settings](tests-brought-back.md).
+- `scripts/promises` [last ran whole](promise-check.md#seed-27101-at-d0de7d46) at d0de7d46, where one skipped set broke two promises. No whole run has had the fixes since then. The hard hours of seed 9201 have not been played since [the lab was mended](bug-lab-reads-two-moments.md), nor has `scripts/fuzz` run with [its new settings](tests-brought-back.md).
 - Only 16 of the 38 fault scenarios [were played](final-checks.md#sixteen-of-them-at-b0c8a940) at b0c8a940, and only `all-killed`, which CI plays, on later code.
 - `scripts/thousand` has run once at full size, and [its pause lasted only a second](final-checks.md#the-first-faults-came-late). It has not run since the lab was mended. `scenarios/long` has not been played on the final code.
 - `fee-limit` [no longer shows](final-checks.md#four-hostile-devices-no-longer-reach-the-fee-limit) the daily limit stopping hostile devices alone.

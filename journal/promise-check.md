@@ -480,3 +480,41 @@ All ten come from one event in `long_outage`. The nodes needed about 150 s to re
 One term passed meanwhile with no set in office, which broke 7 and 101. The fault was the product's: [a stranger's dust slowed every block](bug-dust-slows-every-block.md). Promise 203, which broke at 6dbef38f, did not break.
 
 We played the part `recoveries` again with the fix, at 9d680495. It exited with 0, and the nodes resumed in 8 s.
+
+## Seed 27101 at d0de7d46
+
+We played all four parts on 16 cores of their own, in 30 minutes. The check exited with 1: 124 promises held, 60 held in part, 110 are left to tests, 4 have no check, and **2 broke,** 7 and 101.
+
+Both come from one complaint in `recoveries`. The baton skipped epoch 23 in `undone_settlement`, "although the payouts ['4c591ed0…'] were signed meanwhile". The record and the logs show this, in seconds into that act:
+
+| Time | What happened |
+|---|---|
+| 22.9 | The act killed five devices, and seals stopped with set 20 in office. It then mined past that set's deadline. |
+| 85.6 | Election 23 closed. Only a seal puts a set in office, so set 20 went on paying by the emergency leaf. |
+| 105.8 | Basalt mined block 6206. |
+| 106.7 | Set 20 signed 4c591ed0, and Basalt accepted it. It is an emergency payout that relies on the unsealed block 1904. Six devices were dead. |
+| 106.9 | The harness started them, and lowered the market from 40 to 5 sat/vB. |
+| 109.2 | A node first showed set 23 in office. All nodes were ready at 109.9. |
+| 112.3 | A node first showed set 24 in office. |
+| 115.1 | Basalt mined block 6207, with that payout. The handover from 20 to 24 was signed 0.06 s later. |
+| 115.7 | Block 6208 held that handover. It lists 21 and 22 as lapsed, and 23 as skipped after taking office. |
+
+So the payout was no handover because set 20 was still in office when it was signed. Set 23 then held office for 3 s, in which Basalt mined no block.
+The skip is real. It is the README's open bug that a boundary has no recycle if no handover is mined in that set's whole term, here through a lost quorum.
+`a_boundary_has_its_recycle_although_five_devices_are_away_for_the_whole_term` is expected to fail for it. We changed nothing in the product.
+
+We suspected the coordinator too, since no handover replaced the pending payout in the 6 s before block 6207. That payout paid 41.48 sat/vB and 78,771 sat, and a replacement must beat both.
+In a market of 5, signers allow about 7.25 sat/vB on its size plus 2,500 vB, which no size satisfies. This is by reading and arithmetic, and we did not stage it.
+It put the handover to set 24 off by one block. A replacement could not have helped set 23, whose term had ended before the next block.
+
+### The judge dated the payout wrongly
+
+The judge excuses a skip if no Basalt block could have held the handover, and takes a payout from the set's term as proof of the contrary. It asked only whether that payout was *mined* in an outage.
+So it passed the ten emergency payouts of blocks 6197 to 6206, and accused the eleventh, which waited 8 s for a block.
+
+It now also counts a payout as the outage's if Basalt first got it while the harness's faults left no quorum, no later than 2 s after the seating, and mined it only after the term.
+Our first version lacked the second condition, and so excused emergency payouts that were signed long after the seating. Someone else found that by reading, and approved the change with that condition.
+Every Basalt block of the term is judged as before. We did not date all payouts by their arrival, since that would excuse one that signers failed to replace before a block in the term.
+
+`PayoutsOfASkippedTerm` in `test_judge.py` has this case, which failed before, and five neighbours that both versions accuse. On the record of `recoveries`, the mended `every_boundary` has no complaint, and both versions catch all 15 of its planted faults.
+We did not play the run again, and its verdict stands as given above.

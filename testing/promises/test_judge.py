@@ -14,7 +14,7 @@ import plant
 from acts import upgrading
 from basalt_format import SEATS
 from checks import CHECKS
-from checks.recycles import _spans_without_quorum
+from checks.recycles import _signed_in_office, _spans_without_quorum
 from cluster import Cluster
 from parts import LANES, PARTS
 
@@ -66,6 +66,42 @@ class Outages(unittest.TestCase):
 
     def test_a_quorum_is_away_from_when_the_fifth_device_has_stopped_until_the_eleventh_is_back(self):
         self.assertEqual([self.outage("kill", "start"), self.outage("pause", "resume")], [(105, 211)] * 2)
+
+
+class PayoutsOfASkippedTerm(unittest.TestCase):
+    def accuses(self, mined: int, accepted: int = 109, seated: int = 112, dead: int = 5, deadline: int = 4032) -> bool:
+        """A payout stays with set 0. Set 1's term is from 72 to 132, devices are dead from 50 to 110, and all are ready at 113."""
+        devices = Outages.DEVICES
+        faults = [SimpleNamespace(t=time, do=do, nodes=devices[:dead]) for time, do in ((50, "kill"), (110, "start"))]
+        played = [SimpleNamespace(t=time, stops_payments=True) for time in (0, 200)]
+        sets = {epoch: SimpleNamespace(epoch=epoch, devices=devices, members=[("member", 1)], deadline=deadline) for epoch in (0, 1)}
+        blocks = [SimpleNamespace(t=height, withdrawals=0) for height in range(1, 200)]
+        payout = SimpleNamespace(txid="payout", relies_on=90, height=1, coins=[(1, "home")], paid_before=0)
+        record = SimpleNamespace(
+            lines=defaultdict(list, fault=faults, act=played, ready=[SimpleNamespace(t=113)]),
+            names={name: name for name in [*devices, "member"]},
+            params=SimpleNamespace(epoch_blocks=60, emergency_delay_blocks=4032),
+            elections=SimpleNamespace(closers=[blocks[59]], sets=sets),
+            epoch_of={"home": 0},
+            blocks=blocks,
+            vault=SimpleNamespace(payouts=[payout]),
+            accepted=[(accepted, payout)],
+            basalt_log=[SimpleNamespace(event="connected", height=1, ms=1000 * mined)],
+            time_of=lambda block: block.t,
+            faults=lambda _: [],
+            replies=lambda _: [SimpleNamespace(t=seated, reply={"items": [{"epoch": 1}]})],
+        )
+        return bool(_signed_in_office(record, 1))
+
+    def test_one_that_was_signed_without_a_quorum_and_mined_after_the_term_proves_nothing(self) -> None:
+        self.assertFalse(self.accuses(mined=133))
+
+    def test_it_counts_if_it_was_mined_in_the_term_or_signed_with_a_quorum_or_after_the_seating(self) -> None:
+        self.assertTrue(self.accuses(mined=131))
+        self.assertTrue(self.accuses(mined=133, accepted=111))
+        self.assertTrue(self.accuses(mined=133, dead=4))
+        self.assertTrue(self.accuses(mined=133, seated=100))
+        self.assertTrue(self.accuses(mined=133, seated=100, deadline=0))
 
 
 class FillingTheVault(unittest.TestCase):

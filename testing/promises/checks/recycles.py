@@ -203,12 +203,27 @@ def _mined_at(record):
 def _signed_in_office(record, epoch):
     """The mined payouts that rely on a block from that set's time in office. However slow the machine was, they prove that signing worked."""
     length, mined_at, outages = record.params.epoch_blocks, _mined_at(record), list(_outages(record))
+
+    def is_from_an_outage(tx):
+        mined = mined_at[tx.height]
+        if any(since <= mined <= till for since, till in outages):
+            return True
+        return mined > _term(record, epoch)[1] and _was_sent_without_quorum(record, tx) and not _was_sent_after_seating(record, tx, epoch)
+
     return [
         tx.txid
         for tx in record.vault.payouts
         if epoch * length + STALE_BLOCKS <= tx.relies_on < (epoch + 1) * length
-        and (not any(since <= mined_at[tx.height] <= till for since, till in outages) or _was_free_to_hand_over(record, tx, epoch))
+        and (not is_from_an_outage(tx) or _was_free_to_hand_over(record, tx, epoch))
     ]
+
+
+def _was_sent_without_quorum(record, tx):
+    """Whether Basalt first got it while the harness's own faults let nobody seal. Only a seal puts a set in office."""
+    sent = min((time for time, each in record.accepted if each.txid == tx.txid), default=math.inf)
+    calm = max((ready.t for ready in record.lines["ready"] if ready.t <= sent), default=0)
+    ends = [till for since, till in _until_calm(record, _losses_of_quorum) if since <= sent <= till]
+    return any(began <= sent < till for end in ends for began, till in _spans_without_quorum(record, calm, end))
 
 
 def _was_free_to_hand_over(record, tx, epoch):
@@ -219,6 +234,10 @@ def _was_free_to_hand_over(record, tx, epoch):
     week = max(12, record.params.emergency_delay_blocks // 4)
     if any(block.withdrawals > tx.paid_before and block.basalt_height + week <= tx.height for block in record.blocks):
         return False
+    return _was_sent_after_seating(record, tx, epoch)
+
+
+def _was_sent_after_seating(record, tx, epoch):
     seated = min(call.t for call in record.replies("/committees.*") if any(each["epoch"] == epoch for each in call.reply["items"]))
     return seated + SIGNING_SECONDS < min(time for time, each in record.accepted if each.txid == tx.txid)
 
