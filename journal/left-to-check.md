@@ -33,6 +33,7 @@ These leads are settled:
 | Repricing skipped the check of funds, a restarted list failed the wallet, a rerun of an outbid watch waited behind a gap, and `Total,,3,5` passed for 3. | All four were real, and are fixed: [the funds](bug-reprice-skips-the-funds.md), [the list](bug-restarted-list-fails-the-wallet.md), [the watch](bug-wallet-keeps-a-dropped-watch.md) and [the total](bug-amount-cut-before-a-number.md). |
 | `submit` sends nothing at a node without Basalt. | It does fail there with `not_ready`, and so does 0.2.0's. Such a node shows no request's state, so the wallet can neither count the held requests nor report its own. We left that. |
 | Two seeds with reboots failed. | The fault was in [the simulated operators](seed-2101909.md). |
+| After every node had been wiped under 0.1.0, upgraded nodes showed final deposits with null fields. | It repeats, and [stays open](bug-first-release-forgets-a-payment.md). Release 0.1.0 had lost those fields. |
 | A device with a founding mark might vote before it has its frontier. | By reading, the mark makes a device warm only while neither chain shows a signature. Afterwards it waits for its frontier like any other, and the tests notice [every mutant](mutants.md#the-signer) of that rule. |
 | A scan might succeed at a node that is behind Basalt. | By reading, it fails unless `--through` names a height that the wallet's server has reached. |
 | Genesis accepted an `emergency_delay_blocks` beyond any valid height. | It was real, and is [refused](genesis-units.md). |
@@ -66,7 +67,6 @@ These gaps are known:
 - About 35 bugs' files [do not say](seeing-tests-fail.md#what-is-left) whether their tests were seen to fail without their fixes.
 - An independent test at full size, on five cores, once took 102 s to become ready after its faults had ended.
 - An independent test saw the audit stay undecided after `seating_undecided`.
-- After every node had been wiped under 0.1.0, upgraded nodes once showed final deposits with null fields.
 - With uplinks of 256 kbit/s, a recycle of 4,000 UTXOs was unfinished after four minutes. With members at 64 kbit/s, seals stopped for two.
 
 These were attacked by reading alone, or little more: naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,

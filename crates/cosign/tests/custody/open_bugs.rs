@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each test asserts what is right, and is expected to fail.
 
 use chain::BURIED_DEPTH;
-use chain::testing::account;
+use chain::testing::{account, producer};
 use cosign::DepositState;
 use primitives::{Millis, Seq};
 
@@ -56,4 +56,41 @@ fn a_withdrawal_stays_pending_at_a_node_whose_new_basalt_server_lacks_its_payout
 
     assert_eq!(payout(&bench, peer()), Some(pending.clone()));
     assert_eq!(payout(&bench, shop()), Some(pending), "it is only saved again");
+}
+
+/// Seals Basalt's credits in blocks of release 0.1.0, which have no place for sightings.
+fn save_as_the_first_release(bench: &mut Bench) {
+    bench.grow(0);
+    let (Bench { network, chain, .. }, owner) = (bench, producer(0));
+    for _ in 0..chain::SAVED_DEPTH {
+        let ticket = network.ticket(0, chain.tip_header().slot);
+        let block = chain.build_block(ticket, owner.key(), &owner, &network.peg).unwrap();
+        let body = chain::Body { extension: None, ..block.body };
+        network.feed(chain, [&network.sign(chain::Header { body: body.digest(), ..block.header }, body)]);
+    }
+    network.seal_deep(chain);
+}
+
+#[test]
+#[should_panic(expected = "a final entry has changed")]
+fn a_final_deposit_that_every_node_of_the_first_release_has_forgotten_does_not_change_when_it_is_announced() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay(&mut bench, 0, 1, 400_000, LIMIT);
+    mine(&mut bench, 2 + BURIED_DEPTH);
+    save_as_the_first_release(&mut bench);
+    bench.restart_all(|_| store::MemoryStore::shared());
+    bench.run(Millis(2_000));
+    bench.save(&[]);
+    let before = entry(&bench, shop(), deposit.outpoint).unwrap();
+
+    assert!(bench.nodes.get_mut(&shop()).unwrap().trace(
+        &bench.chain,
+        deposit.outpoint,
+        None,
+        &[deposit.terms()]
+    ));
+    bench.run(Millis(2_000));
+
+    let after = entry(&bench, shop(), deposit.outpoint).unwrap();
+    assert!(before.is_provisional || after.paid == before.paid, "a final entry has changed");
 }
