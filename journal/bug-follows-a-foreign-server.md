@@ -12,6 +12,14 @@ With no fit server, the node used the first. It then took that server's tip as i
 
 A server that is one of several must show the block that genesis names before it gives a block, and gets no other call while it is known to be foreign. A node with one server still raises the alarm of its books.
 
+## A node's only server
+
+An independent test of the operator's tools later showed what that exception cost. The books took the foreign chain for a reorg, and stepped back 24 blocks before they raised `wrong_basalt`. They noted those blocks' payouts as undone, so after the repair a resumed stream repeated `paid` and `confirmed`.
+A shorter foreign chain raised no alarm at all.
+
+An only server is now checked too, and the node raises the alarm with its books untouched. So a shorter foreign chain now also takes a restart, as the runbook says.
+We did not filter the notes instead, since they lack the heights that would show a payout to be back in its place. The test is `the_only_server_gives_no_block_of_another_network_however_long_its_chain_is`.
+
 ## Cost
 
 It is one more call every ten seconds.

@@ -99,6 +99,8 @@ pub enum Fetched {
     },
     /// Basalt did not answer.
     Unreachable,
+    /// The only server has another block in place of the one that genesis names.
+    OtherChain,
 }
 
 /// A Basalt block without most of the witnesses, which are most of its bytes.

@@ -214,7 +214,7 @@ impl Follower {
             }
             return Ok(());
         }
-        self.is_unreachable = matches!(fetched, Fetched::Unreachable);
+        self.is_unreachable = matches!(fetched, Fetched::Unreachable | Fetched::OtherChain);
         if let Some(height) = self.asked_ahead.take() {
             self.read_ahead(height, fetched, now);
             return Ok(());
@@ -238,6 +238,10 @@ impl Follower {
                 self.books().is_some_and(|books| books.block() == hash && books.height() >= tip)
             }
             Fetched::NoneYet { tip } if self.books().is_some_and(|books| books.block() == tip) => true,
+            Fetched::OtherChain => {
+                self.retry.start(now, timeouts::BASALT_FRESH_FOR);
+                return Err(Alarm::WrongBasalt);
+            }
             // A Basalt whose tip is below ours, or beside it, is itself catching up. So is one that has not passed the winner of a reorg.
             Fetched::Block { .. } | Fetched::NoneYet { .. } | Fetched::Unreachable => {
                 self.doubt = if self.is_unreachable { None } else { Some(doubt) };

@@ -208,7 +208,11 @@ impl Servers {
             }
         }
         self.note_outage(true);
-        Fetched::Unreachable
+        // Of several servers, another may yet come up.
+        match &self.all[..] {
+            [only] if only.is_foreign() => Fetched::OtherChain,
+            _ => Fetched::Unreachable,
+        }
     }
 
     /// The first survey comes before the first block, so that a server of another network is not followed while there is a right one.
@@ -326,7 +330,7 @@ impl Server {
 
     /// Fetches a block, if the server meets the [requirements].
     ///
-    /// One of several must also be on this network's chain. If the only one is not, the books raise an alarm.
+    /// It must also be on this network's chain, or the books would take its blocks for a reorg of everything.
     async fn fetch(
         &self,
         Servers { all, network, work, .. }: &Servers,
@@ -337,8 +341,10 @@ impl Server {
             lock(&self.checked_at).take().filter(|at| at.elapsed() < timeouts::BASALT_CHECK_INTERVAL);
         if recent.is_none() || self.is_foreign() {
             self.health.note(Need::Settings, self.check(network).await?);
-            if all.len() > 1 {
-                self.check_chain(network).await?;
+            let chain = self.check_chain(network).await;
+            // If the only server has yet to reach genesis, the fetch says why.
+            if all.len() > 1 || self.is_foreign() {
+                chain?;
             }
         }
         let run = lock(&self.read_ahead).take();

@@ -111,6 +111,16 @@ async fn a_server_of_another_network_is_not_used_although_it_is_first_and_its_ch
 }
 
 #[tokio::test]
+async fn the_only_server_gives_no_block_of_another_network_however_long_its_chain_is() {
+    let fleet = Fleet::of(&[2]).await;
+    fleet.controls[0].mine(5).await.unwrap();
+
+    for height in [3, 9] {
+        assert!(matches!(fetch(&fleet.client, height, None).await, Fetched::OtherChain));
+    }
+}
+
+#[tokio::test]
 async fn a_server_that_answers_is_left_when_it_has_no_estimate_or_gets_no_blocks() {
     let fleet = Fleet::of(&[1, 1, 1]).await;
     block(&fleet.client, 0, None).await;
