@@ -583,4 +583,6 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [stream-misses-a-confirmed-payout](bug-stream-misses-a-confirmed-payout.md): a node that had missed the newest undone payout did not correct the confirmed ones before it.
 - [stream-repeats-for-an-old-reorg](bug-stream-repeats-for-an-old-reorg.md): a stream that moved to another node repeated payments for a reorg from before it began.
 - [network-begins-before-its-start](bug-network-begins-before-its-start.md): nodes that were started over 10 s before `start_ms` began the chain at once.
+- [stream-keeps-an-undone-loss](bug-stream-keeps-an-undone-loss.md): a stream did not report that a deep reorg had undone a final `lost`.
+- [early-deposit-names-the-handover](bug-early-deposit-names-the-handover.md): a deposit that is mined ahead of its handover shows that block's height. This is open.
 - [first-release-forgets-a-payment](bug-first-release-forgets-a-payment.md): a final deposit of 0.1.0 can have null fields that are filled in later. This is open.

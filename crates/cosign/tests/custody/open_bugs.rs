@@ -94,3 +94,22 @@ fn a_final_deposit_that_every_node_of_the_first_release_has_forgotten_does_not_c
     let after = entry(&bench, shop(), deposit.outpoint).unwrap();
     assert!(before.is_provisional || after.paid == before.paid, "a final entry has changed");
 }
+
+#[test]
+#[should_panic(expected = "it names the block of the handover")]
+fn a_deposit_with_a_memo_names_its_own_block_although_it_was_mined_ahead_of_the_handover_to_its_address() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let fork = bench.ledger.height();
+    bench.hand_over();
+    let deposit = bench.deposit(1, &account(1), 500_000);
+    let payment = bench.ledger.transaction(&deposit.txid).unwrap().clone();
+
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.mine_privately([payment]);
+    let height = primitives::BasaltHeight(bench.ledger.height());
+    bench.mine_slowly(2 * BURIED_DEPTH);
+    bench.save(&[]);
+
+    let shown = entry(&bench, shop(), deposit).unwrap().mined_at;
+    assert!(shown.is_none_or(|it| it == height), "it names the block of the handover");
+}
