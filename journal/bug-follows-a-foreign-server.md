@@ -19,6 +19,7 @@ A shorter foreign chain raised no alarm at all.
 
 An only server is now checked too, and the node raises the alarm with its books untouched. So a shorter foreign chain now also takes a restart, as the runbook says.
 We did not filter the notes instead, since they lack the heights that would show a payout to be back in its place. The test is `the_only_server_gives_no_block_of_another_network_however_long_its_chain_is`.
+Three tests of forged blocks then failed, since their genesis named no block of their own mock server. It now names the first, and their demands are the same.
 
 ## Cost
 

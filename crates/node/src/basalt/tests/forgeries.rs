@@ -24,7 +24,16 @@ fn block_on(parent: Option<&Block>, bits: u32, meets_its_target: bool) -> Block 
 }
 
 /// A server whose chain ends with `blocks`, the last of them at `height`. It gives `invalidateblock` that `refusal`, or else Core's answer.
-async fn server_of(blocks: Vec<Block>, height: u32, refusal: Option<StatusCode>) -> Settings {
+///
+/// It comes with a genesis that names the first of them.
+async fn server_of(
+    blocks: Vec<Block>,
+    height: u32,
+    refusal: Option<StatusCode>,
+) -> (Settings, chain::Genesis) {
+    let mut genesis = chain::testing::Setup::default().genesis();
+    genesis.basalt.height = BasaltHeight(height + 1 - blocks.len() as u32);
+    genesis.basalt.block = blocks[0].block_hash();
     let answer = move |call: &Value| {
         let named = || blocks.iter().find(|it| json!(it.block_hash()) == call["params"][0]).unwrap();
         let at = |asked: u64| blocks.iter().nth_back(height as usize - asked as usize).unwrap().block_hash();
@@ -56,11 +65,11 @@ async fn server_of(blocks: Vec<Block>, height: u32, refusal: Option<StatusCode>)
     tokio::spawn(
         axum::serve(listener, axum::Router::new().route("/", axum::routing::post(serve))).into_future(),
     );
-    settings
+    (settings, genesis)
 }
 
-fn signers_client(settings: &Settings) -> Result<Client, Error> {
-    Client::for_signer(settings, &chain::testing::Setup::default().genesis())
+fn signers_client((settings, genesis): &(Settings, chain::Genesis)) -> Result<Client, Error> {
+    Client::for_signer(settings, genesis)
 }
 
 #[tokio::test]
@@ -76,9 +85,9 @@ async fn a_block_must_meet_its_parents_target_or_after_a_retarget_a_quarter_of_i
         let parent = block_on(None, BITS, true);
         let blocks = vec![parent.clone(), block_on(Some(&parent), BITS, true)];
         let newest = block_on(blocks.last(), bits, meets_its_target);
-        let settings = server_of([blocks, vec![newest]].concat(), height, Some(StatusCode::FORBIDDEN)).await;
+        let server = server_of([blocks, vec![newest]].concat(), height, Some(StatusCode::FORBIDDEN)).await;
         for has_read_the_parent in [false, true] {
-            let client = signers_client(&settings).unwrap();
+            let client = signers_client(&server).unwrap();
             if has_read_the_parent {
                 block(&client, height - 1, None).await;
             }
@@ -95,19 +104,19 @@ async fn a_block_must_meet_its_parents_target_or_after_a_retarget_a_quarter_of_i
 
 #[tokio::test]
 async fn a_separate_signer_follows_no_server_whose_chain_its_node_could_change() {
-    let settings = server_of(vec![block_on(None, REGTEST, true)], 0, None).await;
-    let client = signers_client(&settings).unwrap();
+    let server = server_of(vec![block_on(None, REGTEST, true)], 0, None).await;
+    let client = signers_client(&server).unwrap();
 
     assert!(matches!(fetch(&client, 0, None).await, Fetched::Unreachable));
     assert!(client.trouble(Need::Blocks).unwrap().contains("`rpcwhitelist`"));
-    block(&Client::for_node(&settings, &chain::testing::Setup::default().genesis()).unwrap(), 0, None).await;
+    block(&Client::for_node(&server.0, &server.1).unwrap(), 0, None).await;
 }
 
 #[tokio::test]
 async fn a_proxy_may_forbid_that_call_in_its_own_way() {
     for refusal in [StatusCode::UNAUTHORIZED, StatusCode::INTERNAL_SERVER_ERROR, StatusCode::OK] {
-        let settings = server_of(vec![block_on(None, REGTEST, true)], 0, Some(refusal)).await;
-        block(&signers_client(&settings).unwrap(), 0, None).await;
+        let server = server_of(vec![block_on(None, REGTEST, true)], 0, Some(refusal)).await;
+        block(&signers_client(&server).unwrap(), 0, None).await;
     }
 }
 
@@ -130,6 +139,9 @@ async fn a_signer_takes_no_block_that_its_server_has_made_up() {
 #[test]
 #[should_panic(expected = "it would believe whoever answers")]
 fn a_signer_refuses_plain_http_to_another_machine() {
-    let client = signers_client(&Settings::one("http://core.invalid:8332", None));
+    let client = signers_client(&(
+        Settings::one("http://core.invalid:8332", None),
+        chain::testing::Setup::default().genesis(),
+    ));
     assert!(client.is_err(), "it would believe whoever answers");
 }
