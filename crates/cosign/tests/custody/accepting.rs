@@ -44,6 +44,22 @@ fn an_old_disk_brings_back_no_acceptance_that_was_taken_back() {
 }
 
 #[test]
+fn a_loss_of_nothing_is_accepted_with_zero_and_a_restart_takes_that_back() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.deposit(0, &chain::testing::account(0), COIN / 100);
+    bench.mine(8);
+    bench.save(&[]);
+    bench.ledger.reorg(8).unwrap();
+    bench.mine(8);
+    bench.record(&[]);
+    bench.run(Millis(200));
+
+    accept(&mut bench, 0);
+    assert_eq!(bench.witness().recovery().unwrap().awaits, Awaits::Seal);
+    assert_eq!(awaits_after_a_restart(&mut bench), Awaits::Operator);
+}
+
+#[test]
 fn a_disk_from_an_earlier_recovery_accepts_no_later_loss() {
     let mut bench = Bench::new(&[COIN; 5]);
     lose_a_deposit(&mut bench, COIN / 100);
