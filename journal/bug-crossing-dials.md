@@ -23,3 +23,5 @@ The first attempt is still lost. If the lower identity's dial fails, the higher 
 ## Test
 
 `after_two_dials_have_crossed_on_a_slow_link_only_one_side_dials_again_soon` failed with the wait set to nothing. The case that first showed it made its two seals in 21 to 22 s, in three runs of three.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

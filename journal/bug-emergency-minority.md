@@ -20,3 +20,5 @@ No new federation has fewer than three devices, and none of four survives the lo
 ## Tests
 
 `founders_and_nodes_refuse_a_network_that_could_fork_or_freeze`.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -24,3 +24,5 @@ Requests that were already waiting behind the watch still wait, until its nonce 
 
 The script that showed the sponsor's bug founds four devices with thresholds of 3 and 2, which `genesis` [now refuses](bug-emergency-minority.md). That refusal cannot be narrower: a roll call needs only the emergency threshold, so each half of a split passes one whenever that is no majority.
 A copy of the script that adds only `emergency_minority = true` to its plan shows the bug before this fix, and passes after it.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

@@ -21,3 +21,5 @@ After three empty blocks, deposits pay a quarter more. Estimates that are over a
 ## Tests
 
 `a_forward_that_blocks_leave_out_is_raised_although_it_pays_every_estimate` and `empty_blocks_raise_a_forward_by_no_more_than_a_quarter` both failed with the first fix. Seed 48 passes.
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

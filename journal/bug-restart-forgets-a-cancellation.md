@@ -27,3 +27,5 @@ In `crates/chain/tests/chain/named.rs`: `a_cancelled_request_is_still_called_can
 ## Checked independently
 
 The case that first showed it now holds. Another tester cancelled requests across kills, and found [one form that is still unknown](bug-cancellation-with-both-is-unknown.md).
+
+A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.

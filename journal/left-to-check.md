@@ -64,7 +64,7 @@ These gaps are known:
 - By an independent reading, `cancel --reference 7` says that the request will never be paid while `007` is open, although it warns that the node knows no `7`. And `deposits TXID --wait` fails on a payment that is `not_forwarded`, which may be credited soon after. Neither has had an attempt.
 - By reading, one revoked word discards a whole relayed answer to a roll call, and a restarted relay forgets the revocation. With five devices no read was refused.
 - Two stories of `slow_devices` were eased when signed proposals redrew them. Three expected failures keep what they had demanded, and one wait of 92 s is not traced.
-- About 35 bugs' files [do not say](seeing-tests-fail.md#what-is-left) whether their tests were seen to fail without their fixes.
+- About 30 bugs' files [do not say](seeing-tests-fail.md#what-is-left) whether their tests were seen to fail without their fixes.
 - An independent test at full size, on five cores, once took 102 s to become ready after its faults had ended.
 - An independent test saw the audit stay undecided after `seating_undecided`.
 - With uplinks of 256 kbit/s, a recycle of 4,000 UTXOs was unfinished after four minutes. With members at 64 kbit/s, seals stopped for two.

@@ -68,6 +68,11 @@ Each of these tests passed as the code stands, and failed with each edit in its 
 | `a_list_of_requests_may_start_over` | It may not. |
 | `overstated_heights_lapse_…` | They never do. |
 | `a_payment_to_an_address_that_only_the_wallet_…` | The wallet reminds nobody. |
+| `a_cancelled_request_is_still_called_…`, `a_recorded_request_that_loses_a_reorg_…` | Cancellations are not stored. |
+| `after_two_dials_have_crossed_…` | Neither side holds back. |
+| `a_forward_that_blocks_leave_out_…` | It is never raised. |
+| `founders_and_nodes_refuse_a_network_…` | A minority's emergency threshold is accepted. |
+| `a_watch_that_was_outbid_can_be_bought_…` | The mempool keeps it. |
 
 ## What did not
 
@@ -78,6 +83,6 @@ Each of these tests passed as the code stands, and failed with each edit in its 
 
 ## What is left
 
-We began with every test of which the journal said that nobody had seen it fail, and went on to some of which it said nothing. About 35 other bugs' files still say nothing either way.
+We began with every test of which the journal said that nobody had seen it fail, and went on to some of which it said nothing. About 30 other bugs' files still say nothing either way.
 
 Nobody has seen the simulation fail a run for [a device that stays cold](tests-that-were-changed.md#the-simulations-wait-for-a-wiped-device).

@@ -419,3 +419,6 @@ Someone who wrote none of these changes read every test and judge that lost or c
 | `a_saved_deposit_is_final_although_its_sighting_is_late` | Stricter. It now stages the late sighting. |
 | A statement's last second (85153dbe) | The old assertion demanded the bug. The new ones are as exact. |
 | A cursor of deposits at a node that never read its branch | **A trade.** The old test demanded a refusal, and the new one demands a list that repeats a deposit. It is as strict about skipping one, and release 0.2.0 could repeat one too. |
+| An acceptance that outlasts a restart | Its fix was undone, so it is an expected failure with the same demand. The taking back has a stricter test, and the golden store loses only a table that no release had. |
+| The stand-in servers of `forgeries.rs` | As strict. Their genesis now names their first block. |
+| The judge of skipped sets (479c2b04) | The old one accused a payout that was sent before the set was seated. **The first replacement was weaker,** since it also excused emergency payouts from after the seating. It now accuses those, and its test has one. |
