@@ -16,6 +16,7 @@ A reference after the amount is refused if its row is shorter than most, and all
 
 A sound list without a total is refused if a few rows leave out a number that is written like their amount, or if only one row has a number after its amount and others are short.
 A short row that fits the longer ones as it stands, and whose amount is written like no number of the next column, is still paid as it stands. So is a list in which every row lacks the same cell.
+`a_row_that_lacks_its_amount_is_not_paid_although_no_longer_row_gives_it_away` is expected to fail.
 
 ## Tests
 

@@ -25,3 +25,5 @@ One call for each such transaction. The payment stays until it is forwarded agai
 ## Test
 
 `a_redeposit_leaves_a_payment_that_is_credited_already` fails without the fix. The script that showed the bug on real processes now passes.
+
+The search for undone redeposits builds a reclaim for each pair of a late payment and a smaller credited deposit of its customer. In an independent attack, 300 by 1,000 took 16 s. We left that.

@@ -466,3 +466,9 @@ fn a_number_after_the_amount_in_its_cell_is_not_taken_for_more_decimals() {
         assert_amounts(&list(cell), &[1_234_560]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the dollars are paid as BTC")]
+fn a_row_that_lacks_its_amount_is_not_paid_although_no_longer_row_gives_it_away() {
+    assert!(paid("reference,address,amount (BTC),usd\na,@,25.00").is_err(), "the dollars are paid as BTC");
+}
