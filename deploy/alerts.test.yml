@@ -164,3 +164,61 @@ tests:
       - expr: ALERTS
         eval_time: 15m
         exp_samples: []
+
+  - name: the old election of a node that is cut off silences nothing
+    interval: 1m
+    input_series:
+      - { series: 'larkspur_tip_height{instance="a"}', values: 3400+2x20 }
+      - { series: 'larkspur_tip_height{instance="b"}', values: 2800x20 }
+      - { series: 'larkspur_election_rate{instance="a",election="open"}', values: 1900x20 }
+      - { series: 'larkspur_election_rate{instance="b",election="open"}', values: 2700x20 }
+      - { series: 'larkspur_election_min_rate{instance="a",election="open"}', values: 2095x20 }
+      - { series: 'larkspur_election_min_rate{instance="b",election="open"}', values: 2095x20 }
+      - { series: 'larkspur_election_blocks{instance="a",election="open"}', values: 520+2x20 }
+      - { series: 'larkspur_election_blocks{instance="b",election="open"}', values: 2800x20 }
+      - { series: 'larkspur_hashrate_of_majority{instance="a"}', values: 0.3x20 }
+      - { series: 'larkspur_hashrate_of_majority{instance="b"}', values: 0.48x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="LarkspurElectionSlow"}', value: 1 }
+          - { labels: '{alertname="LarkspurMajorityCheap"}', value: 1 }
+
+  - name: a node on a longer false branch does not hide the books of one that is ready
+    interval: 1m
+    input_series:
+      - { series: 'larkspur_ready{instance="a"}', values: 1x20 }
+      - { series: 'larkspur_basalt_height{instance="a"}', values: 100x20 }
+      - { series: 'larkspur_basalt_height{instance="b"}', values: 140x20 }
+      - { series: 'larkspur_vault_sats{instance="a"}', values: 200x20 }
+      - { series: 'larkspur_owed_sats{instance="a"}', values: 201x20 }
+      - { series: 'larkspur_day_withdrawals_sats{instance="a"}', values: 30x20 }
+      - { series: 'larkspur_reserve_sats{instance="a"}', values: 0x20 }
+      - { series: 'larkspur_fee_limit_sats{instance="a"}', values: 250x20 }
+      - { series: 'larkspur_fee_limit_left_sats{instance="a"}', values: 100x20 }
+      - { series: 'larkspur_address_sats{instance="a",epoch="1"}', values: 5000000x20 }
+      - { series: 'larkspur_address_deadline_blocks{instance="a",epoch="1"}', values: 1007x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="LarkspurVaultShort"}', value: 1 }
+          - { labels: '{alertname="LarkspurOutflowHigh"}', value: 1 }
+          - { labels: '{alertname="LarkspurReserveLow"}', value: 1 }
+          - { labels: '{alertname="LarkspurFeeLimitNear"}', value: 1 }
+          - { labels: '{alertname="LarkspurDeadlineNear"}', value: 1 }
+
+  - name: while no node is ready, one on a longer false branch does not hide the books of two others
+    interval: 1m
+    input_series:
+      - { series: 'larkspur_basalt_height{instance="a"}', values: 100x20 }
+      - { series: 'larkspur_basalt_height{instance="b"}', values: 140x20 }
+      - { series: 'larkspur_basalt_height{instance="c"}', values: 100x20 }
+      - { series: 'larkspur_vault_sats{instance="a"}', values: 200x20 }
+      - { series: 'larkspur_owed_sats{instance="a"}', values: 201x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="LarkspurVaultShort"}', value: 1 }

@@ -78,15 +78,19 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A withdrawal has missed {{ $value }} Basalt blocks; /v1/status says why" }
 
+      # A node that is cut off serves its last election, so the next two alerts leave it out.
+      - record: instance:behind_larkspur
+        expr: larkspur_tip_height < scalar(max(larkspur_tip_height)) - 12
+
       # The early warning. Once such an election has closed, the alarm election_void is raised.
       - alert: LarkspurElectionSlow
-        expr: max(larkspur_election_rate{election="open"} / larkspur_election_min_rate and larkspur_election_blocks > 360) < 1
+        expr: max(larkspur_election_rate{election="open"} / larkspur_election_min_rate and larkspur_election_blocks > 360 unless on (instance) instance:behind_larkspur) < 1
         for: 10m
         labels: { severity: warn }
         annotations: { summary: "This election will be void unless its blocks come faster" }
 
       - alert: LarkspurMajorityCheap
-        expr: max(larkspur_hashrate_of_majority) < 1 / 3
+        expr: max(larkspur_hashrate_of_majority unless on (instance) instance:behind_larkspur) < 1 / 3
         for: 10m
         labels: { severity: warn }
         annotations: { summary: "Less than a third of the hashrate stands behind half the committee's weight" }
@@ -108,34 +112,38 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "{{ $labels.instance }} has no link to another producer that it knows, so it could be surrounded" }
 
-      # A node that has lost Basalt serves its last books, so the rules on the vault leave out any node that lags behind the others.
+      # A node that has lost Basalt serves its last books, so the rules on the vault leave out any node that lags behind the ready ones,
+      # or behind the median if none is ready. The greatest height would not do, since that may be a false branch's.
+      - record: instance:behind_basalt
+        expr: larkspur_basalt_height < scalar(min(larkspur_basalt_height and on (instance) larkspur_ready == 1) or quantile(0.5, larkspur_basalt_height)) - 1
+
       - alert: LarkspurVaultShort
-        expr: larkspur_vault_sats < larkspur_owed_sats unless on (instance) larkspur_basalt_height < scalar(max(larkspur_basalt_height)) - 1
+        expr: larkspur_vault_sats < larkspur_owed_sats unless on (instance) instance:behind_basalt
         labels: { severity: page }
         annotations: { summary: "The vault holds less than Larkspur owes" }
 
       # It counts withdrawals from the moment that they are recorded, six minutes before they are saved.
       - alert: LarkspurOutflowHigh
-        expr: max(larkspur_day_withdrawals_sats / larkspur_vault_sats unless on (instance) larkspur_basalt_height < scalar(max(larkspur_basalt_height)) - 1) > 0.1
+        expr: max(larkspur_day_withdrawals_sats / larkspur_vault_sats unless on (instance) instance:behind_basalt) > 0.1
         labels: { severity: page }
         annotations: { summary: "The last day's withdrawals are {{ $value | humanizePercentage }} of the vault" }
 
       # Sweeping 8,000 coins at 20 sat/vB costs about one bitcoin.
       - alert: LarkspurReserveLow
-        expr: min(larkspur_reserve_sats unless on (instance) larkspur_basalt_height < scalar(max(larkspur_basalt_height)) - 1) < 1e8
+        expr: min(larkspur_reserve_sats unless on (instance) instance:behind_basalt) < 1e8
         for: 10m
         labels: { severity: warn }
         annotations: { summary: "The fee reserve is down to {{ printf \"%.0f\" $value }} sat" }
 
       # The early warning. Once payments wait for the limit, the alarm fee_limit is raised.
       - alert: LarkspurFeeLimitNear
-        expr: min(larkspur_fee_limit_left_sats / larkspur_fee_limit_sats unless on (instance) larkspur_basalt_height < scalar(max(larkspur_basalt_height)) - 1) < 0.5
+        expr: min(larkspur_fee_limit_left_sats / larkspur_fee_limit_sats unless on (instance) instance:behind_basalt) < 0.5
         for: 2m
         labels: { severity: warn }
         annotations: { summary: "Payouts or sweeps have {{ $value | humanizePercentage }} of their daily fee limit left" }
 
       # A week's warning, at 144 blocks a day. Dust is left out.
       - alert: LarkspurDeadlineNear
-        expr: min by (epoch) (larkspur_address_deadline_blocks and larkspur_address_sats > 1e6 unless on (instance) larkspur_basalt_height < scalar(max(larkspur_basalt_height)) - 1) < 1008
+        expr: min by (epoch) (larkspur_address_deadline_blocks and larkspur_address_sats > 1e6 unless on (instance) instance:behind_basalt) < 1008
         labels: { severity: warn }
         annotations: { summary: "The address of epoch {{ $labels.epoch }} still holds coins; blocks left to its deadline: {{ $value }}" }

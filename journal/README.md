@@ -521,6 +521,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [pending-goes-back-to-saved](bug-pending-goes-back-to-saved.md): a change of Basalt server can take back `pending`. This is open.
 - [copied-goes-back](bug-copied-goes-back.md): `copied` went from true to false at a wiped node.
 - [restart-forgets-an-acceptance](bug-restart-forgets-an-acceptance.md): open: a restart forgets that the operator had accepted a loss.
+- [one-node-silences-alerts](bug-one-node-silences-alerts.md): a node that was cut off, or on a false branch, silenced the alerts on elections or on the vault.
 - [zero-takes-no-acceptance-back](bug-zero-takes-no-acceptance-back.md): the runbook's way to take an acceptance back did nothing once the loss was zero.
 - [backup-revives-an-acceptance](bug-backup-revives-an-acceptance.md): a restored disk accepted a loss again after its operator had taken that back.
 - [market-outgrows-the-last-fetch](bug-market-outgrows-the-last-fetch.md): operators had to pay twice if the market outgrew the fourth fetch.
