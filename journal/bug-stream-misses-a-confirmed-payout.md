@@ -10,9 +10,14 @@ The id named only the second payout, since the first was confirmed. The node com
 
 If no named payout is still mined, the node compares its record with the rewound counts too. We also considered naming the newest confirmed payout in each id. That would reach only one payout further back, so we did not build it.
 
-## Cost
+## Attacked independently
 
-After a reorg, a stream may also repeat the payout before the undone one, if an earlier reorg had replaced that.
+Our first version always made the second comparison. On real processes, a second reorg then repeated a payout that the first had replaced long before. The node now makes it only if none of its records fits the counts as they came.
+`a_second_reorg_repeats_nothing_of_one_that_was_corrected_before` failed before that repair.
+
+## Cost, and what stays open
+
+A node that has missed the undone payout may still repeat the one before it, if an earlier reorg had replaced that. An id that names no payout gets no correction from a node that missed the last one's sixth block, which is [an open bug](bug-resumed-stream-keeps-a-dead-txid.md#what-stays-open).
 
 ## Test
 

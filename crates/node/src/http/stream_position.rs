@@ -120,7 +120,7 @@ impl StreamPosition {
         payment: impl Fn(Seq) -> Option<Payment>,
         undone: &[UndonePayouts],
     ) {
-        let unaffected = undone.iter().fold(self.cursor, before);
+        let unaffected = Some(undone.iter().fold(self.cursor, before)).filter(|it| *it != self.cursor);
         self.undone_end = undone.iter().map(|it| it.end).fold(self.undone_end, Ord::max);
         self.next_undone = undone.last().map_or(self.next_undone, |it| it.number + 1);
         if end.paid < self.end.paid {
@@ -132,7 +132,8 @@ impl StreamPosition {
         }
         if self.sent.is_empty() {
             // This node may have missed the newest undone payouts, so that only the rewound counts fit those that it read.
-            self.cursor.paid = undone.iter().fold(self.cursor, before).paid.min(unaffected.paid);
+            let unaffected = unaffected.unwrap_or_else(|| undone.iter().fold(self.cursor, before));
+            self.cursor.paid = self.cursor.paid.min(unaffected.paid);
         }
         self.buried_before = self.buried_before.min(Seq(self.cursor.paid));
         // A payment that is reported again is confirmed again.
@@ -274,6 +275,12 @@ mod tests {
     fn a_node_that_missed_the_last_undone_payout_still_corrects_the_confirmed_ones_before_it() {
         let [_, read] = last_three(true);
         assert_eq!(resumed_from("4-4-3-3.0000002b", &[read]), 1, "the subscriber keeps a dead txid");
+    }
+
+    #[test]
+    fn a_second_reorg_repeats_nothing_of_one_that_was_corrected_before() {
+        let [second, first] = last_three(true);
+        assert_eq!(resumed_from("4-4-3-3.0000002b", &[first, second]), 3);
     }
 
     /// The id after four payments that were told as buried, by a node that knows of no reorg.
