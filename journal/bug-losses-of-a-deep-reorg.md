@@ -23,11 +23,14 @@ Signers that are away for three hours therefore look gone, and the command says 
 
 ### `/vault` and the audit
 
-We first left those two with the payouts' figure, for fear that a short vault would fund no sweep. But no rule reads either of them, so they now use the operators' figure too. The audit cannot know that the signers are gone, so a vault that is short only by a stuck deposit gets code 4, and not 3.
-It does not know of a halt either, and can give that code between the end of a long one and the sweep. For the same reason, two nodes can differ for some blocks on when a deposit is stuck.
+No rule reads those two, so we gave them the operators' figure as well. The marked test passed, as did two new ones of the audit.
 
-`the_balance_sheet_counts_a_stuck_deposit_as_lost_too` was expected to fail, but it read the payouts' figure, which must not change. It now reads the two reserves that `/vault` shows, and failed in that form before the fix.
-The audit's tests are `an_undone_deposit_is_no_part_of_the_reserve_once_it_is_stuck_at_an_old_address` and `a_vault_that_is_whole_only_with_a_stuck_deposit_neither_passes_nor_is_at_fault`.
+An independent attack on that change then ran an honest recovery on real processes. A reorg had undone the sweep of a deposit of 50 BTC, and the halt lasted 25 blocks. Until the sweep was mined again, a restarted node showed no reserve, and the audit said that 40 BTC were missing.
+Only a running node remembers when its halt ended, so both took the halt for the signers' silence. We had foreseen that gap, and wrongly thought it rare. It needs no lost quorum, so it is worse than the bug, and we undid the change.
+
+The chain might supply that time. But the block of a rewind can be made long before operators let it be sealed, and we have not shown that every node and the audit would find the same first seal above it. We did not build that.
+
+`the_balance_sheet_counts_a_stuck_deposit_as_lost_too` is still expected to fail. It had read the payouts' figure, which must not change. It now reads the two reserves that `/vault` shows.
 
 ## The depositor keeps the money
 

@@ -4,10 +4,15 @@
 //! leave the vault short, and nothing could pay for their sweep. But the signers may be gone, and the operator must know what that costs.
 
 use chain::Chain;
+use ledger::books::coins::Address;
+use ledger::books::ledger::Books;
+use ledger::tx::fee_outputs::Planner;
 use primitives::Sats;
 
 use super::{Custody, recovery};
-use crate::status::stuck::is_stuck;
+
+/// Signers that are there have used a fee output long before it has this many confirmations, even in a large recycle.
+const STUCK_AFTER_BLOCKS: u32 = 18;
 
 /// What the reserve bears, and what the vault lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,7 +31,7 @@ impl Custody {
     /// See [`Losses`].
     pub fn losses(&self, chain: &Chain) -> Losses {
         let Some(books) = self.follower.books() else { return Losses::default() };
-        let loss = self.loss_to_show(chain);
+        let loss = self.follower.loss_if(chain, |address| !self.is_stuck(books, address));
         Losses {
             loss,
             stuck: loss.saturating_sub(self.follower.loss(chain)),
@@ -35,9 +40,12 @@ impl Custody {
         }
     }
 
-    /// See [`Losses::loss`]. Nobody sweeps during a halt, so that time is left out.
-    pub(super) fn loss_to_show(&self, chain: &Chain) -> Sats {
-        let Some(books) = self.follower.books() else { return Sats::ZERO };
-        self.follower.loss_if(chain, |address| !is_stuck(&self.genesis, books, address, self.recovering_at))
+    /// Whether `address` has long had a fee output that pays for a sweep by the script. Nobody sweeps during a halt, so that time is left out.
+    fn is_stuck(&self, books: &Books, address: Address) -> bool {
+        let enough = Planner::as_posted(&self.genesis, books).by_script(1);
+        books.at(address).fee_outputs.values().any(|&(amount, output)| {
+            amount >= enough
+                && books.confirmations(output.height.max(self.recovering_at)) > STUCK_AFTER_BLOCKS
+        })
     }
 }

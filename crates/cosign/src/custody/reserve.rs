@@ -43,15 +43,14 @@ impl Reserve<'_> {
         Some(self.custody.follower.books()?.balance(self.loss(chain)))
     }
 
-    /// The same for a client, with the stuck deposits of [`Losses`](crate::Losses) as lost. `None` while it might count a deposit behind an undone handover as lost.
+    /// The same for a client. `None` while it might count a deposit behind an undone handover as lost.
     pub fn known_balance(self, chain: &Chain) -> Option<Balance> {
-        let books = self.custody.follower.books().filter(|_| self.custody.has_looked_ahead(chain))?;
-        Some(books.balance(self.custody.loss_to_show(chain)))
+        self.balance(chain).filter(|_| self.custody.has_looked_ahead(chain))
     }
 
-    /// That sheet's reserve, less what was paid to an old address and has not been swept. Only this much can pay fees.
+    /// The reserve, less what was paid to an old address and has not been swept. Only this much can pay fees.
     pub fn secure(self, chain: &Chain) -> Option<Sats> {
-        Some(self.custody.follower.books()?.secure_reserve(self.custody.loss_to_show(chain)))
+        Some(self.custody.follower.books()?.secure_reserve(self.loss(chain)))
     }
 
     /// What is left of the daily limit: for the fees of payouts, and for sweeps.
@@ -77,8 +76,7 @@ impl Reserve<'_> {
     }
 
     fn rescue_rates(self, chain: &Chain) -> Option<RescueRates> {
-        let spendable = self.custody.follower.books()?.secure_reserve(self.loss(chain));
-        Some(budget::highest_rescue_rate(spendable, &chain.params_at(chain.sealed().height)))
+        Some(budget::highest_rescue_rate(self.secure(chain)?, &chain.params_at(chain.sealed().height)))
     }
 
     fn if_outgrown(self, covered: FeeRate) -> Option<FeeRate> {

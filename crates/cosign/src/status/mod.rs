@@ -7,4 +7,3 @@ pub(crate) mod deposits_list;
 pub(crate) mod diagnosis;
 pub(crate) mod feed;
 pub(crate) mod recycle;
-pub(crate) mod stuck;

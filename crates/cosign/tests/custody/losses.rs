@@ -98,6 +98,7 @@ fn nodes_answer_again_after_every_disk_and_every_server_has_lost_an_undone_forwa
 }
 
 #[test]
+#[should_panic(expected = "the stuck deposit counts as repaid")]
 fn the_balance_sheet_counts_a_stuck_deposit_as_lost_too() {
     let (mut bench, _, before) = with_an_undone_deposit_at_a_silent_address();
     let shown = |bench: &Bench| {

@@ -98,7 +98,7 @@ pub(super) fn show(
     }
     if report.undone_credits > 0 {
         let warning = format!(
-            "Larkspur has undone {} credits, which only a Basalt reorg of six or more blocks explains. Of those, {} was never deposited again or is stuck at an old address, and the reserve has covered it.",
+            "Larkspur has undone {} credits, which only a Basalt reorg of six or more blocks explains. Of those, {} was never deposited again, and the reserve has covered it.",
             report.undone_credits,
             Amount(report.loss)
         );
