@@ -173,6 +173,18 @@ mod tests {
         assert_eq!(follow(|it| it, (account(1).key(), PAID), true), Err(PAID));
     }
 
+    /// The only sighting is of another payment.
+    #[test]
+    #[should_panic(expected = "the audit passes the theft")]
+    fn the_theft_of_a_payment_without_a_sighting_is_found() {
+        let of_another = |it| Sighting { outpoint: OutPoint::new(Txid::hash(b"another"), 0), ..it };
+        assert_eq!(
+            follow(of_another, (account(1).key(), PAID), true),
+            Err(PAID),
+            "the audit passes the theft"
+        );
+    }
+
     #[test]
     fn a_memo_does_not_excuse_a_spend_that_the_books_do_not_take_for_a_forward() {
         assert_eq!(follow(|it| it, (account(0).key(), PAID), false), Ok(1));
