@@ -27,5 +27,6 @@ They fail without the fix. The run that first showed the bug is now right, with 
 `Total amount 900000` and `Total: 900000 (2 payments)` still passed, while `Total payments: 2` and `Total in USD: 285000.00` were refused below a right total. All four are now read as meant.
 
 A later test of the clients paid 10.5 BTC under `Total (excl. fees): 1.5 BTC`, under `Total payout 1.5`, and below a `Total,,1.5` in the title. Any mention of fees made a total one of other money, and a number counted only after certain words.
-A label that leaves fees out now means the payments, and a number with decimals counts unless it may be a date. A total above the header is checked as a grand total, if its label has no other word.
-That refuses a note such as `Total batch 1.2`. A whole number after an unknown word, as in `Total batch 7`, is still no sum. `a_total_must_be_right_although_it_has_a_remark_or_stands_above_the_header` failed without the fix.
+A label that leaves fees out now means the payments, and more words announce a sum. A plain total above the header is checked as a grand total.
+We first took any number with decimals for a sum, and read a title by the table's columns. An independent attack had eleven sound lists refused that way, as for `Total commission 0.003` and `Totals 2027`, so we undid both.
+`a_date_or_other_money_beside_the_word_total_stops_no_list` guards them. A number after an unknown word, as in `Total batch 7`, is still no sum. `a_total_must_be_right_although_it_has_a_remark_or_stands_above_the_header` failed without the fix.

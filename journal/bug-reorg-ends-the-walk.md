@@ -10,6 +10,7 @@ The checkpoint names the newest payout's block, and the wallet had nothing else 
 
 The checkpoint has the hash of genesis, so the wallet takes the node's copy if it has that hash, and starts over. A second, deeper checkpoint would have needed a new format.
 It still refuses a Basalt server that is below the checkpoint, since that would take the walk back to sets that have left. The file is now replaced by renaming.
+An independent attack found that this had made it private to its writer, and needed a writable folder. It has its usual mode again, and is overwritten where it cannot be renamed.
 
 ## Cost
 

@@ -617,12 +617,14 @@ async fn a_higher_fee_does_not_take_the_money_of_another_payment_that_is_held_up
     let rent = withdraw(&network, &half, &[&HELD, &["--reference", "rent"]]).await.unwrap();
     withdraw(&network, &half, &[&HELD, &["--reference", "wage"]]).await.unwrap();
 
-    for command in [&["reprice", id_of(&rent)][..], &["withdraw", &half, RECIPIENT, "--reference", "rent"]] {
+    let higher = ["withdraw", &half, RECIPIENT, "--reference", "rent", "--max-fee", "5000sat"];
+    for command in [&["reprice", id_of(&rent)][..], &higher] {
         let refusal = wallet(&network, &[command]).await.expect_err("it spent that money");
         assert_eq!(refusal.code, ErrorCode::InsufficientBalance, "{refusal:?}");
         assert!(refusal.what_to_do.contains("stays valid"), "{refusal:?}");
     }
-    withdraw(&network, &half, &[&HELD, &["--reference", "rent"]]).await.expect("it offers no more");
+    let again = withdraw(&network, &half, &[&["--reference", "rent"]]).await.expect("it is not sent again");
+    assert!(again["waiting"].is_object(), "it offers more: {again}");
 }
 
 /// A day passes for the first request when the outbox gets a signature that has ended.

@@ -110,6 +110,8 @@ async fn a_walk_leaves_the_file_alone_that_another_command_is_reading() {
 
     wallet(&network, "deposit --genesis genesis.json").await.unwrap();
 
+    let replaced = network.path("wallet.key.walk").metadata().unwrap();
+    assert_eq!(replaced.permissions(), opened.metadata().unwrap().permissions());
     assert_eq!(std::io::read_to_string(opened).unwrap(), "the earlier walk");
     wallet(&network, "deposit").await.unwrap();
 }

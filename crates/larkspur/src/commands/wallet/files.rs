@@ -27,10 +27,14 @@ pub(super) fn exists(file: &Path) -> anyhow::Result<bool> {
 
 /// Another command reads either the old contents or the new. After a crash the file may be cut short, which leaves no valid JSON.
 pub(super) fn replace(file: &Path, contents: &impl Serialize) -> io::Result<()> {
-    let temporary = tempfile::NamedTempFile::new_in(file.parent().unwrap_or(Path::new(".")))?;
-    fs::write(&temporary, serde_json::to_vec(contents)?)?;
-    temporary.persist(file)?;
-    Ok(())
+    let (bytes, folder) = (serde_json::to_vec(contents)?, file.parent().unwrap_or(Path::new(".")));
+    let by_renaming = || {
+        let temporary = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;
+        fs::write(&temporary, &bytes)?;
+        temporary.persist(file).map(drop).map_err(io::Error::from)
+    };
+    // The file may be writable although its folder is not.
+    by_renaming().or_else(|_| fs::write(file, &bytes))
 }
 
 pub(super) fn text_if_there(file: &Path) -> anyhow::Result<Option<String>> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use api::QuoteQuery;
+use api::{ErrorCode, QuoteQuery};
 use bitcoin::Script;
 use chain::{Action, Once, Reference, Request};
 use primitives::Sats;
@@ -11,7 +11,7 @@ use super::fate::{Fate, Records};
 use super::leeway::{Leeway, most_spent_by};
 use super::spend::Consent;
 use super::{Wallet, names, with_retries};
-use crate::output::advise;
+use crate::output::{advise, explain};
 
 #[derive(clap::Args)]
 pub(super) struct Options {
@@ -88,10 +88,19 @@ impl Wallet {
         {
             return self.sign_new(order, records, fresh).await;
         }
-        let action = if outbids { order.action.clone() } else { order.repeating(earlier) };
+        let mut action = if outbids { order.action.clone() } else { order.repeating(earlier) };
         self.rule_out_displacing(records, earlier).await?;
         if action.max_fee() > earlier.action.max_fee() {
-            self.approve_again(records, earlier, &action, order.options.consent).await?;
+            match self.approve_again(records, earlier, &action, order.options.consent).await {
+                // The owner has asked for no higher fee, and the node may have lost the request.
+                Err(error)
+                    if !order.has_max_fee && explain(&error).code == ErrorCode::InsufficientBalance =>
+                {
+                    action = earlier.action.clone();
+                    self.approve_again(records, earlier, &action, order.options.consent).await?;
+                }
+                approved => approved?,
+            }
         } else {
             self.approve(&action, None, order.options.consent).await?;
         }

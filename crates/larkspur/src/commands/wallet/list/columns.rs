@@ -106,8 +106,8 @@ impl Columns {
     pub(super) fn unit(&self, record: &Record) -> Result<Option<Denomination>, String> {
         let unit = self.stated_unit(record)?;
         let name = self.denomination.map_or("", |column| record.cell(column));
-        let is_a_word = !name.is_empty() && name.chars().all(char::is_alphabetic);
-        if is_a_word && unit.is_some() && unit_named(name) != unit {
+        let is_money = ["btc", "sat", "bit"].iter().any(|it| name.to_lowercase().contains(it));
+        if is_money && unit.is_some() && unit_named(name) != unit {
             return Err(format!("it also names another unit, {name:.40}"));
         }
         Ok(unit)

@@ -32,6 +32,8 @@ pub(super) struct Gaps<'a> {
     longest: BTreeMap<(usize, Look), usize>,
     /// Over half of the rows have at least so many cells.
     usual_length: usize,
+    /// Whether the amounts of the longer rows are all fractions, such as `0.002`.
+    are_amounts_below_one: bool,
 }
 
 impl<'a> Gaps<'a> {
@@ -53,7 +55,11 @@ impl<'a> Gaps<'a> {
             }
         }
         let usual_length = lengths.get(lengths.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        Self { columns, longest, usual_length }
+        let are_amounts_below_one = payments
+            .iter()
+            .filter(|it| length(it) > lengths[0])
+            .all(|it| is_below_one(it.cell(columns.amount)));
+        Self { columns, longest, usual_length, are_amounts_below_one }
     }
 
     pub(super) fn is_unusually_short(&self, record: &Record) -> bool {
@@ -74,6 +80,15 @@ impl<'a> Gaps<'a> {
             && has(amount + 1, Look::Number)
             && all_fit(1)
             && (!all_fit(0)
+                || self.are_amounts_below_one && is_ten_or_more(record.cell(*amount))
                 || self.is_unusually_short(record) && has(amount + 1, Look::of(record.cell(*amount))))
     }
+}
+
+fn is_below_one(number: &str) -> bool {
+    number.starts_with(['0', '.', ','])
+}
+
+fn is_ten_or_more(number: &str) -> bool {
+    number.bytes().take_while(u8::is_ascii_digit).count() > 1
 }

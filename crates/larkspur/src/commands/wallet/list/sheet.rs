@@ -88,8 +88,8 @@ pub(super) fn read(text: &str) -> Result<Vec<Row>, api::Error> {
         }
     }
     for record in title {
-        if let Some(total) = Total::in_title(record, &columns).filter(|_| record.line < header_line)
-            && let Err(why) = reader.check_sum(record, &total)
+        if let Some(total) = Total::in_title(record).filter(|_| record.line < header_line)
+            && let Err(why) = reader.check_sum(&total, None)
         {
             problems.add(record.line, why);
         }
@@ -201,8 +201,8 @@ struct Reader<'a> {
 
 impl Reader<'_> {
     /// Returns how many of the last payments `total` bears out.
-    fn check_sum(&mut self, record: &Record, total: &Total) -> Result<usize, String> {
-        let (unit, mark) = (self.columns.unit(record)?.or(self.unit), self.mark);
+    fn check_sum(&mut self, total: &Total, unit: Option<Denomination>) -> Result<usize, String> {
+        let (unit, mark) = (unit.or(self.unit), self.mark);
         // A total may name a unit of its own.
         self.sums.check(total, |it| amount_in(it, None, mark).or_else(|_| amount_in(it, unit, mark)))
     }
@@ -214,7 +214,7 @@ impl Reader<'_> {
             Kind::Total(total) => {
                 let above = &self.payments[..self.payments.partition_point(|it| it.line < record.line)];
                 let can_bear_out = self.layout.check_total(record, above)?;
-                let borne_out = self.check_sum(record, &total)?;
+                let borne_out = self.check_sum(&total, columns.unit(record)?)?;
                 if can_bear_out {
                     self.doubts.split_off(&(self.sums.count() - borne_out));
                 }

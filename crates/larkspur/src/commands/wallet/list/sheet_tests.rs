@@ -398,6 +398,13 @@ fn a_row_that_lacks_its_reference_or_its_amount_is_not_paid_from_the_next_column
             "a;@;0,001;50,00\nb;@;25,00\nc;@;0,002;100,00",
             "the next column",
         ),
+        ("reference,address,amount (BTC),usd", "a,@,0.001,50.00\nb,@,25.00", "the next column"),
+        (
+            "reference,address,amount (BTC),usd",
+            "a,@,0.001,50.25\nb,@,25.5\nc,@,0.002,100.75",
+            "the next column",
+        ),
+        ("reference,address,amount (BTC),usd", "a,@,0.002,100\nb,@,25\nc,@,0.004,200", "the next column"),
         ("address,amount (BTC),reference,name", "@,0.5,a-1,Al\n@,0.5,Bo\n@,0.5,a-3,Cy", "the next column"),
         (
             "address,reference,amount (sat),note",
@@ -418,6 +425,7 @@ fn a_row_may_leave_out_its_last_cells() {
         ("reference,address,amount (sat),id", "a,@,5000,1001\nb,@,6000,\nc,@,7000,1003"),
         ("reference,address,amount (sat),id", "a,@,5000,1001\nb,@,6000\nc,@,7000,1003\nTotal,,18000"),
         ("address,amount (sat),reference,name", "@,5000,a-1,Al\n@,6000,a-2\n@,7000,a-3,Cy"),
+        ("address,amount (sat),reference,name", "@,5000,a-1,Al\n@,6000,refund-7\n@,7000,a-3,Cy"),
     ] {
         assert_amounts(&format!("{header}\n{rows}"), &[5_000, 6_000, 7_000]);
     }
@@ -431,7 +439,7 @@ fn a_total_must_be_right_although_it_has_a_remark_or_stands_above_the_header() {
         assert_amounts(&format!("{ROWS}\n{label}10.5"), &[50_000_000, 1_000_000_000]);
     }
     assert_refused(&format!("{ROWS}\nTotal payout 15"), 4, "add up to 10.5 BTC");
-    for label in ["Total,,", "Total: ", "Grand total (BTC),"] {
+    for label in ["Total,,", "Total: ", "Total amount: ", "Total to pay:,", "Grand total (BTC),"] {
         assert_refused(&format!("{label}1.5\n{ROWS}"), 1, "add up to 10.5 BTC");
         assert_amounts(&format!("{label}10.5\n{ROWS}\nTotal,,10.5"), &[50_000_000, 1_000_000_000]);
     }
@@ -451,7 +459,7 @@ fn a_second_column_for_the_unit_must_agree_with_the_first() {
     for (heading, cell) in [("units", "mBTC"), ("Denomination", "sat")] {
         assert_refused(&list(heading, cell), 2, "another unit");
     }
-    for cell in ["BTC", "", "12"] {
+    for cell in ["BTC", "", "12", "hours"] {
         assert_amounts(&list("units", cell), &[50_000_000]);
     }
 }
@@ -471,4 +479,23 @@ fn a_number_after_the_amount_in_its_cell_is_not_taken_for_more_decimals() {
 #[should_panic(expected = "the dollars are paid as BTC")]
 fn a_row_that_lacks_its_amount_is_not_paid_although_no_longer_row_gives_it_away() {
     assert!(paid("reference,address,amount (BTC),usd\na,@,25.00").is_err(), "the dollars are paid as BTC");
+}
+
+#[test]
+fn a_date_or_other_money_beside_the_word_total_stops_no_list() {
+    for (title, end) in [
+        ("Totals 2027", "Totals approved by J. Smith 09.01.2027"),
+        ("Total 31.01.2027", "Total fees (not included): 0.0003"),
+        ("Total,31.01.2027", "Total fees excl. VAT: 0.0003"),
+        ("Total,USD,30000.00", "Total commission 0.003"),
+        ("Total ($),30000.00", "Total $ 30000.00"),
+        ("Total: 30000.00 CAD", "Total CAD 41000.50"),
+        ("Total:,0.5,30000.00", ""),
+        ("Total,0.5,,1", ""),
+    ] {
+        assert_amounts(
+            &format!("{title}\nreference,address,amount,unit\na,@,0.5,BTC\nTotal,,0.5\n{end}"),
+            &[50_000_000],
+        );
+    }
 }

@@ -214,11 +214,13 @@ impl<'a> Layout<'a> {
     /// Whether a short row alone has another kind of reference than all the others. A gap before the amount is for [`Gaps`] to find.
     fn may_lack_its_reference(&self, record: &Record) -> bool {
         let Columns { address, amount, reference, .. } = *self.columns;
+        let own = shape(record.cell(reference));
         let shapes = self.shapes.range((reference, String::new())..(reference + 1, String::new()));
         (address.max(amount) + 1..record.cells.len()).contains(&reference)
             && self.gaps.is_unusually_short(record)
-            && self.count(reference, &shape(record.cell(reference))) == 1
+            && self.count(reference, &own) == 1
             && shapes.take(3).count() == 2
+            && (!own.contains('9') || self.count(reference + 1, &own) > 0)
     }
 
     /// Whether the amount and the next cell could be one amount that a comma has cut in two.

@@ -4,18 +4,17 @@ use primitives::Sats;
 
 use super::columns::Columns;
 use super::records::{Record, may_name_a_payee};
-use crate::amount::{Amount, is_number, unit_named};
+use crate::amount::{Amount, is_in_thousands, is_number, unit_named};
 
 const COUNTED: [&str; 8] =
     ["payments", "payouts", "rows", "lines", "items", "count", "recipients", "transactions"];
 const CURRENCIES: [&str; 4] = ["usd", "eur", "gbp", "chf"];
 const FEES: [&str; 2] = ["fee", "fees"];
-/// With one of these, a label that speaks of fees means the payments alone.
-const WITHOUT: [&str; 9] =
-    ["without", "before", "no", "not", "ex", "excl", "excluding", "excluded", "exclusive"];
-/// A whole number after one of these is a sum.
-const ANNOUNCING: [&str; 10] =
-    ["amount", "sum", "of", "is", "paid", "due", "pay", "payout", "payable", "value"];
+/// With one of these before the fees, a label means the payments alone.
+const WITHOUT: [&str; 8] = ["without", "before", "no", "not", "ex", "excl", "excluding", "exclusive"];
+/// A number after one of these is a sum.
+const ANNOUNCING: [&str; 11] =
+    ["amount", "sum", "of", "is", "paid", "due", "pay", "payout", "payable", "value", "sent"];
 
 /// Which rows a sum covers.
 #[derive(Clone, Copy, PartialEq)]
@@ -52,8 +51,6 @@ pub(super) struct Total {
     /// Whether its label is like `Total payments`, which may be their count.
     may_count: bool,
     is_in_the_amounts_column: bool,
-    /// Whether its label has no other word than a unit.
-    is_plain: bool,
 }
 
 impl Total {
@@ -77,17 +74,25 @@ impl Total {
                 others.chain([rest]).flat_map(figures_in).collect()
             }
         };
-        let is_plain =
-            name.split(|it: char| !it.is_alphabetic()).all(|it| it.is_empty() || unit_named(it).is_some());
-        Some(Self { label, figures, may_count: has_word(name, &COUNTED), is_in_the_amounts_column, is_plain })
+        Some(Self { label, figures, may_count: has_word(name, &COUNTED), is_in_the_amounts_column })
     }
 
-    /// The sum or the count of all the payments, if a row above the header states it. `Total paid last month` does not.
-    pub(super) fn in_title(record: &Record, columns: &Columns) -> Option<Self> {
-        let total =
-            Self::stated_by(record, columns).filter(|it| it.is_plain && it.label != Label::Subtotal)?;
-        let figures = total.figures.into_iter().filter(|it| is_number(it)).collect();
-        Some(Self { label: Label::GrandTotal, figures, may_count: true, ..total })
+    /// The sum or the count of all the payments, if a row above the header states it. `Totals 2027` and `Total last month: 3` do not.
+    pub(super) fn in_title(record: &Record) -> Option<Self> {
+        let (first, others) = record.cells.split_first()?;
+        let (_, rest) = Label::of(first).filter(|it| it.0 != Label::Subtotal)?;
+        let text = [rest, &others.join(" ")].join(" ").to_lowercase();
+        let is_plain = |word: &str| ["", "amount", "to", "pay"].contains(&word) || unit_named(word).is_some();
+        if text.contains(['$', '€', '£', '¥']) || !text.split(|it: char| !it.is_alphabetic()).all(is_plain)
+        {
+            return None;
+        }
+        let stated = rest.split_once([':', '=']).map(|it| it.1);
+        let mut figures =
+            Vec::from_iter(stated.into_iter().chain(others.iter().map(String::as_str)).flat_map(figures_in));
+        // `31.01.2027` is a date.
+        figures.retain(|it| it.matches('.').count() < 2 || is_in_thousands(it.split('.')));
+        Some(Self { label: Label::GrandTotal, figures, may_count: true, is_in_the_amounts_column: false })
     }
 }
 
@@ -103,15 +108,13 @@ fn figures_in(text: &str) -> Vec<String> {
         return vec![last];
     }
     let words = Vec::from_iter(text.split_whitespace());
-    let may_have_a_date = has_word(text, &["for", "on", "at", "from", "until"]);
     let figure = |(place, word): (usize, &&str)| {
         let before = place.checked_sub(1).map_or("", |it| words[it]);
         let after = words.get(place + 1).copied().unwrap_or_default();
         let is_announced = before.is_empty()
             || before.ends_with([':', '=', ')'])
             || unit_named(before).is_some()
-            || ANNOUNCING.contains(&before.to_lowercase().as_str())
-            || bare(word).contains(['.', ',']) && !may_have_a_date;
+            || ANNOUNCING.contains(&before.to_lowercase().as_str());
         let number = Some(bare(word)).filter(|it| is_number(it))?;
         match unit_named(&bare(after)) {
             Some(_) => Some(format!("{number} {}", bare(after))),
@@ -125,7 +128,8 @@ fn figures_in(text: &str) -> Vec<String> {
 }
 
 fn names_other_money(text: &str) -> bool {
-    has_word(text, &CURRENCIES) || has_word(text, &FEES) && !has_word(text, &WITHOUT)
+    let leaves_them_out = text.to_lowercase().split("fee").next().is_some_and(|it| has_word(it, &WITHOUT));
+    has_word(text, &CURRENCIES) || has_word(text, &FEES) && !leaves_them_out
 }
 
 fn has_word(text: &str, words: &[&str]) -> bool {
