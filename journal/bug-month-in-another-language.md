@@ -70,6 +70,7 @@ The wallet sees the same references either way. `a_twin_is_found_although_a_soun
 Every list with references such as `order-1017` now makes a machine read the chain once, since LibreOffice takes `MAR-450` for a date. References with two words do not.
 
 A twin matters only if it was cancelled or made the same payment. `46522` is then refused after `order-15`, as it must be after `TOUKO-15`.
+An independent attack found three more such refusals that the large table causes: `2027-05` after `mar-2027`, `win-10` after `pay-10`, and `pay-1990` after a series from `pay-10` to `pay-129`.
 
 ## Tests
 

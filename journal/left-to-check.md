@@ -61,6 +61,7 @@ hot keys at a reboot, the checks of a server's user and login, and the borrowed 
 
 These gaps are known:
 
+- A wrong total still passes after an unknown word, as in `Total for January 1.5`, or above the header without a colon. Neither has an expected failure.
 - By an independent reading, `cancel --reference 7` says that the request will never be paid while `007` is open, although it warns that the node knows no `7`. And `deposits TXID --wait` fails on a payment that is `not_forwarded`, which may be credited soon after. Neither has had an attempt.
 - By reading, one revoked word discards a whole relayed answer to a roll call, and a restarted relay forgets the revocation. With five devices no read was refused.
 - Two stories of `slow_devices` were eased when signed proposals redrew them. Three expected failures keep what they had demanded, and one wait of 92 s is not traced.

@@ -627,6 +627,47 @@ async fn a_higher_fee_does_not_take_the_money_of_another_payment_that_is_held_up
     assert!(again["waiting"].is_object(), "it offers more: {again}");
 }
 
+/// The balance allows one of the two higher fees. The proxy runs the other command once the first has read its funds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "both fees are raised")]
+async fn two_commands_at_once_do_not_raise_two_fees_with_the_same_money() {
+    let network = Network::running().await;
+    let node = network.client("device-1");
+    let balance = answer(async || node.account(network.key("wallet")).await).await.unwrap().latest.balance;
+    let half = format!("{}sat", balance.0 / 2 - 30);
+    let rent = withdraw(&network, &half, &[&HELD, &["--reference", "rent"]]).await.unwrap();
+    let wage = withdraw(&network, &half, &[&HELD, &["--reference", "wage"]]).await.unwrap();
+    let reprice = |request, node: &str| {
+        network.command(&["wallet", "reprice", id_of(request), "--max-fee", "50sat", "--node", node])
+    };
+    let (sender, overtaker) = std::sync::mpsc::channel();
+    sender.send(reprice(&wage, &network.operator_url("device-1"))).unwrap();
+    let has_read_its_funds = AtomicBool::new(false);
+    let overtake = move |path: &str, _, _: &mut Value| {
+        if path == "/v1/status" || path.contains("/requests?") {
+            has_read_its_funds.store(path != "/v1/status", Ordering::Relaxed);
+        } else if path.contains("quote")
+            && has_read_its_funds.load(Ordering::Relaxed)
+            && let Ok(mut command) = overtaker.try_recv()
+        {
+            tokio::task::block_in_place(|| {
+                assert!((0..100).any(|_| command.output().unwrap().status.success()))
+            });
+        }
+    };
+    let slow = proxy::start(network.operator_url("device-1"), overtake).await;
+
+    let said = until("it approves the fee or refuses it", async || {
+        let (_, said) = network.output(reprice(&rent, &slow)).await;
+        (said.contains("  paying") || said.contains("stays valid")).then_some(said)
+    })
+    .await;
+
+    let lower = wallet(&network, &[&["reprice", id_of(&wage), "--max-fee", "2sat"]]).await.unwrap_err();
+    assert!(lower.message.contains("already offers 50"), "{lower:?}");
+    assert!(said.contains("stays valid"), "both fees are raised");
+}
+
 /// A day passes for the first request when the outbox gets a signature that has ended.
 #[tokio::test]
 async fn a_request_that_has_expired_is_not_repriced_with_the_money_of_a_later_one() {
