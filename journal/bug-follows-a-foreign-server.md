@@ -21,6 +21,9 @@ An only server is now checked too, and the node raises the alarm with its books 
 We did not filter the notes instead, since they lack the heights that would show a payout to be back in its place. The test is `the_only_server_gives_no_block_of_another_network_however_long_its_chain_is`.
 Three tests of forged blocks then failed, since their genesis named no block of their own mock server. It now names the first, and their demands are the same.
 
+An independent attack found what that leaves open. If a proxy switches a running node to another network and no call fails, the books step back before the next check, and the events repeat as before.
+Checking the chain whenever a block does not follow the last one should close that, but we have not built it. `the_only_server_gives_no_block_of_another_network_to_which_its_proxy_has_just_switched` is expected to fail.
+
 ## Cost
 
 It is one more call every ten seconds.
