@@ -422,3 +422,5 @@ Someone who wrote none of these changes read every test and judge that lost or c
 | An acceptance that outlasts a restart | Its fix was undone, so it is an expected failure with the same demand. The taking back has a stricter test, and the golden store loses only a table that no release had. |
 | The stand-in servers of `forgeries.rs` | As strict. Their genesis now names their first block. |
 | The judge of skipped sets (479c2b04) | The old one accused a payout that was sent before the set was seated. **The first replacement was weaker,** since it also excused emergency payouts from after the seating. It now accuses those, and its test has one. |
+| A stuck deposit in the audit (49d24cbb) | Its fix was undone, and two tests went with it. The balance sheet's test is an expected failure again, with its stricter demand. The audit's half of that bug has no test of its own. |
+| A higher fee beside a held payment (592e6d06) | A rerun that names no fee now keeps its old offer where it was refused, and the test demands that. **It had dropped the rerun with the same low fee,** which we put back. The tests of lists only gain cases. |

@@ -623,6 +623,7 @@ async fn a_higher_fee_does_not_take_the_money_of_another_payment_that_is_held_up
         assert_eq!(refusal.code, ErrorCode::InsufficientBalance, "{refusal:?}");
         assert!(refusal.what_to_do.contains("stays valid"), "{refusal:?}");
     }
+    withdraw(&network, &half, &[&HELD, &["--reference", "rent"]]).await.expect("it offers no more");
     let again = withdraw(&network, &half, &[&["--reference", "rent"]]).await.expect("it is not sent again");
     assert!(again["waiting"].is_object(), "it offers more: {again}");
 }
