@@ -22,3 +22,4 @@ There are two recording rules. While no node is ready, a false branch at half of
 ## Tests
 
 The last three tests of `deploy/alerts.test.yml` failed with the old rules.
+`a_short_vault_is_noticed_although_neither_of_two_nodes_is_ready_and_one_is_on_a_false_branch` is expected to fail.
