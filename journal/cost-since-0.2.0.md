@@ -46,6 +46,22 @@ The same runs again. All six kept every promise.
 
 Signing was slower in every run. We did not trace that.
 
+## After the last fix, at 592e6d06
+
+The same runs again. All six kept every promise.
+
+| Measure | cfacc378 | 592e6d06 |
+|---|---|---|
+| Paid in the first block, % | 99.19, 98.78, 99.58 | 98.76, 99.43, 99.11 |
+| p99 wait, blocks | 1, 2, 1 | 2, 1, 1 |
+| Mean signing wait, ms | 36.1, 32.2, 32.3 | 35.7, 33.5, 35.5 |
+| p99 signing wait, ms | 60, 75, 59 | 124, 60, 75 |
+| Recycle, blocks | 5, 5, 5 | 5, 4, 5 |
+| CPU time, s | 1,184, 1,139, 1,228 | 1,186, 1,218, 1,224 |
+| Wall time, s | 297, 288, 312 | 301, 300, 302 |
+
+Each build missed 99% once. By medians, the new code took 2.9% more CPU time, and its mean signing wait was 9.9% longer. Both lie within the release's range.
+
 ## The recycle's fifth block
 
 We found no fix that slows the sweeps.

@@ -3,6 +3,24 @@
 The fault scenarios had not all been played since the store, gossip, roll calls and the coordinator were reworked. No run of 1,000 nodes on one machine had had the probe, and [none](long-runs.md) could be repeated from the repository.
 So we played the scenarios once before the nodes' code was frozen, to find what to fix, and everything again afterwards. All runs were on one machine of 32 cores, with their stores in memory.
 
+## After the last fix, at 592e6d06
+
+Each ran once, on release programs. They shared 16 cores, and the machine's load reached 200.
+
+| Run | Result |
+|---|---|
+| All 38 files of `scenarios/`, and `random-1` to `3` | All 41 passed. |
+| `scenarios/long/all-replaced` | It passed, in 1,646 s. |
+| `larkspur sim --seeds 2700000..2702000` | All passed, with 278,533 withdrawals and 64,079 faults. The first 400 ran at 418be5be, before the last three repairs. |
+| The model, with 5 devices and thresholds of 4 and 3 | Every promise held in 6,984,277 states. |
+| `scripts/fuzz 60` | All 23 targets passed, with 6.0 million inputs. That is a fifth of the default time. |
+| The 103 scripts that had shown the bugs of release 0.2.0 | 99 were right. Genesis now refuses the set-up of two. One about refused lookups saw a wait of 7 s, and one about statements could not stage its late sighting. Both were right once more on quiet cores, so we suspect the load. |
+| The same without their triggers | 100 were right. The others are those two set-ups, and [the redeposit's](bug-redeposit-above-the-limit.md). |
+
+**We ran out of time for `scripts/thousand`,** `scenarios/fees`, `scripts/upgrade 0.2.0` and the hard hours of seed 9201.
+
+Earlier, at d0de7d46, nine scenarios on three cores all failed, because [the network began before its start](bug-network-begins-before-its-start.md). Sixteen on 16 cores passed.
+
 ## Sixteen of them at b0c8a940
 
 We played the first sixteen by name, from `address-burst` to `fee-limit`, once each, three at a time on nine cores. All passed, so `address-burst`'s failures below did not recur. We stopped there, with three more under way, because the machine's load had reached 200.

@@ -56,8 +56,8 @@ Every first fix was checked independently, although for many that check was a re
 These are the newest, and have had no attack: connectors only for deposits that can pay, evicting a pin from an old handover, a backup's first look, refusing a fetch, reclaims across the upgrade, noting undone payouts, storing Basalt's time,
 the wallet's rate limits, listing unsaved requests without Basalt, and parking a withdrawal to the winners from the election on. No fix to roll calls, anchors or rounds was put in the model first.
 
-Attacks on the fixes after b0c8a940 found fifteen faults. Nobody has attacked their repairs: months in a file that changes language, undone redeposits, one deposit for each wait, spare connectors for joint forwards, kept and awaited watches,
-hot keys at a reboot, the checks of a server's user and login, and the borrowed estimate. The handover's replacement fee, the undecided seating, lost twins, crossing dials, the review at Basalt's tip and the two uses of the chain's time were only read. Direct roll calls, forged proof of work, funding sweeps that are about to land, and the lower floor of a late recycle were not tried.
+Attacks on the fixes after b0c8a940 found fifteen faults. A further attack found six more, and covered their repairs: months in a file that changes language, undone redeposits, one deposit for each wait, spare connectors for joint forwards, kept and awaited watches,
+hot keys at a reboot, the checks of a server's user and login, and the borrowed estimate. The handover's replacement fee, the undecided seating, lost twins, crossing dials, the review at Basalt's tip and the two uses of the chain's time were only read. Direct roll calls and forged proof of work were not tried. Refusing a connector, the new wait before a mark is lowered and the wallet's repairs of 592e6d06 were only read, and nobody attacked the alerts' new recording rules.
 
 These gaps are known:
 
@@ -104,9 +104,8 @@ No record has a `status` event to check promise 69 on. The checks that an act no
 
 ## Tests
 
-- `scripts/promises` [last ran whole](promise-check.md#seed-27101-at-d0de7d46) at d0de7d46, where one skipped set broke two promises. No whole run has had the fixes since then. The hard hours of seed 9201 have not been played since [the lab was mended](bug-lab-reads-two-moments.md), nor has `scripts/fuzz` run with [its new settings](tests-brought-back.md).
-- Only 16 of the 38 fault scenarios [were played](final-checks.md#sixteen-of-them-at-b0c8a940) at b0c8a940, and only `all-killed`, which CI plays, on later code.
-- `scripts/thousand` has run once at full size, and [its pause lasted only a second](final-checks.md#the-first-faults-came-late). It has not run since the lab was mended. `scenarios/long` has not been played on the final code.
+- `scripts/promises` [last ran](promise-check.md#after-the-last-fix-at-592e6d06) at 592e6d06, without a new odd seed. The hard hours of seed 9201 have not been played since [the lab was mended](bug-lab-reads-two-moments.md).
+- `scripts/thousand` has run once at full size, and [its pause lasted only a second](final-checks.md#the-first-faults-came-late). It has not run since the lab was mended.
 - `fee-limit` [no longer shows](final-checks.md#four-hostile-devices-no-longer-reach-the-fee-limit) the daily limit stopping hostile devices alone.
 - The simulation's hostile devices propose no joint forwards and send no floods of stamps, and no run on real processes has had a payment to a lapsed set.
 - `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` has [too few devices to fail](bug-26-own-precommit.md#checked-independently). The test with four covers its case.

@@ -518,3 +518,13 @@ Every Basalt block of the term is judged as before. We did not date all payouts 
 
 `PayoutsOfASkippedTerm` in `test_judge.py` has this case, which failed before, and five neighbours that both versions accuse. On the record of `recoveries`, the mended `every_boundary` has no complaint, and both versions catch all 15 of its planted faults.
 We did not play the run again, and its verdict stands as given above.
+
+## After the last fix, at 592e6d06
+
+Each run had 16 cores of its own, and these are the first verdicts.
+
+Seed 9413 broke nothing: 126 promises held, 60 held in part, 110 are left to tests and 4 have no check. It exited with 3, because the act `void_election` gave the part `faults` no void election. Its 36 s of low hashrate fell in an election of 66 s, and we have not traced why that was valid. Other parts had two void elections, and promises 51 and 101 held there.
+
+Seed 27102 exited with 0. The judge counted 126 held, 60 held in part, 110 left to tests, 4 no check.
+
+We had no time for a new odd seed on this code.
