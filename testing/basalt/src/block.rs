@@ -37,13 +37,22 @@ pub(crate) fn grant_block(at: Position, outputs: Vec<TxOut>) -> Block {
     solve(unsolved(at, outputs, Vec::new()))
 }
 
-/// A block of `transactions`, whose coinbase collects their `fees`.
-///
-/// There is no subsidy, and the fees go to a script that nobody can satisfy. So no spend ever depends on a
-/// coinbase that a reorg could undo, and Basalt needs no maturity rule.
-pub(crate) fn mined_block(at: Position, transactions: Vec<Transaction>, fees: Amount) -> Block {
+/// Whether `block` is a [`grant_block`], the only kind that has no witness commitment.
+pub(crate) fn is_grant(block: &Block) -> bool {
+    block.coinbase().is_some_and(|coinbase| coinbase.input.iter().all(|input| input.witness.is_empty()))
+}
+
+/// A block of `transactions`. Its coinbase pays the `rewards`, which stand in for the subsidy, and then sends the `fees` to a
+/// script that nobody can satisfy.
+pub(crate) fn mined_block(
+    at: Position,
+    rewards: &[TxOut],
+    transactions: Vec<Transaction>,
+    fees: Amount,
+) -> Block {
     let script_pubkey = Builder::new().push_opcode(OP_RETURN).into_script().to_p2wsh();
-    let mut block = unsolved(at, vec![TxOut { value: fees, script_pubkey }], transactions);
+    let outputs = [rewards, &[TxOut { value: fees, script_pubkey }]].concat();
+    let mut block = unsolved(at, outputs, transactions);
     if let (Some(root), Some(coinbase)) = (block.witness_root(), block.txdata.first_mut()) {
         let reserved = [0; 32];
         let commitment = Block::compute_witness_commitment(&root, &reserved);

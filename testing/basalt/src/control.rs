@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::Rate;
+use crate::{CoinbasePayment, Rate};
 
 /// Long enough to mine thousands of blocks on a busy disk.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -23,6 +23,7 @@ pub(crate) enum Command {
     Reorg { depth: u32 },
     MarketRate { sat_per_vb: Rate },
     Faucet { outputs: Vec<TxOut>, sat_per_vb: Option<Rate> },
+    Coinbase { outputs: Vec<TxOut> },
     Play { condition: Condition },
 }
 
@@ -144,6 +145,11 @@ impl Client {
     /// it pays just above the market.
     pub async fn faucet(&self, outputs: Vec<TxOut>, sat_per_vb: Option<Rate>) -> Result<Txid, Error> {
         self.send(Command::Faucet { outputs, sat_per_vb }).await
+    }
+
+    /// Has the next block's coinbase pay `outputs`, after those that were asked for earlier. A restart before then forgets them.
+    pub async fn pay_by_coinbase(&self, outputs: Vec<TxOut>) -> Result<CoinbasePayment, Error> {
+        self.send(Command::Coinbase { outputs }).await
     }
 
     /// Answers from now on as Bitcoin Core does in that `condition`.

@@ -24,7 +24,10 @@ mod views;
 
 pub use block::genesis_block;
 pub use chunks::Chunk;
-pub use ledger::{Branch, Candidate, ChainError, Coin, KnownBlock, Ledger, TxLocation, Verified};
+pub use ledger::{
+    Branch, COINBASE_MATURITY, Candidate, ChainError, Coin, CoinbasePayment, KnownBlock, Ledger, TxLocation,
+    Verified,
+};
 pub use mempool::{Entry, Mempool};
 pub use reject::Reject;
 pub use rules::{Rate, Rules};

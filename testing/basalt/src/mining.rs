@@ -2,6 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use bitcoin::TxOut;
+use bitcoin::constants::WITNESS_SCALE_FACTOR;
+
 use crate::{Chunk, Entry, Mempool, Rate, Rules};
 
 /// Room for the header and the coinbase.
@@ -10,8 +13,14 @@ const BLOCK_OVERHEAD_VBYTES: u64 = 300;
 const HEADROOM_DIVISOR: u64 = 10;
 
 /// The transactions of the next block, parents first. A chunk that does not fit is skipped, with the rest of its cluster.
-pub(crate) fn fill_block<'a>(mempool: &'a Mempool, market: Rate, rules: &Rules) -> Vec<&'a Entry> {
-    let (mut room, mut skipped, mut chosen) = (Room::of(rules, 1), BTreeSet::new(), Vec::new());
+pub(crate) fn fill_block<'a>(
+    mempool: &'a Mempool,
+    market: Rate,
+    rules: &Rules,
+    rewards: &[TxOut],
+) -> Vec<&'a Entry> {
+    let Some(mut room) = Room::beside(rewards, rules) else { return Vec::new() };
+    let (mut skipped, mut chosen) = (BTreeSet::new(), Vec::new());
     for (cluster, chunk) in mempool.best_chunks(market) {
         if !skipped.contains(&cluster) && room.take(&chunk) {
             chosen.extend(chunk.entries);
@@ -20,6 +29,11 @@ pub(crate) fn fill_block<'a>(mempool: &'a Mempool, market: Rate, rules: &Rules) 
         }
     }
     chosen
+}
+
+/// Whether a block can hold a coinbase that pays `rewards`.
+pub(crate) fn has_room_for(rewards: &[TxOut], rules: &Rules) -> bool {
+    Room::beside(rewards, rules).is_some()
 }
 
 /// The rate that gets a transaction into one of the next `blocks` blocks, if nothing else arrives.
@@ -51,6 +65,17 @@ impl Room {
                 .saturating_mul(blocks.into()),
             sigops: (rules.max_block_sigops() as u64).saturating_mul(blocks.into()),
         }
+    }
+
+    /// What a coinbase that pays `rewards` leaves of its block.
+    fn beside(rewards: &[TxOut], rules: &Rules) -> Option<Self> {
+        rewards.iter().try_fold(Self::of(rules, 1), |room, output| {
+            let sigops = output.script_pubkey.count_sigops_legacy() * WITNESS_SCALE_FACTOR;
+            Some(Self {
+                vbytes: room.vbytes.checked_sub(output.size() as u64)?,
+                sigops: room.sigops.checked_sub(sigops as u64)?,
+            })
+        })
     }
 
     fn less_headroom(self, rules: &Rules) -> Self {

@@ -13,6 +13,11 @@ pub enum Reject {
     NonFinal,
     /// The relative lock time of an input has not passed.
     SequenceLocked,
+    /// It spends a coinbase that has too few confirmations.
+    Immature {
+        /// How many that coinbase has.
+        depth: u32,
+    },
     /// An input is unknown, or was spent in a block.
     MissingInputs,
     /// This very transaction is in the mempool.
@@ -43,6 +48,7 @@ impl Reject {
             Self::Invalid(reason) | Self::NonStandard(reason) => reason,
             Self::NonFinal => "non-final",
             Self::SequenceLocked => "non-BIP68-final",
+            Self::Immature { .. } => "bad-txns-premature-spend-of-coinbase",
             Self::MissingInputs => "bad-txns-inputs-missingorspent",
             Self::AlreadyInMempool => "txn-already-in-mempool",
             Self::OtherWitnessInMempool => "txn-same-nonwitness-data-in-mempool",
@@ -62,6 +68,7 @@ impl fmt::Display for Reject {
         match self {
             Self::BelowRelayFee(detail) | Self::InsufficientFee(detail) => write!(f, ", {detail}"),
             Self::Script { input } => write!(f, ", input {input}"),
+            Self::Immature { depth } => write!(f, ", tried to spend coinbase at depth {depth}"),
             _ => Ok(()),
         }
     }

@@ -116,6 +116,7 @@ impl Ledger {
         let spend = |input: &TxIn| {
             let coin = self.any_coin(&input.previous_output).ok_or(Reject::MissingInputs)?;
             require(tx.version.0 < 2 || self.sequence_lock_has_passed(input, &coin), Reject::SequenceLocked)?;
+            self.check_maturity(&coin)?;
             Ok(coin.output)
         };
         tx.input.iter().map(spend).collect()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::{Block, BlockHash, OutPoint, Transaction, TxOut};
 
 use super::{Body, Coin, KnownBlock, Ledger, TxLocation};
-use crate::block::{Position, grant_block, mined_block};
+use crate::block::{Position, grant_block, is_grant, mined_block};
 use crate::{Rate, mining};
 
 /// Blocks that extend the best chain, or replace its newest blocks. Only a ledger can plan one.
@@ -58,7 +58,7 @@ impl Ledger {
     }
 
     /// Replaces the newest `depth` blocks with `depth + 1` empty ones, and returns those. The transactions
-    /// that are undone go back to the mempool, as far as its limits allow.
+    /// that are undone go back to the mempool, as far as its limits allow. Their coinbases are lost, with all that descends from them.
     pub fn reorg(&mut self, depth: u32) -> Result<Vec<Arc<Block>>, ChainError> {
         let branch = self.plan_reorg(depth, 0)?;
         self.adopt(&branch)?;
@@ -92,7 +92,8 @@ impl Ledger {
         let mut at = self.position_after(self.height() - depth, time);
         let first_height = at.height;
         let blocks = (0..=depth).map(|_| {
-            let block = mined_block(at, Vec::new(), bitcoin::Amount::ZERO);
+            let rewards = if at.height > self.height() { &self.rewards[..] } else { &[] };
+            let block = mined_block(at, rewards, Vec::new(), bitcoin::Amount::ZERO);
             at = Position {
                 parent: block.block_hash(),
                 height: at.height + 1,
@@ -154,10 +155,10 @@ impl Ledger {
     }
 
     fn fill_block(&self, time: u32) -> Arc<Block> {
-        let chosen = mining::fill_block(&self.mempool, self.market_rate, &self.rules);
+        let chosen = mining::fill_block(&self.mempool, self.market_rate, &self.rules, &self.rewards);
         let fees = chosen.iter().map(|entry| entry.fee).sum();
         let transactions = chosen.iter().map(|entry| Transaction::clone(&entry.tx)).collect();
-        Arc::new(mined_block(self.position_after(self.height(), time), transactions, fees))
+        Arc::new(mined_block(self.position_after(self.height(), time), &self.rewards, transactions, fees))
     }
 
     fn position_after(&self, height: u32, time: u32) -> Position {
@@ -172,23 +173,23 @@ impl Ledger {
 
     pub(super) fn connect(&mut self, block: Arc<Block>) {
         let height = self.chain.len() as u32;
+        let is_grant = is_grant(&block);
         let mut spent = Vec::new();
         for (index, tx) in block.txdata.iter().enumerate() {
-            let txid = tx.compute_txid();
+            let (txid, is_coinbase) = (tx.compute_txid(), index == 0 && !is_grant);
             spent.extend(tx.input.iter().filter_map(|input| self.coins.remove_entry(&input.previous_output)));
             for (vout, output) in (0..).zip(&tx.output).filter(|(_, out)| !out.script_pubkey.is_op_return()) {
-                self.coins
-                    .insert(OutPoint { txid, vout }, Coin { output: output.clone(), height: Some(height) });
+                let coin = Coin { output: output.clone(), height: Some(height), is_coinbase };
+                self.coins.insert(OutPoint { txid, vout }, coin);
             }
             self.locations.insert(txid, TxLocation { height, index });
             self.mempool.confirm(&txid, tx);
         }
-        // A block without a witness commitment is a grant, which no reorg may take back.
-        if block
-            .coinbase()
-            .is_some_and(|coinbase| coinbase.input.iter().all(|input| input.witness.is_empty()))
-        {
+        // No reorg may take a grant back.
+        if is_grant {
             self.settled_height = height;
+        } else if block.coinbase().is_some_and(|coinbase| coinbase.output.starts_with(&self.rewards)) {
+            self.rewards.clear();
         }
         let (header, transactions) = (block.header, block.txdata.len());
         let median_time = self.next_median_time(header.time);

@@ -1,7 +1,8 @@
-//! The ledger's state and the questions it answers. `admit` lets transactions in; `branch` moves the tip.
+//! The ledger's state and the questions it answers. `admit` lets transactions in; `branch` moves the tip; `coinbase` pays as a miner does.
 
 mod admit;
 mod branch;
+mod coinbase;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use bitcoin::{Block, BlockHash, OutPoint, Transaction, TxOut, Txid};
 
 pub use self::admit::{Candidate, Verified};
 pub use self::branch::{Branch, ChainError};
+pub use self::coinbase::{COINBASE_MATURITY, CoinbasePayment};
 use crate::scripts::ScriptChecker;
 use crate::{Mempool, Rate, Rules, genesis_block, mining};
 
@@ -31,6 +33,8 @@ pub struct Ledger {
     coins: HashMap<OutPoint, Coin>,
     locations: HashMap<Txid, TxLocation>,
     mempool: Mempool,
+    /// What the coinbase at the next height will pay.
+    rewards: Vec<TxOut>,
     scripts: Arc<ScriptChecker>,
 }
 
@@ -41,6 +45,8 @@ pub struct Coin {
     pub output: TxOut,
     /// The height of its block, or `None` while its transaction is in the mempool.
     pub height: Option<u32>,
+    /// Whether a miner paid it, so that it must mature. What block 0 or a grant created counts as an ordinary coin.
+    pub is_coinbase: bool,
 }
 
 /// A block that is, or once was, on the best chain.
@@ -85,6 +91,7 @@ impl Ledger {
             coins: HashMap::new(),
             locations: HashMap::new(),
             mempool: Mempool::default(),
+            rewards: Vec::new(),
             scripts: Arc::default(),
         };
         ledger.connect(Arc::new(genesis_block(&genesis_outputs)));
@@ -204,7 +211,11 @@ impl Ledger {
     fn any_coin(&self, outpoint: &OutPoint) -> Option<Coin> {
         self.coin(outpoint).cloned().or_else(|| {
             let output = self.mempool.get(&outpoint.txid)?.tx.output.get(outpoint.vout as usize)?;
-            (!output.script_pubkey.is_op_return()).then(|| Coin { output: output.clone(), height: None })
+            (!output.script_pubkey.is_op_return()).then(|| Coin {
+                output: output.clone(),
+                height: None,
+                is_coinbase: false,
+            })
         })
     }
 

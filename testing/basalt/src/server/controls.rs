@@ -1,4 +1,4 @@
-//! `POST /control`: mining, reorgs, the market rate, the faucet and Core's conditions, for whoever holds the credential.
+//! `POST /control`: mining, reorgs, the market rate, the faucet, coinbases and Core's conditions, for whoever holds the credential.
 
 use std::sync::Arc;
 
@@ -45,6 +45,7 @@ async fn obey(service: &Arc<Service>, command: Command) -> Result<Value, Error> 
         Command::MarketRate { sat_per_vb } => {
             json!(service.blocking(move |s| s.set_market_rate(sat_per_vb)).await?)
         }
+        Command::Coinbase { outputs } => json!(service.blocking(move |s| s.pay_by_coinbase(&outputs)).await?),
         Command::Faucet { outputs, sat_per_vb } => {
             json!(service.blocking(move |s| s.pay(&outputs, sat_per_vb)).await?)
         }

@@ -19,7 +19,9 @@ use crate::control::Condition;
 use crate::faucet::{self, Faucet};
 use crate::log::{self, Event};
 use crate::scripts::MAX_INLINE_INPUTS;
-use crate::{Branch, ClientId, Ledger, Mempool, MempoolViews, Rate, Reject, genesis_block, standard};
+use crate::{
+    Branch, ClientId, CoinbasePayment, Ledger, Mempool, MempoolViews, Rate, Reject, genesis_block, standard,
+};
 
 /// The ledger keeps this many blocks in memory, to undo them.
 const MAX_REORG_DEPTH: u32 = 100;
@@ -209,6 +211,12 @@ impl Service {
             self.admit(self.prepare(split)?)?;
         }
         Ok(self.admit(self.prepare(payment?)?)?)
+    }
+
+    pub(super) fn pay_by_coinbase(&self, outputs: &[TxOut]) -> Result<CoinbasePayment, Error> {
+        // A block that is planned and not yet adopted would have the promised height without the payment.
+        let _miner = self.miner.blocking_lock();
+        Ok(self.ledger.blocking_write().pay_by_coinbase(outputs)?)
     }
 
     pub(super) fn set_market_rate(&self, rate: Rate) -> Result<(), Error> {

@@ -131,7 +131,7 @@ pub(super) async fn output(service: &Service, params: Params<'_>) -> Answer {
             "confirmations": coin.height.map_or(0, |height| ledger.height() - height + 1),
             "value": coin.output.value.to_btc(),
             "scriptPubKey": describe_script(&coin.output.script_pubkey),
-            "coinbase": ledger.locate(&outpoint.txid).is_some_and(|at| at.index == 0),
+            "coinbase": coin.is_coinbase,
         })
     }))
 }
