@@ -14,8 +14,6 @@ use serde::{Deserialize, Serialize};
 
 pub use p2p::Config as P2p;
 
-pub use crate::basalt::Settings as Basalt;
-
 /// The default rate limit, which is enough for a dozen dashboards behind one address.
 const CALLS_PER_SECOND: NonZeroU32 = NonZeroU32::new(100).unwrap();
 
@@ -62,7 +60,7 @@ pub struct Config {
     #[serde(default)]
     pub operator: Operator,
     /// The node's own source of Basalt's blocks and mempool.
-    pub basalt: Basalt,
+    pub basalt: basalt_client::Settings,
     /// Faults that apply from startup. They need `testing`.
     // Each of these harms the node on purpose, so all are off, and only a test should set one. They gain a test its fault, and no
     // speed but for `share_derivations_in`, whose gain was not measured. See journal/daemon.md and journal/deriving-addresses.md.
@@ -76,7 +74,7 @@ pub struct Config {
 #[serde(try_from = "String")]
 pub struct DeviceName(String);
 
-/// The key files, each in the format of [`keys`](crate::keys).
+/// The key files, each in the format of [`keyfile`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Keys {
@@ -418,7 +416,7 @@ mod tests {
 
     #[test]
     fn an_error_names_the_line_but_quotes_no_secret() {
-        let (url, key) = ("http://user:hunter2@127.0.0.1:8332", crate::keys::generate().to_bech32());
+        let (url, key) = ("http://user:hunter2@127.0.0.1:8332", keyfile::generate().to_bech32());
         for mistake in [
             format!("basalt.url = \"{url}"),
             format!("basalt.url = {url}"),

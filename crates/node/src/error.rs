@@ -7,9 +7,8 @@ use std::path::PathBuf;
 use replica::OpenError;
 use store::StoreError;
 
-use crate::basalt;
 use crate::disk::DataDirError;
-use crate::keys::KeyFileError;
+use keyfile::KeyFileError;
 
 /// Why a node did not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +63,7 @@ pub enum Error {
     TooFewDescriptors(u64, u64),
     /// Basalt's URL is invalid.
     #[error(transparent)]
-    Basalt(#[from] basalt::Error),
+    Basalt(#[from] basalt_client::Error),
     /// The replica refused its settings.
     #[error(transparent)]
     Replica(OpenError),

@@ -13,11 +13,11 @@ use primitives::Now;
 use replica::{Answer, Awaited, Confirmations, Progress, Read, Replica, Report};
 use tokio::sync::{Semaphore, SemaphorePermit, broadcast, oneshot, watch};
 
+use crate::Identity;
 use crate::block_metrics::BlockMetrics;
 use crate::clock::Clock;
 use crate::role::Roles;
 use crate::split::gateway::Gateway;
-use crate::{Identity, basalt};
 
 const MAX_CALLS: u32 = 256;
 
@@ -39,7 +39,7 @@ pub(crate) struct Handle {
     pub(crate) network: Network,
     /// Only a node whose signer is separate has one.
     pub(crate) gateway: Option<Arc<Gateway>>,
-    pub(crate) basalt: Arc<basalt::Client>,
+    pub(crate) basalt: Arc<basalt_client::Client>,
     pub(crate) clock: Clock,
     pub(crate) block_metrics: BlockMetrics,
 }

@@ -1,10 +1,9 @@
 //! A replica in a real process: its sockets, its disk, its clock and its HTTP API.
 //!
 //! A node has three threads. One runs the replica and owns the store. One runs the [network](p2p). The caller of
-//! [`run()`] lends the third, for the API and for [`basalt`]. They meet only in bounded queues, so none of them
+//! [`run()`] lends the third, for the API and for [`basalt_client`]. They meet only in bounded queues, so none of them
 //! can hold up another for longer than its own work takes. A signer adds a few threads for signatures.
 
-pub mod basalt;
 mod block_metrics;
 mod bulletin;
 mod clock;
@@ -17,7 +16,6 @@ mod error;
 mod handle;
 mod hardware;
 mod http;
-pub mod keys;
 mod record;
 mod role;
 mod run;

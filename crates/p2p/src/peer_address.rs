@@ -73,6 +73,11 @@ fn derive(secret: &SecretKey) -> ed25519::Keypair {
 }
 
 impl PeerAddress {
+    /// The address at which others reach a node that has this identity key and listens on `socket`.
+    pub fn of(identity: &primitives::SecretKey, socket: std::net::SocketAddr) -> Self {
+        Self { identity: Identity::of(identity), host: socket.ip().into(), port: socket.port() }
+    }
+
     /// The socket addresses to try, in order. The list is empty if the name does not resolve.
     pub(crate) async fn resolve(&self) -> Vec<SocketAddr> {
         match &self.host {

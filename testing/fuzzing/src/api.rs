@@ -10,8 +10,7 @@ use api::Encoded;
 use bitcoin::OutPoint;
 use chain::testing::{Network, Setup, account, device, federation, producer};
 use chain::{Action, Body, Genesis, Once, Request};
-use node::config::{Api, Basalt, Config, Keys, Operator, P2p, RigConfig};
-use node::keys;
+use node::config::{Api, Config, Keys, Operator, P2p, RigConfig};
 use primitives::{Bech32Key, Height, Millis, Sats, SecretKey};
 use reqwest::StatusCode;
 use serde_json::{Value, json};
@@ -93,7 +92,7 @@ async fn start() -> (SocketAddr, Network) {
 
     let hosts = [device(0), device(1), producer(0)].map(|secret| (secret, free_port(), free_port()));
     let federation: Vec<_> =
-        hosts[..2].iter().map(|(secret, p2p, _)| keys::peer_address(secret, *p2p)).collect();
+        hosts[..2].iter().map(|(secret, p2p, _)| node::PeerAddress::of(secret, *p2p)).collect();
     for (secret, p2p, api) in &hosts {
         let p2p = P2p {
             listen: *p2p,
@@ -121,7 +120,7 @@ async fn start() -> (SocketAddr, Network) {
 fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, basalt: SocketAddr) -> Config {
     let home = http::scratch();
     let (key, file) = (home.join("key"), home.join("genesis.json"));
-    keys::write(&key, std::slice::from_ref(secret)).expect("the key is written");
+    keyfile::write(&key, std::slice::from_ref(secret)).expect("the key is written");
     let machine_memory = Some(home.join("memory"));
     node::Memory::simulated(machine_memory.clone()).mark_unused(secret.key()).expect("the mark is written");
     std::fs::write(&file, json!(genesis).to_string()).expect("the genesis file is written");
@@ -146,7 +145,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         // This port serves every route, and has no rate limit.
         operator: Operator { listen: api, ..Operator::default() },
         faults: node::config::Faults { machine_memory, ..Default::default() },
-        basalt: Basalt::one(format!("http://{basalt}"), None),
+        basalt: basalt_client::Settings::one(format!("http://{basalt}"), None),
     }
 }
 

@@ -7,13 +7,13 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 
 use axum::body::Bytes;
 use axum::http::{Method, Uri};
+use basalt_client::Client;
 use bitcoin::OutPoint;
 use chain::Chain;
 use chain::testing::{Network, Setup, device, federation};
 use cosign::basalt::{Fetched, Reply, Request};
 use cosign::testing::{ScriptedBasalt, tell};
 use cosign::{Custody, Event};
-use node::basalt::Client;
 use primitives::{BasaltHeight, Sats};
 use store::MemoryStore;
 use tokio::net::TcpListener;

@@ -2,6 +2,7 @@
 //!
 //! Oracle: Basalt hangs up after the caller does, and the link takes no block but the one that it asked for.
 
+use basalt_client::PeerConnection;
 use bitcoin::consensus::serialize;
 use bitcoin::hashes::{Hash, sha256d};
 use bitcoin::p2p::message::{NetworkMessage, RawNetworkMessage};
@@ -9,7 +10,6 @@ use bitcoin::p2p::message_blockdata::Inventory;
 use bitcoin::p2p::message_network::VersionMessage;
 use bitcoin::p2p::{Address, Magic, ServiceFlags};
 use cosign::basalt::BasaltBlock;
-use node::basalt::PeerConnection;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, join, sink};
 use tokio::net::TcpStream;
 

@@ -26,7 +26,7 @@ const FORMATS: [fn(&[u8]) -> bool; 12] = [
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let network = chain::testing::Network::default();
-    let address = node::keys::peer_address(&chain::testing::device(0), ([127, 0, 0, 1], 7700).into());
+    let address = node::PeerAddress::of(&chain::testing::device(0), ([127, 0, 0, 1], 7700).into());
     let controls = [
         Control::Hello { port: 7700, purpose: Purpose::Federation },
         Control::Welcome { addresses: vec![address], full: false },

@@ -22,7 +22,7 @@ static NETWORK: LazyLock<GenesisHash> = LazyLock::new(|| Network::default().id()
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let setup =
         Setup { weights: vec![2, 1], federation: federation(2, 2, 1), accounts: 2, ..Setup::default() };
-    let peer = node::keys::peer_address(&producer(0), ([127, 0, 0, 1], 7700).into());
+    let peer = node::PeerAddress::of(&producer(0), ([127, 0, 0, 1], 7700).into());
     let scenario = json!({
         "name": "seed", "vault_outputs": [60_000_000, 40_000_000], "producers": [0.7, 0.3],
         "federation": {"n": 4, "m": 3}, "epoch_blocks": 40, "emergency_delay_blocks": 20,

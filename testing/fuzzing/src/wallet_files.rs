@@ -66,5 +66,5 @@ fn is_key_or_address_book(input: &[u8]) -> bool {
     let file = directory.path().join("key.addresses");
     fs::write(&file, input).expect("there is room");
     fs::set_permissions(&file, fs::Permissions::from_mode(0o600)).expect("the file is ours");
-    node::keys::read_some(&file).is_ok() | !vaults_in_address_book(&directory.path().join("key")).is_empty()
+    keyfile::read_some(&file).is_ok() | !vaults_in_address_book(&directory.path().join("key")).is_empty()
 }

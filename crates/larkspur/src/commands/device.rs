@@ -99,7 +99,7 @@ async fn confirm_disk(node: &Client, cookie: &Cookie, output: Output) -> anyhow:
 }
 
 async fn propose(node: &Client, seat: u8, key: &Path, output: Output) -> anyhow::Result<()> {
-    let Ok([secret]) = <[_; 1]>::try_from(node::keys::read(key)?) else {
+    let Ok([secret]) = <[_; 1]>::try_from(keyfile::read(key)?) else {
         bail!("{} must hold one key", key.display());
     };
     let (network, federation) = (node.status().await?.genesis, node.federation().await?);

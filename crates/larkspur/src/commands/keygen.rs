@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use node::{Identity, keys};
+use node::Identity;
 use primitives::Bech32Key;
 use serde_json::json;
 
@@ -18,8 +18,8 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn generate(Args { file, output }: Args) -> anyhow::Result<ExitCode> {
-    let secret = keys::generate();
-    let written = keys::write(&file, std::slice::from_ref(&secret)).map_err(anyhow::Error::from);
+    let secret = keyfile::generate();
+    let written = keyfile::write(&file, std::slice::from_ref(&secret)).map_err(anyhow::Error::from);
     if written.is_ok() {
         // Only a device of a new network needs the mark, and one that lacks it tells its operator what to do.
         _ = node::Memory::default().mark_unused(secret.key());
@@ -32,7 +32,7 @@ pub(crate) fn inspect(Args { file, output }: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn show(file: &Path, output: Output) -> anyhow::Result<ExitCode> {
-    for secret in keys::read_some(file)? {
+    for secret in keyfile::read_some(file)? {
         let (key, identity) = (Bech32Key(secret.key()), Identity::of(&secret));
         output.show(
             &json!({"key": key, "hex": key.0, "identity": identity}),

@@ -45,7 +45,7 @@ async fn a_member_behind_a_proxy_signs_and_sends_no_packet_but_to_the_proxy_and_
         config.p2p.proxy = Some((Ipv4Addr::LOCALHOST, PROXY_PORT).into());
         config.p2p.federation.iter_mut().for_each(|it| it.host = Host::Name("device.invalid".into()));
         config.basalt =
-            node::config::Basalt::one(format!("http://{}", network.basalt_settings().listen), None);
+            basalt_client::Settings::one(format!("http://{}", network.basalt_settings().listen), None);
     });
     let (exits, connects) = (TempDir::new().unwrap(), Arc::new(Mutex::new(Vec::new())));
     let (basalt, noted) = (network.basalt_settings().listen.port(), connects.clone());

@@ -95,7 +95,7 @@ async fn restart_without_basalt(network: &mut Network, node: NodeId) {
     let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", server.local_addr().unwrap());
     tokio::spawn(async move { while server.accept().await.is_ok() {} });
-    network.reconfigure(node, |config| config.basalt = node::config::Basalt::one(url, None));
+    network.reconfigure(node, |config| config.basalt = basalt_client::Settings::one(url, None));
     network.cluster.restart(node).unwrap();
 }
 

@@ -204,7 +204,7 @@ async fn amendment(network: &Network, node: NodeId, args: &[&str]) -> Result<Val
 }
 
 async fn a_free_advertisement_reaches_the_rig_behind_a_node(network: &mut Network) {
-    let (pool, newcomer) = (NodeId::Producer(1), node::keys::generate());
+    let (pool, newcomer) = (NodeId::Producer(1), keyfile::generate());
     network.cluster.kill(pool).unwrap();
     let text = fs::read_to_string(network.file(pool, "config.toml")).unwrap();
     let [old, new] =

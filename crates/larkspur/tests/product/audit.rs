@@ -41,7 +41,7 @@ async fn audit_at(network: &Network, node: &str) -> (i32, String) {
 async fn an_audit_finds_a_theft_that_is_smaller_than_the_reserve() {
     let mut network = Network::founded().await;
     let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
-    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let secrets = NODES.map(|node| keyfile::read_one(&network.path(&format!("{node}.key"))).unwrap());
     let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
 
     let (basalt, amount) = (network.basalt(), Sats(900_000_000));
@@ -61,7 +61,7 @@ async fn an_audit_finds_a_theft_that_is_smaller_than_the_reserve() {
 async fn an_audit_finds_the_theft_of_a_late_deposit_from_an_old_address() {
     let mut network = with_basalt_paused().await;
     let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
-    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let secrets = NODES.map(|node| keyfile::read_one(&network.path(&format!("{node}.key"))).unwrap());
     let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
     NODES.into_iter().for_each(|node| network.kill(node));
 
@@ -82,7 +82,7 @@ async fn an_audit_finds_the_theft_of_a_late_deposit_from_an_old_address() {
 async fn an_operator_is_told_the_deficit_of_a_vault_that_a_theft_has_left_short() {
     let mut network = Network::founded().await;
     let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
-    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let secrets = NODES.map(|node| keyfile::read_one(&network.path(&format!("{node}.key"))).unwrap());
     let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
     let (basalt, amount) = (network.basalt(), Sats(10_000_000_000));
     let memo = chain::deposit_memo(&[(genesis.accounts[0].0, amount)]);
@@ -252,7 +252,7 @@ async fn an_audit_passes_a_reclaim_and_finds_the_theft_of_a_payment_from_its_dep
     assert_eq!(code, 0, "{text}");
 
     let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
-    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let secrets = NODES.map(|node| keyfile::read_one(&network.path(&format!("{node}.key"))).unwrap());
     let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
     let address = thieves.vault().deposit_address(alice(), Sats(256));
     let loot = TxOut { value: Sats(COIN.0 / 2).into(), script_pubkey: cosign::hostile::loot() };

@@ -28,7 +28,7 @@ async fn the_words_bring_back_a_lost_key_and_wrong_words_bring_back_nothing() {
         assert!(!restored && said.contains(why) && !said.contains("sausage"), "{said}");
     }
     assert!(restore(&network, "vector.key", &vector.to_uppercase()).await.0);
-    assert_eq!(node::keys::read_one(&network.path("vector.key")).unwrap().to_bytes(), [0x7f; 32]);
+    assert_eq!(keyfile::read_one(&network.path("vector.key")).unwrap().to_bytes(), [0x7f; 32]);
 
     assert!(restore(&network, "wallet.key", backup["words"].as_str().unwrap()).await.0);
     assert!(restore(&network, "wallet.key", &vector).await.1.contains("already exists"));

@@ -420,7 +420,7 @@ async fn a_deposit_that_the_keys_of_its_old_set_have_taken_is_not_said_to_be_rec
     basalt.mine(1).await.unwrap();
 
     let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
-    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let secrets = NODES.map(|node| keyfile::read_one(&network.path(&format!("{node}.key"))).unwrap());
     let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
     let own = thieves.vault().deposit_address(account, to.max_fee);
     let loot = TxOut { value: Sats(COIN.0 - 100_000).into(), script_pubkey: cosign::hostile::loot() };

@@ -152,7 +152,7 @@ async fn an_index_that_is_switched_on_late_finds_everything_and_pages_through_it
     let (node, indexer) = (network.client("device-1"), network.client("producer-3"));
     let genesis = node.status().await.unwrap().genesis;
     let (secret, friend) =
-        (node::keys::read_one(&network.path("wallet.key")).unwrap(), SecretKey::from_seed(b"friend").key());
+        (keyfile::read_one(&network.path("wallet.key")).unwrap(), SecretKey::from_seed(b"friend").key());
     let deposit = network.run(&["wallet", "deposit", "--faucet", "2btc"]).await.unwrap();
     let sign = signer(&network).await;
     let mut requests: Vec<_> = (0..600).map(|nonce| sign(nonce, recipient(), 1_000)).collect();

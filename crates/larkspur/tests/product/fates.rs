@@ -675,7 +675,7 @@ async fn a_request_that_has_expired_is_not_repriced_with_the_money_of_a_later_on
     let network = Network::running().await;
     let rent = lose(&network, &["withdraw", "6btc", RECIPIENT, "--reference", "rent"]).await;
     let genesis = network.until("device-1", "a block is saved", |it| it.sealed.height.0 > 1).await.genesis;
-    let secret = node::keys::read_one(&network.path("wallet.key")).unwrap();
+    let secret = keyfile::read_one(&network.path("wallet.key")).unwrap();
     for file in std::fs::read_dir(network.path("wallet.key.outbox")).unwrap().map(|it| it.unwrap().path()) {
         if let Ok(Request { reference, action, .. }) = serde_json::from_slice(&std::fs::read(&file).unwrap())
         {

@@ -30,7 +30,7 @@ pub(crate) async fn answer<T>(call: impl AsyncFn() -> Result<T, ClientError>) ->
 
 pub(crate) async fn signer(network: &Network) -> impl Fn(u64, ScriptBuf, u64) -> Request + use<> {
     let genesis = network.client("device-1").status().await.unwrap().genesis;
-    let secret = node::keys::read_one(&network.path("wallet.key")).unwrap();
+    let secret = keyfile::read_one(&network.path("wallet.key")).unwrap();
     move |nonce, script, sats| Request::withdraw(genesis, &secret, nonce, script, Sats(sats))
 }
 
@@ -57,7 +57,7 @@ async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from
     let network = lone_node().await;
     let get = async |path: &str| call(Method::GET, network.url("device-1") + path, "").await;
     let key =
-        primitives::Bech32Key(node::keys::read_one(&network.path("wallet.key")).unwrap().key()).to_string();
+        primitives::Bech32Key(keyfile::read_one(&network.path("wallet.key")).unwrap().key()).to_string();
 
     let mut answered = Vec::new();
     let document = document(&network).await;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use node::basalt::PerServer;
+use basalt_client::PerServer;
 use rcgen::{BasicConstraints, Certificate, CertificateParams, DnType, IsCa, KeyPair};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;

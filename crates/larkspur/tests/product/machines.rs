@@ -199,7 +199,7 @@ impl Story {
     /// Whatever was signed arrives after all, cancellations first, and at a fee that suffices. Returns the paid withdrawals.
     async fn settle(&self) -> Vec<RequestStatus> {
         let (node, secret) =
-            (self.network.client("device-1"), node::keys::read_one(&self.network.path(MACHINES[0])).unwrap());
+            (self.network.client("device-1"), keyfile::read_one(&self.network.path(MACHINES[0])).unwrap());
         let genesis = node.status().await.unwrap().genesis;
         let mut open = Vec::from_iter(MACHINES.into_iter().flat_map(|it| self.signed_on(it)));
         // A request whose command has succeeded goes ahead of one whose command has failed.

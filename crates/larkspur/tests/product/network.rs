@@ -209,7 +209,7 @@ impl Network {
     }
 
     pub(crate) fn key(&self, name: &str) -> primitives::Key {
-        node::keys::read_one(&self.path(&format!("{name}.key"))).unwrap().key()
+        keyfile::read_one(&self.path(&format!("{name}.key"))).unwrap().key()
     }
 
     async fn keygen(&self, file: &str, field: &str) -> String {
@@ -232,7 +232,7 @@ impl Network {
         };
         let key_files = files(self.directory.path())
             .filter(|it| it.extension().is_some_and(|it| it == "key" || it == "identity"));
-        for secret in key_files.flat_map(|file| node::keys::read(&file)).flatten() {
+        for secret in key_files.flat_map(|file| keyfile::read(&file)).flatten() {
             let prefix = format!("/dev/shm/larkspur-{}.", secret.key());
             files("/dev/shm".as_ref())
                 .filter(|it| it.to_string_lossy().starts_with(&prefix))

@@ -124,7 +124,7 @@ async fn founders_and_nodes_refuse_a_network_that_could_fork_or_freeze() {
 #[tokio::test]
 async fn genesis_names_the_line_of_a_secret_key_in_the_plan_and_never_prints_the_key() {
     let network = Network::founded().await;
-    let (plan, secret) = (network.read("network.toml"), node::keys::generate().to_bech32());
+    let (plan, secret) = (network.read("network.toml"), keyfile::generate().to_bech32());
     let public = primitives::Bech32Key(network.key("device-1")).to_string();
     let line = 1 + plan.lines().position(|it| it.contains(&public)).unwrap();
     network.write("pasted.toml", &plan.replace(&public, &secret));
@@ -183,7 +183,7 @@ async fn after_a_recycle_an_outsider_arrives_at_the_figures_of_the_node() {
 async fn an_audit_that_finds_the_vault_short_still_names_who_signed_the_theft() {
     let mut network = Network::founded().await;
     let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
-    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let secrets = NODES.map(|node| keyfile::read_one(&network.path(&format!("{node}.key"))).unwrap());
     let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
 
     // The deposit is larger than the reserve, and is stolen before any node can sweep it.
@@ -249,7 +249,7 @@ async fn an_operator_whose_vote_proposal_or_approval_is_refused_is_told_what_to_
     let at = network.operator_url("producer-1");
     let genesis = network.client("producer-1").status().await.unwrap().genesis;
     for (file, owner) in [("device-1.key", "a device's"), ("producer-2.key", "a producer's")] {
-        let secret = node::keys::read_one(&network.path(file)).unwrap();
+        let secret = keyfile::read_one(&network.path(file)).unwrap();
         let proposal = api::Encoded::of(&chain::DeviceProposal::sign(genesis, &secret, 1, 3));
         let proposal = proposal.bytes.to_lower_hex_string();
         for command in [&["propose", "--seat", "3", "--key", file][..], &["inspect", &proposal]] {

@@ -256,7 +256,7 @@ async fn a_redeposit_leaves_a_payment_while_the_new_address_is_good_for_no_time(
 async fn a_scan_at_a_node_that_is_not_ready_does_not_take_a_thief_for_a_signer_set() {
     let mut network = Network::founded().await;
     let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
-    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let secrets = NODES.map(|node| keyfile::read_one(&network.path(&format!("{node}.key"))).unwrap());
     let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
     let (basalt, coin) = (network.basalt(), thieves.vault().output(COIN));
     let own = thieves.vault().deposit_address(network.key("wallet"), Sats(256)).output(COIN);

@@ -39,7 +39,7 @@ pub(crate) async fn withdrawals_made(network: &Network) -> u64 {
 /// Sends a request of `wallet.key` that has only a nonce, as a client of one's own would.
 async fn send_with_nonce(network: &Network, nonce: u64, action: Action) -> Request {
     let (node, secret) =
-        (network.client("device-1"), node::keys::read_one(&network.path("wallet.key")).unwrap());
+        (network.client("device-1"), keyfile::read_one(&network.path("wallet.key")).unwrap());
     let request = Request::sign(node.status().await.unwrap().genesis, &secret, nonce, action);
     answer(async || node.submit(&request).await).await.unwrap();
     request
@@ -233,7 +233,7 @@ async fn withdrawing_all_names_another_wallets_withdrawal_behind_its_own_and_goe
 async fn a_restored_wallet_recognizes_a_withdrawal_that_a_thousand_requests_have_followed() {
     let network = Network::running().await;
     let (node, secret) =
-        (network.client("device-1"), node::keys::read_one(&network.path("wallet.key")).unwrap());
+        (network.client("device-1"), keyfile::read_one(&network.path("wallet.key")).unwrap());
     let withdraw = async |key| network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--key", key]).await;
     restore_elsewhere(&network).await;
     let first = withdraw("wallet.key").await.unwrap();
@@ -258,7 +258,7 @@ async fn a_restored_wallet_recognizes_a_withdrawal_that_a_thousand_requests_have
 /// Has `wallet.key` sign a withdrawal under `nonce` that no node holds, as if the node that took it were cut off.
 async fn unseen_withdrawal(network: &Network, nonce: u64) -> Request {
     let genesis = network.client("device-1").status().await.unwrap().genesis;
-    let secret = node::keys::read_one(&network.path("wallet.key")).unwrap();
+    let secret = keyfile::read_one(&network.path("wallet.key")).unwrap();
     Request::withdraw(genesis, &secret, nonce, recipient(), COIN)
 }
 
@@ -445,7 +445,7 @@ async fn waiting_withdrawal_of_a_key_that_was_moved(network: &Network) -> Value 
 
 /// Has the first key's waiting withdrawal recorded, as it is by itself when the price falls.
 async fn let_it_through(network: &Network) {
-    let (node, secret) = (network.client("device-1"), node::keys::read_one(&network.path("first.key")));
+    let (node, secret) = (network.client("device-1"), keyfile::read_one(&network.path("first.key")));
     let genesis = node.status().await.unwrap().genesis;
     let same = Request::withdraw(genesis, &secret.unwrap(), 0, recipient(), COIN);
     answer(async || node.submit(&same).await).await.unwrap();
@@ -655,7 +655,7 @@ async fn withdrawing_all_under_a_reference_succeeds_if_another_machine_has_done_
     let mut waiting = Process::start(&mut network.command(&withdraw), &network.path("waiting.log"));
     until("it waits", async || network.read("waiting.log").contains("but waiting").then_some(())).await;
 
-    let secret = node::keys::read_one(&network.path("wallet.key")).unwrap();
+    let secret = keyfile::read_one(&network.path("wallet.key")).unwrap();
     let genesis = node.status().await.unwrap().genesis;
     let balance = answer(async || node.account(secret.key()).await).await.unwrap().latest.balance;
     let max_fee = Sats(100_000);

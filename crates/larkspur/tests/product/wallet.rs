@@ -132,7 +132,7 @@ async fn a_withdrawal_that_was_refused_but_gets_through_later_is_not_made_again(
     // The node that refused the request has kept it, and passes it on now that it can be paid for.
     let (network_id, secret) = (
         network.client("device-1").status().await.unwrap().genesis,
-        node::keys::read_one(&network.path("new.key")).unwrap(),
+        keyfile::read_one(&network.path("new.key")).unwrap(),
     );
     let kept =
         Request::withdraw(network_id, &secret, 0, api::script_of(RECIPIENT).unwrap(), Sats(25_000_000));

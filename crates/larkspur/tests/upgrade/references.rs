@@ -26,7 +26,7 @@ async fn upgraded() -> (Released, impl Fn(Once, &str, Action) -> Request) {
     network.upgrade().await;
     network.until("follower", &format!("requests/{}", text(&network.told("unsaved")["id"])), is_paid).await;
     let genesis = network.client("follower").status().await.unwrap().genesis;
-    let secret = node::keys::read_one(&network.path("wallet.key")).unwrap();
+    let secret = keyfile::read_one(&network.path("wallet.key")).unwrap();
     (network, move |once, reference: &str, action| {
         Request::sign_as(genesis, &secret, once, action, reference.parse().unwrap())
     })

@@ -35,8 +35,8 @@ impl HttpError {
     }
 }
 
-impl From<crate::basalt::Error> for HttpError {
-    fn from(error: crate::basalt::Error) -> Self {
+impl From<basalt_client::Error> for HttpError {
+    fn from(error: basalt_client::Error) -> Self {
         Self::new(ErrorCode::NotReady, format!("this node could not ask Basalt: {error}"))
     }
 }

@@ -21,9 +21,9 @@ fn files_and_text() {
 
     let directory = tempfile::tempdir().unwrap();
     let key_file = directory.path().join("key");
-    node::keys::write(&key_file, &[account(0), account(1)]).unwrap();
+    keyfile::write(&key_file, &[account(0), account(1)]).unwrap();
     samples.text("key file", fs::read_to_string(key_file).unwrap());
-    samples.text("peer address", node::keys::peer_address(&account(0), ([192, 0, 2, 1], 7700).into()));
+    samples.text("peer address", node::PeerAddress::of(&account(0), ([192, 0, 2, 1], 7700).into()));
 
     for request in requests(net.id()) {
         let json = serde_json::to_string(&request).unwrap();

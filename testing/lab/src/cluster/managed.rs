@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use api::Fault;
 use chain::RigId;
-use node::config::{Api, Basalt, DeviceName, Elections, Faults, Keys, Operator, P2p, RigConfig, Signer};
+use node::config::{Api, DeviceName, Elections, Faults, Keys, Operator, P2p, RigConfig, Signer};
 use node::{Config, Identity, PeerAddress};
 use primitives::{Bech32Key, GenesisHash, Key, SecretKey};
 use tokio::sync::watch;
@@ -42,7 +42,7 @@ pub(super) struct Wiring {
     pub(super) device_names: BTreeMap<Bech32Key, DeviceName>,
     /// Whether it keeps the search index.
     pub(super) index: bool,
-    pub(super) basalt: Basalt,
+    pub(super) basalt: basalt_client::Settings,
     pub(super) elections: Elections,
     /// Whether it has fault controls.
     pub(super) testing: bool,
@@ -142,7 +142,7 @@ impl ManagedNode {
         for file in config.keys.signing.iter().chain(&config.keys.rig_owners) {
             fs::copy(self.service.dir.join(file), service.dir.join(file))?;
         }
-        node::keys::write(&service.dir.join(&config.keys.identity), std::slice::from_ref(identity))?;
+        keyfile::write(&service.dir.join(&config.keys.identity), std::slice::from_ref(identity))?;
         (config.api.listen, config.p2p.listen, config.operator.listen) = (api, p2p, operator);
         Self::configured(id, identity, service, config, [api, operator])
     }
@@ -182,7 +182,7 @@ impl ManagedNode {
     /// From its next start, the node has `new` and no longer `old`.
     pub(super) fn replace_key(&mut self, old: Key, new: &SecretKey) -> anyhow::Result<()> {
         let file = self.service.dir.join(SIGNING_FILE);
-        let mut keys = node::keys::read(&file)?;
+        let mut keys = keyfile::read(&file)?;
         keys.iter_mut().filter(|key| key.key() == old).for_each(|key| *key = new.clone());
         write_keys(&file, &keys, self.wanted.borrow().testing)?;
         self.change(|config| {
@@ -198,7 +198,7 @@ impl ManagedNode {
         let (config, dir) = (self.wanted.borrow(), &self.service.dir);
         let memory = node::Memory::simulated(config.faults.machine_memory.as_ref().map(|it| dir.join(it)));
         for file in &config.keys.signing {
-            node::keys::read(&dir.join(file))?
+            keyfile::read(&dir.join(file))?
                 .iter()
                 .try_for_each(|secret| memory.forget(secret.key(), network))?;
         }
@@ -233,7 +233,7 @@ fn write_keys(file: &Path, keys: &[SecretKey], testing: bool) -> anyhow::Result<
         node::Memory::simulated(testing.then(|| file.with_file_name(MEMORY_DIR)))
             .mark_unused(secret.key())?;
     }
-    Ok(node::keys::write(file, keys)?)
+    Ok(keyfile::write(file, keys)?)
 }
 
 /// Where in the cluster's directory a node keeps its files.

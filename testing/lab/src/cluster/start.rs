@@ -12,7 +12,7 @@ use anyhow::{Context, bail, ensure};
 use bitcoin::TxOut;
 use chain::Genesis;
 use futures::future::try_join_all;
-use node::config::{Basalt, Faults, Operator, P2p, Region};
+use node::config::{Faults, Operator, P2p, Region};
 use primitives::Bech32Key;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -125,7 +125,7 @@ impl Cluster {
 
         let shares = HashrateScale::of(scenario);
         let (program, testing, p2p) = node_program(options, for_peers.address);
-        let source = Basalt::one(format!("http://{}", site.address), p2p);
+        let source = basalt_client::Settings::one(format!("http://{}", site.address), p2p);
         let faults = if testing { opening_faults(scenario, options)? } else { Faults::default() };
         let mut nodes = Vec::new();
         let sites = sites(scenario, options, layout, &mut ports)?;
@@ -237,7 +237,7 @@ async fn start_basalt(
 
 /// What a client outside the lab needs: an account with money, and where the nodes are.
 fn write_for_clients(dir: &Path, keyring: Keyring, nodes: &[ManagedNode]) -> anyhow::Result<()> {
-    node::keys::write(&dir.join("bystander.key"), &[keyring.bystander()])?;
+    keyfile::write(&dir.join("bystander.key"), &[keyring.bystander()])?;
     let urls: String =
         nodes.iter().map(|managed| format!("{}={}\n", managed.id, managed.client.url())).collect();
     Ok(fs::write(dir.join("nodes.txt"), urls)?)
@@ -311,13 +311,12 @@ fn wire(
     options: &Options,
     sites: &[(NodeId, [Site; 3])],
     keyring: Keyring,
-    (basalt, proxy): (&Basalt, Option<&Proxy>),
+    (basalt, proxy): (&basalt_client::Settings, Option<&Proxy>),
     testing: bool,
     faults: &Faults,
 ) -> Vec<(NodeId, Site, Wiring)> {
-    let address = |&(id, [_, p2p, _]): &(NodeId, [Site; 3])| {
-        node::keys::peer_address(&keyring.identity(id), p2p.address)
-    };
+    let address =
+        |&(id, [_, p2p, _]): &(NodeId, [Site; 3])| node::PeerAddress::of(&keyring.identity(id), p2p.address);
     let mut founders: Vec<_> = sites.iter().map(address).collect();
     let spares = founders.split_off(scenario.federation.n + options.nodes);
     let producers = founders.split_off(scenario.federation.n);
@@ -338,8 +337,10 @@ fn wire(
         let proxy = proxy.filter(|_| matches!(id, NodeId::Producer(_))).map(|it| it.address);
         let p2p =
             P2p { listen: p2p.listen, bootstrap, federation: federation.clone(), proxy, ..P2p::default() };
-        let basalt =
-            Basalt { url: format!("{}/?client={place}", basalt.url.all()[0]).into(), ..basalt.clone() };
+        let basalt = basalt_client::Settings {
+            url: format!("{}/?client={place}", basalt.url.all()[0]).into(),
+            ..basalt.clone()
+        };
         let elections =
             node::config::Elections { self_vote: true, self_vote_seconds: scenario.self_vote_seconds };
         (

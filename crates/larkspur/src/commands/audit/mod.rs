@@ -70,7 +70,7 @@ async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
     let node = Client::new(&args.node).even_if_behind();
     let sources = Sources {
         node: node.with_tls(args.ca_cert.as_deref()).context("reading --ca-cert")?,
-        basalt: node::basalt::Client::connect_trusting(&args.basalt, args.ca_cert.clone())
+        basalt: basalt_client::Client::connect_trusting(&args.basalt, args.ca_cert.clone())
             .await
             .map_err(blame_basalt)?,
         progress: ProgressBar::new_spinner(),

@@ -23,7 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Sources {
     pub(super) node: Client,
-    pub(super) basalt: node::basalt::Client,
+    pub(super) basalt: basalt_client::Client,
     pub(super) progress: ProgressBar,
 }
 
@@ -165,7 +165,7 @@ impl Sources {
     }
 }
 
-pub(super) fn blame_basalt(error: node::basalt::Error) -> api::Error {
+pub(super) fn blame_basalt(error: basalt_client::Error) -> api::Error {
     advise(error, "Run the audit again once that server is well, or name another with --basalt.")
 }
 

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use api::{Client, ClientError, ErrorCode};
-use node::basalt;
 use primitives::{Height, Millis};
 
 use super::Wallet;
@@ -31,13 +30,13 @@ pub(super) fn connect(url: String, ca_cert: Option<&Path>) -> anyhow::Result<Cli
 
 impl Wallet {
     /// Every command reaches the owner's Basalt server through this.
-    pub(super) async fn connect_to_basalt(&self) -> Result<basalt::Client, basalt::Error> {
+    pub(super) async fn connect_to_basalt(&self) -> Result<basalt_client::Client, basalt_client::Error> {
         if Client::new(primitives::text::trim(&self.basalt)).is_exposed() {
             eprintln!(
                 "warning: anyone on the way to your Basalt server can read its password and alter its answers. Use https://."
             );
         }
-        basalt::Client::connect_trusting(&self.basalt, self.ca_cert.clone()).await
+        basalt_client::Client::connect_trusting(&self.basalt, self.ca_cert.clone()).await
     }
 }
 

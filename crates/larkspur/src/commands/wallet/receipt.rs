@@ -139,7 +139,7 @@ impl Wallet {
             format!("Look up the hash of {paid_at} at a source that you trust, and give it with --block.");
         let ask_the_server = async {
             let basalt = self.connect_to_basalt().await?;
-            Ok::<_, node::basalt::Error>((basalt.block_hash(paid_at).await?, Some(basalt.height().await?)))
+            Ok::<_, basalt_client::Error>((basalt.block_hash(paid_at).await?, Some(basalt.height().await?)))
         };
         let (trusted, tip) = match *block {
             Some(block) => (block, None),

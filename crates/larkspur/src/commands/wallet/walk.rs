@@ -7,7 +7,6 @@ use anyhow::Context;
 use audit::{Step, Walk};
 use bitcoin::{BlockHash, Script, Transaction};
 use chain::Genesis;
-use node::basalt;
 use primitives::{BasaltHeight, GenesisHash};
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +18,7 @@ use crate::output::advise;
 
 /// A walk, and the server that it reads.
 pub(super) struct Walker<'a> {
-    basalt: &'a basalt::Client,
+    basalt: &'a basalt_client::Client,
     walk: Walk,
     /// No payout up to this height is still to be passed.
     read: BasaltHeight,
@@ -117,14 +116,17 @@ impl Wallet {
         Ok(Some(checkpoint.walk))
     }
 
-    pub(super) async fn own_basalt(&self) -> Result<basalt::Client, api::Error> {
+    pub(super) async fn own_basalt(&self) -> Result<basalt_client::Client, api::Error> {
         let advice = "Try again once that server is well, or name another with --basalt.";
         self.connect_to_basalt().await.map_err(|error| advise(error, advice))
     }
 }
 
 /// The walk's start, and the transaction that made the first baton.
-pub(super) async fn found(genesis: &Genesis, basalt: &basalt::Client) -> anyhow::Result<(Walk, Transaction)> {
+pub(super) async fn found(
+    genesis: &Genesis,
+    basalt: &basalt_client::Client,
+) -> anyhow::Result<(Walk, Transaction)> {
     let block = basalt.whole_block(genesis.basalt.height).await.context("reading the vault's first block")?;
     let is_first = block.block_hash() == genesis.basalt.block;
     let start = block.txdata.into_iter().find_map(|tx| Some((Walk::start(genesis, &tx)?, tx)));
@@ -132,7 +134,7 @@ pub(super) async fn found(genesis: &Genesis, basalt: &basalt::Client) -> anyhow:
 }
 
 /// Fails unless the server has the block at which the network began. Another chain's would show every payment as spent.
-pub(super) async fn check_network(genesis: &Genesis, basalt: &basalt::Client) -> anyhow::Result<()> {
+pub(super) async fn check_network(genesis: &Genesis, basalt: &basalt_client::Client) -> anyhow::Result<()> {
     let (first, tip) = (genesis.basalt.height, basalt.height().await?);
     if tip < first {
         let problem = format!("your Basalt server has not reached {first}, at which the network began");
@@ -149,7 +151,7 @@ fn on_another_network() -> api::Error {
 }
 
 impl<'a> Walker<'a> {
-    pub(super) fn new(basalt: &'a basalt::Client, walk: Walk) -> Self {
+    pub(super) fn new(basalt: &'a basalt_client::Client, walk: Walk) -> Self {
         Self { basalt, read: walk.height(), walk, steps: Vec::new(), progress: Progress::new() }
     }
 
@@ -227,7 +229,7 @@ impl Checkpoint {
     }
 
     /// Whether the server's chain has its block.
-    async fn stands(&self, basalt: &basalt::Client) -> anyhow::Result<bool> {
+    async fn stands(&self, basalt: &basalt_client::Client) -> anyhow::Result<bool> {
         let height = self.walk.height();
         Ok(height <= basalt.height().await? && self.block == basalt.block_hash(height).await?)
     }

@@ -8,10 +8,10 @@ use replica::{Scope, Unready};
 
 use super::View;
 use super::delay::BLOCKS_OF_GRACE;
-use crate::basalt::{self, Need};
 use crate::http::error::HttpError;
 use crate::role::Roles;
 use crate::{Identity, elections};
+use basalt_client::Need;
 
 impl From<Unready> for HttpError {
     fn from(unready: Unready) -> Self {
@@ -29,7 +29,7 @@ impl View<'_> {
     }
 
     /// A call that failed counts only once the node lacks what it was for, payments are late, or it keeps failing at every server.
-    fn basalt_problem(&self, basalt: &basalt::Client, is_late: bool) -> Option<String> {
+    fn basalt_problem(&self, basalt: &basalt_client::Client, is_late: bool) -> Option<String> {
         let lacks_estimate = self.custody.basalt().market_rate().is_none();
         let needs = [
             (Need::Blocks, !self.custody.basalt().is_followed(self.now)),
@@ -55,7 +55,7 @@ impl View<'_> {
         node: Identity,
         roles: &Roles,
         Traffic { independent, other_genesis, .. }: Traffic,
-        basalt: &basalt::Client,
+        basalt: &basalt_client::Client,
     ) -> Status {
         let (sync_state, reason) =
             self.unready().map_or((SyncState::Ready, None), |it| (sync_state(&it), Some(it.to_string())));

@@ -50,7 +50,7 @@ impl Wallet {
     pub(super) async fn leads(
         &self,
         account: Key,
-        basalt: &node::basalt::Client,
+        basalt: &basalt_client::Client,
         args: &Search,
     ) -> anyhow::Result<Leads> {
         if args.without_node {

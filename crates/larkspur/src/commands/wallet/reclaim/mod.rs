@@ -137,7 +137,7 @@ struct Found {
 
 /// Signs and broadcasts reclaims at one fee rate.
 struct Sender {
-    basalt: node::basalt::Client,
+    basalt: basalt_client::Client,
     secret: SecretKey,
     rate: FeeRate,
     market_rate: Option<FeeRate>,
@@ -145,12 +145,12 @@ struct Sender {
 }
 
 impl Sender {
-    async fn new(secret: SecretKey, basalt: node::basalt::Client, args: &Search) -> anyhow::Result<Self> {
+    async fn new(secret: SecretKey, basalt: basalt_client::Client, args: &Search) -> anyhow::Result<Self> {
         // A Larkspur node could name a rate that burns the payment.
         let (rate, market_rate) = match (args.fee_rate, basalt.market_rate().await) {
             (chosen, Ok(market)) => (chosen.unwrap_or(market), Some(market)),
-            (Some(chosen), Err(node::basalt::Error::NoEstimate(_))) => (chosen, None),
-            (None, Err(error @ node::basalt::Error::NoEstimate(_))) => {
+            (Some(chosen), Err(basalt_client::Error::NoEstimate(_))) => (chosen, None),
+            (None, Err(error @ basalt_client::Error::NoEstimate(_))) => {
                 return Err(advise(error, "Give --fee-rate.").into());
             }
             (_, Err(error)) => return Err(error).context("asking Basalt for the fee rate"),
@@ -254,14 +254,14 @@ impl Sender {
         let tx = reclaim(to, fee);
         match basalt.broadcast(&tx).await {
             Ok(()) => Attempt::Sent { txid: tx.compute_txid(), fee },
-            Err(node::basalt::Error::Refused { message, .. }) => refused(basalt, utxo, message).await,
+            Err(basalt_client::Error::Refused { message, .. }) => refused(basalt, utxo, message).await,
             Err(error) => Attempt::MaybeSent { txid: tx.compute_txid(), reason: error.to_string() },
         }
     }
 }
 
 /// An earlier run may have sent a reclaim after all.
-async fn refused(basalt: &node::basalt::Client, utxo: &Utxo, reason: String) -> Attempt {
+async fn refused(basalt: &basalt_client::Client, utxo: &Utxo, reason: String) -> Attempt {
     match basalt.spenders(&[utxo.outpoint]).await.as_deref() {
         Ok(&[Some(txid)]) => Attempt::BeingSpent { txid },
         Ok(_) => Attempt::Refused { reason },

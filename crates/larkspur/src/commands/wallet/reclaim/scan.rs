@@ -42,7 +42,7 @@ pub(super) struct Scan {
 impl Scan {
     /// Reads up to the server's tip, which the owner knows to be at least `present`. It adds the vault's later addresses to `leads`.
     pub(super) async fn run(
-        basalt: &node::basalt::Client,
+        basalt: &basalt_client::Client,
         from: BasaltHeight,
         present: Option<BasaltHeight>,
         leads: &mut Leads,

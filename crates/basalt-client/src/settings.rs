@@ -46,7 +46,7 @@ impl Settings {
     }
 
     /// Resolves its relative paths against `directory`.
-    pub(crate) fn resolve(&mut self, directory: &Path) {
+    pub fn resolve(&mut self, directory: &Path) {
         let cookies = match &mut self.cookie_file {
             PerServer::One(path) => std::slice::from_mut(path),
             PerServer::Each(paths) => paths,

@@ -177,7 +177,7 @@ mod tests {
 
     #[test]
     fn only_what_looks_like_an_emergency_payout_keeps_its_first_witness_and_only_if_that_fits() {
-        let commitment = TxOut { script_pubkey: crate::basalt::tests::commitment(), ..TxOut::NULL };
+        let commitment = TxOut { script_pubkey: crate::tests::commitment(), ..TxOut::NULL };
         // The count of so many items takes five bytes.
         let most = BasaltTx::MAX_WITNESS_BYTES - 5;
         for (lock_time, commits, items, is_kept) in [

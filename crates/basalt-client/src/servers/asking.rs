@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use super::{Server, Servers, lock};
-use crate::basalt::error::Error;
-use crate::basalt::health::Need;
+use crate::error::Error;
+use crate::health::Need;
 use crate::timeouts;
 
 /// Fewer failures in a row can be chance, however far apart they are.
@@ -31,7 +31,7 @@ impl Unmet {
 
 impl Servers {
     /// Makes `call` at the server in use, and then at each other that may answer it. It fails with the first one's error.
-    pub(in crate::basalt) async fn ask<'a, T, F: Future<Output = Result<T, Error>>>(
+    pub(crate) async fn ask<'a, T, F: Future<Output = Result<T, Error>>>(
         &'a self,
         need: Need,
         call: impl Fn(&'a Server) -> F,
@@ -80,7 +80,7 @@ impl Servers {
     }
 
     /// A need that no server has met for some time. One call that failed is nothing for an operator to mend.
-    pub(in crate::basalt) fn lasting_failure(&self) -> Option<String> {
+    pub(crate) fn lasting_failure(&self) -> Option<String> {
         let lasts = |it: &Unmet| {
             it.calls >= FAILURES_THAT_COUNT
                 && it.last - it.first >= timeouts::BASALT_FAILURE_COUNTS

@@ -7,7 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
 use super::*;
-use crate::basalt::owner::Owners;
+use crate::owner::Owners;
 
 /// A call by a client that trusts root and every user but the one who runs this test.
 async fn call_as_another_user(server: SocketAddr) -> Error {

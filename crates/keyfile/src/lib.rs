@@ -5,14 +5,11 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Write};
-use std::net::SocketAddr;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use primitives::{Bech32Key, KeyTextError, SecretKey, text};
 use zeroize::Zeroizing;
-
-use crate::{Identity, PeerAddress};
 
 /// Room for some 50,000 keys.
 const MAX_FILE_BYTES: u64 = 8 << 20;
@@ -67,9 +64,9 @@ pub fn write(path: &Path, keys: &[SecretKey]) -> Result<(), KeyFileError> {
             let comment = format!(" # public key {}\n", Bech32Key(key.key()));
             file.write_all(Zeroizing::new([key.to_bech32().as_str(), &comment].concat()).as_bytes())?;
         }
-        crate::disk::sync::all(&file)?;
+        file.sync_all()?;
         // Money may be sent to the key from now on, so a power cut must not lose the file's name either.
-        crate::disk::sync::all(&File::open(path.with_file_name("."))?)
+        File::open(path.with_file_name("."))?.sync_all()
     };
     create().map_err(|error| KeyFileError { path: path.into(), problem: error.into() })
 }
@@ -93,11 +90,6 @@ pub fn read_one(path: &Path) -> Result<SecretKey, KeyFileError> {
         [key] => Ok(key.clone()),
         keys => Err(KeyFileError { path: path.into(), problem: KeyFileProblem::NotOneKey(keys.len()) }),
     }
-}
-
-/// The address at which others reach a node that has this identity key and listens on `socket`.
-pub fn peer_address(identity: &SecretKey, socket: SocketAddr) -> PeerAddress {
-    PeerAddress { identity: Identity::of(identity), host: socket.ip().into(), port: socket.port() }
 }
 
 fn read_private(path: &Path) -> Result<Zeroizing<String>, KeyFileProblem> {

@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::failover::Fleet;
 use super::*;
-use crate::basalt::rpc::METHODS;
+use crate::rpc::METHODS;
 
 fn without(method: &str) -> Condition {
     Condition::Whitelist(METHODS.into_iter().filter(|&it| it != method).map(String::from).collect())

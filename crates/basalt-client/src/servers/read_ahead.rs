@@ -8,7 +8,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 
 use super::Servers;
-use crate::basalt::blocks::{self, Tip};
+use crate::blocks::{self, Tip};
 
 /// Each block is given with the tip that the server had when the run began. This far below it, that says all that a newer one would.
 const LEAST_DEPTH: u32 = 100;

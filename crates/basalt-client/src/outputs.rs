@@ -89,16 +89,12 @@ impl Client {
     }
 
     /// The outputs of a transaction, or only number `vout`. Some may be spent.
-    pub(crate) async fn outputs(
-        &self,
-        txid: Txid,
-        vout: Option<u32>,
-    ) -> Result<Vec<(OutPoint, TxOut)>, Error> {
+    pub async fn outputs(&self, txid: Txid, vout: Option<u32>) -> Result<Vec<(OutPoint, TxOut)>, Error> {
         self.servers.ask(Need::Questions, |server| outputs(&server.rpc, txid, vout)).await
     }
 
     /// The transaction if it is in the mempool, and Basalt's tip just afterwards.
-    pub(crate) async fn in_mempool(&self, txid: Txid) -> Result<(Option<BasaltTx>, BlockHash), Error> {
+    pub async fn in_mempool(&self, txid: Txid) -> Result<(Option<BasaltTx>, BlockHash), Error> {
         self.servers.ask(Need::Questions, |server| in_mempool(&server.rpc, txid)).await
     }
 }

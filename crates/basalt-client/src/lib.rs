@@ -1,4 +1,4 @@
-//! The node's client for Basalt. It uses only interfaces that Bitcoin Core offers, and `requirements.rs` lists what it assumes of them.
+//! The client for Basalt. It uses only interfaces that Bitcoin Core offers, and `requirements.rs` lists what it assumes of them.
 
 mod abridged;
 mod blocks;
@@ -16,6 +16,7 @@ mod requirements;
 mod rpc;
 mod servers;
 mod settings;
+mod timeouts;
 mod witnesses;
 mod work;
 
@@ -60,17 +61,17 @@ impl Client {
     }
 
     /// The client of a node of the network `genesis`.
-    pub(crate) fn for_node(settings: &Settings, genesis: &Genesis) -> Result<Self, Error> {
+    pub fn for_node(settings: &Settings, genesis: &Genesis) -> Result<Self, Error> {
         Self::of(settings, Network::of(genesis), RETRIES_OF_A_NODE)
     }
 
-    /// The same for a node that holds signing keys, which [distrusts the other users](owner) of its machine.
-    pub(crate) fn for_signing_node(settings: &Settings, genesis: &Genesis) -> Result<Self, Error> {
+    /// The same for a node that holds signing keys, which distrusts the other users of its machine.
+    pub fn for_signing_node(settings: &Settings, genesis: &Genesis) -> Result<Self, Error> {
         Self::of(settings, Network { keys: Keys::InTheNode, ..Network::of(genesis) }, RETRIES_OF_A_NODE)
     }
 
     /// The same for a separate signer, which also distrusts its node.
-    pub(crate) fn for_signer(settings: &Settings, genesis: &Genesis) -> Result<Self, Error> {
+    pub fn for_signer(settings: &Settings, genesis: &Genesis) -> Result<Self, Error> {
         Self::of(settings, Network { keys: Keys::Separate, ..Network::of(genesis) }, RETRIES_OF_A_NODE)
     }
 
