@@ -1,16 +1,12 @@
 //! The program for everything but signing. It reads the command line and hands over to a file under `commands/`.
 
-mod amount;
 mod commands;
 #[cfg(feature = "lab")]
 mod interrupt;
-mod output;
 
 use std::process::ExitCode;
 
 use clap::Parser;
-#[cfg(feature = "lab")]
-pub use commands::wallet::fuzzing;
 
 /// Larkspur's withdrawal network, and a simulated Bitcoin to run it against.
 #[derive(Parser)]

@@ -7,9 +7,9 @@ use std::os::unix::fs::PermissionsExt;
 
 use chain::Action;
 use chain::testing::{account, recipient};
-use larkspur::fuzzing::{is_argument, is_backup, is_signable, read_amount, vaults_in_address_book};
 use primitives::{Bech32Key, Sats, text};
 use serde_json::json;
+use wallet::fuzzing::{is_argument, is_backup, is_signable, read_amount, vaults_in_address_book};
 
 use crate::{Outcome, damage};
 

@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 use chain::testing::{account, recipient};
 use chain::{Action, Reference};
-use larkspur::fuzzing::read_list;
 use primitives::{Bech32Key, text};
+use wallet::fuzzing::read_list;
 
 use crate::Outcome;
 

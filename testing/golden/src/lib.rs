@@ -4,10 +4,10 @@
 //! record the new bytes:
 //!
 //! ```text
-//! UPDATE_EXPECT=1 cargo test -p golden -p replica -p node -p larkspur golden
+//! UPDATE_EXPECT=1 cargo test -p golden -p replica -p node -p wallet golden
 //! ```
 //!
-//! The tests are in this crate, except those of private types: messages in `replica`, the API in `node`, and the wallet's files in `larkspur`.
+//! The tests are in this crate, except those of private types: messages in `replica`, the API in `node`, and the wallet's files in `wallet`.
 
 use std::collections::BTreeSet;
 use std::fmt::Display;

@@ -14,8 +14,8 @@ use serde_json::json;
 
 use super::device::Cookie;
 use super::fee_ranges;
-use crate::amount::Amount;
-use crate::output::Output;
+use wallet::amount::Amount;
+use wallet::output::Output;
 
 /// How long a proposal can gather approvals.
 const OPEN_SECONDS: u64 = 14 * DAY_SLOTS;

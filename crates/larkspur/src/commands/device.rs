@@ -10,7 +10,7 @@ use chain::{DeviceChange, DeviceProposal};
 use primitives::{Bech32Key, Key, Millis};
 use serde_json::json;
 
-use crate::output::{Output, advise};
+use wallet::output::{Output, advise};
 
 type Rows = Vec<(&'static str, String)>;
 

@@ -7,7 +7,7 @@ use node::Identity;
 use primitives::Bech32Key;
 use serde_json::json;
 
-use crate::output::Output;
+use wallet::output::Output;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -28,7 +28,6 @@ mod signer;
 mod sim;
 #[cfg(feature = "lab")]
 mod spread;
-pub(crate) mod wallet;
 
 use std::process::ExitCode;
 

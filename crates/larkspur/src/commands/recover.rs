@@ -7,8 +7,8 @@ use anyhow::Context;
 use api::{AcceptLoss, Awaits, Client, Recovery};
 use primitives::{Bech32Key, Sats};
 
-use crate::amount::Amount;
-use crate::output::Output;
+use wallet::amount::Amount;
+use wallet::output::Output;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use api::{Client, Pause};
 
-use crate::output::{Output, advise};
+use wallet::output::{Output, advise};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -3,7 +3,7 @@
 mod sources;
 mod verdict;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -16,7 +16,8 @@ use vault::Vault;
 
 use self::sources::{Sources, blame_basalt, with_retries};
 use self::verdict::{WhoSigned, fail, show};
-use crate::output::Output;
+use wallet::output::Output;
+use wallet::read_genesis;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -147,11 +148,6 @@ async fn compare(
         }
         (Err(finding), Some(theft)) => fail(args.output, &theft, Some(&finding), signed),
     }
-}
-
-pub(super) fn read_genesis(file: &Path) -> anyhow::Result<Genesis> {
-    let read = || anyhow::Ok(serde_json::from_str(&node::config::read_text(file)?)?);
-    read().with_context(|| format!("genesis file {}", file.display()))
 }
 
 fn is_the_same(claim: &Committee, vault: &Vault) -> bool {

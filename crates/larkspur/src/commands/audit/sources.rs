@@ -13,7 +13,7 @@ use cosign::basalt::BasaltBlock;
 use indicatif::ProgressBar;
 use primitives::{BasaltHeight, Height};
 
-use crate::output::advise;
+use wallet::output::advise;
 
 /// A block is sealed when it is 12 deep. The chance that so many blocks' time brings fewer than that is under one in a million.
 const BLOCKS_TO_WAIT: u64 = 40;

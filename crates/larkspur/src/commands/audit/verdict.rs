@@ -8,9 +8,9 @@ use primitives::Bech32Key;
 use serde_json::json;
 use vault::{Tier, Vault};
 
-use crate::amount::Amount;
 use crate::commands::amendment;
-use crate::output::Output;
+use wallet::amount::Amount;
+use wallet::output::Output;
 
 /// The exit code of a failed audit. It differs from 1, which only means that the audit could not be made.
 const FAILED: u8 = 3;

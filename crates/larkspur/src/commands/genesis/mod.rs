@@ -17,8 +17,8 @@ use serde::Deserialize;
 use serde_json::json;
 use vault::{Federation, Member};
 
-use crate::amount::Amount;
-use crate::output::Output;
+use wallet::amount::Amount;
+use wallet::output::Output;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -11,11 +11,11 @@ use vault::{AddressTerms, DepositAddress, OWN_NUMBER, RECLAIM_AFTER_BLOCKS};
 use super::leads::derive;
 use super::report::{self, Attempt, Outcome};
 use super::{Search, Sender};
-use crate::commands::wallet::{Wallet, with_retries};
 use crate::output::advise;
+use crate::{Wallet, with_retries};
 
 impl Wallet {
-    pub(in crate::commands::wallet) async fn redeposit(&self, args: Search) -> anyhow::Result<()> {
+    pub(crate) async fn redeposit(&self, args: Search) -> anyhow::Result<()> {
         if args.without_node {
             let problem = "a redeposit needs a node, which names the present deposit addresses";
             return Err(advise(problem, "Leave out --without-node, or use `larkspur wallet reclaim`.").into());

@@ -2,6 +2,7 @@
 
 mod address_book;
 mod amend;
+pub mod amount;
 mod backup;
 mod calls;
 mod customers;
@@ -21,6 +22,7 @@ mod list;
 mod names;
 mod order;
 mod outbox;
+pub mod output;
 mod pages;
 mod payments;
 mod progress;
@@ -46,13 +48,15 @@ use serde_json::json;
 use tokio::sync::OnceCell;
 
 use self::calls::{RETRY_AFTER, connect, with_retries};
+pub use self::files::read_genesis;
 use self::outbox::{Listing, Outbox};
 use self::spend::Consent;
 use crate::amount::Amount;
 use crate::output::{Output, advise, roughly};
 
+/// Deposit, withdraw, and look a withdrawal up.
 #[derive(clap::Args)]
-pub(crate) struct Args {
+pub struct Args {
     /// The API of a node that you trust. Use https:// unless it is on this machine.
     #[arg(
         long,
@@ -290,8 +294,9 @@ struct Wallet {
     at_start: Listing,
 }
 
+/// Runs one command.
 #[tokio::main(flavor = "current_thread")]
-pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.output.finish(dispatch(args).await.map(|()| ExitCode::SUCCESS))
 }
 

@@ -15,7 +15,7 @@ use super::gaps::Gaps;
 use super::records::Record;
 use super::spelling::{could_rewrite, is_digits, shape};
 use crate::amount::{self, DecimalMark, is_in_thousands, is_number};
-use crate::commands::wallet::names;
+use crate::names;
 
 const MARK_IT: &str = "put quotation marks around it, or write it with a decimal point";
 const ADD_A_TOTAL: &str = "end the list with its total";

@@ -5,7 +5,7 @@ use chain::{Action, BURIED_DEPTH, Reference, Request};
 use primitives::{Key, RequestId};
 
 use super::sheet::Row;
-use crate::commands::wallet::follow::is_done;
+use crate::follow::is_done;
 
 pub(super) struct Payment {
     /// Its line in the list, or 0.
@@ -84,7 +84,7 @@ impl Payment {
 }
 
 /// A request's state in one word. In an emergency, a payment that is not saved counts as recorded.
-pub(in crate::commands::wallet) fn standing(status: &RequestStatus) -> &'static str {
+pub(crate) fn standing(status: &RequestStatus) -> &'static str {
     match status.state {
         State::Submitted if status.waiting.is_some() => "held",
         State::Submitted => "submitted",

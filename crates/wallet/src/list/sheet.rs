@@ -13,9 +13,9 @@ use super::shifts::Layout;
 use super::spelling::is_digits;
 use super::totals::{Label, Sums, Total};
 use crate::amount::{self, DecimalMark};
-use crate::commands::wallet::names;
-use crate::commands::wallet::spend::{Payee, check_link};
+use crate::names;
 use crate::output::advise;
+use crate::spend::{Payee, check_link};
 
 /// About what Basalt can pay in six hours.
 pub(super) const MAX_ROWS: usize = 100_000;

@@ -70,7 +70,7 @@ struct Readings {
 }
 
 /// Whether a spreadsheet could run `text` as a formula, or save it in another spelling.
-pub(in crate::commands::wallet) fn could_rewrite(text: &str) -> bool {
+pub(crate) fn could_rewrite(text: &str) -> bool {
     let is_plain_number = text.len() < 12 && text.parse::<u64>().is_ok_and(|it| it.to_string() == text);
     let has_no_word = text.chars().all(|it| !it.is_ascii_alphabetic() || "eE".contains(it));
     let is_like_a_number = has_no_word && text.starts_with(|it: char| it.is_ascii_digit());

@@ -14,7 +14,7 @@ use super::names::{self, Name};
 use super::walk::{Walker, found};
 use super::{Wallet, files, with_retries};
 use crate::amount::Amount;
-use crate::commands::audit::read_genesis;
+use crate::files::read_genesis;
 use crate::output::{advise, name_of};
 
 /// Room for decades of Basalt's headers.

@@ -7,8 +7,8 @@ use primitives::{Key, Sats};
 use rayon::prelude::*;
 use vault::{AddressTerms, DepositAddress, DepositAddresses};
 
-use crate::commands::wallet::span::{MAX_ADDRESSES, Span};
 use crate::output::advise;
+use crate::span::{MAX_ADDRESSES, Span};
 
 /// The addresses of one signer set with one fee limit: those of some customers, or else the plain one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

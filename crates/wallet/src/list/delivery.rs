@@ -6,12 +6,12 @@ use api::{ClientError, ErrorCode, Outcome, State, Status};
 
 use super::payment::Payment;
 use super::report::{report, tally};
-use crate::commands::wallet::follow::is_done;
-use crate::commands::wallet::leeway::Leeway;
-use crate::commands::wallet::progress::Progress;
-use crate::commands::wallet::send::with_advice;
-use crate::commands::wallet::{Wallet, with_retries};
+use crate::follow::is_done;
+use crate::leeway::Leeway;
 use crate::output::explain;
+use crate::progress::Progress;
+use crate::send::with_advice;
+use crate::{Wallet, with_retries};
 
 /// Small enough that a node which has no room checks few signatures in vain.
 const BATCH: usize = 500;

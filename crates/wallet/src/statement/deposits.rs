@@ -7,7 +7,7 @@ use bitcoin::OutPoint;
 use primitives::{Height, Key, Sats};
 
 use super::line::Line;
-use crate::commands::wallet::{Wallet, pages, with_retries};
+use crate::{Wallet, pages, with_retries};
 
 /// By the crediting block and the output that paid the vault, and then by the depositor's own output.
 #[derive(Default)]

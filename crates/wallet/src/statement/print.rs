@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::line::Line;
 use crate::amount::Amount;
-use crate::commands::wallet::list::could_rewrite;
+use crate::list::could_rewrite;
 use crate::output::{name_of, table};
 
 const COLUMNS: [&str; 12] = [

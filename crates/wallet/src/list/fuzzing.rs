@@ -4,7 +4,7 @@ use chain::{Action, Reference};
 
 use super::cold::Unsigned;
 use super::sheet;
-use crate::commands::wallet::spend::Consent;
+use crate::spend::Consent;
 
 /// The payments of a list, as `wallet pay` reads it.
 pub fn read_list(text: &str) -> Result<Vec<(Reference, Action)>, api::Error> {

@@ -7,9 +7,9 @@ use primitives::BasaltHeight;
 use serde::Serialize;
 
 use super::leads::Leads;
-use crate::commands::wallet::progress::Progress;
-use crate::commands::wallet::span::Span;
 use crate::output::advise;
+use crate::progress::Progress;
+use crate::span::Span;
 
 const ASK_ANOTHER: &str = "Run the command again with a node that is up to date.";
 const NAME_THE_HEIGHT: &str = "Look up Basalt's present height at a source that you trust, and run the command again with --through HEIGHT.";

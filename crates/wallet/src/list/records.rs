@@ -2,7 +2,7 @@
 
 use primitives::text;
 
-use crate::commands::wallet::names;
+use crate::names;
 
 /// A row of the file that is not blank.
 pub(super) struct Record<'a> {

@@ -12,14 +12,14 @@ use vault::{CUSTOMER_FEE_LIMIT, DepositAddresses, Federation, Member, OWN_NUMBER
 use super::Search;
 use super::addresses::{Addresses, Series};
 use super::vaults::Vaults;
-use crate::commands::audit::read_genesis;
-use crate::commands::wallet::address_book::{AddressBook, Entry};
-use crate::commands::wallet::deposit::usual_limit;
-use crate::commands::wallet::progress::Progress;
-use crate::commands::wallet::span::Span;
-use crate::commands::wallet::walk::check_network;
-use crate::commands::wallet::{RETRY_AFTER, Wallet, with_retries};
+use crate::address_book::{AddressBook, Entry};
+use crate::deposit::usual_limit;
+use crate::files::read_genesis;
 use crate::output::explain;
+use crate::progress::Progress;
+use crate::span::Span;
+use crate::walk::check_network;
+use crate::{RETRY_AFTER, Wallet, with_retries};
 
 /// A node is not ready for a moment whenever it reads a Basalt block or derives an address.
 const TRIES_FOR_A_READY_NODE: usize = 5;

@@ -6,6 +6,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use chain::Genesis;
 use primitives::text;
 use serde::Serialize;
 
@@ -52,6 +53,12 @@ pub(super) fn text_of(file: &Path) -> anyhow::Result<String> {
         Ok(text::decode(&bytes)?.into_owned())
     };
     read().with_context(|| format!("reading {}", file.display()))
+}
+
+/// A network's genesis file.
+pub fn read_genesis(file: &Path) -> anyhow::Result<Genesis> {
+    let read = || anyhow::Ok(serde_json::from_str(&text::decode(&fs::read(file)?)?)?);
+    read().with_context(|| format!("genesis file {}", file.display()))
 }
 
 /// `None` if the file is longer.

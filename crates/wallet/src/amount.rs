@@ -10,7 +10,7 @@ use primitives::{Sats, text};
 /// Reads `0.05btc` or `5000000sat`, and shows itself as `0.05 BTC (5000000 sat)`, which it reads too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
 #[serde(try_from = "String")]
-pub(crate) struct Amount(pub(crate) Sats);
+pub struct Amount(pub Sats);
 
 /// Below this, satoshis alone are easier to read.
 const SHOWN_IN_BTC: Sats = Sats(100_000);

@@ -12,11 +12,11 @@ use chain::{Action, Reference, Request};
 use primitives::{Digest, Key, Sats};
 use serde::{Deserialize, Serialize};
 
-use crate::commands::wallet::fate::Records;
-use crate::commands::wallet::pages::Pages;
-use crate::commands::wallet::progress::Progress;
-use crate::commands::wallet::spend::Payee;
-use crate::commands::wallet::{Wallet, files, with_retries};
+use crate::fate::Records;
+use crate::pages::Pages;
+use crate::progress::Progress;
+use crate::spend::Payee;
+use crate::{Wallet, files, with_retries};
 
 /// How many blocks one file covers.
 const SPAN: u64 = 250;

@@ -9,8 +9,8 @@ use super::payment::Payment;
 use super::problems::Problems;
 use super::spelling::{Spellings, is_unpredictable, shape};
 use super::words::{has_running_number, names_a_month_of};
-use crate::commands::wallet::Wallet;
-use crate::commands::wallet::fate::Records;
+use crate::Wallet;
+use crate::fate::Records;
 
 impl Wallet {
     /// Compares every row that is not recorded, and that a spreadsheet could have rewritten, with every reference of the account.

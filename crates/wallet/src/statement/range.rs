@@ -9,7 +9,7 @@ const DAY_MS: i64 = 24 * 3_600 * 1_000;
 
 /// One end of a range, which the range includes.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(in crate::commands::wallet) enum End {
+pub(crate) enum End {
     Height(Height),
     /// The first and the last millisecond of a day, a second or an instant.
     Time(Millis, Millis),

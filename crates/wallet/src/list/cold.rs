@@ -15,14 +15,14 @@ use super::plan::Fees;
 use super::report::report;
 use super::sheet::{self, Row};
 use crate::amount::Amount;
-use crate::commands::wallet::files::{refuse_to_replace, text_of, write_new};
-use crate::commands::wallet::leeway::Leeway;
-use crate::commands::wallet::spend::{Consent, Payee, Spend};
-use crate::commands::wallet::{Wallet, names};
+use crate::files::{refuse_to_replace, text_of, write_new};
+use crate::leeway::Leeway;
 use crate::output::{advise, table};
+use crate::spend::{Consent, Payee, Spend};
+use crate::{Wallet, names};
 
 #[derive(clap::Args)]
-pub(in crate::commands::wallet) struct PrepareArgs {
+pub(crate) struct PrepareArgs {
     /// A list of payments, as for `pay`.
     #[arg(required_unless_present = "reference", conflicts_with = "reference")]
     file: Option<PathBuf>,
@@ -49,7 +49,7 @@ pub(in crate::commands::wallet) struct PrepareArgs {
 }
 
 #[derive(clap::Args)]
-pub(in crate::commands::wallet) struct SignArgs {
+pub(crate) struct SignArgs {
     /// The file that `wallet prepare` wrote.
     file: PathBuf,
     /// The file to write, for `wallet submit`.
@@ -62,7 +62,7 @@ pub(in crate::commands::wallet) struct SignArgs {
 }
 
 #[derive(clap::Args)]
-pub(in crate::commands::wallet) struct SubmitArgs {
+pub(crate) struct SubmitArgs {
     /// The file that `wallet sign` wrote.
     file: PathBuf,
     /// Follow the payments until they are paid.
@@ -88,7 +88,7 @@ pub(super) struct Draft {
 }
 
 impl Wallet {
-    pub(in crate::commands::wallet) async fn prepare(&self, args: PrepareArgs) -> anyhow::Result<()> {
+    pub(crate) async fn prepare(&self, args: PrepareArgs) -> anyhow::Result<()> {
         let rows = match (&args.file, args.to.zip(args.amount)) {
             (Some(file), _) => sheet::read(&text_of(file)?)?,
             (None, single) => {
@@ -113,7 +113,7 @@ impl Wallet {
     }
 
     /// It calls no node.
-    pub(in crate::commands::wallet) fn sign_file(&self, args: &SignArgs) -> anyhow::Result<()> {
+    pub(crate) fn sign_file(&self, args: &SignArgs) -> anyhow::Result<()> {
         let unsigned: Unsigned = serde_json::from_str(&text_of(&args.file)?)
             .with_context(|| format!("{} is not a file from `wallet prepare`", args.file.display()))?;
         let secret = self.secret()?;
@@ -144,7 +144,7 @@ impl Wallet {
     }
 
     /// It needs no key, since the file names the account.
-    pub(in crate::commands::wallet) async fn submit(mut self, args: &SubmitArgs) -> anyhow::Result<()> {
+    pub(crate) async fn submit(mut self, args: &SubmitArgs) -> anyhow::Result<()> {
         let requests: Vec<Request> = serde_json::from_str(&text_of(&args.file)?)
             .with_context(|| format!("{} is not a file from `wallet sign`", args.file.display()))?;
         let Some(first) = requests.first() else {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::pages::Pages;
 use super::progress::Progress;
 use super::{Wallet, files, with_retries};
-use crate::commands::audit::read_genesis;
+use crate::files::read_genesis;
 use crate::output::advise;
 
 /// A walk, and the server that it reads.

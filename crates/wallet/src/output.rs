@@ -8,17 +8,17 @@ use serde::Serialize;
 
 /// How to print.
 #[derive(Clone, Copy, clap::Args)]
-pub(crate) struct Output {
+pub struct Output {
     /// Print JSON, for programs. An error is printed in the API's format.
     // It gives a program a fixed format; there is no gain to measure. It is off because people read the output. Turn it on in
     // scripts. No journal entry covers it.
     #[arg(long, global = true)]
-    pub(crate) json: bool,
+    pub json: bool,
 }
 
 impl Output {
     /// Prints `value` for programs, or the labelled `rows` for people. A row without a label is a sentence.
-    pub(crate) fn show(self, value: &impl Serialize, rows: &[(&str, String)]) -> anyhow::Result<()> {
+    pub fn show(self, value: &impl Serialize, rows: &[(&str, String)]) -> anyhow::Result<()> {
         let mut out = io::stdout().lock();
         if self.json {
             return Ok(writeln!(out, "{}", serde_json::to_string(value)?)?);
@@ -31,7 +31,7 @@ impl Output {
     }
 
     /// Ends a command. People get their errors from `main`.
-    pub(crate) fn finish(self, outcome: anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
+    pub fn finish(self, outcome: anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
         let Err(error) = outcome else { return outcome };
         let error = explain(&error);
         if !self.json {
@@ -64,7 +64,7 @@ pub(crate) fn name_of(kind: impl Serialize) -> String {
 }
 
 /// An error that arose here rather than at the node, with advice of its own.
-pub(crate) fn advise(message: impl ToString, what_to_do: impl ToString) -> api::Error {
+pub fn advise(message: impl ToString, what_to_do: impl ToString) -> api::Error {
     api::Error { what_to_do: what_to_do.to_string(), ..api::Error::new(ErrorCode::Other, message) }
 }
 

@@ -12,11 +12,11 @@ use super::problems::Problems;
 use super::report::tally;
 use super::sheet::Row;
 use crate::amount::Amount;
-use crate::commands::wallet::fate::{Records, Use, asks_for, taken_by};
-use crate::commands::wallet::leeway::Leeway;
-use crate::commands::wallet::progress::Progress;
-use crate::commands::wallet::spend::{Consent, Payee, Spend, check_funds, pays_the_vault};
-use crate::commands::wallet::{Wallet, with_retries};
+use crate::fate::{Records, Use, asks_for, taken_by};
+use crate::leeway::Leeway;
+use crate::progress::Progress;
+use crate::spend::{Consent, Payee, Spend, check_funds, pays_the_vault};
+use crate::{Wallet, with_retries};
 
 /// The chain's fee and the market's. They depend only on the length of the script, or on whether the account exists.
 type Prices = BTreeMap<(usize, Option<Key>), (Sats, Option<Sats>)>;
