@@ -4,7 +4,7 @@ The state machines see a `Store`: ordered tables, reads that see every write, an
 a block and its payout, so a sync is on the path of the signing wait. A restart must not take longer as history grows. And a
 damaged file must never give a wrong answer.
 
-Figures are from `cargo run --release -p node --example disk`: 2,000 syncs of four small entries, on a shared virtual machine
+Figures are from `cargo run --release -p disk --example sync`: 2,000 syncs of four small entries, on a shared virtual machine
 whose disk syncs in about 0.15 ms when it is quiet. Other work was running throughout.
 
 ## A sync, and reopening after a crash

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use replica::OpenError;
 use store::StoreError;
 
-use crate::disk::DataDirError;
+use disk::DataDirError;
 use keyfile::KeyFileError;
 
 /// Why a node did not start, or had to stop.

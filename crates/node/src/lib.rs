@@ -9,7 +9,6 @@ mod bulletin;
 mod clock;
 pub mod config;
 mod deriver;
-pub mod disk;
 mod driver;
 mod elections;
 mod error;

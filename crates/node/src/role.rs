@@ -9,8 +9,8 @@ use primitives::{Bech32Key, Key, Weight};
 use replica::{PeerId, Replica};
 use vault::SignerSet;
 
+use crate::Config;
 use crate::config::DeviceName;
-use crate::{Config, disk};
 
 /// The version of this build.
 pub(crate) fn version(commit: &str) -> Version {

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::LazyLock;
 use std::{fs, panic};
 
-use node::disk::{DataDir, is_in_database};
+use disk::{DataDir, is_in_database};
 use primitives::GenesisHash;
 use store::Store;
 

@@ -4,7 +4,7 @@
 
 use std::sync::LazyLock;
 
-use node::disk::DiskStore;
+use disk::DiskStore;
 use store::Store;
 
 use crate::Outcome;

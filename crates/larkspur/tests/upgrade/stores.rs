@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use node::disk::{DataDir, DataDirError, DiskStore, ReleasedStore, STORE_VERSION};
+use disk::{DataDir, DataDirError, DiskStore, ReleasedStore, STORE_VERSION};
 use primitives::GenesisHash;
 use store::{Store, Table};
 

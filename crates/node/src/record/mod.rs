@@ -18,8 +18,8 @@ use self::anchor::{Anchor, AnchorError, NoAnchor};
 pub(crate) use self::memory::FoundingMarks;
 pub use self::memory::Memory;
 use self::slots::{Remains, Slots};
-use crate::disk::{is_damage, sync};
 use crate::{Config, Error};
+use disk::{is_damage, sync};
 
 /// The name of the record's file in the data directory. It lies outside the store, so that setting a store aside forgets no signature.
 const FILE: &str = "record";

@@ -12,7 +12,7 @@ use primitives::Digest;
 use signer::{MAX_RECORD_BYTES, Medium, only_pauses};
 use store::StoreError;
 
-use crate::disk::sync;
+use disk::sync;
 
 /// The first bytes of the file are its owner's to use.
 const HEADER_BYTES: usize = 4_096;

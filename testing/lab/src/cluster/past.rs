@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use basalt::server::Archive;
 use bitcoin::TxOut;
 use chain::Genesis;
-use node::disk::DataDir;
+use disk::DataDir;
 
 use super::managed::GENESIS_FILE;
 use super::service::{DATA_DIR, Service, copy_dir};
@@ -55,6 +55,6 @@ impl Past<'_> {
 
     /// The nodes share the segments, since a copy of a year for each would fill the disk.
     pub(super) fn give_to_node(self, node: &Service) -> anyhow::Result<()> {
-        Ok(node::disk::share(&self.current_node_dir()?, &node.dir.join(DATA_DIR))?)
+        Ok(disk::share(&self.current_node_dir()?, &node.dir.join(DATA_DIR))?)
     }
 }

@@ -7,7 +7,7 @@ use std::{fs, thread};
 use anyhow::{Context, ensure};
 use chain::Chain;
 use cosign::Custody;
-use node::disk::DataDir;
+use disk::DataDir;
 use primitives::{BasaltHeight, Epoch, Sats};
 use serde::Serialize;
 use store::SharedStore;

@@ -82,7 +82,7 @@ pub(super) fn disk(error: io::Error) -> StoreError {
 }
 
 /// Whether a read has failed for what lies on the disk: a bad sector, or the file system's own checksum or structure.
-pub(crate) fn is_damage(error: &io::Error) -> bool {
+pub fn is_damage(error: &io::Error) -> bool {
     #[cfg(target_os = "linux")]
     if Errno::from_io_error(error) == Some(Errno::UCLEAN) {
         return true;

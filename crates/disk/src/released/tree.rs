@@ -9,8 +9,8 @@ use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTableMetadata, Tab
 use store::StoreError;
 
 use super::pages::CheckedFile;
-use crate::disk::page::Page;
-use crate::disk::walk::{Row, Walk};
+use crate::page::Page;
+use crate::walk::{Row, Walk};
 
 const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("entries");
 
@@ -101,7 +101,7 @@ fn guarded<T>(call: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, StoreE
         Io(cause) if matches!(cause.kind(), InvalidData | UnexpectedEof) => {
             StoreError::Corrupt(cause.to_string())
         }
-        Io(cause) => crate::disk::folder::failed_read("tree.redb", cause),
+        Io(cause) => crate::folder::failed_read("tree.redb", cause),
         PreviousIo | ValueTooLarge(_) => StoreError::Disk(error.to_string()),
         Corrupted(_) => StoreError::Corrupt(error.to_string()),
         // One example is a file format that is older than this version of redb.

@@ -1,12 +1,12 @@
 //! Measures a sync of the store, and reopening it after a crash, as the store grows.
 //!
-//! `cargo run --release -p node --example disk`
+//! `cargo run --release -p disk --example sync`
 
 use std::error::Error;
 use std::fs;
 use std::time::Instant;
 
-use node::disk::DiskStore;
+use disk::DiskStore;
 use store::Store;
 
 const SYNCS: usize = 2000;

@@ -6,8 +6,8 @@ use std::{fs, io};
 use borsh::BorshDeserialize;
 use store::StoreError;
 
-use crate::disk::folder::{checked, failed_read};
-use crate::disk::page::OwnedEntry;
+use crate::folder::{checked, failed_read};
+use crate::page::OwnedEntry;
 
 const HEADER_BYTES: usize = 4096;
 

@@ -106,7 +106,7 @@ impl redb::StorageBackend for CheckedFile {
     fn sync_data(&self) -> io::Result<()> {
         #[cfg(test)]
         self.synced_length.store(self.len()?, std::sync::atomic::Ordering::Relaxed);
-        crate::disk::sync::data(&self.file)
+        crate::sync::data(&self.file)
     }
 }
 

@@ -19,17 +19,17 @@ mod segment;
 #[cfg(feature = "faults")]
 mod shared;
 pub mod sync;
+mod timeouts;
 mod tree;
 mod version;
 mod walk;
 mod writes;
 
 pub use directory::{DataDir, DataDirError};
-pub(crate) use folder::is_damage;
+pub use folder::is_damage;
 pub use live::DiskStore;
 pub use released::{ReleasedStore, is_in_database};
 pub use schema::STORE_VERSION;
-pub(crate) use scrub::Pace;
 #[cfg(feature = "faults")]
 pub use shared::share;
 pub use version::FILES_VERSION;

@@ -1,6 +1,6 @@
 //! Every wait of a node for its disk. They all pass through here, so that a test can make the disk slower.
 
-#![expect(clippy::disallowed_methods, reason = "this is what the rest of the crate calls in their place")]
+#![expect(clippy::disallowed_methods, reason = "this is what the rest of a node calls in their place")]
 
 use std::fs::File;
 use std::io;
@@ -12,7 +12,7 @@ static EXTRA_MS: AtomicU32 = AtomicU32::new(0);
 
 /// Makes each later sync of this process take `millis` longer.
 #[cfg(feature = "faults")]
-pub(crate) fn slow_down(millis: u32) {
+pub fn slow_down(millis: u32) {
     EXTRA_MS.store(millis, Ordering::Relaxed);
 }
 

@@ -1,0 +1,12 @@
+//! The intervals of the store's work in the background.
+
+use std::time::Duration;
+
+use crate::scrub::Pace;
+
+/// The search for damage leaves a start alone, and then reads 4 MiB a second, which is a year's store in half an hour.
+pub(crate) const SCRUB: Pace = Pace {
+    at_first: Duration::from_secs(600),
+    between_stretches: Duration::from_millis(250),
+    between_rounds: Duration::from_secs(24 * 3_600),
+};
