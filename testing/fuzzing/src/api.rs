@@ -10,7 +10,7 @@ use api::Encoded;
 use bitcoin::OutPoint;
 use chain::testing::{Network, Setup, account, device, federation, producer};
 use chain::{Action, Body, Genesis, Once, Request};
-use node::config::{Api, Config, Keys, Operator, P2p, RigConfig};
+use node::config::{Config, Keys, Operator, P2p, RigConfig};
 use primitives::{Bech32Key, Height, Millis, Sats, SecretKey};
 use reqwest::StatusCode;
 use serde_json::{Value, json};
@@ -141,7 +141,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         rigs: genesis.advertised.contains(&secret.key()).then_some(rig).into_iter().collect(),
         elections: Default::default(),
         p2p,
-        api: Api { listen: free_port(), ..Api::default() },
+        api: server::Settings { listen: free_port(), ..server::Settings::default() },
         // This port serves every route, and has no rate limit.
         operator: Operator { listen: api, ..Operator::default() },
         faults: node::config::Faults { machine_memory, ..Default::default() },

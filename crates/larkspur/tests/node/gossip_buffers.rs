@@ -10,9 +10,9 @@ use std::time::Duration;
 use bitcoin::hashes::{Hash, sha256};
 use futures::AsyncReadExt;
 use lab::cluster::Ports;
-use node::Usage;
 use p2p::Purpose;
 use primitives::SecretKey;
+use server::Usage;
 use tokio::task::JoinSet;
 
 use crate::floods::MOST_GROWTH_MIB;

@@ -270,7 +270,7 @@ impl Network {
     }
 
     pub(crate) fn peak_mib(&self, node: &str) -> u64 {
-        node::Usage::of(self.processes[node].0.id()).unwrap().peak_kib / 1024
+        server::Usage::of(self.processes[node].0.id()).unwrap().peak_kib / 1024
     }
 
     pub(crate) fn url(&self, node: &str) -> String {

@@ -5,10 +5,10 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{GenesisHash, Key};
 use replica::{Bytes, Misbehaviour, PeerId, Verdict};
+use server::with_signer;
 use signer::Storage;
 
 use super::frame::{self, FromNode, FromSigner, Hello};
-use crate::bulletin::with_signer;
 use crate::{Config, Error};
 
 /// Opens the record of `key` as a signer does.

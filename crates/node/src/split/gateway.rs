@@ -15,13 +15,13 @@ use p2p::queue_limit::{Capacity, QueueLimit};
 use p2p::{Command, Identity, Network, StreamKind, Traffic};
 use primitives::{GenesisHash, SecretKey};
 use replica::{Bytes, Event, GossipId, PeerId, Verdict};
+use server::{Bulletin, SeparateSigner};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
 use super::frame::{self, FromNode, FromSigner, Hello};
-use crate::bulletin::Bulletin;
 use crate::{Error, timeouts};
 
 /// What one replica may have waiting for the other. More is dropped, as on any link.
@@ -85,28 +85,6 @@ impl Gateway {
         PeerId::own_node()
     }
 
-    /// What the signer has lately said of itself, unless it is down or hung.
-    pub(crate) fn bulletin(&self) -> Option<Arc<Bulletin>> {
-        let bulletin = self.state().bulletin.clone();
-        bulletin.filter(|(_, at)| at.elapsed() < timeouts::BULLETIN_LIFETIME).map(|(it, _)| it)
-    }
-
-    pub(crate) fn traffic(&self) -> Traffic {
-        self.state().network.as_ref().map(Network::traffic).unwrap_or_default()
-    }
-
-    /// The partition holds for later links too.
-    #[cfg(feature = "faults")]
-    pub(crate) async fn cut_off(&self, cut: p2p::Cut) {
-        let network = {
-            let mut state = self.state();
-            state.faults.cut_off = cut.peers.iter().copied().collect();
-            state.faults.cut_is_silent = cut.is_silent;
-            state.network.clone()
-        };
-        futures::future::OptionFuture::from(network.as_ref().map(|it| it.cut_off(cut))).await;
-    }
-
     /// Serves one signer after another, and returns only if the network cannot start. `commands` are those of the node's replica.
     pub(crate) async fn run(
         self: Arc<Self>,
@@ -122,7 +100,7 @@ impl Gateway {
             tokio::select! {
                 accepted = listener.accept() => match accepted.and_then(|(socket, _)| socket.into_std()) {
                     Ok(socket) => if let Err(error) = self.serve(socket, &mut commands).await { return error },
-                    Err(_) => tokio::time::sleep(timeouts::HTTP_ACCEPT_RETRY).await,
+                    Err(_) => tokio::time::sleep(timeouts::ACCEPT_RETRY).await,
                 },
                 Some(_) = commands.recv() => {}
             }
@@ -169,6 +147,30 @@ impl Gateway {
 
     fn state(&self) -> MutexGuard<'_, State> {
         lock(&self.state)
+    }
+}
+
+impl SeparateSigner for Gateway {
+    fn bulletin(&self) -> Option<Arc<Bulletin>> {
+        let bulletin = self.state().bulletin.clone();
+        bulletin.filter(|(_, at)| at.elapsed() < timeouts::BULLETIN_LIFETIME).map(|(it, _)| it)
+    }
+
+    fn traffic(&self) -> Traffic {
+        self.state().network.as_ref().map(Network::traffic).unwrap_or_default()
+    }
+
+    #[cfg(feature = "faults")]
+    fn cut_off(&self, cut: p2p::Cut) -> futures::future::BoxFuture<'_, ()> {
+        let network = {
+            let mut state = self.state();
+            state.faults.cut_off = cut.peers.iter().copied().collect();
+            state.faults.cut_is_silent = cut.is_silent;
+            state.network.clone()
+        };
+        Box::pin(async move {
+            futures::future::OptionFuture::from(network.as_ref().map(|it| it.cut_off(cut))).await;
+        })
     }
 }
 

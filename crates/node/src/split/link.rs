@@ -12,6 +12,7 @@ use p2p::Command;
 use p2p::inbox::{Input, Priority};
 use p2p::queue_limit::Capacity;
 use replica::{Event, PeerId, Replica};
+use server::{Bulletin, Handle};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
@@ -20,8 +21,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::frame::{self, FromNode, FromSigner, Hello};
-use crate::bulletin::Bulletin;
-use crate::{Handle, timeouts};
+use crate::timeouts;
 
 /// Several times as many as a node admits.
 const MAX_PEERS: usize = 4_096;

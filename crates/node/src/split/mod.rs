@@ -26,11 +26,11 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 
 use api::SocketPath;
+use server::Threads;
 
 pub(crate) use self::gateway::Gateway;
 pub(crate) use self::link::Link;
 use crate::Error;
-use crate::threads::Threads;
 
 /// Fails if a user other than root and this one owns `file` or anything on the way to it, or could change or replace it. Call it before
 /// reading the file.

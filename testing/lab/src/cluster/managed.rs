@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use api::Fault;
 use chain::RigId;
-use node::config::{Api, DeviceName, Elections, Faults, Keys, Operator, P2p, RigConfig, Signer};
+use node::config::{DeviceName, Elections, Faults, Keys, Operator, P2p, RigConfig, Signer};
 use node::{Config, Identity, PeerAddress};
 use primitives::{Bech32Key, GenesisHash, Key, SecretKey};
 use tokio::sync::watch;
@@ -112,11 +112,11 @@ impl ManagedNode {
             rigs,
             elections: wiring.elections,
             p2p: wiring.p2p,
-            api: Api {
+            api: server::Settings {
                 listen: wiring.api.listen,
                 calls_per_second: CALLS_PER_SECOND,
                 index: wiring.index,
-                ..Api::default()
+                ..server::Settings::default()
             },
             operator: Operator { listen: wiring.operator.listen, ..Operator::default() },
             basalt: wiring.basalt,

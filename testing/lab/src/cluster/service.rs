@@ -7,7 +7,7 @@ use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 use std::{fs, io};
 
-use node::Usage;
+use server::Usage;
 
 use super::process::{Group, Process};
 

@@ -106,7 +106,7 @@ impl Size {
 
 /// The cluster would quietly take another port, which is wrong if the user has named one. It claims the next port too.
 fn api_address(port: Option<u16>) -> anyhow::Result<SocketAddr> {
-    let usual = node::config::Api::default().listen;
+    let usual = server::Settings::default().listen;
     let Some(port) = port else { return Ok(usual) };
     for needed in [port, port + 1] {
         TcpListener::bind((usual.ip(), needed))

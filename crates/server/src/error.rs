@@ -1,0 +1,146 @@
+//! Turns every error into the API's one JSON format, wherever it arose.
+
+use api::{Error, ErrorCode};
+use axum::Json;
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use chain::{BlockError, RequestError};
+
+use crate::Stopped;
+
+/// The limit on the router's own error messages, which can quote what the client sent.
+const MAX_REJECTION_BYTES: usize = 2048;
+
+pub(crate) type Result<T> = std::result::Result<T, HttpError>;
+
+#[derive(Debug)]
+pub(crate) struct HttpError(pub(crate) Error);
+
+impl HttpError {
+    /// The error for a call that needs one of the vault's addresses before the node has it.
+    pub(crate) fn no_address() -> Self {
+        let message =
+            "this node has not yet derived the vault's address, or seen the seal that put it in office";
+        Self::new(ErrorCode::NotReady, message)
+    }
+
+    pub(crate) fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self(Error::new(code, message))
+    }
+
+    /// An error for which the code's usual advice does not fit.
+    pub(crate) fn advise(code: ErrorCode, message: impl ToString, what_to_do: &str) -> Self {
+        Self(Error { what_to_do: what_to_do.into(), ..Error::new(code, message) })
+    }
+}
+
+impl From<basalt_client::Error> for HttpError {
+    fn from(error: basalt_client::Error) -> Self {
+        Self::new(ErrorCode::NotReady, format!("this node could not ask Basalt: {error}"))
+    }
+}
+
+impl From<Error> for HttpError {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl From<Stopped> for HttpError {
+    fn from(stopped: Stopped) -> Self {
+        Self::new(ErrorCode::NotReady, stopped)
+    }
+}
+
+impl From<RequestError> for HttpError {
+    fn from(refusal: RequestError) -> Self {
+        let code = match refusal {
+            RequestError::BadSignature => ErrorCode::BadSignature,
+            RequestError::NonStandardRecipient => ErrorCode::NonStandardRecipient,
+            RequestError::Dust { .. } => ErrorCode::Dust,
+            RequestError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
+            RequestError::NonceContested => ErrorCode::NonceContested,
+            RequestError::NonceUsed => ErrorCode::NonceUsed,
+            RequestError::NonceAhead { .. } => ErrorCode::NonceTooFar,
+            RequestError::ReferenceContested => ErrorCode::ReferenceContested,
+            RequestError::ReferenceUsed => ErrorCode::ReferenceUsed,
+            RequestError::Expiring(_) => ErrorCode::Expiring,
+            RequestError::Expired(_) => ErrorCode::Expired,
+            RequestError::RecipientIsVault => ErrorCode::RecipientIsVault,
+            RequestError::MempoolFull | RequestError::AccountFull | RequestError::TooManySignatures => {
+                ErrorCode::Busy
+            }
+            RequestError::NothingToTransfer
+            | RequestError::RecipientIsNoKey
+            | RequestError::CannotBeNamed
+            | RequestError::FalseDuplicate
+            | RequestError::NeedsExtension
+            | RequestError::AlreadyAdvertised
+            | RequestError::DeviceKey
+            | RequestError::NothingToReplace(_)
+            | RequestError::FeeTooLow { .. }
+            | RequestError::SuccessorPending(_)
+            | RequestError::NotAVoter
+            | RequestError::UnknownElection
+            | RequestError::StaleVote
+            | RequestError::NotTheNextChange { .. }
+            | RequestError::NotTheNextAmendment { .. }
+            | RequestError::AmendmentLapsed(_)
+            | RequestError::WrongQuorum
+            | RequestError::OldRules { .. }
+            | RequestError::NoSuchSeat(_)
+            | RequestError::KeyInUse
+            | RequestError::NotAnApprover
+            | RequestError::NeedlessStamp
+            | RequestError::NothingToWatch
+            | RequestError::WatchTooFarAhead { .. }
+            | RequestError::WatchUnderpaid { .. }
+            | RequestError::StaleApproval
+            | RequestError::Overflow => ErrorCode::InvalidRequest,
+        };
+        Self::new(code, refusal)
+    }
+}
+
+impl From<BlockError> for HttpError {
+    fn from(error: BlockError) -> Self {
+        let code = match error {
+            BlockError::UnknownParent(_) | BlockError::FromTheFuture => ErrorCode::BlockTooEarly,
+            BlockError::UnknownRules(_) => ErrorCode::NotReady,
+            BlockError::BelowSeal | BlockError::Unbalanced(_) | BlockError::Invalid(_) => {
+                ErrorCode::InvalidBlock
+            }
+        };
+        Self::new(code, error)
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        let status =
+            StatusCode::from_u16(self.0.code.http_status()).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let retry = self.0.retryable.then_some([(RETRY_AFTER, HeaderValue::from_static("1"))]);
+        (status, retry, Json(self.0)).into_response()
+    }
+}
+
+/// Rewrites the plain-text errors of the router and its extractors in the API's format.
+pub(crate) async fn into_json_error(response: Response) -> Response {
+    let is_ours = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    let status = response.status();
+    if is_ours || !(status.is_client_error() || status.is_server_error()) {
+        return response;
+    }
+    let rejection = axum::body::to_bytes(response.into_body(), MAX_REJECTION_BYTES).await.unwrap_or_default();
+    let (code, message) = match (status, String::from_utf8_lossy(&rejection).as_ref()) {
+        (StatusCode::NOT_FOUND, _) => (ErrorCode::NoSuchRoute, "there is nothing at this path".into()),
+        (StatusCode::METHOD_NOT_ALLOWED, _) => {
+            (ErrorCode::NoSuchRoute, "this path takes another method".into())
+        }
+        (StatusCode::PAYLOAD_TOO_LARGE, _) => (ErrorCode::TooLarge, "the body is too large".into()),
+        (_, "") => (ErrorCode::Malformed, "the call cannot be read".into()),
+        (_, rejection) => (ErrorCode::Malformed, rejection.to_owned()),
+    };
+    HttpError::new(code, message).into_response()
+}

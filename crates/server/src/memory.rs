@@ -1,0 +1,103 @@
+//! Charges a connection for its request's body and for its answer, as long as the node holds them.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::sync::Arc;
+
+use api::ErrorCode;
+use axum::body::{Body, Bytes, HttpBody, to_bytes};
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use futures::{StreamExt, stream};
+use p2p::connection_limiter::{Charge, Connection};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::error::{HttpError, Result};
+use super::limits::MAX_BODY_BYTES;
+use crate::timeouts;
+
+/// A chunk's place in the list and the allocator's header, which matter if a body comes a byte at a time.
+const CHUNK_OVERHEAD_BYTES: usize = 80;
+
+/// A connection holds one answer at a time, so one this short counts among its fixed buffers. Most calls then take the limiter's lock only once.
+const UNCHARGED_ANSWER_BYTES: u64 = 2 << 10;
+
+/// A response body that stays charged to its connection until its last byte has been written to the socket.
+struct Charged {
+    bytes: Bytes,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Reads the whole body before any route sees it, so that no route can be kept waiting by its client.
+pub(crate) async fn charge<F: Future<Output = Result<Response>>>(
+    request: Request,
+    next: impl FnOnce(Request) -> F,
+) -> Result<Response> {
+    let connection: Connection =
+        request.extensions().get().cloned().expect("the listener names the connection");
+    connection.touch();
+    // It stands in for a call that the listener could not parse.
+    if let Some(refusal) = request.extensions().get::<api::Error>() {
+        return Err(refusal.clone().into());
+    }
+    let (head, mut body) = request.into_parts();
+    let mut charge = connection.upload_charge();
+    if !body.is_end_stream() {
+        body = read(body, &connection, &mut charge).await?;
+    }
+
+    let (head, answer) = next(Request::from_parts(head, body)).await?.into_parts();
+    drop(charge);
+    // The event stream has no length. It charges for each page that it reads.
+    if answer.size_hint().exact().is_none_or(|length| length <= UNCHARGED_ANSWER_BYTES) {
+        return Ok(Response::from_parts(head, answer));
+    }
+    let bytes = to_bytes(answer, usize::MAX).await.map_err(|why| HttpError::new(ErrorCode::Other, why))?;
+    let answer = Charged { _charge: connection.charge(bytes.len()), bytes };
+    Ok(Response::from_parts(head, Bytes::from_owner(answer).into()))
+}
+
+/// Memory is charged as the bytes arrive, so a declared length alone takes nothing from other clients. The chunks are
+/// kept separate, because a growing buffer would fragment the heap with memory that no limit accounts for.
+async fn read(body: Body, connection: &Connection, charge: &mut Charge) -> Result<Body> {
+    let (mut arriving, mut chunks, mut length) = (body.into_data_stream(), Vec::new(), 0);
+    // Only a silence is held against the client. The time for the whole body also depends on how busy the node is.
+    let stalled = |_| HttpError::new(ErrorCode::Busy, "the body took too long to arrive");
+    while let Some(chunk) = timeout(timeouts::HTTP_CLIENT, arriving.next()).await.map_err(stalled)? {
+        let chunk = chunk.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?;
+        length += chunk.len();
+        if length > MAX_BODY_BYTES {
+            return Err(HttpError::new(ErrorCode::TooLarge, "the body is too large"));
+        }
+        // Without the copy, a chunk of one byte would keep hyper's whole buffer alive.
+        chunks.push(chunk.to_vec());
+        charge.set(length + chunks.len() * CHUNK_OVERHEAD_BYTES);
+        poll_fn(|context| connection.poll_room(context)).await;
+    }
+    // JSON starts with ASCII, unless it is a file with a byte order mark. Only such a body needs to be copied.
+    if chunks.iter().flatten().next().is_some_and(|first| !first.is_ascii()) {
+        let text = primitives::text::decode(&chunks.concat()).map(|text| text.as_bytes().to_vec());
+        chunks = vec![text.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?];
+        charge.set(chunks[0].len());
+    }
+    Ok(Body::from_stream(stream::iter(chunks).map(Ok::<_, Infallible>)))
+}
+
+/// A response can be charged only once it exists, so the routes with long responses may build only a few at once. A
+/// permit is never held while waiting for the client.
+pub(crate) async fn limit_concurrency(
+    State(permits): State<Arc<Semaphore>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let _permit = permits.acquire().await;
+    next.run(request).await
+}

@@ -1,0 +1,67 @@
+//! The next events of the queue for one stream. It keeps no log: each is read from a snapshot, at the stream's own cursor.
+
+use std::ops::Range;
+
+use api::{Cursor, Event, RequestStatus};
+use primitives::{Key, Seq};
+
+use super::owners::{Found, Owners};
+use super::stream_position::{self, StreamPosition};
+use super::view::Snapshot;
+
+/// The most events of each kind in a page.
+const LENGTH: usize = 200;
+/// Looking through this many withdrawals costs a client as much as being sent one.
+const ROWS_PER_ITEM: usize = 5;
+
+pub(crate) struct Page {
+    pub(crate) events: Vec<Event>,
+    /// The cursor once they are all sent. It is past the withdrawals that were left out.
+    pub(crate) end: Cursor,
+    pub(crate) has_more: bool,
+    /// How many items it counts as in the client's rate limit.
+    pub(crate) cost: usize,
+}
+
+/// With an `account`, it leaves out the withdrawals of others.
+pub(crate) fn page(
+    view: &Snapshot,
+    position: &mut StreamPosition,
+    account: Option<Key>,
+    owners: &Owners,
+) -> Page {
+    let queue = view.queue();
+    let end = stream_position::end(queue.counts);
+    let undone = view.undone_payouts(position.next_undone);
+    position.rewind_after_reorg(end, view.status.basalt_height, |seq| queue.payment(seq), &undone);
+
+    let (mut events, mut has_more, mut rows) = (Vec::new(), false, 0);
+    let mut read = |seqs: Range<u64>, event: fn(RequestStatus) -> Event| {
+        let reached = if let Some(account) = account {
+            let accounts = |seqs| Vec::from_iter(view.accounts_of(seqs).inspect(|_| rows += 1));
+            let Found { seqs, end } = owners.find(account, seqs.clone(), LENGTH, accounts);
+            let found = seqs.into_iter().flat_map(|seq| queue.withdrawals(Seq(seq), 1));
+            let is_own = |it: &RequestStatus| it.withdrawal.as_ref().is_some_and(|it| it.account == account);
+            events.extend(found.filter(is_own).map(event));
+            end
+        } else {
+            let found = queue.withdrawals(Seq(seqs.start), seqs.clone().take(LENGTH).count());
+            let end = seqs.start + found.len() as u64;
+            events.extend(found.into_iter().map(event));
+            end
+        };
+        has_more |= reached < seqs.end;
+        reached
+    };
+    let cursor = position.cursor();
+    let saved = read(cursor.saved..end.saved, Event::Saved);
+    let paid = read(cursor.paid..end.paid.min(saved), Event::Paid);
+    let confirmed =
+        cursor.confirmed.zip(end.confirmed).map(|(next, end)| read(next..end.min(paid), Event::Confirmed));
+    Page {
+        cost: events.len() + rows / ROWS_PER_ITEM,
+        events,
+        end: Cursor { saved, paid, confirmed },
+        has_more,
+    }
+}

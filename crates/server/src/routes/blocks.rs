@@ -1,0 +1,72 @@
+//! Larkspur's blocks and seals.
+
+use api::{BehindQuery, BlockRef, BlockSummary, Encoded, ErrorCode, Page, PageQuery};
+use axum::extract::{Query, State};
+use axum::{Extension, Json};
+use chain::Block;
+
+use crate::App;
+use crate::error::{HttpError, Result};
+use crate::limits::ClientQuota;
+
+/// The best chain's headers and request ids, by height from 1.
+#[utoipa::path(get, path = "/blocks", tag = "blocks", params(PageQuery, BehindQuery), responses((status = OK, body = Page<BlockSummary>)))]
+pub(super) async fn blocks(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Query(page): Query<PageQuery>,
+    Query(query): Query<BehindQuery>,
+) -> Result<Json<Page<BlockSummary>>> {
+    quota.spend_on(page.length())?;
+    let (blocks, sealed) =
+        app.look_at_larkspur_as_asked(query, move |view| (view.blocks(page), view.sealed())).await?;
+    Ok(Json(blocks.map(|block| BlockSummary::of(&block, app.node.genesis(), sealed))))
+}
+
+/// The best chain's whole blocks, by height from 1.
+#[utoipa::path(get, path = "/blocks/raw", tag = "blocks", params(PageQuery, BehindQuery), responses((status = OK, body = Page<Encoded>)))]
+pub(super) async fn raw_blocks(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Query(page): Query<PageQuery>,
+    Query(query): Query<BehindQuery>,
+) -> Result<Json<Page<Encoded>>> {
+    quota.spend_on(page.length())?;
+    Ok(Json(
+        app.look_at_larkspur_as_asked(query, move |view| view.blocks(page))
+            .await?
+            .map(|block| Encoded::of(&block)),
+    ))
+}
+
+/// The seals that changed the office, then the newest.
+#[utoipa::path(get, path = "/seals/raw", tag = "blocks", params(PageQuery, BehindQuery), responses((status = OK, body = Page<Encoded>)))]
+pub(super) async fn raw_seals(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Query(page): Query<PageQuery>,
+    Query(query): Query<BehindQuery>,
+) -> Result<Json<Page<Encoded>>> {
+    quota.spend_on(page.length())?;
+    Ok(Json(
+        app.look_at_larkspur_as_asked(query, move |view| view.seals(page, query))
+            .await??
+            .map(|seal| Encoded::of(&seal)),
+    ))
+}
+
+/// Hand the node a block, as a peer would.
+///
+/// Success means that the block is not invalid, not that it is on the best chain.
+#[utoipa::path(post, path = "/blocks", tag = "blocks", request_body = Encoded, responses((status = OK, body = BlockRef)))]
+pub(super) async fn submit_block(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Json(block): Json<Encoded>,
+) -> Result<Json<BlockRef>> {
+    let block: Block = block.decode().map_err(|why| HttpError::new(ErrorCode::Malformed, why))?;
+    quota.spend_on(block.body.requests.len().min(api::MAX_PAGE))?;
+    let id = block.id();
+    app.node.call(|replica, now| replica.submit_block(block, now)).await??;
+    Ok(Json(id.into()))
+}

@@ -1,0 +1,200 @@
+//! One client's event stream: what to read next, and the text of each event.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use api::{Cursor, Event, EventId, SEEN_HEADER, Status, SyncState};
+use p2p::connection_limiter::Charge;
+use primitives::{Height, Key};
+use tokio::sync::watch;
+
+use super::app::App;
+use super::deposit_feed::{self, DepositFeed};
+use super::error::Result;
+use super::limits::ClientQuota;
+use super::monitor::StatusEvent;
+use super::queue_feed;
+use super::stream_position::{self, StreamPosition};
+use crate::timeouts;
+
+/// The size of an event with its script and its address, rounded up.
+const EVENT_BYTES: usize = size_of::<Event>() + 256;
+/// Events are written together until they come to this much.
+const WRITE_BYTES: usize = 1_024;
+
+pub(crate) struct Topics {
+    /// Whose withdrawals are wanted, unless all are.
+    pub(crate) account: Option<Key>,
+    pub(crate) deposits: Option<DepositFeed>,
+}
+
+pub(crate) struct Subscriber {
+    app: App,
+    quota: ClientQuota,
+    topics: Topics,
+    statuses: watch::Receiver<Option<Arc<StatusEvent>>>,
+    /// What was sealed when the stream opened. The status that all streams share may be older than that, and is then not sent.
+    sealed: Height,
+    position: StreamPosition,
+    /// Whether the queue may hold something that has not been read.
+    must_read: bool,
+    unsent: VecDeque<Event>,
+    /// The cursor after those.
+    page_end: Option<Cursor>,
+    /// It follows them, and all other events that it counts.
+    unsent_status: Option<Arc<StatusEvent>>,
+    /// The memory charge for the last page, which is held until all of it is sent.
+    charge: Charge,
+}
+
+impl Subscriber {
+    /// It begins `after` an event, or else now.
+    pub(crate) async fn new(
+        app: App,
+        quota: ClientQuota,
+        charge: Charge,
+        after: Option<EventId>,
+        topics: Topics,
+    ) -> Result<Self> {
+        let present =
+            app.look(|it| (stream_position::end(it.status.withdrawals), it.sealed(), it.undone_count()));
+        let (now, sealed, undone) = present.await?;
+        let mut statuses = app.monitor.subscribe();
+        statuses.mark_changed();
+        let next_undone = if after.is_some() { 0 } else { undone };
+        let mut position = StreamPosition::new(after.unwrap_or(now.into()), now);
+        position.next_undone = next_undone;
+        let (unsent, page_end, unsent_status) = Default::default();
+        Ok(Self {
+            app,
+            quota,
+            topics,
+            statuses,
+            sealed,
+            position,
+            must_read: true,
+            unsent,
+            page_end,
+            unsent_status,
+            charge,
+        })
+    }
+
+    /// The text of at least one event.
+    pub(crate) async fn next(&mut self) -> Option<String> {
+        while self.unsent.is_empty() && (self.unsent_status.is_none() || self.must_read) {
+            self.end_page();
+            if self.must_read {
+                self.read().await;
+            } else if let Some((account, query)) =
+                self.topics.deposits.as_ref().and_then(|it| Some((it.account, it.query()?)))
+            {
+                // It is boxed because most streams would otherwise hold its memory and never use it.
+                Box::pin(self.read_deposits(account, query)).await?;
+            } else {
+                self.await_status().await?;
+            }
+        }
+        if self.unsent.is_empty() {
+            self.end_page();
+        }
+        let mut text = String::new();
+        while text.len() < WRITE_BYTES
+            && let Some(event) = self.unsent.pop_front()
+        {
+            self.position.advance(&event);
+            text += &self.text_of(&serde_json::to_string(&event).ok()?);
+        }
+        match self.unsent_status.take_if(|_| text.is_empty()) {
+            Some(status) => Some(self.text_of(&status.json)),
+            None => Some(text),
+        }
+    }
+
+    fn end_page(&mut self) {
+        self.page_end.take().into_iter().for_each(|end| self.position.skip_to(end));
+        self.unsent.shrink_to_fit();
+        self.charge_for(0);
+    }
+
+    /// A stream has its headers only once, so each event repeats `Larkspur-Seen` in a comment.
+    fn text_of(&self, json: &str) -> String {
+        let (seen, id) = (*self.app.node.seen.borrow(), self.position.id());
+        format!(": {SEEN_HEADER} {seen}\nid: {id}\ndata: {json}\n\n")
+    }
+
+    /// A status can be older than the last read, so it only triggers a read and never moves the position.
+    async fn await_status(&mut self) -> Option<()> {
+        self.statuses.changed().await.ok()?;
+        let event = self.statuses.borrow_and_update().clone();
+        if let Some(event) = event.filter(|it| it.status.sealed.height >= self.sealed) {
+            let status = &event.status;
+            self.must_read = status.sync_state == SyncState::Ready && !self.position.is_up_to_date(status);
+            self.topics.deposits.iter_mut().for_each(|feed| feed.handle_status(status));
+            self.unsent_status = Some(event);
+        }
+        Some(())
+    }
+
+    async fn read(&mut self) {
+        let Self { app, position, topics, .. } = self;
+        let page = app.look(|it| queue_feed::page(it, position, topics.account, &app.owners));
+        let Ok(page) = page.await else {
+            // A newer status says whether to read again. The last one is then dropped, since it may still say `ready`.
+            tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
+            if !matches!(self.statuses.has_changed(), Ok(false)) {
+                (self.must_read, self.unsent_status) = (false, None);
+            }
+            return;
+        };
+        self.charge_for(page.events.capacity());
+        self.quota.pay_for(page.cost).await;
+        (self.page_end, self.must_read, self.unsent) = (Some(page.end), page.has_more, page.events.into());
+    }
+
+    async fn read_deposits(&mut self, account: Key, query: deposit_feed::Query) -> Option<()> {
+        // Only the replica's thread can describe a deposit, and nearly all accounts have none under way.
+        let feed = self.topics.deposits.as_mut()?;
+        if let Some(mark) = feed.quiet_since()
+            && let Ok(true) = self.app.look(|it| it.is_quiet_since(account, mark)).await
+        {
+            feed.skip_round();
+            return Some(());
+        }
+        let (app, asked) = (self.app.clone(), query.clone());
+        let page = app.read_stream_page(move |view| {
+            view.deposits_of(account).and_then(|it| it.for_feed(account, asked))
+        });
+        let (answer, permit) = match page.await {
+            Ok(page) => page,
+            Err(refusal) => return self.report_refusal(refusal.0.message).await,
+        };
+        let read = answer.deposits.len();
+        self.unsent = feed.update(query, answer).into_iter().map(Event::Deposit).collect();
+        self.charge_for(self.unsent.capacity());
+        drop(permit);
+        self.quota.pay_for(read).await;
+        // A long round must not hold up the withdrawals' events.
+        if self.statuses.has_changed().ok()? { self.await_status().await } else { Some(()) }
+    }
+
+    /// Tells the reader why its deposits wait. A ready node can be unsure of one account's, and that stream must not pass for complete.
+    async fn report_refusal(&mut self, reason: String) -> Option<()> {
+        tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
+        self.statuses.mark_changed();
+        self.await_status().await?;
+        if let Some(event) = &mut self.unsent_status
+            && event.status.sync_state == SyncState::Ready
+        {
+            let sync_state = SyncState::CatchingUp;
+            *event = StatusEvent::of(Status { sync_state, reason: Some(reason), ..event.status.clone() });
+            // The node's own status follows the next page that can be read.
+            self.statuses.mark_changed();
+        }
+        Some(())
+    }
+
+    fn charge_for(&mut self, events: usize) {
+        self.charge.set(events * EVENT_BYTES + self.topics.deposits.as_ref().map_or(0, DepositFeed::bytes));
+    }
+}

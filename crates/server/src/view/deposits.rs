@@ -1,0 +1,388 @@
+//! Where each deposit is, and what its owner should do if it is stuck.
+
+use std::collections::BTreeSet;
+
+use api::{
+    Deposit, DepositCause, DepositProblem, DepositState as State, ErrorCode, MAX_PAGE, Page, PageQuery,
+};
+use bitcoin::{BlockHash, Txid};
+use chain::{BURIED_DEPTH, Credit};
+use cosign::basalt::BasaltTx;
+use cosign::{AGED_AFTER_BLOCKS, DepositState, DepositStatus, ForwardFees, Uncredited, UndoneDeposits};
+use primitives::{BasaltHeight, Bech32Key, Key, Sats};
+
+use super::View;
+use super::deposit_delay::DepositDelays;
+use crate::deposit_feed::{Answer, Mark, Query};
+use crate::error::{HttpError, Result};
+
+const RECLAIM: &str =
+    "take it back with `larkspur wallet reclaim`, or bring it in with `larkspur wallet redeposit`";
+const DO_NOT_WAIT: &str = "Do not put it off, because the address's signers can spend it too, and guard their keys only for a time.";
+const REPLACE_NOW: &str = "Have its sender replace it now, because it cannot be refunded once it is mined.";
+const NO_REFUND: &str = "It has gone to the vault's reserve, and cannot be refunded. Next time, pay the account's own deposit address, which needs no memo.";
+
+/// What the answers about many deposits have in common.
+pub(crate) struct Deposits<'a> {
+    view: &'a View<'a>,
+    fees: Option<ForwardFees>,
+    delays: DepositDelays,
+}
+
+impl View<'_> {
+    /// A credit's number shows that it is recorded only while both chains have the same log of credits.
+    pub(crate) fn deposits(&self) -> Result<Deposits<'_>> {
+        if !self.custody.basalt().backs_credits(self.chain) {
+            let message = "this node has not seen all of Larkspur's credits on Basalt, or a rewind of them awaits its seal";
+            return Err(HttpError::new(ErrorCode::NotReady, message));
+        }
+        if !self.custody.deposits().has_read_reclaims()
+            || self.custody.deposits().undone() == UndoneDeposits::Reading
+        {
+            return Err(HttpError::new(
+                ErrorCode::NotReady,
+                "this node is still reading reclaimed or undone deposits from Basalt",
+            ));
+        }
+        Ok(Deposits {
+            view: self,
+            fees: self.custody.basalt().forward_fees(self.chain),
+            delays: DepositDelays::new(self),
+        })
+    }
+
+    /// The same for an answer that would leave out any deposit of `account` which this node does not know.
+    pub(crate) fn deposits_of(&self, account: Key) -> Result<Deposits<'_>> {
+        let deposits = self.deposits()?;
+        if !self.replica.may_list_deposits(account) {
+            return Err(lacks_payments());
+        }
+        deposits.check_account(account).map(|()| deposits)
+    }
+
+    /// The answer for a transaction in which this node knows no deposit. It is a refusal if the node may have missed a saved one.
+    pub(crate) fn no_deposit(&self, txid: Txid) -> HttpError {
+        if self.custody.deposits().undone() != UndoneDeposits::Known {
+            return lacks_undone_deposits();
+        }
+        if !self.replica.may_list_outputs(txid) {
+            return lacks_payments();
+        }
+        if self.custody.deposits().may_soon_hear_of(txid) {
+            let message = "that transaction has just been mined, and a peer may yet tell of a deposit in it";
+            return HttpError::new(ErrorCode::NotReady, message);
+        }
+        HttpError::advise(
+            ErrorCode::NotFound,
+            "neither the two chains nor this node know a deposit in that transaction, but a payment to an address that nobody watches must first be announced",
+            "If it pays a deposit address, announce it with `larkspur wallet announce` or POST /v1/deposits.",
+        )
+    }
+
+    pub(crate) fn basalt_block(&self) -> Option<BlockHash> {
+        self.custody.basalt().block()
+    }
+}
+
+impl Deposits<'_> {
+    /// All of a transaction's deposits, or none. Basalt shows some to every node, but only their sightings show the rest.
+    pub(crate) fn mined(&self, txid: Txid) -> Result<Vec<Deposit>> {
+        let known = self.view.custody.deposits().of_transaction(self.view.chain, txid);
+        if !known.is_empty() && !self.view.replica.may_list_outputs(txid) {
+            return Err(lacks_payments());
+        }
+        self.describe_all(&known)
+    }
+
+    pub(crate) fn unconfirmed(&self, tx: &BasaltTx) -> Result<Vec<Deposit>> {
+        self.describe_all(&self.view.custody.deposits().unconfirmed(self.view.chain, tx))
+    }
+
+    fn describe_all(&self, deposits: &[DepositStatus]) -> Result<Vec<Deposit>> {
+        let unsure = deposits.iter().filter(|it| !matches!(it.state, DepositState::Kept { .. }));
+        BTreeSet::from_iter(unsure.filter_map(|it| it.account))
+            .into_iter()
+            .try_for_each(|it| self.check_account(it))?;
+        check_sure(deposits)?;
+        Ok(deposits.iter().map(|it| self.describe(it)).collect())
+    }
+
+    /// A payment that was saved stays so, although Basalt may show it as waiting, or as forwarded for another amount.
+    fn check_account(&self, account: Key) -> Result<()> {
+        if self.view.custody.deposits().lacks_one_of(account) { Err(lacks_undone_deposits()) } else { Ok(()) }
+    }
+
+    /// The mined ones, newest first.
+    pub(crate) fn of_account(&self, account: Key, query: PageQuery) -> Result<Page<Deposit>> {
+        let (deposits, chain) = (self.view.custody.deposits(), self.view.chain);
+        let (items, next) = deposits.of_account(chain, account, query.from, query.length());
+        check_sure(&items)?;
+        Ok(Page { items, next }.map(|it| self.describe(&it)))
+    }
+
+    /// The next part of what an event stream must look at.
+    pub(crate) fn for_feed(&self, account: Key, query: Query) -> Result<Answer> {
+        let View { custody, chain, .. } = self.view;
+        let mark_at = |height| Mark { height, block: custody.basalt().block_at(height) };
+        let has_mark = matches!(query, Query::Changes { mark: Some(it), .. } if it == mark_at(it.height));
+        let (found, next) = match query {
+            Query::Changes { first, mark, from } => {
+                let since = mark.filter(|_| has_mark).map_or(first, |mark| mark.height.max(first));
+                custody.deposits().changed(chain, account, since, from, MAX_PAGE)
+            }
+            Query::Outputs(outputs) => (
+                outputs
+                    .into_iter()
+                    .filter_map(|it| custody.deposits().of_output(chain, it, account))
+                    .collect(),
+                None,
+            ),
+        };
+        check_sure(&found)?;
+        let tip = self.view.basalt_height().unwrap_or_default();
+        Ok(Answer {
+            deposits: found.iter().map(|it| (it.changed_at, self.describe(it))).collect(),
+            next,
+            has_mark,
+            buried: mark_at(BasaltHeight(tip.0.saturating_sub(BURIED_DEPTH))),
+        })
+    }
+
+    pub(super) fn describe(&self, status: &DepositStatus) -> Deposit {
+        let (state, since) = self.state(status);
+        let (confirmations, problem) =
+            (self.confirmations(since), self.problem(status).or_else(|| self.advance(status, state)));
+        let (amount, spent_by, reclaim_from) = match status.state {
+            DepositState::Arrived { output, amount, .. } | DepositState::Kept { output, amount, .. } => {
+                (Some(amount), (output != status.outpoint).then_some(output.txid), None)
+            }
+            DepositState::AwaitingForward { reclaim_from } | DepositState::NotForwarded { reclaim_from } => {
+                (None, None, Some(reclaim_from))
+            }
+            DepositState::Reclaimed { by, .. } | DepositState::Stolen { by, .. } => (None, Some(by), None),
+            DepositState::Unconfirmed { .. } | DepositState::Uncredited(_) => (None, None, None),
+        };
+        let blocks_to_go = match state {
+            State::Unconfirmed => Some(BURIED_DEPTH + u32::from(status.announcement.is_some())),
+            State::Received => Some(BURIED_DEPTH),
+            State::Confirming => Some(BURIED_DEPTH.saturating_sub(confirmations)),
+            _ => None,
+        };
+        let is_over = matches!(state, State::Reclaimed | State::Lost) && confirmations >= BURIED_DEPTH;
+        let forwarder = status.announcement.filter(|_| problem.is_none()).map(|it| it.epoch);
+        let delay = self.delays.of(state, confirmations, forwarder).or_else(|| match status.state {
+            DepositState::Arrived { output, .. } => self.delays.of_sweep(output),
+            _ => None,
+        });
+        Deposit {
+            txid: status.outpoint.txid,
+            vout: status.outpoint.vout,
+            account: status.account.map(Bech32Key),
+            customer: status.announcement.and_then(|it| it.deposit.customer),
+            state,
+            is_final: (state == State::Saved || is_over) && !status.is_provisional,
+            provisional: status.is_provisional,
+            confirmations,
+            paid: status.paid,
+            amount,
+            repaid: status.repaid,
+            basalt_height: status.mined_at,
+            epoch: status.announcement.map(|it| it.epoch).or(status.reclaimed_from),
+            max_fee: status.announcement.map(|it| it.deposit.max_fee),
+            spent_by,
+            reclaim_from,
+            expected_seconds: blocks_to_go
+                .filter(|_| problem.is_none() && delay.is_none())
+                .map(|it| self.seconds_to_credit(it)),
+            delay,
+            problem,
+        }
+    }
+
+    /// The state, and the height of the transaction that led to it.
+    fn state(&self, status: &DepositStatus) -> (State, Option<BasaltHeight>) {
+        match &status.state {
+            DepositState::Unconfirmed { .. } => (State::Unconfirmed, None),
+            DepositState::AwaitingForward { .. } if self.is_left_to_its_owner(status) => {
+                (State::NotForwarded, status.mined_at)
+            }
+            DepositState::AwaitingForward { .. } => (State::Received, status.mined_at),
+            DepositState::NotForwarded { .. } => (State::NotForwarded, status.mined_at),
+            DepositState::Reclaimed { height, .. } => (State::Reclaimed, Some(*height)),
+            DepositState::Stolen { height, .. } => (State::Lost, Some(*height)),
+            DepositState::Kept { height, .. } => (State::Saved, *height),
+            DepositState::Uncredited(_) => (State::Lost, status.mined_at),
+            DepositState::Arrived { credit: None, .. } => (State::Confirming, None),
+            DepositState::Arrived { credit: Some(credit), .. } => {
+                let has = |last: Option<&Credit>| last.is_some_and(|last| credit.number <= last.number);
+                let state =
+                    match (has(self.view.chain.last_sealed_credit()), has(self.view.chain.last_credit())) {
+                        (true, _) => State::Saved,
+                        (false, true) => State::Credited,
+                        (false, false) => State::Confirming,
+                    };
+                (state, Some(credit.basalt_height))
+            }
+        }
+    }
+
+    fn is_aged(&self, status: &DepositStatus) -> bool {
+        self.confirmations(status.mined_at) > AGED_AFTER_BLOCKS
+    }
+
+    /// Whether it is aged, and cannot pay for a forward of its own in the present market.
+    fn is_left_to_its_owner(&self, status: &DepositStatus) -> bool {
+        let payer = status.announcement.zip(self.fees);
+        self.is_aged(status) && payer.is_some_and(|(it, fees)| it.deposit.affordable_fee() < fees.alone)
+    }
+
+    fn may_yet_be_forwarded(&self, status: &DepositStatus) -> bool {
+        let set = status.announcement.and_then(|it| self.view.custody.deposits().forwarding_set(it.epoch));
+        set.is_some() && !self.is_left_to_its_owner(status)
+    }
+
+    fn confirmations(&self, height: Option<BasaltHeight>) -> u32 {
+        self.view
+            .basalt_height()
+            .zip(height)
+            .map_or(0, |(tip, height)| tip.plus(1).0.saturating_sub(height.0))
+    }
+
+    fn seconds_to_credit(&self, basalt_blocks: u32) -> u64 {
+        let genesis = self.view.genesis;
+        let on_basalt = genesis.params.basalt_block_seconds.saturating_mul(basalt_blocks.into());
+        on_basalt.saturating_add(genesis.params.block_seconds).div_ceil(genesis.speed.into())
+    }
+
+    fn problem(&self, status: &DepositStatus) -> Option<DepositProblem> {
+        let reclaim = |from| format!("From {from} on, {RECLAIM}. {DO_NOT_WAIT}");
+        match status.state {
+            DepositState::Uncredited(why) => Some(uncredited(why, NO_REFUND)),
+            DepositState::Unconfirmed { uncredited: Some(why), .. } => Some(uncredited(why, REPLACE_NOW)),
+            DepositState::Unconfirmed { set_retired: true, .. } => Some(set_retired(format!(
+                "Its sender can still replace it. Otherwise, a week after it is mined, {RECLAIM}."
+            ))),
+            DepositState::AwaitingForward { reclaim_from } if self.is_left_to_its_owner(status) => {
+                Some(too_old(reclaim(reclaim_from)))
+            }
+            DepositState::Unconfirmed { .. } | DepositState::AwaitingForward { .. } => {
+                cannot_pay(status.announcement?.deposit, self.fees?)
+            }
+            DepositState::NotForwarded { .. } if self.may_yet_be_forwarded(status) => Some(too_old(format!(
+                "Its signers will still forward it once they can. If you would rather not wait, {RECLAIM}."
+            ))),
+            DepositState::NotForwarded { reclaim_from } if self.is_aged(status) => {
+                Some(too_old(reclaim(reclaim_from)))
+            }
+            DepositState::NotForwarded { reclaim_from } => Some(set_retired(reclaim(reclaim_from))),
+            DepositState::Arrived { credit: None, .. } => Some(problem(
+                DepositCause::AwaitingSweep,
+                "it is at an old address of the vault, whose signers have to sweep it to the current one",
+                "Wait. It is credited six confirmations after that sweep, at no extra cost.",
+            )),
+            DepositState::Stolen { by, .. } => Some(problem(
+                DepositCause::Stolen,
+                format!("the keys of its address's signers have taken it, in transaction {by}"),
+                "It cannot be refunded. Pay that address no more, and tell the network's operators.",
+            )),
+            DepositState::Arrived { .. } | DepositState::Kept { .. } | DepositState::Reclaimed { .. } => None,
+        }
+    }
+
+    /// Says that a deposit adds less than its amount to the balance. How much less is known once its credit is sealed.
+    fn advance(&self, status: &DepositStatus, state: State) -> Option<DepositProblem> {
+        let (account, chain) = (status.account?, self.view.chain);
+        let part = match state {
+            State::Saved if status.repaid > Sats::ZERO => format!("{} of it has repaid", status.repaid),
+            State::Credited if chain.sealed_advance(account) > Sats::ZERO => "it first repays".into(),
+            State::Confirming if chain.advance(account) > Sats::ZERO => "it first repays".into(),
+            _ => return None,
+        };
+        Some(problem(
+            DepositCause::RepaysAdvance,
+            format!("{part} an advance, which the account had from a deposit that Basalt undid"),
+            "Count only `amount` less `repaid` as new money, once the deposit is saved.",
+        ))
+    }
+}
+
+fn check_sure(deposits: &[DepositStatus]) -> Result<()> {
+    match deposits.iter().find(|it| it.is_unsure).map(|it| &it.state) {
+        None => Ok(()),
+        Some(cosign::DepositState::Arrived { .. }) => Err(HttpError::new(
+            ErrorCode::NotReady,
+            "since its upgrade this node is reading Basalt again, to learn what became of a deposit",
+        )),
+        Some(DepositState::AwaitingForward { .. } | DepositState::NotForwarded { .. }) => {
+            Err(HttpError::new(
+                ErrorCode::NotReady,
+                "a payment has left its deposit address, and this node is looking for the transaction that spent it",
+            ))
+        }
+        Some(_) => Err(lacks_undone_deposits()),
+    }
+}
+
+fn lacks_payments() -> HttpError {
+    let message = "this node has yet to check some sealed sightings of payments against Basalt";
+    HttpError::new(ErrorCode::NotReady, message)
+}
+
+fn lacks_undone_deposits() -> HttpError {
+    HttpError::advise(
+        ErrorCode::NotReady,
+        "this node cannot tell, because a deep reorg has removed saved deposits, and neither its Basalt server nor a peer has sent their transactions",
+        "Try again, or ask a node that has kept its disk since that reorg, or whose Basalt server has. Balances are right at every node.",
+    )
+}
+
+fn cannot_pay(
+    deposit: cosign::Deposit,
+    ForwardFees { alone, least, .. }: ForwardFees,
+) -> Option<DepositProblem> {
+    let can_pay: Sats = Some(deposit.affordable_fee()).filter(|&can_pay| can_pay < alone)?;
+    let (cause, reason) = if deposit.max_fee < deposit.amount {
+        (DepositCause::FeeAboveLimit, format!("its address allows at most {can_pay}"))
+    } else {
+        (DepositCause::TooSmall, format!("it holds only {}", deposit.amount))
+    };
+    let or_company = if can_pay >= least { ", or enough other deposits share its forward" } else { "" };
+    Some(problem(
+        cause,
+        format!("forwarding it alone would cost {alone}, and {reason}"),
+        format!(
+            "Wait until the market fee rate falls{or_company}. If it is still there after a week, {RECLAIM}."
+        ),
+    ))
+}
+
+fn too_old(what_to_do: String) -> DepositProblem {
+    let message = format!("it was not forwarded within {AGED_AFTER_BLOCKS} Basalt blocks");
+    problem(DepositCause::TooOld, message, what_to_do)
+}
+
+fn set_retired(what_to_do: String) -> DepositProblem {
+    problem(
+        DepositCause::SetRetired,
+        "its address is so old that its signers no longer forward deposits",
+        what_to_do,
+    )
+}
+
+fn uncredited(why: Uncredited, what_to_do: &str) -> DepositProblem {
+    let (cause, message) = match why {
+        Uncredited::NoMemo => {
+            (DepositCause::NoMemo, "it pays the vault's own address, and no memo names an account for it")
+        }
+        Uncredited::MemoTooLarge => (DepositCause::MemoTooLarge, "its memo names more than it pays"),
+        Uncredited::BelowFee => (DepositCause::TooSmall, "the deposit fee takes all of it"),
+    };
+    problem(cause, message, what_to_do)
+}
+
+fn problem(cause: DepositCause, message: impl Into<String>, what_to_do: impl Into<String>) -> DepositProblem {
+    DepositProblem { cause, message: message.into(), what_to_do: what_to_do.into() }
+}
+
+#[cfg(test)]
+mod tests;

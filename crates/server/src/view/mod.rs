@@ -1,0 +1,74 @@
+//! The replica at one instant, in the API's types.
+//!
+//! A [`View`] shows all of it, on the replica's thread. A [`Snapshot`] holds what users ask most, and any thread can read it.
+//! No route can make either. `reads` hands them out, after the checks of readiness.
+
+mod account_requests;
+mod accounts;
+mod amendments;
+mod blocks;
+mod customers;
+mod delay;
+mod deposit_address;
+mod deposit_delay;
+mod deposits;
+mod federation;
+mod feed;
+mod money;
+mod narrow;
+mod outflow;
+mod queue;
+mod reads;
+mod recovery;
+mod requests_cursor;
+mod search;
+mod signers;
+mod snapshot;
+mod snapshots;
+mod status;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use chain::{Chain, Genesis};
+use cosign::Custody;
+pub(crate) use narrow::{OnLarkspur, Unchecked};
+pub(crate) use outflow::Outflow;
+use primitives::{Key, Now};
+use replica::{Replica, Unready};
+pub(crate) use snapshot::{for_the_public, with_doubt_of_the_office};
+pub(crate) use snapshots::Snapshots;
+
+pub(crate) struct View<'a> {
+    replica: &'a Replica,
+    genesis: &'a Genesis,
+    chain: &'a Chain,
+    custody: &'a Custody,
+    live: &'a BTreeSet<Key>,
+    now: Now,
+}
+
+pub(crate) struct Snapshot {
+    chain: Arc<Chain>,
+    progress: queue::Progress,
+    pub(crate) status: api::Status,
+    chain_time: primitives::Millis,
+    has_read_deposits: bool,
+    on_larkspur: Result<(), Unready>,
+    on_both_chains: Result<(), Unready>,
+    on_the_office: Result<(), Unready>,
+}
+
+impl<'a> View<'a> {
+    fn new(replica: &'a Replica, now: Now) -> Self {
+        let chain = replica.chain();
+        Self {
+            replica,
+            genesis: chain.genesis(),
+            chain,
+            custody: replica.custody(),
+            live: replica.signers().live(),
+            now,
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Taking a snapshot, and the rules for reading one.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use api::{Alarm, RoleKind, Status, SyncState};
+use chain::Ending;
+use cosign::UndonePayouts;
+use primitives::{Key, RequestId, Seq};
+use replica::{Scope, Unready};
+
+use super::queue::Queue;
+use super::{Snapshot, View};
+use crate::bulletin::with_signer;
+use crate::deposit_feed::Mark;
+use crate::error::Result;
+use crate::handle::{Handle, Stopped};
+
+/// The alarm that only a node with keys can raise.
+const PAUSED: &str = "signer_paused";
+
+impl View<'_> {
+    pub(super) fn snapshot(&self, node: &Handle) -> Snapshot {
+        Snapshot {
+            chain: self.chain.snapshot(),
+            progress: self.progress(),
+            status: self.status_of(node),
+            chain_time: self.replica.waits().chain_time(self.now),
+            has_read_deposits: self.replica.has_read_deposits(),
+            on_larkspur: self.replica.check_sync(Scope::Larkspur, self.now),
+            on_both_chains: self.replica.check_sync(Scope::BothChains, self.now),
+            on_the_office: self.replica.check_office(),
+        }
+    }
+
+    pub(crate) fn status_of(&self, node: &Handle) -> Status {
+        let identity = node.identity.unwrap_or(self.replica.id().into());
+        let mut own = self.status(identity, &node.roles, node.traffic(), &node.basalt);
+        own.alarms.extend(self.replica.signers().pause_expiry().map(|_| Alarm {
+            name: PAUSED.into(),
+            message:
+                "its operator has paused this signer, which saves and pays no withdrawal meanwhile".into(),
+            stops_signing: false,
+        }));
+        match &node.gateway {
+            Some(gateway) => with_signer(own, gateway.bulletin().as_deref()),
+            None => own,
+        }
+    }
+}
+
+impl Snapshot {
+    /// What [the replica said](replica::Replica::check_sync) when this was taken.
+    pub(super) fn check_sync(&self, scope: Scope) -> std::result::Result<(), Unready> {
+        match scope {
+            Scope::Node => Ok(()),
+            Scope::Larkspur => self.on_larkspur.clone(),
+            Scope::BothChains => self.on_both_chains.clone(),
+        }
+    }
+
+    /// What `look` finds. A row that could not be read looks like a missing one, so nothing is given out after a failure.
+    pub(crate) fn read<T>(&self, look: impl FnOnce(&Self) -> T) -> Result<T> {
+        let found = look(self);
+        self.chain.store().health().map_or(Err(Stopped.into()), |()| Ok(found))
+    }
+
+    /// The status, which says `ready` only if this snapshot `is_current`.
+    pub(crate) fn status(&self, is_current: bool) -> Status {
+        let mut status = self.status.clone();
+        if !is_current && status.sync_state == SyncState::Ready {
+            (status.sync_state, status.reason) = (SyncState::CutOff, Some(Unready::NoWord.to_string()));
+        }
+        status
+    }
+
+    pub(crate) fn queue(&self) -> Queue<'_> {
+        Queue::new(&self.chain, Cow::Borrowed(&self.progress))
+    }
+
+    pub(crate) fn accounts_of(&self, seqs: Range<u64>) -> impl Iterator<Item = Key> {
+        self.chain.withdrawals(Seq(seqs.start), seqs.count()).into_iter().map(|it| it.account)
+    }
+
+    /// Whether it is sure that no deposit of `account` has changed since `mark`.
+    pub(crate) fn is_quiet_since(&self, account: Key, Mark { height, block }: Mark) -> bool {
+        self.has_read_deposits
+            && self.status.basalt_height >= Some(height)
+            && cosign::has_no_deposit_since(self.chain.store(), account, height, block)
+    }
+
+    pub(crate) fn undone_payouts(&self, from: u64) -> Vec<UndonePayouts> {
+        UndonePayouts::since(self.chain.store(), from)
+    }
+
+    pub(crate) fn undone_count(&self) -> u64 {
+        UndonePayouts::count(self.chain.store())
+    }
+
+    pub(crate) fn ending(&self, id: RequestId) -> Option<Ending> {
+        self.chain.ending(id)
+    }
+}
+
+/// The status as a client gets it, which says `ready` only if the node is sure of `office` too.
+///
+/// The streams and `/readyz` go by the status without this doubt. It can last for good, and withdrawals must go on meanwhile.
+pub(crate) fn with_doubt_of_the_office(mut status: Status) -> Status {
+    let is_undecided = status.alarms.iter().any(|alarm| alarm.name == Status::SEATING_UNDECIDED);
+    if is_undecided && status.sync_state == SyncState::Ready {
+        (status.sync_state, status.reason) = (SyncState::CutOff, Some(Unready::SeatingUndecided.to_string()));
+    }
+    status
+}
+
+/// The status without what would give a member away. A producer and a follower hide their roles too, or a member would
+/// be known by its silence.
+pub(crate) fn for_the_public(mut status: Status) -> Status {
+    if status.role.take_if(|role| role.kind != RoleKind::Device).is_some() {
+        status.costly_payouts.clear();
+        status.alarms.retain(|alarm| alarm.name != PAUSED);
+    }
+    status
+}
