@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Block, OutPoint, Txid};
+use books::basalt::{BasaltBlock, BasaltTx};
 use chain::Sighting;
-use cosign::Deposit;
-use cosign::basalt::{BasaltBlock, BasaltTx};
+use policy::tx::deposit::Deposit;
 use primitives::Epoch;
 use vault::{DepositAddress, DepositAddresses, Vault};
 

@@ -7,10 +7,10 @@
 use bitcoin::consensus::{Decodable, Encodable};
 use bitcoin::merkle_tree::PartialMerkleTree;
 use bitcoin::{Block, BlockHash, OutPoint, ScriptBuf, Transaction, TxOut, Witness, block};
+use books::commitment::Commitment;
+use books::records::PayoutRecord;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Action, Body, Genesis, Header, Reference, Request};
-use ledger::books::commitment::Commitment;
-use ledger::books::records::PayoutRecord;
 use primitives::{BasaltHeight, BlockId, GenesisHash, Height, Key, RequestId, Sats, Seq};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 

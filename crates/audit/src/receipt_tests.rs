@@ -5,10 +5,10 @@ use bitcoin::{
     Amount, BlockHash, CompactTarget, OutPoint, ScriptBuf, Transaction, TxIn, TxMerkleNode, TxOut, absolute,
     block, transaction,
 };
+use books::coins::{Address, FORWARDING_SETS, GUARD_KEYS_BLOCKS};
+use books::commitment::{Commitment, Handover, Prices, Skipped};
 use chain::testing::{Network, Setup, account, recipient};
 use chain::{Action, Body, Request};
-use ledger::books::coins::{Address, FORWARDING_SETS, GUARD_KEYS_BLOCKS};
-use ledger::books::commitment::{Commitment, Handover, Prices, Skipped};
 use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Height, Sats, Seq};
 
 use crate::{Borsh, NotGenuine, Proven, RECEIPT_VERSION, Raw, Receipt, Step, Unproven, Walk};

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
-use cosign::{CONNECTOR, joint_epoch};
+use books::coins::CONNECTOR;
+use policy::tx::joint::joint_epoch;
 use primitives::{BasaltHeight, Epoch};
 use serde::Serialize;
 use vault::{Seat, SpendPath, Vault};
@@ -130,7 +131,7 @@ impl SignerLog {
 #[cfg(test)]
 mod tests {
     use bitcoin::{Network, Witness};
-    use cosign::joint_sequence;
+    use policy::tx::joint::joint_sequence;
     use primitives::{Sats, Weight};
     use vault::Tier;
     use vault::testing::{Keyring, federation, producer, spend};

@@ -8,9 +8,9 @@ use std::iter;
 use std::ops::Range;
 
 use bitcoin::{OutPoint, Script, ScriptBuf, Transaction};
+use books::coins::{FORWARDING_SETS, GUARD_KEYS_BLOCKS};
+use books::commitment::{Commitment, Handover};
 use chain::Genesis;
-use ledger::books::coins::{FORWARDING_SETS, GUARD_KEYS_BLOCKS};
-use ledger::books::commitment::{Commitment, Handover};
 use primitives::{BasaltHeight, BlockId, Epoch, Seq};
 use serde::{Deserialize, Serialize};
 

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bitcoin::consensus::deserialize;
 use bitcoin::{Block, BlockHash};
-use cosign::basalt::{BasaltBlock, BasaltTx, Fetched};
+use books::basalt::{BasaltBlock, BasaltTx, Fetched};
 use primitives::BasaltHeight;
 use serde::Deserialize;
 use serde::de::IgnoredAny;

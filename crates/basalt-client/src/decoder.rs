@@ -10,7 +10,7 @@ use bitcoin::block::Header;
 use bitcoin::consensus::Decodable;
 use bitcoin::consensus::encode::Error;
 use bitcoin::{Amount, BlockHash, OutPoint, Sequence, Transaction, TxIn, VarInt, io, merkle_tree};
-use cosign::basalt::{BasaltBlock, BasaltTx};
+use books::basalt::{BasaltBlock, BasaltTx};
 
 /// Where a transaction's count of inputs would be, this says that it has witnesses.
 const WITNESS_MARKER: [u8; 2] = [0, 1];

@@ -25,10 +25,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use bitcoin::consensus::encode::serialize;
 use bitcoin::{Block, OutPoint, Transaction};
+use books::basalt::{BasaltBlock, BasaltTx, Fetched, MempoolSnapshot, Reply, Request};
 use chain::Genesis;
-use cosign::basalt::{BasaltBlock, BasaltTx, Fetched, MempoolSnapshot, Reply, Request};
-use serde_json::json;
-
 use error::ALREADY_MINED;
 pub use error::Error;
 pub use health::Need;
@@ -36,6 +34,7 @@ use outputs::Lookup;
 pub use peer_connection::PeerConnection;
 use primitives::BasaltHeight;
 use rpc::Rpc;
+use serde_json::json;
 use servers::{Keys, Network, Servers};
 pub use settings::{PerServer, Settings};
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, OutPoint, SignedAmount, Transaction, Txid};
-use cosign::basalt::{
+use books::basalt::{
     BasaltTx, Estimate, MempoolSnapshot, PATIENT_TARGET, PackageStats, PendingPayout, PendingSweep,
     URGENT_TARGET,
 };

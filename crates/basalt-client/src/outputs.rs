@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
-use cosign::basalt::{BasaltTx, Utxo};
+use books::basalt::{BasaltTx, Utxo};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::json;

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::OnceLock;
 
 use bitcoin::BlockHash;
-use cosign::basalt::BasaltBlock;
+use books::basalt::BasaltBlock;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};

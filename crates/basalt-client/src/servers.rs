@@ -12,8 +12,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Instant;
 
 use bitcoin::BlockHash;
+use books::basalt::Fetched;
 use chain::{BasaltStart, Genesis, Params};
-use cosign::basalt::Fetched;
 use futures::future::join_all;
 use primitives::{BasaltHeight, FeeRate};
 use serde_json::json;
@@ -418,7 +418,7 @@ mod tests {
         let tip = serde_json::from_value(json!({"hash": "11".repeat(32), "height": 0})).unwrap();
         let faults = |servers: &Servers, is_slow| {
             servers.in_use().faults(
-                &Standing { tip, estimate: Some(cosign::testing::MARKET_RATE), has_flaw: false, is_slow },
+                &Standing { tip, estimate: Some(custody::testing::MARKET_RATE), has_flaw: false, is_slow },
                 BasaltHeight::ZERO,
             )
         };

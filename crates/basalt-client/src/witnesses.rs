@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::PoisonError;
 
 use bitcoin::{Block, BlockHash, OutPoint, TxOut, Txid};
-use cosign::basalt::Witnesses;
+use books::basalt::Witnesses;
 use primitives::BasaltHeight;
 use serde::Deserialize;
 use serde_json::json;

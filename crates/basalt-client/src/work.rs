@@ -9,7 +9,7 @@ use bitcoin::block::Header;
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::constants::DIFFCHANGE_INTERVAL;
 use bitcoin::{BlockHash, CompactTarget, Target};
-use cosign::basalt::BasaltBlock;
+use books::basalt::BasaltBlock;
 use primitives::BasaltHeight;
 use serde_json::json;
 

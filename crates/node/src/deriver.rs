@@ -34,12 +34,12 @@ impl Deriver {
 
     #[cfg(not(feature = "faults"))]
     #[expect(clippy::unused_self)]
-    pub(crate) fn derive(&self, signers: &SignerSet, _: cosign::Priority) -> Vault {
+    pub(crate) fn derive(&self, signers: &SignerSet, _: policy::priority::Priority) -> Vault {
         derive(signers)
     }
 
     #[cfg(feature = "faults")]
-    pub(crate) fn derive(&self, signers: &SignerSet, priority: cosign::Priority) -> Vault {
+    pub(crate) fn derive(&self, signers: &SignerSet, priority: policy::priority::Priority) -> Vault {
         if let Some(seconds) =
             self.faults.derive_seconds.filter(|_| signers.epoch() > primitives::Epoch::ZERO)
         {

@@ -9,7 +9,7 @@ use chain::{
     Added, Block, BlockError, Chain, Genesis, NotYet, OpenError, Place, Prechecked, Relation, Seal,
     SealError, Update,
 };
-use cosign::Custody;
+use custody::Custody;
 use primitives::{BlockId, Now, Slot};
 use seal::PreferredPolka;
 use signer::Signer;

@@ -107,11 +107,11 @@ pub enum Event {
         bytes: Bytes,
     },
     /// The answer to an [`Action::Basalt`].
-    Basalt(cosign::basalt::Reply),
+    Basalt(books::basalt::Reply),
     /// The answer to an [`Action::AskBasaltHeight`] with that number, unless the server gave none.
     BasaltHeight(u64, Option<BasaltHeight>),
     /// The result of an [`Action::Work`].
-    Done(cosign::Done),
+    Done(cosign::protocol::job::Done),
 }
 
 /// Something to do outside, in the order given.
@@ -135,11 +135,11 @@ pub enum Action {
     /// Whether to stay connected to every one of the federation's hosts from now on. A node starts without.
     JoinFederation(bool),
     /// Ask Basalt.
-    Basalt(cosign::basalt::Request),
+    Basalt(books::basalt::Request),
     /// Ask Basalt's server for its height, without waiting for a block. The answer carries this number.
     AskBasaltHeight(u64),
     /// Run this on another thread.
-    Work(cosign::Job),
+    Work(cosign::protocol::job::Job),
     /// Tell the log and any subscribers.
     Report(Report),
 }

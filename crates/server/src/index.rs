@@ -6,9 +6,10 @@
 
 use bitcoin::hashes::Hash;
 use bitcoin::{Script, Txid};
+use books::records::PayoutRecord;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Action, Block, Chain, Credit, MAX_BLOCK_CREDITS, MAX_BLOCK_REQUESTS, Reference, Request};
-use cosign::{Custody, PayoutRecord};
+use custody::Custody;
 use primitives::{Digest, Height, Key, Seq};
 use store::{SharedStore, Table};
 

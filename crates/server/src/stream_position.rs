@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use api::{Counts, Cursor, Event, EventId, Payment, Status, ToldPayout, WithdrawalStatus};
 use bitcoin::hashes::Hash;
+use books::undone::UndonePayouts;
 use chain::BURIED_DEPTH;
-use cosign::UndonePayouts;
 use primitives::{BasaltHeight, Digest, Seq};
 
 /// How many payouts are remembered. It is far more than a reorg is expected to undo.

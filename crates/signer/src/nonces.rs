@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::tx::spend::{Expanded, Spend};
+use policy::tx::spend::{Expanded, Spend};
 use primitives::{Digest, Key, SecretKey, codec};
 use vault::musig::{AggregateNonce, NonceSource, PartialSignature, PublicNonce, SecretNonce};
 

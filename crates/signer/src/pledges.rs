@@ -5,10 +5,10 @@
 //! has signed one votes for no rival until Basalt has buried some spend of that baton. A payout needs more devices
 //! than a seal can do without, so one of the two always fails.
 
+use books::baton::Baton;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Chain, Office, Relation};
-use ledger::books::baton::Baton;
-use ledger::policy::rules::Pledge;
+use policy::rules::Pledge;
 use primitives::BlockId;
 
 /// A signer that has pledged this many forks signs for no other, so that its record has a bound and never drops one.

@@ -1,10 +1,10 @@
 //! Signatures for Basalt. Only what the policy has [`Approved`] can be signed.
 
 use bitcoin::hashes::Hash;
+use books::baton::Baton;
 use chain::{Chain, Office};
-use ledger::books::baton::Baton;
-use ledger::policy::rules::Approved;
-use ledger::tx::refusal::{Refusal, require};
+use policy::rules::Approved;
+use policy::tx::refusal::{Refusal, require};
 use primitives::{BlockId, Key};
 use vault::musig::AggregateNonce;
 

@@ -1,6 +1,6 @@
 //! Signers for tests of other crates, and what a compromised node can do with its own.
 
-use ledger::tx::spend::Spend;
+use policy::tx::spend::Spend;
 use primitives::{BasaltHeight, Digest, Epoch, GenesisHash, Millis, SecretKey};
 use store::{MemoryStore, SharedStore, Store, StoreError};
 use vault::musig::AggregateNonce;

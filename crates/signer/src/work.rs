@@ -4,7 +4,7 @@
 
 use std::fmt;
 
-use ledger::tx::spend::{Expanded, Spend};
+use policy::tx::spend::{Expanded, Spend};
 use primitives::{Digest, Key, SecretKey, Signature};
 use vault::musig::{AggregateNonce, NonceSource, PublicNonce, SecretNonce};
 

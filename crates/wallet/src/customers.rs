@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 
 use api::{AddressBatch, AddressBatchQuery, CustomerAddress, WatchPrice, WatchPriceQuery};
+use books::coins::FORWARDING_SETS;
 use chain::{Action, Request, Watch};
-use cosign::FORWARDING_SETS;
 use primitives::{Bech32Key, Epoch, Key, Sats};
 use rayon::prelude::*;
 use vault::CUSTOMER_FEE_LIMIT;

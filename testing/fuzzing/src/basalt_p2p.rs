@@ -9,7 +9,7 @@ use bitcoin::p2p::message::{NetworkMessage, RawNetworkMessage};
 use bitcoin::p2p::message_blockdata::Inventory;
 use bitcoin::p2p::message_network::VersionMessage;
 use bitcoin::p2p::{Address, Magic, ServiceFlags};
-use cosign::basalt::BasaltBlock;
+use books::basalt::BasaltBlock;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, join, sink};
 use tokio::net::TcpStream;
 

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut, Txid};
+use books::basalt::BasaltTx;
+use books::ledger::Books;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::testing::{Setup, account, recipient};
 use chain::{Credit, Genesis};
-use cosign::Books;
-use cosign::basalt::BasaltTx;
-use cosign::testing::{ScriptedBasalt, disconnect_block, transaction};
+use custody::testing::{ScriptedBasalt, disconnect_block, transaction};
 use primitives::{BasaltHeight, Epoch, Sats};
 use vault::Vault;
 use vault::testing::Keyring;
@@ -305,10 +305,10 @@ impl Payee {
                 let skipped = &START.1[1..][..usize::from(kind % 2)];
                 // Never below the opening fee, so that each credit can be held against that.
                 let deposit_fee = START.0.params.opening_deposit_fee + Sats(u64::from(*kind));
-                let prices = cosign::Prices { rate: cosign::testing::MARKET_RATE, deposit_fee };
+                let prices = books::commitment::Prices { rate: custody::testing::MARKET_RATE, deposit_fee };
                 let (claimed, fees) =
                     (primitives::Seq(paid + u64::from(kind / 200)), WITHDRAWAL_FEE.saturating_mul(paid));
-                cosign::testing::commitment(claimed, fees, prices, skipped).script_pubkey
+                custody::testing::commitment(claimed, fees, prices, skipped).script_pubkey
             }
             Self::Taproot(key) => ScriptBuf::from_bytes([[0x51, 32].as_slice(), &[*key; 32]].concat()),
             Self::Stranger => recipient(0),

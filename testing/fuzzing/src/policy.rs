@@ -9,12 +9,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction, TxOut};
+use books::basalt::BasaltTx;
+use books::coins::CONNECTOR;
 use borsh::BorshDeserialize;
 use chain::testing::{Network, Setup, account, device, recipient};
 use chain::{Chain, Params, Request, SAVED_DEPTH};
-use cosign::basalt::BasaltTx;
-use cosign::testing::{self, Draft, MARKET_RATE, ScriptedBasalt};
-use cosign::{CONNECTOR, Custody, Deposit, ForwardTerms, JointTerms, PayoutTerms, SweepTerms, Terms};
+use custody::Custody;
+use custody::testing::{self, Draft, MARKET_RATE, ScriptedBasalt};
+use policy::tx::deposit::Deposit;
+use policy::tx::forward::ForwardTerms;
+use policy::tx::joint::JointTerms;
+use policy::tx::payout::PayoutTerms;
+use policy::tx::proposal::Terms;
+use policy::tx::sweep::SweepTerms;
 use primitives::{Epoch, FeeRate, Sats, VBytes};
 use store::MemoryStore;
 use vault::{SpendPath, Tier};

@@ -6,9 +6,9 @@ use std::sync::LazyLock;
 
 use audit::{Borsh, Proven, RECEIPT_VERSION, Raw, Receipt, Step};
 use bitcoin::{BlockHash, OutPoint, Transaction, TxIn, TxOut};
+use books::commitment::{Commitment, Prices};
 use chain::testing::{Network, Setup, recipient};
 use chain::{Body, Genesis};
-use ledger::books::commitment::{Commitment, Prices};
 use primitives::{BasaltHeight, BlockId, FeeRate, Sats, Seq};
 use serde_json::{Value, json};
 

@@ -9,12 +9,13 @@ use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
 use bitcoin::OutPoint;
+use books::basalt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::testing::{Network, Setup, account, device, federation, producer};
 use chain::{Once, Request, SAVED_DEPTH};
-use cosign::basalt;
-use cosign::testing::ScriptedBasalt;
-use cosign::{Announcement, Deposit};
+use custody::testing::ScriptedBasalt;
+use policy::tx::deposit::Deposit;
+use policy::view::announcement::Announcement;
 use primitives::{Millis, Now, Sats};
 use replica::{Action, Bytes, Config, Event, GossipId, PeerId, Replica};
 use store::{MemoryStore, Store};
@@ -146,7 +147,7 @@ impl Story {
             customer: None,
         };
         let payment =
-            cosign::testing::transaction(Vec::new(), vec![deposit.address(&vault).output(deposit.amount)]);
+            custody::testing::transaction(Vec::new(), vec![deposit.address(&vault).output(deposit.amount)]);
         deposit.outpoint = OutPoint::new(payment.txid, 0);
         basalt.mine(vec![payment]);
         let (network, disk) = (Network::with(genesis), MemoryStore::shared());
@@ -306,7 +307,7 @@ impl Host {
             for action in self.replica.flush(self.now).expect("no message can spoil the store") {
                 match action {
                     Action::Basalt(request) => events.extend(self.ask_basalt(&request).map(Event::Basalt)),
-                    Action::Work(job) => events.push(Event::Done(cosign::testing::run(job, self.fresh()))),
+                    Action::Work(job) => events.push(Event::Done(custody::testing::run(job, self.fresh()))),
                     action => outward.push(action),
                 }
             }

@@ -6,8 +6,10 @@
 
 use borsh::BorshDeserialize;
 use chain::testing::device;
-use cosign::testing::{self, NonceWatch};
-use cosign::{Action, Custody, Event, Message, NonceRequest, NoncesId, SessionId, SessionProposal};
+use cosign::protocol::context::Action;
+use cosign::protocol::message::{Message, NonceRequest, NoncesId, SessionId, SessionProposal};
+use custody::testing::{self, NonceWatch};
+use custody::{Custody, Event};
 use primitives::Digest;
 use vault::SpendPath;
 use vault::musig::{AggregateNonce, NonceSource};

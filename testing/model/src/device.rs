@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use chain::Chain;
 use chain::testing::device;
-use cosign::testing::{self, MARKET_RATE};
-use cosign::{Custody, Event, PayoutTerms, Refusal, Terms};
+use custody::testing::{self, MARKET_RATE};
+use custody::{Custody, Event};
+use policy::tx::payout::PayoutTerms;
+use policy::tx::proposal::Terms;
+use policy::tx::refusal::Refusal;
 use primitives::{BasaltHeight, Now, Sats};
 use seal::PreferredPolka;
 use signer::Signer;

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use books::basalt::BasaltTx;
 use chain::testing::{Network, Setup, device, federation, recipient};
 use chain::{BURIED_DEPTH, Body, Chain, Header, Params, SAVED_DEPTH, Seal, Statement};
-use cosign::basalt::BasaltTx;
-use cosign::testing::{Draft, ScriptedBasalt};
+use custody::testing::{Draft, ScriptedBasalt};
 use primitives::{BasaltHeight, BlockId, Epoch, Sats, SealNumber};
 use seal::{Candidate, Lock, Phase, Polka, Vote};
 use store::{MemoryStore, Store};

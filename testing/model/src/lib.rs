@@ -3,7 +3,7 @@
 //! The simulation samples long histories of the whole system. This checks all short histories of the part where two
 //! authorities meet: the devices' seal, and Basalt as the arbiter after the deadline.
 //!
-//! **Real.** To decide anything, a device is rebuilt as a real [`chain::Chain`] and [`cosign::Custody`], with real
+//! **Real.** To decide anything, a device is rebuilt as a real [`chain::Chain`] and [`custody::Custody`], with real
 //! blocks, seals and transactions. So these are the production rules: the checks on a statement and a seal, taking
 //! office, fork choice, settling, the guard on votes, the books and the baton, building a payout, the signing policy,
 //! and making and releasing pledges.

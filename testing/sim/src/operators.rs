@@ -1,7 +1,7 @@
 //! Operators who follow the runbook after a reboot, or after a deep reorg of Basalt has undone a credit.
 
 use chain::BURIED_DEPTH;
-use cosign::Awaits;
+use custody::Awaits;
 use primitives::{Millis, Sats};
 use replica::{Absence, Override, Wait};
 use vault::Federation;

@@ -1,9 +1,9 @@
 //! Someone who runs `larkspur audit` against the simulated network.
 
 use audit::{Finding, Replay, Report, VaultHistory};
+use books::basalt::BasaltBlock;
+use books::rescan::Rescan;
 use chain::Seal;
-use cosign::Rescan;
-use cosign::basalt::BasaltBlock;
 use primitives::{Height, Millis};
 
 use crate::{Cluster, HostId};

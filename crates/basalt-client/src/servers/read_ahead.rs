@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use cosign::basalt::Fetched;
+use books::basalt::Fetched;
 use primitives::BasaltHeight;
 use serde_json::json;
 use tokio::sync::mpsc;

@@ -7,7 +7,7 @@ use basalt::server::{Config, Server};
 use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, BlockHash, ScriptBuf, TxIn, TxOut, Witness};
-use cosign::basalt::{BasaltBlock, PackageStats};
+use books::basalt::{BasaltBlock, PackageStats};
 use primitives::{BasaltHeight, Sats, VBytes};
 
 use super::*;

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::hashes::Hash;
 use bitcoin::{Network, Txid};
-use cosign::basalt::Witnesses;
+use books::basalt::Witnesses;
 use primitives::SecretKey;
 use serde_json::Value;
 use vault::DepositAddress;

@@ -6,21 +6,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
-use ledger::basalt::PendingSweep;
-use ledger::tx::deposit::Deposit;
-use ledger::tx::forward::{COSTLY_SCRIPT_AFTER_BLOCKS, ForwardFees};
-use ledger::view::chains::View;
-use ledger::view::mempool::MempoolView;
+use books::basalt::PendingSweep;
+use policy::tx::deposit::Deposit;
+use policy::tx::forward::{COSTLY_SCRIPT_AFTER_BLOCKS, ForwardFees};
+use policy::view::chains::View;
+use policy::view::mempool::MempoolView;
+use policy::view::pool::{AGED_AFTER_BLOCKS, Pool};
 use primitives::{BasaltHeight, Digest, FeeRate};
 use vault::Vault;
 
 use super::bid;
 use super::need::ForwardMarket;
-use crate::deposits::pool::{AGED_AFTER_BLOCKS, Pool};
 
 /// How long some deposits have waited.
 #[derive(Clone, Default)]
-pub(crate) struct Ages {
+pub struct Ages {
     height: BasaltHeight,
     estimate: FeeRate,
     confirmations: BTreeMap<OutPoint, u32>,

@@ -5,10 +5,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::Txid;
-use ledger::timer::Timer;
-use ledger::tx::proposal::{Proposal, Terms};
-use ledger::tx::refusal::Refusal;
-use primitives::{Epoch, Key, Millis};
+use policy::tx::proposal::{Proposal, Terms};
+use policy::tx::refusal::Refusal;
+use primitives::{Epoch, Key, Millis, Timer};
 
 use crate::protocol::message::{MAX_SEATS, Message, NoncesId};
 use crate::timeouts;

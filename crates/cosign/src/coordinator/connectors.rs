@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
-use ledger::basalt::PendingSweep;
-use ledger::tx::deposit::Deposit;
+use books::basalt::PendingSweep;
+use policy::tx::deposit::Deposit;
 use primitives::Sats;
 
 use super::need::ForwardMarket;

@@ -5,11 +5,11 @@
 use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
-use ledger::basalt::{PendingPayout, PendingSweep};
-use ledger::policy::fees;
-use ledger::tx::spend::Spend;
-use ledger::view::chains::View;
-use ledger::view::mempool::MempoolView;
+use books::basalt::{PendingPayout, PendingSweep};
+use policy::fees;
+use policy::tx::spend::Spend;
+use policy::view::chains::View;
+use policy::view::mempool::MempoolView;
 use primitives::{BasaltHeight, BlockId, FeeRate, Sats, VBytes};
 use vault::SpendPath;
 
@@ -62,7 +62,7 @@ impl ForwardMarket {
 }
 
 /// For a payout that relies on `relies_on`: the bid, or the cost of replacing the pending one if that is worth doing now.
-pub(crate) fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend: &Spend) -> Sats {
+pub fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend: &Spend) -> Sats {
     let (params, size, highest) = (&view.params(), spend.size, mempool.highest_urgent);
     let mempool = &MempoolView { market: highest.into(), lowest_urgent: highest, ..*mempool };
     let ahead = bid::ahead_of_market(view, mempool, size).unwrap_or_default();
@@ -87,13 +87,7 @@ pub(crate) fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId,
 }
 
 /// For a sweep or a forward of `size`: the bid, or the cost of replacing rivals that underpay or [give way](gives_way).
-pub(crate) fn for_batch(
-    view: &View,
-    mempool: &MempoolView,
-    spend: &Spend,
-    size: VBytes,
-    ages: &Ages,
-) -> Sats {
+pub fn for_batch(view: &View, mempool: &MempoolView, spend: &Spend, size: VBytes, ages: &Ages) -> Sats {
     let (market, bid) = match spend.is_forward() {
         true => (mempool.highest_urgent, bid::forward_rate(mempool)),
         false => (mempool.highest_patient, bid::sweep_rate(mempool, Sats::MAX)),

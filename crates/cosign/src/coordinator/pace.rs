@@ -10,8 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::Txid;
-use ledger::timer::Timer;
-use primitives::{Key, Millis};
+use primitives::{Key, Millis, Timer};
 use vault::{Tier, Vault};
 
 use super::unresponsive::live_seats;

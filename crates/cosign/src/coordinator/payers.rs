@@ -2,10 +2,10 @@
 
 use std::cmp::Reverse;
 
-use ledger::tx::deposit::Deposit;
-use ledger::tx::forward::{self, MAX_DEPOSITS};
-use ledger::tx::spend::Spend;
-use ledger::view::chains::View;
+use policy::tx::deposit::Deposit;
+use policy::tx::forward::{self, MAX_DEPOSITS};
+use policy::tx::spend::Spend;
+use policy::view::chains::View;
 use primitives::{FeeRate, Sats, VBytes};
 
 /// The posted deposit fee rises with the market, by the price of one input at up to twice the market's rate.

@@ -6,11 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::basalt::Estimate;
-use ledger::timer::Timer;
-use ledger::view::chains::View;
-use ledger::view::mempool::MempoolView;
-use primitives::{FeeRate, Key, Millis, Seq};
+use books::basalt::Estimate;
+use policy::view::chains::View;
+use policy::view::mempool::MempoolView;
+use primitives::{FeeRate, Key, Millis, Seq, Timer};
 
 use super::estimates::Range;
 use crate::protocol::context::Context;

@@ -5,17 +5,17 @@
 //!
 //! Several sets then want one connector. They take turns by Basalt's height, on which all coordinators agree.
 
-use ledger::tx::deposit::Deposit;
-use ledger::tx::forward::{self, ForwardFees};
-use ledger::tx::{joint, late_deposits};
-use ledger::view::chains::View;
-use ledger::view::mempool::MempoolView;
+use policy::tx::deposit::Deposit;
+use policy::tx::forward::{self, ForwardFees};
+use policy::tx::{joint, late_deposits};
+use policy::view::chains::View;
+use policy::view::mempool::MempoolView;
+use policy::view::pool::Pool;
 use primitives::{Digest, Epoch, FeeRate};
 use vault::Vault;
 
 use super::bid;
 use super::unresponsive::Unresponsive;
-use crate::deposits::pool::Pool;
 use crate::protocol::context::Context;
 
 /// While the baton's set has deposits too, the others get one height in this many. It is odd, so that both get the heights at which

@@ -16,15 +16,16 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
-use ledger::basalt::{PackageStats, PendingPayout};
-use ledger::tx::deposit::Deposit;
-use ledger::tx::payout::Payout;
-use ledger::tx::proposal::Terms;
-use ledger::tx::refusal::{Refusal, require};
-use ledger::tx::spend::Spend;
-use ledger::tx::{forward, joint, top_ups};
-use ledger::view::chains::View;
-use ledger::view::mempool::MempoolView;
+use books::basalt::{PackageStats, PendingPayout};
+use policy::tx::deposit::Deposit;
+use policy::tx::payout::Payout;
+use policy::tx::proposal::Terms;
+use policy::tx::refusal::{Refusal, require};
+use policy::tx::spend::Spend;
+use policy::tx::{forward, joint, top_ups};
+use policy::view::chains::View;
+use policy::view::mempool::MempoolView;
+use policy::view::pool::Pool;
 use primitives::{BasaltHeight, BlockId, FeeRate, Key, Millis, Sats, VBytes};
 use vault::{SpendPath, Tier};
 
@@ -33,8 +34,8 @@ use super::answers::Duty;
 use super::routes::{self, Routes};
 use super::unresponsive::{SpendPaths, Unresponsive};
 use super::{need, plan, traps};
-use crate::deposits::pool::{KnownDeposits, Pool};
 use crate::protocol::context::Context;
+use crate::protocol::deposits::KnownDeposits;
 use crate::timeouts;
 
 /// A block can come before anyone has had time to sign, so one is too few.

@@ -7,12 +7,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
-use ledger::tx::deposit::Deposit;
-use ledger::tx::forward::{self, ForwardFees};
-use ledger::tx::refusal::{Refusal, require};
-use ledger::tx::spend::Spend;
-use ledger::view::chains::View;
-use ledger::view::mempool::MempoolView;
+use policy::tx::deposit::Deposit;
+use policy::tx::forward::{self, ForwardFees};
+use policy::tx::refusal::{Refusal, require};
+use policy::tx::spend::Spend;
+use policy::view::chains::View;
+use policy::view::mempool::MempoolView;
 use primitives::{FeeRate, Sats};
 use vault::SpendPath;
 

@@ -5,10 +5,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ledger::timer::Timer;
-use ledger::tx::top_ups;
-use ledger::view::chains::View;
-use primitives::{Key, Sats};
+use policy::tx::top_ups;
+use policy::view::chains::View;
+use primitives::{Key, Sats, Timer};
 use vault::{Seat, SpendPath, Tier, Vault};
 
 use crate::protocol::context::Context;

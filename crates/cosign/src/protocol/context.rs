@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use books::basalt::Request;
 use chain::Chain;
-use ledger::basalt::Request;
-use ledger::priority::Priority;
-use ledger::view::poller::Poller;
+use policy::priority::Priority;
+use policy::view::announcement::Announcement;
+use policy::view::poller::Poller;
 use primitives::{BlockId, Height, Key, Millis};
 
 use super::job::Job;
 use super::message::Message;
-use crate::deposits::announcement::Announcement;
 use crate::timeouts;
 
 /// Something for the driver to do.
@@ -39,24 +39,24 @@ pub enum Action {
     Sync,
 }
 
-pub(crate) struct Context<'a> {
+pub struct Context<'a> {
     /// On the steady clock.
-    pub(crate) now: Millis,
+    pub now: Millis,
     /// How long a nonce or a signature takes this node or a quorum of the devices, whichever is slower.
-    pub(crate) operation: Millis,
-    pub(crate) chain: &'a Chain,
-    pub(crate) lock: Option<BlockId>,
+    pub operation: Millis,
+    pub chain: &'a Chain,
+    pub lock: Option<BlockId>,
     /// This device is cold until the block at this height is final.
-    pub(crate) stamped: Option<Height>,
+    pub stamped: Option<Height>,
     /// This device backs no answer until a block at this height is final.
-    pub(crate) awaited_settlement: Option<Height>,
+    pub awaited_settlement: Option<Height>,
     /// This device signs no seal, or other nodes stay halted, until some new block is final. Any payout that settles one will do.
-    pub(crate) needs_a_settlement: bool,
-    pub(crate) live: &'a BTreeSet<Key>,
+    pub needs_a_settlement: bool,
+    pub live: &'a BTreeSet<Key>,
     /// The devices whose proposals this node's operator refuses.
-    pub(crate) refused: &'a [Key],
-    pub(crate) poller: &'a mut Poller,
-    pub(crate) actions: Vec<Action>,
+    pub refused: &'a [Key],
+    pub poller: &'a mut Poller,
+    pub actions: Vec<Action>,
 }
 
 impl Context<'_> {

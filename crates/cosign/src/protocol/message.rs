@@ -2,8 +2,8 @@
 
 use bitcoin::Txid;
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::tx::proposal::Proposal;
-use ledger::tx::refusal::Refusal;
+use policy::tx::proposal::Proposal;
+use policy::tx::refusal::Refusal;
 use primitives::{BasaltHeight, Digest, FeeRate, Key, Millis, Seq, Signature, codec};
 pub(crate) use signer::MAX_SESSION_INPUTS;
 pub use signer::{Nonces, NoncesId, PartialSignatures};
@@ -12,7 +12,7 @@ use vault::{MAX_DEVICES, MAX_MEMBERS};
 
 /// More inputs than any transaction has, even with Basalt's limits lifted.
 const MAX_INPUTS: usize = 20_000;
-pub(crate) const MAX_SEATS: usize = MAX_DEVICES + MAX_MEMBERS;
+pub const MAX_SEATS: usize = MAX_DEVICES + MAX_MEMBERS;
 
 /// A message between two signing keys. The transport vouches for the sender.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

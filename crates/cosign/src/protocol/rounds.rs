@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bitcoin::Transaction;
-use ledger::tx::proposal::Proposal;
-use ledger::tx::spend::{Expanded, Spend};
+use policy::tx::proposal::Proposal;
+use policy::tx::spend::{Expanded, Spend};
 use primitives::{Key, Signature};
 use vault::Group;
 use vault::musig::{AggregateNonce, PartialSignature, PublicNonce};
@@ -21,7 +21,7 @@ use super::message::{Nonces, PartialSignatures, SessionProposal};
 pub(crate) type Culprits = Vec<Key>;
 
 /// All that is public about a session after its first round.
-pub(crate) struct Transcript {
+pub struct Transcript {
     spend: Spend,
     expanded: Expanded,
     nonces: BTreeMap<Key, Nonces>,
@@ -30,7 +30,7 @@ pub(crate) struct Transcript {
 }
 
 impl Transcript {
-    pub(crate) fn new(spend: Spend, nonces: BTreeMap<Key, Nonces>) -> Result<Self, Culprits> {
+    pub fn new(spend: Spend, nonces: BTreeMap<Key, Nonces>) -> Result<Self, Culprits> {
         let expanded = spend.expand().ok_or_else(Vec::new)?;
         let mut transcript = Self { spend, expanded, nonces, sums: Vec::new() };
         let sums_of =
@@ -45,7 +45,7 @@ impl Transcript {
     }
 
     /// The second round's message for each aggregate key, with its addressees.
-    pub(crate) fn proposals(&self, proposal: &Proposal) -> impl Iterator<Item = (Vec<Key>, SessionProposal)> {
+    pub fn proposals(&self, proposal: &Proposal) -> impl Iterator<Item = (Vec<Key>, SessionProposal)> {
         self.expanded.at_vault.groups().iter().zip(&self.sums).map(|(group, sums)| {
             let keys: Vec<Key> = self.keys(group).collect();
             let nonces = keys.iter().filter_map(|key| self.nonces.get(key)).map(Nonces::id).collect();
@@ -55,10 +55,7 @@ impl Transcript {
 
     /// The signed transaction. Partial signatures are verified only to find out why a final one is invalid: two bad ones can
     /// cancel, and the result is then as good as any.
-    pub(crate) fn combine(
-        &self,
-        partials: &BTreeMap<Key, PartialSignatures>,
-    ) -> Result<Transaction, Culprits> {
+    pub fn combine(&self, partials: &BTreeMap<Key, PartialSignatures>) -> Result<Transaction, Culprits> {
         let mut tx = self.spend.tx.clone();
         for (index, input) in tx.input.iter_mut().enumerate() {
             let groups = self.expanded.input(index).groups().iter().zip(&self.sums);

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::Txid;
-use ledger::view::chains::View;
-use ledger::view::mempool::MempoolView;
+use policy::view::chains::View;
+use policy::view::mempool::MempoolView;
 use primitives::{BasaltHeight, Key, Sats};
 
 /// More proposals than a coordinator can have validated between two polls of the mempool.
@@ -39,7 +39,7 @@ pub enum Costliness {
 }
 
 #[derive(Default)]
-pub(crate) struct CostlyPayouts {
+pub struct CostlyPayouts {
     /// Each coordinator's last payouts that this signer approved.
     approved: BTreeMap<Key, VecDeque<Approval>>,
     /// Those who asked for the payout that is pending.
@@ -91,7 +91,7 @@ impl CostlyPayouts {
         }
     }
 
-    pub(crate) fn noted(&self) -> impl Iterator<Item = CostlyPayout> {
+    pub fn noted(&self) -> impl Iterator<Item = CostlyPayout> {
         self.noted.iter().copied()
     }
 

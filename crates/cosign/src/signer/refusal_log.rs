@@ -2,10 +2,9 @@
 
 use std::mem::{Discriminant, discriminant};
 
-use ledger::timer::Timer;
-use ledger::tx::proposal::Proposal;
-use ledger::tx::refusal::Refusal;
-use primitives::{Key, Millis};
+use policy::tx::proposal::Proposal;
+use policy::tx::refusal::Refusal;
+use primitives::{Key, Millis, Timer};
 
 const WARN_AGAIN_AFTER: Millis = Millis(600_000);
 

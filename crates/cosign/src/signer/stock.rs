@@ -2,7 +2,7 @@
 //!
 //! They are only ever in memory, and nobody sees one before it leaves the stock for an order. None comes back.
 
-use ledger::view::chains::View;
+use policy::view::chains::View;
 use signer::{NonceWork, SpareNonce};
 
 /// Enough for the payouts of a vault with few UTXOs.

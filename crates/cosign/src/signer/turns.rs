@@ -7,9 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use ledger::priority::Priority;
-use ledger::timer::Timer;
-use primitives::{Key, Millis};
+use policy::priority::Priority;
+use primitives::{Key, Millis, Timer};
 
 /// What an operation costs, against 1 for the payouts of the leading coordinator. Those leave sweeps every fifth operation.
 const COST: u64 = 4;

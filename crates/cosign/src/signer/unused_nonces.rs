@@ -5,8 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ledger::timer::Timer;
-use primitives::{Key, Millis};
+use primitives::{Key, Millis, Timer};
 use signer::SecretNonces;
 
 use crate::protocol::message::NoncesId;

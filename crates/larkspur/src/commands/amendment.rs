@@ -137,7 +137,7 @@ async fn propose(
     match terms.change {
         chain::Amended::Fees(new) => {
             ensure!(fees != now, "these are the settings already");
-            cosign::check_fees(&genesis, new)?;
+            policy::tx::settings::check_fees(&genesis, new)?;
         }
         chain::Amended::Rules(new) => {
             ensure!(new > all.rules, "version {} of the rules is in force already", all.rules)

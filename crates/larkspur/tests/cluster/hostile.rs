@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use basalt::log::Event;
 use bitcoin::{OutPoint, Transaction};
 use chain::BURIED_DEPTH;
-use cosign::hostile::{Attack, loot};
+use custody::hostile::{Attack, loot};
 use lab::cluster::NodeId;
 use lab::run::Outcome;
 use lab::scenario::OPENING_MARKET_RATE;

@@ -199,9 +199,14 @@ async fn a_crowd_that_gossips_false_announcements_stays_within_the_budget() {
             let outpoint =
                 bitcoin::OutPoint { vout: (salt[1] as u32) << 8 | vout, ..bitcoin::OutPoint::null() };
             let (amount, max_fee) = (Sats(1 << 30), Sats(1 << 20));
-            let deposit =
-                cosign::Deposit { outpoint, amount, account: Key([1; 32]), max_fee, customer: None };
-            cosign::Announcement { epoch: Epoch::ZERO, deposit }
+            let deposit = policy::tx::deposit::Deposit {
+                outpoint,
+                amount,
+                account: Key([1; 32]),
+                max_fee,
+                customer: None,
+            };
+            policy::view::announcement::Announcement { epoch: Epoch::ZERO, deposit }
         };
         let data = borsh::to_vec(&(GOSSIP_DEPOSITS, salt, Vec::from_iter((0..256).map(lie)))).unwrap();
         frame(&field(PUBLISH, &[field(2, &data), field(4, TOPIC)].concat()))

@@ -39,7 +39,7 @@ async fn the_block_that_funds_the_vault_gives_it_its_first_connector() {
     let basalt: basalt::server::Config = toml::from_str(&network.read("basalt.toml")).unwrap();
 
     let after_baton = &basalt.genesis_outputs[genesis.basalt.baton.vout as usize + 1];
-    assert_eq!(*after_baton, genesis.first_vault().unwrap().output(cosign::CONNECTOR));
+    assert_eq!(*after_baton, genesis.first_vault().unwrap().output(books::coins::CONNECTOR));
 }
 
 #[tokio::test]
@@ -193,7 +193,7 @@ async fn an_audit_that_finds_the_vault_short_still_names_who_signed_the_theft() 
     until("Basalt answers", async || basalt.mine(1).await.ok()).await;
     let deposit = OutPoint::new(basalt.faucet(outputs.to_vec(), None).await.unwrap(), 0);
     basalt.mine(1).await.unwrap();
-    let loot = TxOut { value: Sats(amount.0 - 100_000).into(), script_pubkey: cosign::hostile::loot() };
+    let loot = TxOut { value: Sats(amount.0 - 100_000).into(), script_pubkey: custody::hostile::loot() };
     let theft = spend(thieves.vault().leaf(Tier::Normal), [deposit], vec![loot]);
     let theft = thieves.sign(Tier::Normal, &theft, &outputs[..1], thieves.signers().seats()).unwrap();
     basalt.rpc::<Value>("sendrawtransaction", json!([serialize_hex(&theft), 0])).await.unwrap();

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::thread;
 use std::time::Instant;
 
-use cosign::Priority;
+use policy::priority::Priority;
 use primitives::Digest;
 use vault::{SignerSet, Vault};
 

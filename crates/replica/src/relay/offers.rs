@@ -6,8 +6,7 @@
 use std::ops::Bound;
 
 use chain::Extension;
-use cosign::Sender;
-use primitives::{Millis, Now};
+use primitives::{Millis, Now, Sender};
 
 use crate::PeerId;
 use crate::context::Context;

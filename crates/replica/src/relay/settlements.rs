@@ -9,9 +9,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use books::settlement::Settlement;
 use chain::Relation;
-use cosign::{Sender, Settlement};
-use primitives::{BlockId, Millis, Now};
+use primitives::{BlockId, Millis, Now, Sender};
 use seal::PreferredPolka;
 
 use crate::PeerId;

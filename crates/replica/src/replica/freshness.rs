@@ -26,7 +26,7 @@ impl Replica {
     }
 
     /// The alarm of custody's that halts the node. Show this one, since custody raises old ones again while the node syncs.
-    pub fn alarm(&self) -> Option<&cosign::Alarm> {
+    pub fn alarm(&self) -> Option<&books::alarm::Alarm> {
         self.tracker.alarm(&self.cx)
     }
 
@@ -61,7 +61,7 @@ impl Replica {
         self.roll_calls.doubted_office() == Some(self.cx.chain.office().epoch())
     }
 
-    /// Whether what custody says of a [recovery](cosign::Custody::recovery) is no older than `ticket`. A halted node can be sure of that, although
+    /// Whether what custody says of a [recovery](custody::Custody::recovery) is no older than `ticket`. A halted node can be sure of that, although
     /// its sync state does not show it.
     pub fn knows_the_recovery(&self, ticket: Ticket, now: Now) -> bool {
         self.tracker.is_caught_up()

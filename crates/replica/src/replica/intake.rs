@@ -1,7 +1,7 @@
 //! What clients hand to a node.
 
 use chain::{Block, BlockError, Request, RequestError, Seal, SealError, Submitted};
-use cosign::Announcement;
+use policy::view::announcement::Announcement;
 use primitives::Now;
 use vault::Vault;
 
@@ -46,7 +46,7 @@ impl Replica {
         self.relay.keepers.have_all(watches)
     }
 
-    /// Looks for a forwarded payment whose address it does not know. See [`cosign::Custody::trace`].
+    /// Looks for a forwarded payment whose address it does not know. See [`custody::Custody::trace`].
     pub fn trace_deposit(
         &mut self,
         outpoint: bitcoin::OutPoint,
@@ -56,7 +56,7 @@ impl Replica {
         self.cx.custody.trace(&self.cx.chain, outpoint, epoch, terms)
     }
 
-    /// Takes on a payment that was mined before its address was watched. See [`cosign::Custody::track`].
+    /// Takes on a payment that was mined before its address was watched. See [`custody::Custody::track`].
     pub fn track_deposit(
         &mut self,
         announcement: Announcement,

@@ -40,8 +40,8 @@ impl Replica {
                 self.ban_if(outcome.err(), from, now);
             }
             Event::Basalt(reply) => {
-                let is_block = matches!(reply, cosign::basalt::Reply::Block(_));
-                self.tell_custody(cosign::Event::Basalt(reply), now);
+                let is_block = matches!(reply, books::basalt::Reply::Block(_));
+                self.tell_custody(custody::Event::Basalt(reply), now);
                 self.clock.note_basalt_time(self.cx.custody.basalt().time().unwrap_or_default());
                 if is_block {
                     self.cx.update_best_chain(
@@ -52,7 +52,7 @@ impl Replica {
                 }
             }
             Event::BasaltHeight(check, height) => self.tip_checks.handle(check, height),
-            Event::Done(done) => self.tell_custody(cosign::Event::Done(done), now),
+            Event::Done(done) => self.tell_custody(custody::Event::Done(done), now),
         }
     }
 
@@ -83,7 +83,7 @@ impl Replica {
                 relay.requests.handle_gossip(cx, presence, from, requests, now)
             }
             Gossip::Deposits { announcements, .. } => {
-                self.tell_custody(cosign::Event::Announced(cosign::Sender(from.0), announcements), now);
+                self.tell_custody(custody::Event::Announced(primitives::Sender(from.0), announcements), now);
                 Ok(Verdict::Ignore)
             }
         }
@@ -217,7 +217,7 @@ impl Replica {
             self.key_copies.note_disconnection(device);
         }
         self.cx.peers.remove(&peer);
-        self.cx.custody.forget_offer(cosign::Sender(peer.0));
+        self.cx.custody.forget_offer(primitives::Sender(peer.0));
         self.downloader.remove_peer(peer, now.steady);
     }
 }

@@ -77,7 +77,7 @@ impl Replica {
         self.relay.polkas.repeat(&mut self.cx, now);
         let is_due = self.cx.custody.next_wake().is_some_and(|at| at <= now.steady);
         if self.report_changes() || has_other_signers || is_due || is_tick {
-            self.tell_custody(cosign::Event::Tick, now);
+            self.tell_custody(custody::Event::Tick, now);
         }
 
         self.equivocations.step(&mut self.cx, now);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use cosign::Baton;
+use books::baton::Baton;
 use primitives::{Height, Millis, Now, SealNumber};
 use signer::{Act, Wait};
 

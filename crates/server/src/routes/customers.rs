@@ -39,7 +39,7 @@ pub(super) async fn deposit_addresses(
 /// Whose a deposit address is: the watch of that one address, if this node has one that covers it.
 #[utoipa::path(get, path = "/deposit-addresses/{address}", tag = "deposits", params(("address" = String, Path)), responses((status = OK, body = api::schema::Watch)))]
 pub(super) async fn owner(State(app): State<App>, Path(address): Path<String>) -> Result<Json<Watch>> {
-    let address = cosign::Address::of(&api::script_of(&address)?);
+    let address = books::coins::Address::of(&api::script_of(&address)?);
     // The signer is asked first, so that a watch which it has dropped is sealed by the time of the read.
     let signer_may_watch = address.is_some() && app.node.signer_may_have_own_addresses();
     match app.read_deposits(move |view| view.watch_of(address)).await {

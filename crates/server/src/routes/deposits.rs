@@ -12,7 +12,7 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use bitcoin::{OutPoint, TxOut, Txid};
 use chain::Watch;
-use cosign::Announcement;
+use policy::view::announcement::Announcement;
 use primitives::{Bech32Key, Epoch, Key};
 use replica::Replica;
 use vault::{AddressTerms, OWN_NUMBER, RECLAIM_AFTER_BLOCKS, Vault};
@@ -238,7 +238,7 @@ fn payments_among(
     }
     let payment = |(outpoint, output): (_, TxOut)| {
         let &(vault, terms) = addresses.get(&output.script_pubkey)?;
-        let deposit = cosign::Deposit::new(outpoint, output.value.into(), terms);
+        let deposit = policy::tx::deposit::Deposit::new(outpoint, output.value.into(), terms);
         Some((vault.clone(), Announcement { epoch: vault.epoch(), deposit }))
     };
     outputs.into_iter().filter_map(payment).collect()

@@ -3,8 +3,8 @@
 use api::{AddressBatch, AddressBatchQuery, DepositAddressQuery, ErrorCode, WatchPrice, WatchPriceQuery};
 use bitcoin::TapNodeHash;
 use bitcoin::hashes::Hash;
+use books::coins::Address;
 use chain::Watch;
-use cosign::Address;
 use primitives::Key;
 use vault::{CUSTOMER_FEE_LIMIT, DepositAddresses, Vault};
 

@@ -1,8 +1,10 @@
 //! Why payments and forwards are late. A node names a cause only if it can see that this alone would hold them up.
 
 use api::{Counts, Delay, DelayCause};
+use books::coins::Address;
 use chain::SAVED_DEPTH;
-use cosign::{Address, Duty, LastAnswer, Refusal, Response};
+use cosign::coordinator::answers::{Duty, LastAnswer, Response};
+use policy::tx::refusal::Refusal;
 use primitives::{Epoch, Key, Weight};
 use vault::{SignerSet, Tier};
 
@@ -93,17 +95,21 @@ impl View<'_> {
             return is_unsigned.then_some(Delay { cause: DelayCause::AwaitingSignatures, message });
         };
         let cause = match delay {
-            cosign::Delay::ReserveEmpty => DelayCause::ReserveEmpty,
-            cosign::Delay::MarketAboveCap { .. } => DelayCause::FeesTooHigh,
-            cosign::Delay::AwaitingSweeps | cosign::Delay::Gathering => DelayCause::AwaitingCoins,
-            cosign::Delay::Full | cosign::Delay::BasaltUnreachable => DelayCause::AwaitingBasalt,
-            cosign::Delay::Pinned => DelayCause::Pinned,
-            cosign::Delay::PassedOver { .. } => DelayCause::PassedOver,
-            cosign::Delay::FeeLimit => DelayCause::FeeLimit,
-            cosign::Delay::EstimatesDiffer => DelayCause::EstimatesDiffer,
+            policy::tx::delay::Delay::ReserveEmpty => DelayCause::ReserveEmpty,
+            policy::tx::delay::Delay::MarketAboveCap { .. } => DelayCause::FeesTooHigh,
+            policy::tx::delay::Delay::AwaitingSweeps | policy::tx::delay::Delay::Gathering => {
+                DelayCause::AwaitingCoins
+            }
+            policy::tx::delay::Delay::Full | policy::tx::delay::Delay::BasaltUnreachable => {
+                DelayCause::AwaitingBasalt
+            }
+            policy::tx::delay::Delay::Pinned => DelayCause::Pinned,
+            policy::tx::delay::Delay::PassedOver { .. } => DelayCause::PassedOver,
+            policy::tx::delay::Delay::FeeLimit => DelayCause::FeeLimit,
+            policy::tx::delay::Delay::EstimatesDiffer => DelayCause::EstimatesDiffer,
             // A member must answer as a follower does, or this would give it away.
-            cosign::Delay::NoEstimate if self.replica.is_device() => DelayCause::NoEstimate,
-            cosign::Delay::NoEstimate => {
+            policy::tx::delay::Delay::NoEstimate if self.replica.is_device() => DelayCause::NoEstimate,
+            policy::tx::delay::Delay::NoEstimate => {
                 let message =
                     "the next payout is late, and this node cannot tell why without a fee estimate".into();
                 return Some(Delay { cause: DelayCause::Other, message });
@@ -130,7 +136,7 @@ impl View<'_> {
         }
         let cap = self.fee_settings().fee_cap;
         if let Some(market) = self.custody.basalt().market_rate().filter(|&market| market > cap) {
-            let message = cosign::Delay::MarketAboveCap { market, cap }.to_string();
+            let message = policy::tx::delay::Delay::MarketAboveCap { market, cap }.to_string();
             return Some(Delay { cause: DelayCause::FeesTooHigh, message });
         }
         let message = "sweeps have stopped at the reserve's floor; a plain payment to the vault tops it up";

@@ -3,8 +3,8 @@
 use api::{DepositAddress, DepositAddressQuery, DepositMemo, ErrorCode};
 use bitcoin::TapNodeHash;
 use bitcoin::hashes::Hash;
+use books::coins::{Address, FORWARDING_SETS};
 use chain::{BURIED_DEPTH, Genesis, Hashrate, Watch};
-use cosign::{Address, FORWARDING_SETS};
 use primitives::{Epoch, Key, Sats};
 use vault::{AddressTerms, CUSTOMER_FEE_LIMIT, OWN_NUMBER, Vault};
 

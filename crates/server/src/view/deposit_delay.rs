@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use api::{Delay, DelayCause, DepositState};
 use bitcoin::OutPoint;
-use cosign::{Address, LateSweeps};
+use books::coins::Address;
+use custody::LateSweeps;
 use primitives::Epoch;
 
 use super::View;

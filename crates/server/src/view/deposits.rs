@@ -6,9 +6,13 @@ use api::{
     Deposit, DepositCause, DepositProblem, DepositState as State, ErrorCode, MAX_PAGE, Page, PageQuery,
 };
 use bitcoin::{BlockHash, Txid};
+use books::basalt::BasaltTx;
 use chain::{BURIED_DEPTH, Credit};
-use cosign::basalt::BasaltTx;
-use cosign::{AGED_AFTER_BLOCKS, DepositState, DepositStatus, ForwardFees, Uncredited, UndoneDeposits};
+use deposits::records::Uncredited;
+use deposits::status::deposits::{DepositState, DepositStatus};
+use deposits::undone::UndoneDeposits;
+use policy::tx::forward::ForwardFees;
+use policy::view::pool::AGED_AFTER_BLOCKS;
 use primitives::{BasaltHeight, Bech32Key, Key, Sats};
 
 use super::View;
@@ -309,7 +313,7 @@ impl Deposits<'_> {
 fn check_sure(deposits: &[DepositStatus]) -> Result<()> {
     match deposits.iter().find(|it| it.is_unsure).map(|it| &it.state) {
         None => Ok(()),
-        Some(cosign::DepositState::Arrived { .. }) => Err(HttpError::new(
+        Some(deposits::status::deposits::DepositState::Arrived { .. }) => Err(HttpError::new(
             ErrorCode::NotReady,
             "since its upgrade this node is reading Basalt again, to learn what became of a deposit",
         )),
@@ -337,7 +341,7 @@ fn lacks_undone_deposits() -> HttpError {
 }
 
 fn cannot_pay(
-    deposit: cosign::Deposit,
+    deposit: policy::tx::deposit::Deposit,
     ForwardFees { alone, least, .. }: ForwardFees,
 ) -> Option<DepositProblem> {
     let can_pay: Sats = Some(deposit.affordable_fee()).filter(|&can_pay| can_pay < alone)?;

@@ -1,7 +1,7 @@
 //! The feed of an account's deposits.
 
 use api::{ErrorCode, FeedCursor, FeedEntry, FeedEntryKind, FeedPage, FeedQuery};
-use cosign::{FeedItem, FeedPlace};
+use deposits::status::feed::{FeedItem, FeedPlace};
 use primitives::Key;
 
 use super::View;

@@ -31,7 +31,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chain::{Chain, Genesis};
-use cosign::Custody;
+use custody::Custody;
 pub(crate) use narrow::{OnLarkspur, Unchecked};
 pub(crate) use outflow::Outflow;
 use primitives::{Key, Now};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use api::{AddressRole, Coin, ErrorCode, Page, PageQuery, VaultAddress, VaultSummary, Waypoint};
 use bitcoin::Script;
-use cosign::Address;
+use books::coins::Address;
 use primitives::{BasaltHeight, Epoch, Sats};
 use replica::Unready;
 use vault::Vault;
@@ -18,7 +18,7 @@ impl Snapshot {
         let from = BasaltHeight(u32::try_from(page.start()).unwrap_or(u32::MAX));
         let (from, tip) =
             (from.max(self.chain.genesis().basalt.height), self.status.basalt_height.unwrap_or_default());
-        let mut heights = cosign::waypoints(self.chain.store(), from, tip);
+        let mut heights = books::waypoints::waypoints(self.chain.store(), from, tip);
         let items =
             Vec::from_iter(heights.by_ref().take(page.length()).map(|it| Waypoint { basalt_height: it }));
         Page { next: heights.next().and(items.last()).map(|it| it.basalt_height.0.into()), items }
@@ -48,7 +48,7 @@ impl View<'_> {
         let vaults = self.or_hurry(self.custody.addresses().in_use(self.chain))?;
         let (balance, home) =
             (self.custody.reserve().known_balance(self.chain)?, self.custody.addresses().home()?.epoch());
-        let describe = |(vault, status): (&Vault, cosign::AddressStatus)| VaultAddress {
+        let describe = |(vault, status): (&Vault, custody::AddressStatus)| VaultAddress {
             epoch: status.epoch,
             role: match status.epoch.cmp(&home) {
                 Ordering::Less => AddressRole::Retired,
@@ -124,8 +124,8 @@ impl View<'_> {
 }
 
 /// A client sees one list of the sets that must keep their keys, whatever the reason.
-fn describe_safe_to_forget(safe: cosign::SafeToForget) -> api::SafeToForget {
-    let cosign::SafeToForget { before, except, guarded_from, awaiting_reclaims } = safe;
+fn describe_safe_to_forget(safe: custody::SafeToForget) -> api::SafeToForget {
+    let custody::SafeToForget { before, except, guarded_from, awaiting_reclaims } = safe;
     let mut values = BTreeMap::from_iter(awaiting_reclaims.keys().map(|&epoch| (epoch, Sats::ZERO)));
     values.extend(except);
     let describe =

@@ -6,8 +6,9 @@ use std::cell::RefCell;
 use api::{
     Counts, Delay, DelayCause, Payment, RequestStatus, State, Waiting, WaitingCause, WithdrawalStatus,
 };
+use books::baton::Baton;
+use books::records::PayoutRecord;
 use chain::{Chain, Genesis, Obstacle, RequestError, SAVED_DEPTH, Withdrawal};
-use cosign::{Baton, PayoutRecord};
 use primitives::{BasaltHeight, RequestId, Seq};
 
 use super::View;

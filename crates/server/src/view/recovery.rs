@@ -7,13 +7,13 @@ use super::View;
 impl View<'_> {
     pub(crate) fn recovery(&self) -> Recovery {
         let (recovery, home) = (self.custody.recovery(), self.custody.addresses().home_for_top_ups());
-        let cosign::Losses { loss, stuck, unswept, deficit } = self.custody.losses(self.chain);
+        let custody::Losses { loss, stuck, unswept, deficit } = self.custody.losses(self.chain);
         Recovery {
             awaits: match recovery.map(|it| it.awaits) {
-                Some(cosign::Awaits::Rewind) => Awaits::Rewind,
-                Some(cosign::Awaits::TopUp) => Awaits::TopUp,
-                Some(cosign::Awaits::Operator) => Awaits::Operator,
-                Some(cosign::Awaits::Seal) => Awaits::Seal,
+                Some(custody::Awaits::Rewind) => Awaits::Rewind,
+                Some(custody::Awaits::TopUp) => Awaits::TopUp,
+                Some(custody::Awaits::Operator) => Awaits::Operator,
+                Some(custody::Awaits::Seal) => Awaits::Seal,
                 None => Awaits::Nothing,
             },
             loss,

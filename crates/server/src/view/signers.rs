@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use api::{Alarm, Candidate, Committee, Election, Layer, Page, PageQuery, Signer, Signers, Status};
 use chain::SAVED_DEPTH;
-use cosign::{Duty, LastAnswer, Refusal, Response};
+use cosign::coordinator::answers::{Duty, LastAnswer, Response};
+use policy::tx::refusal::Refusal;
 use primitives::{Key, Weight};
 use vault::{Member, SignerSet, Tier, Vault};
 

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use api::{Alarm, RoleKind, Status, SyncState};
+use books::undone::UndonePayouts;
 use chain::Ending;
-use cosign::UndonePayouts;
 use primitives::{Key, RequestId, Seq};
 use replica::{Scope, Unready};
 
@@ -86,7 +86,7 @@ impl Snapshot {
     pub(crate) fn is_quiet_since(&self, account: Key, Mark { height, block }: Mark) -> bool {
         self.has_read_deposits
             && self.status.basalt_height >= Some(height)
-            && cosign::has_no_deposit_since(self.chain.store(), account, height, block)
+            && deposits::records::has_no_deposit_since(self.chain.store(), account, height, block)
     }
 
     pub(crate) fn undone_payouts(&self, from: u64) -> Vec<UndonePayouts> {

@@ -296,27 +296,29 @@ fn sync_state(unready: &Unready) -> SyncState {
     }
 }
 
-fn describe(cosign::Bump { cause, from, to }: cosign::Bump) -> Bump {
+fn describe(policy::view::mempool::Bump { cause, from, to }: policy::view::mempool::Bump) -> Bump {
     let (cause, why) = match cause {
-        cosign::BumpCause::Market => (BumpCause::MarketRose, "Basalt's market rate rose"),
-        cosign::BumpCause::Pin => (BumpCause::Pinned, "a recipient pinned it"),
-        cosign::BumpCause::PassedOver => (BumpCause::PassedOver, "Basalt's blocks left it out"),
+        policy::view::mempool::BumpCause::Market => (BumpCause::MarketRose, "Basalt's market rate rose"),
+        policy::view::mempool::BumpCause::Pin => (BumpCause::Pinned, "a recipient pinned it"),
+        policy::view::mempool::BumpCause::PassedOver => {
+            (BumpCause::PassedOver, "Basalt's blocks left it out")
+        }
     };
     Bump { cause, message: format!("the pending payout was bumped from {from} to {to}, because {why}") }
 }
 
-fn costly(payout: cosign::CostlyPayout) -> api::CostlyPayout {
-    let cosign::CostlyPayout { txid, coordinator, fee, height, why } = payout;
-    let mined = why == cosign::Costliness::AboveBand;
+fn costly(payout: cosign::signer::costly::CostlyPayout) -> api::CostlyPayout {
+    let cosign::signer::costly::CostlyPayout { txid, coordinator, fee, height, why } = payout;
+    let mined = why == cosign::signer::costly::Costliness::AboveBand;
     api::CostlyPayout { txid, coordinator, fee, basalt_height: height, mined }
 }
 
-fn name_of(alarm: &cosign::Alarm) -> &'static str {
+fn name_of(alarm: &books::alarm::Alarm) -> &'static str {
     match alarm {
-        cosign::Alarm::CreditUndone { .. } => "credit_undone",
-        cosign::Alarm::BatonOffChain(_) | cosign::Alarm::OfficeOffChain(_) => "baton_off_chain",
-        cosign::Alarm::BatonLost(_) => "baton_lost",
-        cosign::Alarm::WrongBasalt => "wrong_basalt",
+        books::alarm::Alarm::CreditUndone { .. } => "credit_undone",
+        books::alarm::Alarm::BatonOffChain(_) | books::alarm::Alarm::OfficeOffChain(_) => "baton_off_chain",
+        books::alarm::Alarm::BatonLost(_) => "baton_lost",
+        books::alarm::Alarm::WrongBasalt => "wrong_basalt",
     }
 }
 

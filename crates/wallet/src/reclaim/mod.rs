@@ -13,7 +13,7 @@ use anyhow::Context;
 use api::{ErrorCode, MAX_PAGE, QuoteQuery};
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, ScriptBuf, TxOut, WPubkeyHash};
-use cosign::basalt::Utxo;
+use books::basalt::Utxo;
 use primitives::{BasaltHeight, FeeRate, Sats, SecretKey, VBytes, text};
 use vault::{AddressTerms, DepositAddress, RECLAIM_AFTER_BLOCKS};
 

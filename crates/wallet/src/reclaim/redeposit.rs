@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use api::{AnnounceDeposit, Deposit, DepositAddressQuery, DepositState, ErrorCode};
 use bitcoin::{OutPoint, Txid};
-use cosign::basalt::Utxo;
+use books::basalt::Utxo;
 use primitives::{Bech32Key, Sats, SecretKey};
 use vault::{AddressTerms, DepositAddress, OWN_NUMBER, RECLAIM_AFTER_BLOCKS};
 

@@ -1,7 +1,7 @@
 //! Telling the owner what became of each payment, and how far the search went.
 
 use bitcoin::{OutPoint, Txid};
-use cosign::basalt::Utxo;
+use books::basalt::Utxo;
 use primitives::Sats;
 use serde::Serialize;
 use vault::{DepositAddress, OWN_NUMBER, RECLAIM_AFTER_BLOCKS};

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, ScriptBuf};
-use cosign::Commitment;
-use cosign::basalt::BasaltTx;
+use books::basalt::BasaltTx;
+use books::commitment::Commitment;
 
 #[derive(Default)]
 pub(super) struct Vaults {

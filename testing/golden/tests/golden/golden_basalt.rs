@@ -1,11 +1,14 @@
 //! What the vault and its depositors write on Basalt. `docs/addresses.json` has more addresses, and their spends.
 
 use bitcoin::consensus::serialize;
+use books::commitment::Prices;
 use chain::SAVED_DEPTH;
 use chain::testing::{Network, account};
-use cosign::testing::{MARKET_RATE, ScriptedBasalt, commitment, draft};
-use cosign::{Custody, PayoutTerms, Prices, Terms};
+use custody::Custody;
+use custody::testing::{MARKET_RATE, ScriptedBasalt, commitment, draft};
 use golden::Samples;
+use policy::tx::payout::PayoutTerms;
+use policy::tx::proposal::Terms;
 use primitives::{Epoch, Sats, Seq};
 use store::MemoryStore;
 use vault::SpendPath;
@@ -45,10 +48,10 @@ fn addresses_memos_and_commitments() {
     let prices = Prices { rate: MARKET_RATE, deposit_fee: Sats(3_000) };
     let handover = commitment(Seq(7), Sats(600), prices, &[vault]);
     samples.bytes("commitment that names a skipped address", handover.script_pubkey.as_bytes());
-    let plain = cosign::Commitment::among(&[handover.clone(), handover]).unwrap();
-    let with_rules = cosign::Commitment { posts_second_rules: true, ..plain.clone() }.output();
+    let plain = books::commitment::Commitment::among(&[handover.clone(), handover]).unwrap();
+    let with_rules = books::commitment::Commitment { posts_second_rules: true, ..plain.clone() }.output();
     samples.bytes("commitment that also posts the second rules", with_rules.script_pubkey.as_bytes());
-    let with_limit = cosign::Commitment { daily_fee_limit: Some(Sats(800)), ..plain }.output();
+    let with_limit = books::commitment::Commitment { daily_fee_limit: Some(Sats(800)), ..plain }.output();
     samples.bytes("commitment that also posts a daily fee limit", with_limit.script_pubkey.as_bytes());
     samples.compare("basalt.hex");
 }

@@ -6,7 +6,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, ensure};
 use chain::Chain;
-use cosign::Custody;
+use custody::Custody;
 use disk::DataDir;
 use primitives::{BasaltHeight, Epoch, Sats};
 use serde::Serialize;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid};
-use cosign::FORWARDING_SETS;
+use books::coins::FORWARDING_SETS;
 use oracle::{Audit, CONNECTOR, Commitment};
 use primitives::{Epoch, Sats};
 

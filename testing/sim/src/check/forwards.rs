@@ -180,11 +180,14 @@ mod tests {
         assert_eq!(verdict(real), Ok(()));
         let max_fee = real.amount.saturating_sub(named + Sats(1));
         assert_eq!(
-            verdict(cosign::Deposit { max_fee, customer: None, ..real }),
+            verdict(policy::tx::deposit::Deposit { max_fee, customer: None, ..real }),
             wrong("charges a deposit above its limit")
         );
         let account = chain::testing::account(0).key();
-        assert_eq!(verdict(cosign::Deposit { account, ..real }), wrong("names the wrong accounts"));
+        assert_eq!(
+            verdict(policy::tx::deposit::Deposit { account, ..real }),
+            wrong("names the wrong accounts")
+        );
     }
 
     #[test]

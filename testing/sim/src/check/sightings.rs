@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cosign::FeedPlace;
+use deposits::status::feed::FeedPlace;
 
 use super::Violation;
 use crate::{Cluster, Users};
@@ -20,7 +20,9 @@ pub(super) fn check(cluster: &Cluster, users: &Users) -> Result<(), Violation> {
                 .map(|(_, it)| it.custody().deposits().of_output(it.chain(), outpoint, deposit.account)),
         );
         // A saved deposit whose block a deep reorg has undone may keep its old height.
-        let is_kept = |it: &cosign::DepositStatus| matches!(it.state, cosign::DepositState::Kept { .. });
+        let is_kept = |it: &deposits::status::deposits::DepositStatus| {
+            matches!(it.state, deposits::status::deposits::DepositState::Kept { .. })
+        };
         let sealed = told.iter().flatten().filter(|it| !is_kept(it)).filter_map(|it| it.sighted_in).min();
         let Some(sealed) = sealed else { continue };
         for ((host, replica), told) in hosts.iter().zip(told) {

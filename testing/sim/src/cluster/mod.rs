@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bitcoin::{Transaction, Txid};
 use chain::Genesis;
-use cosign::testing::NonceWatch;
+use custody::testing::NonceWatch;
 use primitives::{Millis, Seq};
 use rand::{Rng, SeedableRng};
 use replica::{Action, Event, Misbehaviour};
@@ -92,7 +92,7 @@ enum Scheduled {
     Return(Caller, Event),
     /// A step has had its signatures from the host's key, and its actions can leave.
     Unblock(Caller, Vec<Action>),
-    AskBasalt(Caller, cosign::basalt::Request),
+    AskBasalt(Caller, books::basalt::Request),
     /// Basalt gives up waiting for a block, on behalf of the poll with this number.
     EndPoll(u64),
     MineBasalt,
@@ -253,7 +253,7 @@ impl Cluster {
             Action::Ban(peer, offence) => self.drop_peer(host, peer, offence),
             Action::JoinFederation(joins) => self.network.join_federation(host, joins),
             Action::Basalt(request) => {
-                if let cosign::basalt::Request::Broadcast(tx) = &request {
+                if let books::basalt::Request::Broadcast(tx) = &request {
                     self.signed.push(Signed { txid: tx.compute_txid(), tx: tx.clone(), saved: self.saved });
                 }
                 let delay = self.basalt_delay();
@@ -265,13 +265,17 @@ impl Cluster {
             }
             Action::Work(job) => {
                 let delay = Millis(match job.priority() {
-                    cosign::Priority::Payout => self.rng.random_range(1..=3),
-                    cosign::Priority::Sweep => self.rng.random_range(1..=30),
-                    cosign::Priority::Address => self.derivation_times.get(&host).map_or(700, |time| time.0),
-                    cosign::Priority::Idle => self.derivation_times.get(&host).map_or(3_000, |time| time.0),
+                    policy::priority::Priority::Payout => self.rng.random_range(1..=3),
+                    policy::priority::Priority::Sweep => self.rng.random_range(1..=30),
+                    policy::priority::Priority::Address => {
+                        self.derivation_times.get(&host).map_or(700, |time| time.0)
+                    }
+                    policy::priority::Priority::Idle => {
+                        self.derivation_times.get(&host).map_or(3_000, |time| time.0)
+                    }
                 });
                 let is_quick = job.is_quick();
-                let done = cosign::testing::run(job, self.entropy.as_mut().map_or([1; 32], Rng::random));
+                let done = custody::testing::run(job, self.entropy.as_mut().map_or([1; 32], Rng::random));
                 if !self.nonces.approves(&done) {
                     self.incidents.push(Incident::ReusedNonce(host));
                 }

@@ -224,7 +224,7 @@ fn a_network_takes_the_second_rules_while_it_pays_and_the_audit_passes() {
     trial.finish().unwrap();
     let ledger = trial.cluster.ledger();
     let mined = (0..=ledger.height()).flat_map(|height| &ledger.block_at(height).unwrap().txdata);
-    let commitments = mined.filter_map(|tx| cosign::Commitment::among(&tx.output));
+    let commitments = mined.filter_map(|tx| books::commitment::Commitment::among(&tx.output));
     assert_eq!(commitments.filter(|it| it.posts_second_rules).count(), 1);
     assert_eq!(trial.cluster.audit_at(seer, 0).unwrap().unwrap().amendments.len(), 1);
 }

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use bitcoin::{OutPoint, Txid};
 use chain::Watch;
-use cosign::{Announcement, Deposit, DepositStatus};
+use deposits::status::deposits::DepositStatus;
+use policy::tx::deposit::Deposit;
+use policy::view::announcement::Announcement;
 use primitives::{Epoch, Key, Millis, Sats};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use store::MemoryStore;

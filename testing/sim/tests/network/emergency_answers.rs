@@ -385,7 +385,7 @@ fn a_device_with_payouts_that_it_kept_back_silences_the_others_only_once_althoug
     let secrets = Vec::from_iter((0..4).map(device).chain((0..20).map(producer)));
     let lie = |cluster: &mut Cluster| {
         let (block, custody) = (chain(cluster, SHARED).tip(), cluster.replica(SHARED).unwrap().custody());
-        let payout = cosign::testing::withheld_payout(block, custody.addresses().home().unwrap(), &secrets);
+        let payout = custody::testing::withheld_payout(block, custody.addresses().home().unwrap(), &secrets);
         cluster.claim_final(liar, block);
         start_and_meet(cluster, liar, &honest);
         honest.into_iter().for_each(|host| cluster.show_settlement_from(liar, host, payout.clone()));
@@ -413,7 +413,7 @@ fn nor_does_it_silence_them_for_good_by_showing_one_to_only_one_of_the_last_eigh
     for (liar, misled) in [(HostId(14), HostId(7)), (HostId(13), HostId(3))] {
         cluster.run_for(seconds(5));
         let (block, custody) = (chain(cluster, misled).tip(), cluster.replica(misled).unwrap().custody());
-        let payout = cosign::testing::withheld_payout(block, custody.addresses().home().unwrap(), &secrets);
+        let payout = custody::testing::withheld_payout(block, custody.addresses().home().unwrap(), &secrets);
         cluster.claim_final(liar, block);
         start_and_meet(cluster, liar, &[misled]);
         cluster.show_settlement_from(liar, misled, payout);

@@ -1,7 +1,7 @@
 //! Payments to deposit addresses, when their node loses its disk and when devices turn on them.
 
-use cosign::Refusal;
-use cosign::hostile::Attack;
+use custody::hostile::Attack;
+use policy::tx::refusal::Refusal;
 use primitives::Sats;
 use sim::{Cluster, HostId, Topology, Trial};
 use store::MemoryStore;

@@ -412,7 +412,7 @@ fn a_device_cannot_make_a_fork_final_with_a_payout_that_it_kept_back() {
         (ours.sealed(), cluster.replica(victim).unwrap().custody().addresses().home().unwrap());
     let fork = heavier_branch(cluster, victim, ours.header(sealed).unwrap(), 0);
     let secrets = Vec::from_iter((0..4).map(device).chain((0..20).map(producer)));
-    let payout = cosign::testing::withheld_payout(fork[0].id(), home, &secrets);
+    let payout = custody::testing::withheld_payout(fork[0].id(), home, &secrets);
     show(cluster, victim, &fork);
     cluster.claim_final(liar, fork[0].id());
     for _ in 0..3 {
@@ -442,7 +442,7 @@ fn a_settlement_that_was_buried_wins_against_a_higher_one_that_was_only_signed()
     let secrets = Vec::from_iter((0..3).map(device).chain((0..20).map(producer)));
     let buried = honest.finality().undone_settlement(chain(cluster, PRODUCER)).unwrap();
     let only_signed =
-        cosign::testing::relying_on(&buried, block, honest.addresses().home().unwrap(), &secrets);
+        custody::testing::relying_on(&buried, block, honest.addresses().home().unwrap(), &secrets);
     cluster.run_for(seconds(5));
     show(cluster, WIPED, &rival);
     cluster.show_settlement(WIPED, only_signed);

@@ -2126,7 +2126,7 @@ fn so_does_a_recovery_whose_reorg_has_taken_the_baton_back_to_an_address_past_it
 fn a_device_is_still_cold_at_the_deadline_of_a_set_that_was_seated_before_its_start() {
     let mut trial = busy_network(Topology { emergency_delay_blocks: 40, ..Topology::default() });
     let (cluster, old) = (&mut trial.cluster, HostId(1));
-    fn custody(cluster: &Cluster) -> &cosign::Custody {
+    fn custody(cluster: &Cluster) -> &custody::Custody {
         cluster.replica(HostId(1)).unwrap().custody()
     }
     let buried =

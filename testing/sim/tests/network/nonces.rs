@@ -1,6 +1,7 @@
 //! The simulation signs with aggregated keys, and would notice a nonce that came up twice.
 
-use cosign::{Refusal, Response};
+use cosign::coordinator::answers::Response;
+use policy::tx::refusal::Refusal;
 use primitives::{Millis, Sats};
 use sim::{Cluster, HostId, Topology, Trial, Violation};
 

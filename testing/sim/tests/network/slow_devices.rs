@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use chain::Hashrate;
-use cosign::{Message, NonceRequest, PayoutTerms, SessionId, Terms};
+use cosign::protocol::message::{Message, NonceRequest, SessionId};
+use policy::tx::payout::PayoutTerms;
+use policy::tx::proposal::Terms;
 use primitives::{Digest, Epoch, FeeRate, Millis, Sats, VBytes};
 use replica::{Purpose, Replica};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
@@ -262,13 +264,13 @@ fn nor_does_it_by_proposing_payouts_without_end() {
         let members = it.custody().addresses().home().unwrap().leaf(Tier::Normal).fewest_members() as u8;
         let terms = PayoutTerms {
             relies_on: it.chain().sealed(),
-            to: cosign::testing::destination(it.custody(), it.chain()).unwrap(),
+            to: custody::testing::destination(it.custody(), it.chain()).unwrap(),
             spend_path: SpendPath::Script { tier: Tier::Normal, members },
             rate: FeeRate::of(cluster.ledger().market_rate().fee(1_000).into(), VBytes(1_000)),
             fee: Sats::ZERO,
             connector_for: None,
         };
-        if let Ok(draft) = cosign::testing::draft(it.custody(), it.chain(), Terms::Payout(terms)) {
+        if let Ok(draft) = custody::testing::draft(it.custody(), it.chain(), Terms::Payout(terms)) {
             (0..24).for_each(|_| cluster.pester(leader(cluster), Message::Proposal(draft.proposal.clone())));
         }
     });

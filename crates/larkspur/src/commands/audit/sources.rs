@@ -7,9 +7,9 @@ use anyhow::Context;
 use api::{Client, PageQuery};
 use audit::{Departure, Finding, Replay, SightedPayments, Signed, SignerLog, VaultHistory};
 use bitcoin::BlockHash;
+use books::basalt::BasaltBlock;
+use books::rescan::Rescan;
 use chain::{Genesis, Seal};
-use cosign::Rescan;
-use cosign::basalt::BasaltBlock;
 use indicatif::ProgressBar;
 use primitives::{BasaltHeight, Height};
 

@@ -128,7 +128,7 @@ fn found(Args { plan, out, output }: &Args) -> anyhow::Result<ExitCode> {
 fn describe_reserve(genesis: &Genesis, outputs: &[TxOut]) -> String {
     let held = outputs.first().map_or(Sats::ZERO, |baton| baton.value.into());
     let reserve = held.saturating_sub(genesis.accounts.iter().map(|(_, balance)| balance).sum());
-    let rates = cosign::highest_rescue_rate(reserve, &genesis.params);
+    let rates = policy::tx::budget::highest_rescue_rate(reserve, &genesis.params);
     let (covered, cap) = (rates.of_reserve.min(rates.of_limit), genesis.params.fee_cap);
     let fault = match (rates.of_reserve < cap, rates.of_limit < cap) {
         (false, false) => return format!("pays for evicting a pin at any fee rate up to the cap of {cap}"),
@@ -167,7 +167,8 @@ impl Plan {
         let baton = vault.output(accounts.iter().map(|(_, balance)| balance).sum::<Sats>() + self.reserve.0);
         ensure!(baton.value <= bitcoin::Amount::MAX_MONEY, "the vault would hold more than 21 million BTC");
         ensure!(self.reserve.0 >= baton.script_pubkey.minimal_non_dust().into(), "the reserve is dust");
-        let outputs = [vec![baton, vault.output(cosign::CONNECTOR)], basalt::faucet::endowment()].concat();
+        let outputs =
+            [vec![baton, vault.output(books::coins::CONNECTOR)], basalt::faucet::endowment()].concat();
         let block = basalt::genesis_block(&outputs);
         let grant = block.coinbase().context("Basalt's block 0 is empty")?.compute_txid();
 
@@ -190,8 +191,8 @@ impl Plan {
             },
         };
         genesis.check()?;
-        cosign::check_settings(&genesis)?;
-        cosign::check_relay_limits(&genesis.params)?;
+        policy::tx::settings::check_settings(&genesis)?;
+        policy::tx::settings::check_relay_limits(&genesis.params)?;
         Ok((genesis, outputs))
     }
 }

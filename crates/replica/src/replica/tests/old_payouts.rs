@@ -1,10 +1,10 @@
 //! A node that catches up among old payouts notices every forgery, and its two chains wait for each other.
 
 use bitcoin::TxOut;
+use books::basalt::{self, BasaltTx, Fetched, Reply};
+use books::commitment::{Commitment, Prices};
 use chain::testing::Setup;
-use cosign::basalt::{self, BasaltTx, Fetched, Reply};
-use cosign::testing::{MARKET_RATE, ScriptedBasalt, transaction};
-use cosign::{Commitment, Prices};
+use custody::testing::{MARKET_RATE, ScriptedBasalt, transaction};
 use primitives::{BlockId, Seq};
 
 use super::*;

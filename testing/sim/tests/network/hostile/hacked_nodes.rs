@@ -1,7 +1,7 @@
 //! Every node is hacked, and every signer is separate. A signer is a replica whose peers are whatever its node says they are.
 
-use cosign::Refusal;
-use cosign::hostile::Attack;
+use custody::hostile::Attack;
+use policy::tx::refusal::Refusal;
 use sim::{FederationSize, HostId, Topology, Trial};
 
 use crate::{forwarding_network, seconds};

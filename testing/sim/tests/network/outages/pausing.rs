@@ -1,7 +1,8 @@
 //! Operators pause their signers.
 
 use chain::DAY_SLOTS;
-use cosign::{Refusal, Response};
+use cosign::coordinator::answers::Response;
+use policy::tx::refusal::Refusal;
 use primitives::{BlockId, Millis, Sats};
 use replica::Replica;
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};

@@ -1,0 +1,152 @@
+//! How deposits become known: from clients, from peers, and from the watches and sightings in blocks. None is taken on trust.
+
+use bitcoin::{BlockHash, OutPoint, Transaction, Txid};
+use books::coins::{Address, FORWARDING_SETS};
+use chain::{Chain, Extension, Peg, Watch};
+use cosign::protocol::context::{Action, Context};
+use cosign::protocol::job::{Job, Task};
+use deposits::guesses::Guess;
+use deposits::kept;
+use deposits::records::Payment;
+use deposits::status::deposits::forwards;
+use policy::priority::Priority;
+use policy::view::announcement::Announcement;
+use primitives::{Epoch, Key, Sender};
+use vault::{AddressTerms, SignerSet, Vault};
+
+use super::Custody;
+
+impl Custody {
+    /// Looks for payments to a deposit address of `vault` from the next Basalt block on. Returns false if this node watches too many.
+    pub fn watch(&mut self, chain: &Chain, vault: &Vault, terms: AddressTerms) -> bool {
+        let Some(books) = self.follower.books() else { return false };
+        let address = Address(vault.deposit_addresses().output_key(terms));
+        self.tracker.watchlist.add(address, vault.epoch(), terms, |epoch| forwards(chain, books, epoch))
+    }
+
+    /// Takes on a payment that was mined before its address was [watched](Self::watch). The caller has seen it unspent with this many
+    /// `confirmations` while Basalt's tip was `tip`. Returns false if that is not this node's tip, and the caller should look again.
+    pub fn track(&mut self, announcement: Announcement, confirmations: u32, tip: BlockHash) -> bool {
+        let Some(books) = self.follower.books().filter(|books| books.block() == tip) else { return false };
+        let Some(mined) = self.tracker.records.source_at_depth(books, confirmations) else { return false };
+        let payment = Payment { announcement, mined, spent: None };
+        self.tracker.track(books, payment);
+        self.pool.add_own([announcement]);
+        true
+    }
+
+    /// Looks for a forwarded payment that this node does not know, and takes it on if its address has one of these `terms`, which are all
+    /// of one account. It tries the set of `epoch`, or else the last ones before the forward. Returns false if it has no room just now.
+    pub fn trace(
+        &mut self,
+        chain: &Chain,
+        outpoint: OutPoint,
+        epoch: Option<Epoch>,
+        terms: &[AddressTerms],
+    ) -> bool {
+        let Some((books, &AddressTerms { account, .. })) = self.follower.books().zip(terms.first()) else {
+            return true;
+        };
+        let Some(forward) = self.tracker.forward_of(books, outpoint, account).map(|it| it.mined) else {
+            return true;
+        };
+        let last_deadline = forward.height.plus(self.genesis.params.emergency_delay_blocks);
+        let is_meant =
+            |set: &&SignerSet| epoch.map_or(set.deadline() <= last_deadline, |it| it == set.epoch());
+        // Some of them may never have taken office, and so not count among those that forward.
+        let sets = Vec::from_iter(chain.elected_from(0).rev().filter(is_meant).take(2 * FORWARDING_SETS));
+        // The last is tried first.
+        let epochs = sets.into_iter().rev().map(SignerSet::epoch).collect();
+        let terms = terms.iter().map(|it| (it.max_fee, it.customer)).collect();
+        self.log.judge.traces.add_guess(&Guess { outpoint, account, epochs, terms }, forward)
+    }
+
+    /// Takes a transaction from a peer, if it is [wanted](super::Deposits::wanted_transactions).
+    pub fn add_undone_transaction(&mut self, tx: &Transaction) {
+        self.tracker.undone.handle_transaction(tx, &self.tracker.records);
+    }
+
+    /// Notes that no peer has a wanted transaction. Returns whether the devices should be asked for its payments instead.
+    pub fn do_without_transaction(&mut self, chain: &Chain, txid: Txid) -> bool {
+        self.log.vouching.ask(txid, chain, &self.tracker.records)
+    }
+
+    /// The payments that this node knows `txid` to have made, on any branch.
+    pub fn vouch_for(&self, txid: Txid) -> Vec<Announcement> {
+        self.tracker.records.payments_of(txid).map(|it| it.announcement).collect()
+    }
+
+    /// Takes what a `device` [vouches for](Self::vouch_for).
+    pub fn hear_vouching(&mut self, chain: &Chain, device: Key, payments: Vec<Announcement>) {
+        let Some(books) = self.follower.books() else { return };
+        for payment in payments.into_iter().filter_map(|it| self.log.vouching.hear(device, it, chain)) {
+            if self.tracker.records.payment(payment.announcement.deposit.outpoint).is_none() {
+                self.tracker.track(books, payment);
+            }
+        }
+    }
+
+    /// The free watches and the true sightings that this node would have the next block record.
+    pub fn offer(&mut self, chain: &Chain) -> Extension {
+        let basalt = self.follower.books().zip(self.follower.buried());
+        basalt
+            .map(|(books, buried)| self.log.offer(chain, books, buried, &mut self.tracker))
+            .unwrap_or_default()
+    }
+
+    /// Takes a peer's [offer](Self::offer) in place of its last. This node makes it its own, as far as Basalt bears it out.
+    ///
+    /// The peer `is_known` if it is a device, or the operator has listed it.
+    pub fn hear_offer(&mut self, chain: &Chain, from: Sender, is_known: bool, offer: Extension) {
+        if let Some(buried) = self.follower.buried() {
+            self.log.hear(from, is_known, offer, chain, buried);
+        }
+    }
+
+    /// Keeps a peer's free watches until they are sealed. Returns false, and keeps none, unless a block could record each.
+    pub fn keep_watches(&mut self, chain: &Chain, is_known: bool, watches: &[Watch]) -> bool {
+        let are_free = watches.iter().all(|it| it.addresses() == 1 && chain.sealed_set(it.epoch).is_some());
+        if are_free {
+            kept::add(&*self.store, is_known, watches);
+        }
+        are_free
+    }
+
+    /// Drops the offer of a peer that has gone.
+    pub fn forget_offer(&mut self, from: Sender) {
+        self.log.judge.hearsay.forget(from);
+    }
+
+    /// Does a bounded part of [reading the log](super::Deposits::has_read_log).
+    pub(super) fn read_deposit_log(&mut self, cx: &mut Context) {
+        let Self { log, tracker, vaults, follower, .. } = self;
+        log.fresh.expire(cx.now);
+        log.feed.follow(cx.chain, &tracker.records);
+        let Some(books) = follower.books() else { return };
+        log.follow(cx.chain, books, tracker);
+        tracker.offer_undone_payments();
+        tracker.spenders.end_doubts(cx.chain, books, &tracker.records);
+        log.judge.old_thefts.step(&self.genesis, follower, &tracker.records);
+        vaults.iter().for_each(|vault| log.judge.sets.add(vault));
+        if follower.current(cx.now).is_none() {
+            return;
+        }
+        tracker.look_up_late_payments(books, &mut self.pool);
+        let pages = tracker.watchlist.sealed.next_derivation(cx.chain, &mut log.judge.sets);
+        cx.actions.extend(log.judge.step(books, tracker, cx.now).map(Action::Basalt));
+        let mut set = None;
+        if log.judge.sets.is_wanting() {
+            // The vaults in use are derived anyway, and the wanted one may be among them.
+            if vaults.has_all(cx.chain, books) {
+                set = log.judge.sets.next_derivation(|epoch| cx.chain.sealed_set(epoch).cloned());
+            } else {
+                vaults.hurry();
+            }
+        }
+        let tasks = pages.map(Task::DerivePages).into_iter().chain(set.map(Task::DeriveSighted));
+        cx.actions.extend(tasks.map(|task| Action::Work(Job { priority: Priority::Address, task })));
+        if std::mem::take(&mut tracker.has_news) {
+            self.announcing.get_or_insert_default();
+        }
+    }
+}

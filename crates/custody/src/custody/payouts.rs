@@ -1,0 +1,98 @@
+//! Answers to "where is my withdrawal?".
+
+use books::baton::Baton;
+use books::records::PayoutRecord;
+use chain::{Chain, Peg};
+use cosign::coordinator::Coordinator;
+use cosign::signer::costly::CostlyPayout;
+use policy::tx::delay::Delay;
+use policy::view::mempool::Bump;
+use primitives::{Now, Seq};
+use vault::Vault;
+
+use super::Custody;
+use crate::status::diagnosis::{Diagnosis, diagnose};
+
+/// The mined and pending payouts, and what delays the next.
+#[derive(Clone, Copy)]
+pub struct Payouts<'a> {
+    custody: &'a Custody,
+}
+
+impl Custody {
+    /// The mined and pending payouts, and what delays the next.
+    pub fn payouts(&self) -> Payouts<'_> {
+        Payouts { custody: self }
+    }
+}
+
+impl<'a> Payouts<'a> {
+    /// How many withdrawals are paid by payouts that are buried.
+    pub fn buried_payments(self) -> Option<Seq> {
+        self.custody.follower.price(self.custody.follower.buried()?).map(|(_, paid)| paid)
+    }
+
+    /// The payout that pays withdrawal `seq`, mined or pending.
+    pub fn of(self, seq: Seq) -> Option<PayoutRecord> {
+        let pending = || self.pending().filter(|payout| payout.payment(seq).is_some());
+        self.custody.follower.payout_of(seq).or_else(pending)
+    }
+
+    /// The payout in Basalt's mempool.
+    pub fn pending(self) -> Option<PayoutRecord> {
+        let (first, next) = (self.custody.basalt().baton()?.paid, self.pending_baton()?);
+        Some(PayoutRecord { txid: next.outpoint.txid, first, end: next.paid, mined_at: None })
+    }
+
+    /// The baton that it makes.
+    pub fn pending_baton(self) -> Option<Baton> {
+        let mempool = self.custody.mempool.view(self.custody.follower.books()?)?;
+        mempool.pending.map(|_| mempool.newest_baton)
+    }
+
+    /// The baton that the pending payout makes, or else the mined one. `None` while the mempool has yet to be polled at this block.
+    pub fn newest_baton(self) -> Option<Baton> {
+        let Custody { mempool, follower, poller, .. } = self.custody;
+        Some(mempool.view(follower.books()?).filter(|_| poller.is_current())?.newest_baton)
+    }
+
+    /// The last costly payouts that this node has approved since it started, oldest first.
+    pub fn costly(self) -> impl Iterator<Item = CostlyPayout> {
+        self.custody.signer.costly.noted()
+    }
+
+    /// How the pending payout was last bumped, if it was.
+    pub fn bump(self) -> Option<Bump> {
+        self.custody.mempool.bump(self.custody.basalt().baton()?.outpoint)
+    }
+
+    /// Why a saved withdrawal cannot be paid now even if all signers are there, if that is so. A device also knows when the reserve
+    /// is too small for the spend path that is left.
+    pub fn delay(self, chain: &Chain, now: Now) -> Option<Delay> {
+        let custody = self.custody;
+        let Some((view, mempool)) = custody.view(chain).filter(|_| custody.basalt().is_followed(now)) else {
+            return Some(Delay::BasaltUnreachable);
+        };
+        if mempool.estimate.is_none() {
+            return Some(Delay::NoEstimate);
+        }
+        // In an emergency, payments do not wait for seals.
+        let relies_on = if view.is_emergency() { chain.deep() } else { chain.sealed() };
+        let of = (view.books.block(), mempool.version, relies_on, view.destination());
+        let known = custody.diagnosis.get().filter(|known| known.of == of);
+        let diagnosis =
+            known.unwrap_or_else(|| Diagnosis { of, delay: diagnose(&view, &mempool, relies_on) });
+        custody.diagnosis.set(Some(diagnosis));
+        let estimates_differ = custody.coordinator.as_ref().is_some_and(Coordinator::estimates_differ);
+        let shortage = custody.coordinator.as_ref().and_then(Coordinator::shortage);
+        match diagnosis.delay {
+            None | Some(Delay::AwaitingSweeps | Delay::Gathering) if shortage.is_some() => shortage,
+            delay => delay.or(estimates_differ.then_some(Delay::EstimatesDiffer)),
+        }
+    }
+
+    /// The address at which an overdue withdrawal keeps the baton, although a later set has taken office.
+    pub fn held_for_overdue(self, chain: &'a Chain) -> Option<&'a Vault> {
+        self.custody.view(chain)?.0.held_for_overdue()
+    }
+}

@@ -1,0 +1,95 @@
+//! Answers to "is the money all there?".
+
+use books::records::Balance;
+use chain::Chain;
+use policy::tx::budget::{self, FeeBudget, RescueRates};
+use policy::tx::fee_outputs::Planner;
+use primitives::{FeeRate, Now, Sats};
+
+use super::Custody;
+use crate::status::diagnosis::sweeps_lack;
+
+/// The balance sheet, and what the reserve can pay for.
+#[derive(Clone, Copy)]
+pub struct Reserve<'a> {
+    custody: &'a Custody,
+}
+
+impl Custody {
+    /// The balance sheet, and what the reserve can pay for.
+    pub fn reserve(&self) -> Reserve<'_> {
+        Reserve { custody: self }
+    }
+}
+
+impl Reserve<'_> {
+    /// What deep reorgs of Basalt have cost the reserve. See [`Books::loss`](books::ledger::Books::loss).
+    pub fn loss(self, chain: &Chain) -> Sats {
+        self.custody.follower.loss(chain)
+    }
+
+    /// Whether this node follows Basalt, and has read the deposits behind an undone handover. Until then those count as lost.
+    pub fn knows_its_loss(self, chain: &Chain, now: Now) -> bool {
+        self.custody.basalt().is_followed(now) && self.custody.has_looked_ahead(chain)
+    }
+
+    /// What a top-up must exceed.
+    pub fn deficit(self, chain: &Chain) -> Sats {
+        self.custody.losses(chain).deficit
+    }
+
+    /// The balance sheet.
+    pub fn balance(self, chain: &Chain) -> Option<Balance> {
+        Some(self.custody.follower.books()?.balance(self.loss(chain)))
+    }
+
+    /// The same for a client. `None` while it might count a deposit behind an undone handover as lost.
+    pub fn known_balance(self, chain: &Chain) -> Option<Balance> {
+        self.balance(chain).filter(|_| self.custody.has_looked_ahead(chain))
+    }
+
+    /// The reserve, less what was paid to an old address and has not been swept. Only this much can pay fees.
+    pub fn secure(self, chain: &Chain) -> Option<Sats> {
+        Some(self.custody.follower.books()?.secure_reserve(self.loss(chain)))
+    }
+
+    /// What is left of the daily limit: for the fees of payouts, and for sweeps.
+    pub fn fee_limit_left(self, chain: &Chain) -> Option<(Sats, Sats)> {
+        let books = self.custody.follower.books()?;
+        let limit = books.limit().under(chain.params_at(chain.sealed().height).daily_fee_limit);
+        Some((limit.left_for_payouts(), limit.left_for_sweeps()))
+    }
+
+    /// The highest market fee rate at which the reserve could evict any pin, if the market is above that.
+    pub fn outgrown_rescue_rate(self, chain: &Chain) -> Option<FeeRate> {
+        self.if_outgrown(self.rescue_rates(chain)?.of_reserve)
+    }
+
+    /// The same for the daily fee limit.
+    pub fn outgrown_fee_limit(self, chain: &Chain) -> Option<FeeRate> {
+        self.if_outgrown(self.rescue_rates(chain)?.of_limit)
+    }
+
+    /// The reserve that could evict any pin at the market fee rate.
+    pub fn needed_for_rescue(self) -> Option<Sats> {
+        Some(budget::reserve_for_rescue(self.custody.basalt().market_rate()?, &self.custody.genesis.params))
+    }
+
+    fn rescue_rates(self, chain: &Chain) -> Option<RescueRates> {
+        Some(budget::highest_rescue_rate(self.secure(chain)?, &chain.params_at(chain.sealed().height)))
+    }
+
+    fn if_outgrown(self, covered: FeeRate) -> Option<FeeRate> {
+        (self.custody.basalt().market_rate()? > covered).then_some(covered)
+    }
+
+    /// Whether coins that are worth sweeping stay at an old address because the reserve is at its floor.
+    pub fn is_at_floor(self, chain: &Chain) -> bool {
+        self.custody.follower.books().is_some_and(|books| {
+            let params = chain.params_at(chain.sealed().height);
+            let budget = FeeBudget::of(books, self.loss(chain), &params).sweeps;
+            budget < books.limit().under(params.daily_fee_limit).left_for_sweeps()
+                && sweeps_lack(&Planner::as_posted(&self.custody.genesis, books), budget)
+        })
+    }
+}

@@ -1,0 +1,368 @@
+//! A large payment to a numbered address may be charged more than the address states, but only what the market asks.
+
+use books::coins::MAX_SPARE_CONNECTORS;
+use chain::testing::account;
+use cosign::protocol::message::Message;
+use deposits::status::deposits::DepositState;
+use policy::tx::deposit::Deposit;
+use policy::tx::forward::ForwardTerms;
+use policy::tx::proposal::Terms;
+use policy::tx::refusal::Refusal;
+use primitives::{FeeRate, Sats};
+use vault::{AddressTerms, SpendPath};
+
+use crate::bench::{Bench, COIN, TICK, devices};
+use crate::burning::BY_SCRIPT;
+use crate::forwarding::{mine, most_expensive_forward, pay, pay_to, state};
+use crate::stale_forwards::make_spare;
+use crate::{joint, thrift};
+
+const STATED: Sats = Sats(4_096);
+
+fn pay_as_customer(bench: &mut Bench, amount: u64) -> Deposit {
+    pay_to(bench, 0, AddressTerms::numbered(account(1).key(), STATED, 7), amount)
+}
+
+/// `None` unless it has been forwarded.
+fn charged(bench: &Bench, deposit: &Deposit) -> Option<Sats> {
+    let DepositState::Arrived { amount, .. } = state(bench, deposit) else { return None };
+    deposit.amount.checked_sub(amount)
+}
+
+fn verdict(bench: &Bench, terms: &ForwardTerms, fee: Sats) -> Option<Refusal> {
+    bench.signed_for(Terms::Forward(ForwardTerms { fee, ..terms.clone() })).err()
+}
+
+#[test]
+fn the_limit_that_is_suggested_in_a_quiet_market_outlasts_a_rise_to_sixty_sat_per_vb() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.set_market(1);
+    bench.save(&[50_000]);
+    bench.mine(1);
+    let suggested = bench.witness().basalt().forward_fees(&bench.chain).unwrap().suggested_limit;
+
+    bench.set_market(60);
+    bench.save(&[50_000]);
+    let deposit = pay(&mut bench, 0, 1, 5 * COIN, suggested);
+    mine(&mut bench, 3);
+
+    assert!(charged(&bench, &deposit).is_some(), "the limit was {suggested}");
+}
+
+#[test]
+fn a_steep_rise_strands_no_large_payment_of_a_customer_and_breaks_the_limit_of_no_plain_address() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.set_market(300);
+    let (large, small) = (pay_as_customer(&mut bench, 5 * COIN), pay_as_customer(&mut bench, COIN / 100));
+    let plain = pay(&mut bench, 0, 1, 5 * COIN, STATED);
+    mine(&mut bench, 3);
+
+    let charge = charged(&bench, &large).unwrap();
+    assert!(STATED < charge && charge < Sats(150_000), "{charge}");
+    assert_eq!([&small, &plain].map(|it| charged(&bench, it)), [None; 2]);
+}
+
+#[test]
+fn a_forward_above_the_stated_limit_is_replaced_when_the_market_leaves_it_behind() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.set_market(50);
+    let deposit = pay_as_customer(&mut bench, 5 * COIN);
+    mine(&mut bench, 1);
+    assert!(bench.ledger.mempool().spender(&deposit.outpoint).is_some());
+    bench.set_market(200);
+    mine(&mut bench, 2);
+
+    assert!(charged(&bench, &deposit) > Some(Sats(50_000)));
+}
+
+#[test]
+fn a_hostile_coordinator_gets_no_more_of_the_higher_limit_than_the_top_of_the_band() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.mute = devices(0..15);
+    bench.set_market(40);
+    let large = pay_as_customer(&mut bench, 5 * COIN);
+    let own = pay(&mut bench, 0, 2, COIN, Sats(COIN));
+    mine(&mut bench, 1);
+
+    for deposits in [&[large][..], &[own, large]] {
+        for spend_path in [SpendPath::KeyPath, BY_SCRIPT] {
+            let burning = most_expensive_forward(&bench, 0, deposits, spend_path);
+            let draft =
+                custody::testing::draft(bench.witness(), &bench.chain, Terms::Forward(burning.clone()));
+            let top = FeeRate::from_sat_per_vb(51).fee_for(draft.unwrap().load.size);
+            let verdicts = [burning.fee, top + Sats(1), top].map(|fee| verdict(&bench, &burning, fee));
+            assert_eq!(verdicts, [Some(Refusal::FeeTooHigh), Some(Refusal::FeeTooHigh), None]);
+        }
+    }
+}
+
+#[test]
+fn nor_can_it_charge_that_for_the_script_before_the_payment_has_six_confirmations() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.mute = devices(0..15);
+    bench.set_market(40);
+    let deposits = [pay(&mut bench, 0, 2, COIN, Sats(COIN)), pay_as_customer(&mut bench, 5 * COIN)];
+    mine(&mut bench, 1);
+
+    let locks = |spend_path, fee| {
+        let terms =
+            ForwardTerms { fee: Sats(fee), ..most_expensive_forward(&bench, 0, &deposits, spend_path) };
+        let forward = bench.signed_for(Terms::Forward(terms)).unwrap();
+        assert_eq!(forward.version, bitcoin::transaction::Version::TWO);
+        Vec::from_iter(forward.input.iter().map(|it| it.sequence.to_relative_lock_time()))
+    };
+    assert_eq!(locks(BY_SCRIPT, 60_000), [None, None, Some(bitcoin::relative::LockTime::from_height(6))]);
+    assert_eq!([locks(BY_SCRIPT, 2_000), locks(SpendPath::KeyPath, 15_000)], [[None; 3]; 2]);
+}
+
+/// A forward of `deposits`, at so many sat/vB.
+pub(crate) fn at_rate(bench: &Bench, deposits: &[Deposit], spend_path: SpendPath, rate: u64) -> Terms {
+    let terms = most_expensive_forward(bench, 0, deposits, spend_path);
+    let draft = custody::testing::draft(bench.witness(), &bench.chain, Terms::Forward(terms.clone()));
+    let fee = FeeRate::from_sat_per_vb(rate).fee_for(draft.unwrap().load.size);
+    Terms::Forward(ForwardTerms { fee, ..terms })
+}
+
+/// A large payment has six confirmations, and a hostile device has two small ones of its own for each of those blocks.
+#[test]
+fn nor_after_it_has_held_the_connector_for_those_blocks_unless_five_devices_need_the_script() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.set_market(40);
+    let own = [(); 12].map(|()| pay(&mut bench, 0, 2, 200_000, Sats(100_000)));
+    let large = pay_as_customer(&mut bench, 5 * COIN);
+    bench.mute = devices(0..15);
+    mine(&mut bench, 1);
+    for pair in own.chunks(2) {
+        let terms = at_rate(&bench, pair, SpendPath::KeyPath, 41);
+        bench.ledger.submit(bench.signed_for(terms).unwrap()).unwrap();
+        mine(&mut bench, 1);
+    }
+
+    let costly = at_rate(&bench, &[large], BY_SCRIPT, 40);
+    for _ in 0..3 {
+        assert_eq!(thrift::verdict(&mut bench, 0, costly.clone()), Err(Refusal::Wasteful));
+        mine(&mut bench, 1);
+    }
+    let verdicts = [1, 2, 3, 4].map(|device| thrift::verdict(&mut bench, device, costly.clone()));
+    assert_eq!(verdicts[2..], [Err(Refusal::Wasteful), Ok(())]);
+}
+
+/// A deep reorg has undone so many handovers, and the forward of a large payment to the last of those sets.
+fn halted(handovers: usize) -> (Bench, Deposit) {
+    joint::undo_payment(Bench::with_connector(&[COIN; 5]), handovers, |bench| {
+        pay_to(bench, handovers, AddressTerms::numbered(account(1).key(), STATED, 7), 5 * COIN)
+    })
+}
+
+#[test]
+fn nor_while_a_deep_reorg_has_halted_the_vault() {
+    let (mut bench, large) = halted(0);
+    bench.mute = devices(0..15);
+    bench.set_market(40);
+    let costly = at_rate(&bench, &[large], BY_SCRIPT, 40);
+    assert_eq!(thrift::verdict(&mut bench, 0, costly), Err(Refusal::Wasteful));
+}
+
+#[test]
+fn a_halted_vault_still_gets_back_a_large_payment_that_needs_the_script() {
+    for handovers in [0, 1] {
+        let (mut bench, _) = halted(handovers);
+        bench.stall_every_session();
+        bench.set_market(40);
+        wait_for_the_script(&mut bench, 12);
+        let loss = bench.witness().reserve().loss(&bench.chain);
+        assert!(Sats(30_000) < loss && loss < Sats(200_000), "{handovers}: {loss}");
+    }
+}
+
+fn unannounced_deposits(bench: &mut Bench) -> [Deposit; 8] {
+    [(); 8].map(|()| {
+        let (account, amount) = (account(2).key(), Sats(200_000));
+        let outpoint = bench.send(&[bench.vault(0).deposit_address(account, amount).output(amount)]);
+        Deposit { outpoint, amount, account, max_fee: amount, customer: None }
+    })
+}
+
+/// What a large payment is charged after a hostile forward that pays just under the market, and is too large for the key path to replace.
+fn charge_after_a_pin(is_in_the_pin: bool) -> Sats {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.set_market(40);
+    let own = unannounced_deposits(&mut bench);
+    let large = pay_as_customer(&mut bench, 5 * COIN);
+    bench.mute = devices(0..15);
+    mine(&mut bench, 1);
+    let pinned = Vec::from_iter(own.into_iter().chain(is_in_the_pin.then_some(large)));
+    let pin = bench.signed_for(at_rate(&bench, &pinned, SpendPath::KeyPath, 39)).unwrap();
+    bench.ledger.submit(pin).unwrap();
+    bench.mute.clear();
+    for _ in 0..8 {
+        bench.mine(1);
+        bench.run(primitives::Millis(30_000));
+    }
+
+    bench.set_market(35);
+    mine(&mut bench, 4);
+    charged(&bench, &large).unwrap()
+}
+
+#[test]
+fn nor_does_it_get_honest_devices_to_evict_its_own_forward_by_the_script() {
+    let charge = charge_after_a_pin(false);
+    assert!(charge < Sats(20_000), "{charge}");
+}
+
+#[test]
+fn nor_if_its_own_forward_holds_the_large_payment_too() {
+    let charge = charge_after_a_pin(true);
+    assert!(charge < Sats(20_000), "it paid for the script: {charge}");
+}
+
+/// A block cuts short a session that four devices have stalled, and their pin then lasts until the market rises.
+fn with_a_large_payment_pinned_until_it_is_old() -> (Bench, Deposit) {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    // They pin every spare connector too, or the payment would go by one of those.
+    let spares = [(); MAX_SPARE_CONNECTORS].map(|()| make_spare(&mut bench));
+    bench.set_market(40);
+    let connectors = [None].into_iter().chain(spares.map(Some));
+    let pins = Vec::from_iter(connectors.map(|spare| (spare, unannounced_deposits(&mut bench))));
+    let large = pay_as_customer(&mut bench, 5 * COIN);
+    let hostile = devices(0..4);
+    bench.mute = hostile.clone();
+    bench.intercepts =
+        Box::new(move |from, it| hostile.contains(&from) && matches!(it, Message::PartialSignatures { .. }));
+    bench.mine(1);
+    while bench.intercepted.is_empty() {
+        bench.run(TICK);
+    }
+    for (spare, own) in pins {
+        let Terms::Forward(pin) = at_rate(&bench, &own, SpendPath::KeyPath, 39) else { unreachable!() };
+        bench
+            .ledger
+            .submit(bench.signed_for(Terms::Forward(ForwardTerms { spare, ..pin })).unwrap())
+            .unwrap();
+    }
+    wait_for_the_script(&mut bench, 6);
+    (bench, large)
+}
+
+/// With them, one honest device that asked for the script would make five.
+#[test]
+fn four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_old() {
+    let (mut bench, large) = with_a_large_payment_pinned_until_it_is_old();
+
+    bench.set_market(200);
+    bench.run(primitives::Millis(10_000));
+
+    assert!(bench.ledger.mempool().spender(&large.outpoint).is_some());
+    let mut forwards = bench.proposals.iter().filter(|it| matches!(it.terms, Terms::Forward(_)));
+    assert!(!forwards.any(|it| matches!(it.terms.spend_path(), SpendPath::Script { .. })));
+}
+
+#[test]
+#[should_panic(expected = "it pays for the script")]
+fn a_minute_of_stalls_at_its_own_address_does_not_make_a_large_payment_pay_for_the_script() {
+    let [usual, after_stalls] = [0, 60_000].map(|stalls| {
+        let (mut bench, large) = with_a_large_payment_pinned_until_it_is_old();
+        bench.stall_every_session();
+        bench.set_market(200);
+        bench.run(primitives::Millis(stalls));
+        bench.intercepts = Box::new(|_, _| false);
+        bench.run(primitives::Millis(60_000));
+        bench.ledger.mempool().spender(&large.outpoint).unwrap().fee
+    });
+
+    assert!(after_stalls <= usual, "it pays for the script: {after_stalls}, and not {usual}");
+}
+
+/// Nobody answers for the old set's sweeps. Four devices then stall one session of the new set.
+#[test]
+fn stalls_at_one_address_use_up_no_patience_at_another() {
+    let mut bench = Bench::new(&[COIN; 20]);
+    bench.elect();
+    bench.run(TICK);
+    bench.unsweepable = Some(primitives::Epoch(0));
+    bench.mine(1);
+    bench.run(primitives::Millis(35_000));
+    let is_by_script =
+        |it: &policy::tx::proposal::Proposal| matches!(it.terms.spend_path(), SpendPath::Script { .. });
+
+    let (deposit, hostile) = (pay(&mut bench, 1, 1, COIN, Sats(30_000)), devices(0..4));
+    bench.intercepts =
+        Box::new(move |from, it| hostile.contains(&from) && matches!(it, Message::PartialSignatures { .. }));
+    mine(&mut bench, 1);
+    bench.run(primitives::Millis(120_000));
+
+    assert!(bench.ledger.mempool().spender(&deposit.outpoint).is_some());
+    assert!(!bench.proposals.iter().any(|it| matches!(it.terms, Terms::Forward(_)) && is_by_script(it)));
+}
+
+/// The key path cannot pay for evicting that forward within the band, and nobody is hostile.
+#[test]
+fn a_forward_that_needed_the_script_is_replaced_when_the_market_leaves_it_behind() {
+    for sessions_recover in [false, true] {
+        let mut bench = Bench::with_connector(&[COIN; 5]);
+        bench.stall_every_session();
+        bench.set_market(40);
+        let large = pay_as_customer(&mut bench, 5 * COIN);
+        wait_for_the_script(&mut bench, 6);
+        assert!(bench.ledger.mempool().spender(&large.outpoint).is_some());
+
+        if sessions_recover {
+            bench.intercepts = Box::new(|_, _| false);
+        }
+        bench.set_market(60);
+        wait_for_the_script(&mut bench, 3);
+        assert!(charged(&bench, &large) > Some(Sats(60_000)), "{sessions_recover}");
+    }
+}
+
+fn wait_for_the_script(bench: &mut Bench, blocks: usize) {
+    for _ in 0..blocks {
+        bench.mine(1);
+        bench.run(primitives::Millis(70_000));
+    }
+}
+
+#[test]
+fn where_only_the_script_can_be_signed_a_large_payment_waits_that_long_and_holds_up_no_other() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.stall_every_session();
+    bench.set_market(40);
+    let deposits = [pay(&mut bench, 0, 2, COIN, Sats(COIN)), pay_as_customer(&mut bench, 5 * COIN)];
+
+    for (blocks, are_forwarded) in [(6, [true, false]), (2, [true, true])] {
+        wait_for_the_script(&mut bench, blocks);
+        assert_eq!(deposits.each_ref().map(|it| charged(&bench, it).is_some()), are_forwarded);
+    }
+}
+
+#[test]
+fn a_signer_without_an_estimate_allows_only_the_stated_limit() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    (bench.mute, bench.without_estimate) = (devices(0..15), devices(0..15));
+    let deposit = pay_as_customer(&mut bench, 5 * COIN);
+    mine(&mut bench, 1);
+
+    let burning = most_expensive_forward(&bench, 0, &[deposit], SpendPath::KeyPath);
+    let verdicts = [burning.fee, STATED + Sats(1), Sats(500)].map(|fee| verdict(&bench, &burning, fee));
+    assert_eq!(verdicts, [Some(Refusal::NoEstimate), Some(Refusal::NoEstimate), None]);
+}
+
+#[test]
+fn no_estimate_lets_a_charge_pass_a_thousandth_of_the_payment_or_a_hundredth_of_a_coin() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.mute = devices(0..15);
+    let deposits =
+        [(COIN, 100_000), (20 * COIN, 1_000_000)].map(|it| (pay_as_customer(&mut bench, it.0), it.1));
+    mine(&mut bench, 1);
+    bench.set_market(900);
+    mine(&mut bench, 1);
+
+    for (deposit, limit) in deposits {
+        let terms = most_expensive_forward(&bench, 0, &[deposit], BY_SCRIPT);
+        assert_eq!(verdict(&bench, &terms, terms.fee + Sats(1)), Some(Refusal::OverBudget));
+        let forward = bench.signed_for(Terms::Forward(terms)).unwrap();
+        let (_, named) = chain::memo_entries(&forward.output).next().unwrap();
+        assert_eq!(deposit.amount.0 - named.0, limit);
+    }
+}

@@ -1,0 +1,119 @@
+//! What a deep reorg costs, who bears that, and what the operators are told.
+
+use bitcoin::OutPoint;
+use chain::BURIED_DEPTH;
+use chain::testing::account;
+use custody::Losses;
+use deposits::undone::UndoneDeposits;
+use primitives::{Epoch, Millis, Sats};
+
+use crate::bench::{Bench, COIN};
+use crate::deposit_answers::with_an_undone_forward;
+use crate::recovery::lose_a_deposit;
+use crate::recycling::finish;
+
+fn losses(bench: &Bench) -> Losses {
+    bench.witness().losses(&bench.chain)
+}
+
+/// The new branch has the handover ahead of the deposit, and the old set does not sign. Returns the losses from before it was mined again.
+fn with_an_undone_deposit_at_a_silent_address() -> (Bench, OutPoint, Losses) {
+    let mut bench = Bench::with(&[COIN; 5], 2 * COIN, chain::Params::default());
+    let (fork, deposit) = (bench.ledger.height(), bench.deposit(0, &account(1), COIN));
+    let payment = bench.ledger.transaction(&deposit.txid).unwrap().clone();
+    bench.mine(BURIED_DEPTH);
+    bench.save(&[]);
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.clear_mempool();
+    bench.mine(BURIED_DEPTH);
+    bench.save(&[]);
+    bench.hand_over();
+    finish(&mut bench);
+    let before = losses(&bench);
+    assert!(before.loss > Sats(COIN / 2));
+
+    bench.unsweepable = Some(Epoch(0));
+    bench.ledger.mine_privately([payment]);
+    (bench, deposit, before)
+}
+
+#[test]
+fn an_undone_deposit_counts_as_lost_while_it_is_stuck_at_an_address_whose_signers_are_gone() {
+    let (mut bench, deposit, before) = with_an_undone_deposit_at_a_silent_address();
+    bench.mine_slowly(2 * BURIED_DEPTH);
+    assert_eq!(losses(&bench), Losses { unswept: before.loss, ..Losses::default() });
+
+    bench.mine_slowly(2 * BURIED_DEPTH);
+    assert!(bench.ledger.coin(&deposit).is_some());
+    assert_eq!(losses(&bench), Losses { stuck: before.loss, ..before }, "the stuck deposit counts as repaid");
+}
+
+#[test]
+fn a_stuck_deposit_holds_up_no_withdrawal_and_counts_again_once_its_signers_return() {
+    let (mut bench, ..) = with_an_undone_deposit_at_a_silent_address();
+    bench.mine_slowly(4 * BURIED_DEPTH);
+    bench.save(&[COIN]);
+    bench.mine_slowly(1);
+    assert!(bench.paid() == bench.requested && losses(&bench).stuck > Sats::ZERO);
+
+    bench.unsweepable = None;
+    bench.mine_slowly(3 * BURIED_DEPTH);
+    assert_eq!(losses(&bench), Losses::default());
+}
+
+#[test]
+#[should_panic(expected = "the reserve has paid")]
+fn a_deposit_that_its_sender_takes_back_in_a_deep_reorg_costs_the_reserve_nothing() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    let reserve = bench.balance().reserve;
+    lose_a_deposit(&mut bench, COIN / 100);
+
+    assert_eq!(bench.balance().reserve, reserve, "the reserve has paid");
+}
+
+/// The faucet stands for two senders. Neither chain shows who is behind a payment.
+#[test]
+#[should_panic(expected = "it has gone to the advance")]
+fn an_accounts_next_deposit_does_not_pay_for_one_that_a_stranger_took_back() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    lose_a_deposit(&mut bench, COIN / 100);
+    bench.save(&[]);
+    let before = bench.chain.account(account(0).key()).balance;
+
+    bench.deposit(0, &account(0), COIN / 200);
+    bench.mine(BURIED_DEPTH);
+    bench.save(&[]);
+
+    assert!(bench.chain.account(account(0).key()).balance > before, "it has gone to the advance");
+}
+
+#[test]
+#[should_panic(expected = "it stays unsure for ever")]
+fn nodes_answer_again_after_every_disk_and_every_server_has_lost_an_undone_forward() {
+    let (mut bench, _) = with_an_undone_forward();
+    bench.keeps_stale_blocks = false;
+    bench.restart_all(|_| store::MemoryStore::shared());
+    bench.run(Millis(120_000));
+
+    assert_eq!(bench.witness().deposits().undone(), UndoneDeposits::Known, "it stays unsure for ever");
+}
+
+#[test]
+#[should_panic(expected = "the stuck deposit counts as repaid")]
+fn the_balance_sheet_counts_a_stuck_deposit_as_lost_too() {
+    let (mut bench, _, before) = with_an_undone_deposit_at_a_silent_address();
+    let shown = |bench: &Bench| {
+        let reserve = bench.witness().reserve();
+        [reserve.known_balance(&bench.chain).unwrap().reserve, reserve.secure(&bench.chain).unwrap()]
+    };
+    bench.mine_slowly(2 * BURIED_DEPTH);
+    let while_it_may_be_swept = shown(&bench);
+
+    bench.mine_slowly(2 * BURIED_DEPTH);
+
+    assert_eq!(
+        shown(&bench).map(|it| it + before.loss),
+        while_it_may_be_swept,
+        "the stuck deposit counts as repaid"
+    );
+}

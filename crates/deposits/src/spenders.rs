@@ -1,0 +1,187 @@
+//! Which payments their owners have taken back. Any other spend that is not a forward is a theft.
+//!
+//! Only the witness shows a reclaim, and blocks are read without their witnesses. So a block that may hold one is fetched again, whole.
+//! The witness names the account and the vault, so a node finds every reclaim, even if it never watched the address.
+
+use std::collections::BTreeMap;
+
+use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, Txid};
+use books::basalt::{Request, Witnesses};
+use books::coins::Address;
+use books::ledger::Books;
+use books::stored::deposit_rules_at;
+use books::timeouts;
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{Chain, SECOND_RULES};
+use primitives::{BasaltHeight, Height, Key, Millis, Sats, Timer, codec};
+use store::{SharedStore, Store, Table};
+use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
+
+use super::records::{OutputKey, Records, Source, Spending, output_key};
+
+/// The blocks whose witnesses have yet to be read, by height.
+const UNREAD: Table<u64, Source> = Table::new("deposits/unread-spends");
+const RECLAIMS: Table<OutputKey, Reclaim> = Table::new("deposits/reclaims");
+/// What each reclaimed payment had paid. A reclaim that an earlier release stored has no row.
+const AMOUNTS: Table<OutputKey, Sats> = Table::new("deposits/reclaimed-amounts");
+/// It is there from a migration until the blocks that release 0.1.0 may have misread are among the unread ones.
+const MISREAD: Table<(), ()> = Table::new("deposits/misread-spends");
+/// The spends that true sightings have shown.
+const SIGHTED: Table<OutputKey, Spending> = Table::new("deposits/sighted-spends");
+
+/// More than the outputs of a standard transaction.
+const MOST_ROWS: usize = 4_096;
+
+/// A spend by the account's leaf of a deposit address. It counts only while its block is on the best chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reclaim {
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    pub(crate) deposit: OutPoint,
+    pub(crate) account: Key,
+    /// The vault that the address was derived from. It may be another network's.
+    pub(crate) vault: Address,
+    pub(crate) spent: Spending,
+}
+
+/// Release 0.1.0 knew no reclaim from a numbered address, and went on reading Basalt after the other nodes were upgraded.
+pub(super) fn doubt_reclaims(store: &dyn Store) {
+    MISREAD.put(store, &(), &());
+}
+
+/// Whether a sighting after `block` comes too late for a payment that was reclaimed at `height`.
+///
+/// Release 0.1.0 has shown its reclaimed payments in full and could not sight them, so it is never too late for those.
+pub(crate) fn ends_sightings(chain: &Chain, block: Height, height: BasaltHeight) -> bool {
+    has_buried(chain, block, height) && chain.buried_before_the_upgrade() < Some(height)
+}
+
+pub(crate) fn has_buried(chain: &Chain, block: Height, height: BasaltHeight) -> bool {
+    chain.header_at(block).is_some_and(|it| it.basalt_height >= height)
+}
+
+pub struct Spenders {
+    /// See [`doubt_reclaims`].
+    has_doubts: bool,
+    store: SharedStore,
+    unread: BTreeMap<BasaltHeight, Source>,
+    /// The block that Basalt has been asked for.
+    asked: Option<Source>,
+    retry: Timer,
+}
+
+impl Spenders {
+    pub(super) fn open(store: SharedStore) -> Self {
+        let unread = UNREAD.scan(&*store, &0, usize::MAX).into_iter().map(|it| (it.height, it)).collect();
+        Self {
+            has_doubts: MISREAD.get(&*store, &()).is_some(),
+            store,
+            unread,
+            asked: None,
+            retry: Timer::default(),
+        }
+    }
+
+    pub(crate) fn reclaim(&self, deposit: OutPoint) -> Option<Reclaim> {
+        RECLAIMS.get(&*self.store, &output_key(deposit))
+    }
+
+    /// Whether an earlier release stored `reclaim`, and so has shown it without waiting for a seal.
+    pub(crate) fn is_inherited(&self, reclaim: &Reclaim) -> bool {
+        AMOUNTS.get(&*self.store, &output_key(reclaim.deposit)).is_none()
+    }
+
+    /// What was paid, if `reclaim` was mined under the second rules. Release 0.2.0 may have called any other final without an amount.
+    pub(crate) fn amount_to_show(&self, reclaim: &Reclaim) -> Option<Sats> {
+        let amount = AMOUNTS.get(&*self.store, &output_key(reclaim.deposit));
+        amount.filter(|_| deposit_rules_at(&*self.store, reclaim.spent.mined.height) >= SECOND_RULES)
+    }
+
+    pub(super) fn add_sighted(&self, deposit: OutPoint, spending: Spending) {
+        SIGHTED.put(&*self.store, &output_key(deposit), &spending);
+    }
+
+    /// The reclaim of `deposit` and its sighted spend, on any branch.
+    pub(super) fn of(&self, deposit: OutPoint) -> impl Iterator<Item = Spending> {
+        self.reclaim(deposit)
+            .map(|it| it.spent)
+            .into_iter()
+            .chain(SIGHTED.get(&*self.store, &output_key(deposit)))
+    }
+
+    /// The reclaims of one transaction's outputs.
+    pub(crate) fn reclaims(&self, txid: Txid) -> impl Iterator<Item = Reclaim> {
+        RECLAIMS.under(&*self.store, txid.to_byte_array()).take(MOST_ROWS)
+    }
+
+    /// Whether `spending` is the owner's reclaim. `None` until the witnesses of its block have been read.
+    pub(crate) fn is_reclaim(&self, deposit: OutPoint, spending: Spending) -> Option<bool> {
+        let is_reclaim = self.reclaim(deposit).is_some_and(|it| it.spent.by == spending.by);
+        (is_reclaim || !self.unread.contains_key(&spending.mined.height)).then_some(is_reclaim)
+    }
+
+    pub fn oldest_unread(&self) -> Option<BasaltHeight> {
+        if self.has_doubts { Some(BasaltHeight::ZERO) } else { self.unread.keys().next().copied() }
+    }
+
+    /// After a migration, has every block read again that could hold a reclaim from a numbered address. None was paid before the upgrade.
+    pub fn end_doubts(&mut self, chain: &Chain, books: &Books, records: &Records) {
+        if !std::mem::take(&mut self.has_doubts) {
+            return;
+        }
+        if let Some(upgrade) = chain.buried_before_the_upgrade() {
+            let heights = (upgrade.plus(RECLAIM_AFTER_BLOCKS.into()).0..=books.height().0).map(BasaltHeight);
+            heights.filter_map(|height| records.source_at(books, height)).for_each(|block| self.add(block));
+        }
+        MISREAD.remove(&*self.store, &());
+    }
+
+    /// Takes a block that may hold a reclaim.
+    pub(super) fn add(&mut self, block: Source) {
+        UNREAD.put(&*self.store, &block.height.0.into(), &block);
+        self.unread.insert(block.height, block);
+    }
+
+    /// The next request, unless one is outstanding. A block that a reorg has undone is dropped.
+    pub fn ask(&mut self, now: Millis, is_on_best_chain: impl Fn(Source) -> bool) -> Option<Request> {
+        while self.asked.is_none() && !self.retry.is_running(now) {
+            let block = *self.unread.values().next()?;
+            if is_on_best_chain(block) {
+                self.asked = Some(block);
+                return Some(Request::Witnesses(block.height));
+            }
+            self.remove(block);
+        }
+        None
+    }
+
+    /// Takes Basalt's answer.
+    pub fn handle_witnesses(&mut self, witnesses: Option<Witnesses>, records: &Records, now: Millis) {
+        let asked = self.asked.take().filter(|asked| self.unread.get(&asked.height) == Some(asked));
+        let Some((mined, witnesses)) = asked.zip(witnesses).filter(|(asked, it)| asked.block == it.block)
+        else {
+            return self.retry.start(now, timeouts::BLOCK_RETRY_AFTER);
+        };
+        for (deposit, (by, witness, spent)) in witnesses.of_inputs {
+            // Basalt has checked the witness only if the output is Taproot. A miner can spend a later version with any witness.
+            if spent.script_pubkey.is_p2tr()
+                && let Some((account, vault)) = DepositAddress::reclaimed_by(&witness)
+                && let Some(vault) = Address::of(&vault)
+            {
+                let reclaim = Reclaim { deposit, account, vault, spent: Spending { by, mined } };
+                if self.reclaim(deposit) != Some(reclaim) {
+                    AMOUNTS.put(&*self.store, &output_key(deposit), &spent.value.into());
+                }
+                records.note_move(deposit, || Some(self.reclaim(deposit)?.spent.mined), mined);
+                RECLAIMS.put(&*self.store, &output_key(deposit), &reclaim);
+                records.add_to_account(account, mined.height, deposit);
+            }
+        }
+        self.remove(mined);
+    }
+
+    fn remove(&mut self, block: Source) {
+        UNREAD.remove(&*self.store, &block.height.0.into());
+        self.unread.remove(&block.height);
+    }
+}

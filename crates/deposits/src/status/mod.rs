@@ -1,0 +1,6 @@
+//! What a user is told of deposits. Nothing here decides anything.
+
+pub mod deposits;
+mod deposits_cursor;
+mod deposits_list;
+pub mod feed;

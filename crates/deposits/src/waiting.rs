@@ -1,0 +1,145 @@
+//! The payments that may still have to be announced. All are on disk, and those that can pay most are in memory too.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, Txid};
+use books::ledger::Books;
+use chain::BURIED_DEPTH;
+use policy::view::announcement::{Announcement, MAX_POOLED, by_priority};
+use policy::view::pool::AGED_AFTER_BLOCKS;
+use primitives::{BasaltHeight, Epoch};
+use store::{SharedStore, Store, Table};
+
+use super::records::{self, OutputKey, Payment, Records, output_key};
+
+/// The most that stay in memory after a [review](Waiting::review). The last [`by_priority`] wait on disk, and return in turn.
+///
+/// Between reviews there can be twice as many, so that they need not be sorted for each one that is added.
+const MAX_LOADED: usize = 4 * MAX_POOLED;
+
+const OPEN: Table<OutputKey, Announcement> = Table::new("deposits/open");
+
+pub(super) struct Waiting {
+    store: SharedStore,
+    loaded: BTreeMap<OutPoint, Payment>,
+    /// Whose turn it is to return, once some have been left on disk.
+    next_to_load: Option<OutputKey>,
+    /// The height at which this node first saw that each set of its payments had stopped forwarding. A reorg can undo that.
+    stopped: BTreeMap<Epoch, BasaltHeight>,
+    is_review_due: bool,
+}
+
+/// Earlier releases closed every aged payment. Those whose sets have stopped forwarding are soon closed again.
+pub(super) fn reopen_unspent(store: &dyn Store) {
+    for Payment { announcement, .. } in records::unspent_payments(store) {
+        OPEN.put(store, &output_key(announcement.deposit.outpoint), &announcement);
+    }
+}
+
+impl Waiting {
+    pub(super) fn open(store: SharedStore, records: &Records) -> Self {
+        let mut waiting = Self {
+            store,
+            loaded: BTreeMap::new(),
+            next_to_load: None,
+            stopped: BTreeMap::new(),
+            is_review_due: false,
+        };
+        waiting.next_to_load = waiting.load(OutputKey::default(), MAX_LOADED, records);
+        waiting
+    }
+
+    /// Returns the key after those that it has loaded, if there is one.
+    fn load(&mut self, from: OutputKey, count: usize, records: &Records) -> Option<OutputKey> {
+        let mut outpoints =
+            OPEN.scan(&*self.store, &from, count + 1).into_iter().map(|it| it.deposit.outpoint);
+        self.loaded.extend(outpoints.by_ref().take(count).filter_map(|it| Some((it, records.payment(it)?))));
+        outpoints.next().map(output_key)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Payment> {
+        self.loaded.values()
+    }
+
+    pub(super) fn of_transaction(&self, txid: Txid) -> impl Iterator<Item = Announcement> {
+        self.loaded
+            .range(OutPoint::new(txid, 0)..=OutPoint::new(txid, u32::MAX))
+            .map(|(_, it)| it.announcement)
+    }
+
+    pub(super) fn add(&mut self, payment: Payment) {
+        let outpoint = payment.announcement.deposit.outpoint;
+        OPEN.put(&*self.store, &output_key(outpoint), &payment.announcement);
+        self.loaded.insert(outpoint, payment);
+    }
+
+    /// The same between blocks.
+    pub(super) fn add_late(&mut self, payment: Payment, books: &Books, records: &Records) {
+        if !is_done(&payment, books, records, &self.stopped) {
+            self.add(payment);
+            if self.loaded.len() >= 2 * MAX_LOADED {
+                self.trim(|_| true);
+            }
+        }
+    }
+
+    pub(super) fn block_connected(
+        &mut self,
+        books: &Books,
+        records: &Records,
+        forwards: impl Fn(Epoch) -> bool,
+    ) {
+        self.is_review_due = true;
+        if self.loaded.len() >= 2 * MAX_LOADED {
+            self.review(books, records, forwards);
+        }
+    }
+
+    /// Closes the payments that are done, and gives others their turn in memory, if a block has come since it last did.
+    ///
+    /// That takes time for each payment, however small. So a node that catches up leaves it until the tip, unless its memory is full.
+    pub(super) fn review(&mut self, books: &Books, records: &Records, forwards: impl Fn(Epoch) -> bool) {
+        if !std::mem::take(&mut self.is_review_due) {
+            return;
+        }
+        if let Some(from) = self.next_to_load {
+            self.next_to_load = Some(self.load(from, MAX_POOLED, records).unwrap_or_default());
+        }
+        let sets = BTreeSet::from_iter(self.iter().map(|it| it.announcement.epoch));
+        for epoch in sets {
+            self.stopped.entry(epoch).or_insert(books.height());
+        }
+        self.stopped.retain(|&epoch, _| !forwards(epoch));
+        for (outpoint, _) in self.loaded.extract_if(.., |_, it| is_done(it, books, records, &self.stopped)) {
+            OPEN.remove(&*self.store, &output_key(outpoint));
+        }
+        if self.loaded.len() > MAX_LOADED {
+            self.trim(forwards);
+        }
+    }
+
+    /// A set that has stopped forwarding keeps its payments in memory only while there is room for all.
+    fn trim(&mut self, forwards: impl Fn(Epoch) -> bool) {
+        let all = || self.loaded.values().map(|it| it.announcement);
+        let mut sets = BTreeSet::from_iter(all().map(|it| it.epoch));
+        sets.retain(|&epoch| forwards(epoch));
+        let ranked = by_priority(all().filter(|it| sets.contains(&it.epoch)));
+        let kept = BTreeSet::from_iter(ranked.iter().take(MAX_LOADED).map(|it| it.deposit.outpoint));
+        self.loaded.retain(|outpoint, _| kept.contains(outpoint));
+        self.next_to_load.get_or_insert_default();
+    }
+}
+
+/// One that is not on the best chain is not done. It may be mined again, or lie in a block that a restarted node has yet to reach.
+fn is_done(
+    payment: &Payment,
+    books: &Books,
+    records: &Records,
+    stopped: &BTreeMap<Epoch, BasaltHeight>,
+) -> bool {
+    let spent = payment.spent.filter(|it| records.is_on_best_chain(books, it.mined));
+    let is_buried = |height| books.confirmations(height) >= BURIED_DEPTH;
+    let is_aged = books.confirmations(payment.mined.height) > AGED_AFTER_BLOCKS;
+    spent.is_some_and(|it| is_buried(it.mined.height))
+        || (is_aged && stopped.get(&payment.announcement.epoch).copied().is_some_and(is_buried))
+}

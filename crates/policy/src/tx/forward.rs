@@ -1,0 +1,144 @@
+//! Forwards: moving payments from accounts' deposit addresses into the vault.
+//!
+//! ```text
+//! connector ──┐             ┌─▶ one UTXO at the set's own address
+//! deposit ────┼─▶ forward ──┼─▶ the next connector
+//! deposit ────┘             └─▶ a memo with each deposit's account and amount
+//! ```
+//!
+//! The books read it as a deposit with several names. Three things make it harmless to sign, even if it is kept back for a year:
+//!
+//! - A signature commits to the amount and the script of every input, and a deposit address commits to its account, customer and fee limit.
+//!   So signers need not look the deposits up. A coordinator that lies about one gets an invalid transaction.
+//! - The deposits pay for it, each within its own limit, and the memo names what is left. Nothing is deducted later.
+//! - It spends its set's connector or a spare one, which the books follow. The set is not safe to forget until all of those are spent,
+//!   and then no forward that was ever signed is still valid.
+
+use bitcoin::{Amount, OutPoint, Sequence, TxOut, VarInt};
+use books::coins::CONNECTOR;
+use borsh::{BorshDeserialize, BorshSerialize};
+use primitives::{Epoch, FeeRate, Key, Sats, VBytes, codec};
+use vault::{SpendPath, Tier, Vault};
+
+use super::deposit::Deposit;
+use super::refusal::{Refusal, require};
+use super::spend::{IMPOSSIBLE, Spend, VAULT_OUTPUT_BYTES};
+use crate::view::chains::View;
+
+/// More deposits than a standard transaction can forward, even by the key path.
+pub const MAX_DEPOSITS: usize = 1_024;
+
+/// A forward by the script charges a deposit more than its address states only once it has this many confirmations.
+///
+/// The script is many times larger than the other spend paths, and the coordinator chooses. Without this head start for the honest ones,
+/// a hostile device could make every large deposit pay for it. A relative lock time has Basalt enforce it, so no signer looks a deposit up.
+pub const COSTLY_SCRIPT_AFTER_BLOCKS: u16 = 6;
+
+/// An address outlasts the market in which it was made. This pays for a lone forward by the key path at about 80 sat/vB.
+const LEAST_SUGGESTED_LIMIT: Sats = Sats(1 << 15);
+
+/// What a coordinator chooses about a forward.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ForwardTerms {
+    /// The set whose deposit addresses were paid.
+    pub from: Epoch,
+    /// The payments.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_DEPOSITS, _, _>")]
+    pub deposits: Vec<Deposit>,
+    /// How it is to be signed.
+    pub spend_path: SpendPath,
+    /// What it pays the miner.
+    pub fee: Sats,
+    /// The spare connector that it spends, unless it spends the set's own.
+    pub spare: Option<Spare>,
+}
+
+/// A second connector that a payout has made for a set. The books hold it as ordinary dust, and it serves for one forward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Spare(#[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")] pub OutPoint);
+
+/// What a deposit is charged for its forward, at one market fee rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ForwardFees {
+    /// In a large forward by the key path. A deposit that cannot pay this has to wait for the market to fall.
+    pub least: Sats,
+    /// Alone in a forward by the key path.
+    pub alone: Sats,
+    /// A limit to put in a new address. It pays for a forward of its own by the script, at twice the fee rate. It is a power of two, so
+    /// that an account's address seldom changes, and can be found again from the account's key alone.
+    pub suggested_limit: Sats,
+}
+
+impl ForwardFees {
+    pub fn at(view: &View, from: &Vault, rate: FeeRate) -> Self {
+        let each = |rate: FeeRate, spend_path, count| {
+            charge(view, count, rate.fee_for(size(from, spend_path, count)))
+        };
+        let generous = each(rate.scaled(2, 1), largest_spend_path(from), 1).max(LEAST_SUGGESTED_LIMIT);
+        Self {
+            least: each(rate, SpendPath::KeyPath, MAX_DEPOSITS),
+            alone: each(rate, SpendPath::KeyPath, 1),
+            suggested_limit: Sats(generous.0.checked_next_power_of_two().unwrap_or(u64::MAX)),
+        }
+    }
+}
+
+pub fn build(view: &View, terms: &ForwardTerms) -> Result<Spend, Refusal> {
+    build_into(view, view.vault_of(terms.from).ok_or(Refusal::UnknownEpoch)?, terms)
+}
+
+/// The forward that spends the connector of `to`, and pays its address. Users' money is lost if a deposit is charged more than its address allows.
+pub(super) fn build_into(view: &View, to: &Vault, terms: &ForwardTerms) -> Result<Spend, Refusal> {
+    let ForwardTerms { deposits, spend_path, fee, spare, .. } = terms;
+    let connector = match *spare {
+        Some(Spare(coin)) => Some(coin).filter(|coin| view.books.spare_connectors(to.into()).contains(coin)),
+        None => view.books.at(to.into()).connector,
+    };
+    let connector = connector.ok_or(Refusal::NoConnector)?;
+    require(!deposits.is_empty(), Refusal::NothingNew)?;
+    let charge = charge(view, deposits.len(), *fee);
+    require(deposits.iter().all(|deposit| charge <= deposit.affordable_fee()), Refusal::OverBudget)?;
+
+    let credits: Vec<_> = deposits.iter().map(|it| (it.account, it.amount.saturating_sub(charge))).collect();
+    let value = deposits.iter().map(|deposit| deposit.amount).sum::<Sats>().saturating_sub(*fee);
+    let outputs = vec![to.output(value), to.output(CONNECTOR), memo(&credits)];
+    let size = size(to, *spend_path, deposits.len());
+    let mut spend = Spend::forward(to, *spend_path, (connector, CONNECTOR), deposits, outputs, size);
+    if matches!(spend_path, SpendPath::Script { .. }) {
+        let inputs = spend.tx.input.iter_mut().skip(1).zip(deposits);
+        for (input, _) in inputs.filter(|(_, it)| charge > it.affordable_above_market()) {
+            input.sequence = Sequence::from_height(COSTLY_SCRIPT_AFTER_BLOCKS);
+        }
+        spend.txid = spend.tx.compute_txid();
+    }
+    Ok(spend)
+}
+
+/// Whether `spend` is a forward by the script that charges a deposit more than its address states.
+pub fn is_costly_script(spend: &Spend) -> bool {
+    spend.tx.input.iter().any(|input| input.sequence == Sequence::from_height(COSTLY_SCRIPT_AFTER_BLOCKS))
+}
+
+/// What each of `deposits` pays: the fee for an account, and an equal share of the miner's `fee` and of one posted deposit fee.
+///
+/// The deposit fee pays for spending the forward's output later. It counts as at least a connector's amount, so that this output is
+/// always the larger of the two, which is the one that backs the memo.
+pub fn charge(view: &View, deposits: usize, fee: Sats) -> Sats {
+    let shared = fee + view.books.baton().prices.deposit_fee.max(CONNECTOR);
+    Sats(shared.0.div_ceil(deposits.max(1) as u64)) + view.genesis.params.account_fee
+}
+
+pub fn size(from: &Vault, spend_path: SpendPath, deposits: usize) -> VBytes {
+    let script = chain::deposit_memo_len(deposits);
+    let memo = Amount::SIZE + VarInt::from(script).size() + script;
+    from.forward_size(spend_path, deposits, 3, 2 * VAULT_OUTPUT_BYTES + memo as u64).unwrap_or(IMPOSSIBLE)
+}
+
+/// The normal leaf, with the most signatures that it can need.
+pub fn largest_spend_path(from: &Vault) -> SpendPath {
+    SpendPath::Script { tier: Tier::Normal, members: from.leaf(Tier::Normal).most_members() as u8 }
+}
+
+fn memo(credits: &[(Key, Sats)]) -> TxOut {
+    TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(credits) }
+}

@@ -1,0 +1,243 @@
+//! A node's own view of Basalt's mempool: the newest snapshot, and what the node itself has broadcast since.
+//!
+//! Coordinators plan by it and the status shows it. A signer takes nothing from it but the estimate.
+
+use bitcoin::{OutPoint, Txid};
+use books::basalt::{Estimate, MempoolSnapshot, PendingPayout};
+use books::baton::{Baton, FIRST_PAYMENT};
+use books::ledger::Books;
+use books::undone::UndonePayouts;
+use primitives::{BasaltHeight, Epoch, FeeRate};
+use store::Store;
+
+/// An estimate expires once a poll has failed this many Basalt blocks after it, or none has come by the next. Each block makes a node poll.
+const ESTIMATE_LASTS_BLOCKS: u32 = 2;
+
+/// The pending payout was replaced by a more expensive one, so that it need not wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bump {
+    /// What made it necessary.
+    pub cause: BumpCause,
+    /// The rate of the payout that was replaced.
+    pub from: FeeRate,
+    /// The rate of its replacement.
+    pub to: FeeRate,
+}
+
+/// Why a payout was bumped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BumpCause {
+    /// The market fee rate had risen above it.
+    Market,
+    /// A recipient had spent from it, which the replacement had to pay for.
+    Pin,
+    /// Blocks had left it out, although it paid the estimate.
+    PassedOver,
+}
+
+#[derive(Default)]
+pub struct Mempool {
+    snapshot: Option<MempoolSnapshot>,
+    /// Basalt's height when it came.
+    taken_at: BasaltHeight,
+    /// Its height at the last poll that has failed since.
+    failed_at: Option<BasaltHeight>,
+    /// The snapshot that is under way may have missed a payout of our own that we already know of.
+    overtaken: bool,
+    /// Counts changes, so that work which depends on the snapshot is not repeated.
+    version: u64,
+    spends: Option<Spends>,
+}
+
+/// What was seen of the payouts that have replaced each other as spends of one baton.
+struct Spends {
+    baton: OutPoint,
+    first_entered: BasaltHeight,
+    /// The rate of the last one that was replaced after a block had left it out.
+    left_out: FeeRate,
+    bump: Option<Bump>,
+    /// The first of them if a reorg has returned it to the mempool, and how many it and its descendants were then.
+    returned: Option<(Txid, u64)>,
+}
+
+impl Spends {
+    /// Whether a recipient is known to have spent from `payout` while it was pending.
+    ///
+    /// Nobody is to blame for what a reorg returns along with it. The vault's own next payout and its sweeps are among those.
+    fn is_pinned(&self, payout: &PendingPayout) -> bool {
+        let returned = self.returned.filter(|&(txid, _)| txid == payout.tx.txid);
+        payout.with_descendants.count > returned.map_or(1, |(_, count)| count)
+    }
+}
+
+/// The mempool beside the newest block. A snapshot that is older still serves: what was mined, or lost to a conflict, drops out.
+#[derive(Clone, Copy)]
+pub struct MempoolView<'a> {
+    pub snapshot: &'a MempoolSnapshot,
+    pub version: u64,
+    /// This node's own estimate for the next block, unless its server has none or the last has expired. Nothing else may judge a fee.
+    pub estimate: Option<FeeRate>,
+    /// Its estimates, or else the posted price, which is good enough to tell users what a forward will cost.
+    pub market: Estimate,
+    /// The range of the devices' estimates. These are this node's, unless a coordinator has heard of others.
+    pub lowest_urgent: FeeRate,
+    pub highest_urgent: FeeRate,
+    pub highest_patient: FeeRate,
+    /// The payout that spends the mined baton.
+    pub pending: Option<&'a PendingPayout>,
+    /// Whether a recipient has pinned it.
+    pub is_pinned: bool,
+    /// The baton that the pending payout makes, or else the mined one.
+    pub newest_baton: Baton,
+    /// How many blocks have left out the pending payout and those that it replaced.
+    pub missed: u32,
+    /// The rate of the newest of those payouts that a block has left out.
+    pub left_out: FeeRate,
+    /// Whether deposits wait for a forward. Only a coordinator sets it.
+    pub has_deposits: bool,
+    /// A set among theirs that has no connector, or needs a spare one. Only a coordinator sets it.
+    pub awaiting_connector: Option<Epoch>,
+}
+
+impl<'a> MempoolView<'a> {
+    /// The mempool as it will be once Basalt has accepted `payout`.
+    pub fn with(self, books: &Books, payout: Option<&'a PendingPayout>) -> Self {
+        match payout.and_then(|payout| books.baton().pass(&payout.tx)) {
+            Some(newest_baton) => Self { pending: payout, is_pinned: false, newest_baton, ..self },
+            None => self,
+        }
+    }
+}
+
+impl Mempool {
+    /// `None` until the mempool has been polled.
+    pub fn view(&self, books: &Books) -> Option<MempoolView<'_>> {
+        let (snapshot, baton) = (self.snapshot.as_ref()?, *books.baton());
+        let last = self.taken_at.plus(ESTIMATE_LASTS_BLOCKS);
+        let estimate = snapshot.estimate.filter(|_| books.height() <= last && self.failed_at < Some(last));
+        let market = estimate.unwrap_or(baton.prices.rate.into());
+        let empty = MempoolView {
+            snapshot,
+            version: self.version,
+            estimate: estimate.map(|it| it.urgent),
+            market,
+            lowest_urgent: market.urgent,
+            highest_urgent: market.urgent,
+            highest_patient: market.patient,
+            pending: None,
+            is_pinned: false,
+            newest_baton: baton,
+            missed: 0,
+            left_out: FeeRate::ZERO,
+            has_deposits: false,
+            awaiting_connector: None,
+        };
+        let snapshot = empty.with(books, snapshot.payout.as_ref());
+        let Some((spends, pending)) = self.spends.as_ref().zip(snapshot.pending) else {
+            return Some(snapshot);
+        };
+        let missed = books.height().0.saturating_sub(spends.first_entered.0);
+        let left_out = if pending.entered < books.height() { offered(pending) } else { spends.left_out };
+        Some(MempoolView { missed, left_out, is_pinned: spends.is_pinned(pending), ..snapshot })
+    }
+
+    /// The last bump of the payout that spends `baton`. It is for people: a snapshot can miss one.
+    pub fn bump(&self, baton: OutPoint) -> Option<Bump> {
+        self.spends.as_ref().filter(|spends| spends.baton == baton)?.bump
+    }
+
+    pub fn poll_begun(&mut self) {
+        self.overtaken = false;
+    }
+
+    pub fn poll_failed(&mut self, height: BasaltHeight) {
+        self.failed_at = Some(height);
+    }
+
+    pub fn update(
+        &mut self,
+        mut snapshot: MempoolSnapshot,
+        lists_sweeps: bool,
+        height: BasaltHeight,
+        books: Option<&Books>,
+        store: &dyn Store,
+    ) {
+        (self.taken_at, self.failed_at) = (height, None);
+        if let Some(known) = &self.snapshot {
+            if self.overtaken {
+                snapshot.payout.clone_from(&known.payout);
+            }
+            if !lists_sweeps {
+                snapshot.sweeps.clone_from(&known.sweeps);
+            }
+        }
+        self.replace(snapshot, |payout| {
+            is_spent_by_the_vault(payout, books)
+                || UndonePayouts::since(store, 0).iter().any(|it| it.txid == payout.tx.txid)
+        });
+    }
+
+    /// Notes a payout of our own that Basalt has accepted, so that the next one need not wait for a snapshot.
+    pub fn add_payout(&mut self, payout: PendingPayout) {
+        if let Some(known) = &self.snapshot {
+            self.replace(MempoolSnapshot { payout: Some(payout), ..known.clone() }, |_| false);
+            self.overtaken = true;
+        }
+    }
+
+    fn replace(&mut self, snapshot: MempoolSnapshot, was_mined: impl Fn(&PendingPayout) -> bool) {
+        let baton = snapshot.payout.as_ref().and_then(|payout| payout.tx.inputs.first());
+        self.spends = snapshot.payout.as_ref().zip(baton).map(|(new, &baton)| {
+            let old = self.snapshot.as_ref().and_then(|known| known.payout.as_ref());
+            match self.spends.take().filter(|spends| spends.baton == baton).zip(old) {
+                Some((spends, old)) => {
+                    let left_out = if old.entered < new.entered { offered(old) } else { spends.left_out };
+                    let market = snapshot.estimate.map_or(FeeRate::ZERO, |it| it.urgent);
+                    Spends { left_out, bump: bump(&spends, old, new, market).or(spends.bump), ..spends }
+                }
+                None => Spends {
+                    baton,
+                    first_entered: new.entered,
+                    left_out: FeeRate::ZERO,
+                    bump: None,
+                    returned: was_mined(new).then_some((new.tx.txid, new.with_descendants.count)),
+                },
+            }
+        });
+        self.version += u64::from(self.snapshot.as_ref() != Some(&snapshot));
+        self.snapshot = Some(snapshot);
+    }
+}
+
+/// Signers spend only what is mined, so this shows that a reorg has returned the payout, also to a node that never read its block.
+fn is_spent_by_the_vault(payout: &PendingPayout, books: Option<&Books>) -> bool {
+    let payments = books.map(Books::baton).and_then(|it| Some(it.pass(&payout.tx)?.paid.0 - it.paid.0));
+    let is_a_payment = |it: &OutPoint| {
+        it.vout
+            .checked_sub(FIRST_PAYMENT)
+            .is_some_and(|place| u64::from(place) < payments.unwrap_or(u64::MAX))
+    };
+    !payout.spent.iter().all(is_a_payment)
+}
+
+/// The rate that a block turns down if it leaves the payout out. A recipient's child may have raised it.
+fn offered(payout: &PendingPayout) -> FeeRate {
+    payout.own.rate().max(payout.chunk_rate)
+}
+
+/// Whether `new` replaces `old` for another reason than to pay more withdrawals.
+fn bump(spends: &Spends, old: &PendingPayout, new: &PendingPayout, market: FeeRate) -> Option<Bump> {
+    let (from, to) = (old.own.rate(), new.own.rate());
+    let cause = if old.tx.txid == new.tx.txid {
+        return None;
+    } else if spends.is_pinned(old) {
+        BumpCause::Pin
+    } else if old.chunk_rate < market {
+        BumpCause::Market
+    } else if old.entered < new.entered && from < to.scaled(3, 4) {
+        BumpCause::PassedOver
+    } else {
+        return None;
+    };
+    Some(Bump { cause, from, to })
+}
