@@ -94,6 +94,25 @@ pub struct AmendmentApproval {
     pub amendment: Option<Amendment>,
 }
 
+impl Amendment {
+    /// Producers that lack new rules stop. With more of them gone, the next election could be void.
+    pub const WEIGHT_FOR_RULES: u8 = 85;
+    /// How long a proposal can gather approvals.
+    const OPEN_SECONDS: u64 = 14 * chain::DAY_SLOTS;
+
+    /// The amendment with this `number` and the usual quorums, as it is proposed at the height `now`.
+    pub fn usual(change: AmendedPart, number: u32, now: Height, genesis: &chain::Genesis) -> Self {
+        let (threshold, count) =
+            (genesis.federation.threshold() as u8, genesis.federation.devices().len() as u8);
+        let (devices, weight_percent) = match change {
+            AmendedPart::Rules(_) => (threshold.midpoint(count), Self::WEIGHT_FOR_RULES),
+            AmendedPart::Fees(_) => (threshold, 50),
+        };
+        let last_height = now.plus(Self::OPEN_SECONDS / genesis.params.block_seconds);
+        Self { number, last_height, devices, weight_percent, change }
+    }
+}
+
 impl From<&chain::Params> for FeeSettings {
     fn from(&chain::Params { fee_cap, daily_fee_limit, reserve_target, .. }: &chain::Params) -> Self {
         Self { fee_cap, daily_fee_limit, reserve_target }

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from reader.basalt import Outpoint
 from reader.encoding import key_bytes
-from reader.requests import withdrawal_id
+from reader.requests import named_id, withdraw_action, withdrawal_id
 
 FINAL = ("saved", "pending", "paid")
 # How long a node may take to act on what it has just learned: to stop signing, or to send an event. No answer gets this allowance.
@@ -98,7 +98,11 @@ def judge_final(run, answer, seq):
 
 def judge_requests(run, places):
     for line in run.recorded("request"):
-        asked = withdrawal_id(key_bytes(line["account"]), line["nonce"], bytes.fromhex(line["script"]), line["sats"], line.get("reference"))
+        account, script = key_bytes(line["account"]), bytes.fromhex(line["script"])
+        if "nonce" in line:
+            asked = withdrawal_id(account, line["nonce"], script, line["sats"], line.get("reference"))
+        else:
+            asked = named_id(account, withdraw_action(script, line["sats"]), line["reference"])
         if asked.hex() != line["id"]:
             yield "wrong id", str(line)
     references = {line["id"]: line.get("reference") for line in run.recorded("request")}

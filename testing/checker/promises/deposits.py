@@ -84,10 +84,12 @@ def credited_in_full_and_no_sooner(run):
     if run.halted:
         return "nothing, since Basalt has undone a credit"
     opening = dict(map(tuple, run.genesis["accounts"]))
-    requests, incoming, credits = defaultdict(list), defaultdict(list), defaultdict(list)
+    requests, named, incoming, credits = defaultdict(list), defaultdict(list), defaultdict(list), defaultdict(list)
     for line in run.recorded("request") + run.recorded("transfer") + run.recorded("advertisement") + run.recorded("filler"):
-        if line["id"] in run.fees:
+        if line["id"] in run.fees and "nonce" in line:
             requests[line["account"]].append(line)
+        elif line["id"] in run.fees:
+            named[line["account"]].append((run.heights[line["id"]], line["sats"] + run.fees[line["id"]]))
     for block in run.larkspur:
         for transfer in (request["transfer"] for request in block["others"] if "transfer" in request):
             incoming[transfer["to"]].append((block["height"], transfer["amount"]))
@@ -106,7 +108,10 @@ def credited_in_full_and_no_sooner(run):
         credited = line["balance"] - opening.get(account, 0) + spent
         newest = min(buried[line["seen"][0]], run.basalt_tip(line["ms"]) - CONFIRMATIONS + 1)
         due = [credit for credit in credits[account] if credit.height < waiting_from[min(line["demand"][0], line["seen"][0])]]
-        least, most = (sum(sats for height, sats in incoming[account] if height <= sealed) for sealed in sorted([line["demand"][0], line["seen"][0]]))
+        # No nonce says whether a named request has left the balance, so the sealed block that the answer is from does.
+        moves, (first, last) = incoming[account] + [(height, -sats) for height, sats in named[account]], sorted([line["demand"][0], line["seen"][0]])
+        moved = [sum(sats for height, sats in moves if height <= sealed) for sealed in range(first, last + 1)]
+        least, most = min(moved), max(moved)
         owed = max(given[account], sum(credit.sats for credit in due))
         if credited - least < owed:
             yield "credited too little", f"{owed + least - credited} sat short: {line}"

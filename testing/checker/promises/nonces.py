@@ -15,7 +15,7 @@ def signed_by_nonce(run):
     """The ids of all that clients signed, by account and nonce."""
     ids = defaultdict(set)
     for kind in "request", "cancel", "transfer", "advertisement", "filler":
-        for line in run.recorded(kind):
+        for line in (line for line in run.recorded(kind) if "nonce" in line):
             ids[line["account"], line["nonce"]].add(line["id"])
     return ids
 

@@ -21,6 +21,10 @@ def one_request_for_each_reference(run: Evidence) -> Generator[tuple[str, str], 
     for use, error in reference_errors(uses):
         if error:
             yield error, str(use)
+    recorded = {each["id"]: (each.get("reference"), each.get("last_height")) for block in run.larkspur for each in block["references"]}
+    for line in (line for line in run.recorded("request") if "last_height" in line and line["id"] in run.heights):
+        if recorded.get(line["id"]) != (line["reference"], line["last_height"]):
+            yield "not recorded as it was named", str(line)
     answers = run.recorded("retried")
     for line in answers:
         if line["code"] not in (REFUSALS[line["flaw"]], *NODES_OWN_TROUBLES):

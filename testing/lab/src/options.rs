@@ -16,6 +16,8 @@ pub struct Options {
     pub binary: PathBuf,
     /// Another program, for the nodes alone.
     pub node_binary: Option<cluster::NodeBinary>,
+    /// The last release's `larkspur`, for a scenario that starts from it.
+    pub release_binary: Option<PathBuf>,
     /// Where the results go. The processes' settings and logs go in `cluster` inside it.
     pub out: PathBuf,
     /// How many producer processes share the producer keys.
@@ -47,6 +49,17 @@ impl Options {
     pub(crate) fn for_cluster(&self, dir: PathBuf) -> cluster::Options {
         let &Self { nodes, speed, seed, api_address, derivation, .. } = self;
         let (binary, node_binary) = (self.binary.clone(), self.node_binary.clone());
-        cluster::Options { binary, node_binary, dir, nodes, speed, seed, api_address, derivation }
+        let release_binary = self.release_binary.clone();
+        cluster::Options {
+            binary,
+            node_binary,
+            release_binary,
+            dir,
+            nodes,
+            speed,
+            seed,
+            api_address,
+            derivation,
+        }
     }
 }

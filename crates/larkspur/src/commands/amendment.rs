@@ -8,7 +8,6 @@ use api::{
     AmendedPart, Amendment, Amendments, ApprovedAmendment, Client, Encoded, FeeSettings, ProposedAmendment,
 };
 use bitcoin::hex::{DisplayHex, FromHex};
-use chain::DAY_SLOTS;
 use primitives::{Digest, FeeRate, GenesisHash, Millis, Sats};
 use serde_json::json;
 
@@ -16,11 +15,6 @@ use super::device::Cookie;
 use super::fee_ranges;
 use wallet::amount::Amount;
 use wallet::output::Output;
-
-/// How long a proposal can gather approvals.
-const OPEN_SECONDS: u64 = 14 * DAY_SLOTS;
-/// Producers that lack new rules stop. With more of them gone, the next election could be void.
-const WEIGHT_FOR_RULES: u8 = 85;
 
 type Rows = Vec<(&'static str, String)>;
 /// An amendment after its checksum, which covers the network.
@@ -118,16 +112,12 @@ async fn propose(
         daily_fee_limit: changes.daily_fee_limit.unwrap_or(now.daily_fee_limit),
         reserve_target: changes.reserve_target.unwrap_or(now.reserve_target),
     };
-    let (change, usual_devices, usual_weight) = match changes.rules {
-        Some(version) => (AmendedPart::Rules(version), threshold.midpoint(count), WEIGHT_FOR_RULES),
-        None => (AmendedPart::Fees(fees), threshold, 50),
-    };
+    let change = changes.rules.map_or(AmendedPart::Fees(fees), AmendedPart::Rules);
+    let usual = Amendment::usual(change, all.next, status.tip.height, &genesis);
     let amendment = Amendment {
-        number: all.next,
-        last_height: status.tip.height.plus(OPEN_SECONDS / genesis.params.block_seconds),
-        devices: devices.unwrap_or(usual_devices),
-        weight_percent: weight.unwrap_or(usual_weight),
-        change,
+        devices: devices.unwrap_or(usual.devices),
+        weight_percent: weight.unwrap_or(usual.weight_percent),
+        ..usual
     };
     ensure!(
         (threshold..=count).contains(&amendment.devices),
@@ -256,7 +246,7 @@ fn describe(
         }
         AmendedPart::Rules(version) => {
             rows.push(("rules", format!("version {version}, in place of {}", all.rules)));
-            if weight_percent < WEIGHT_FOR_RULES {
+            if weight_percent < Amendment::WEIGHT_FOR_RULES {
                 rows.push((
                     "warning",
                     "the producers that have not upgraded will stop, and that can void the next election"

@@ -58,7 +58,7 @@ fn print_over_time(figures: &Figures) {
             term.epoch, term.device_cpu_ms_per_block, term.device_peak_mib, term.producer_peak_mib
         );
     }
-    for it in &figures.recoveries {
+    for it in &figures.upkeep.recoveries {
         let disk = if it.wiped { "an empty disk" } else { "its disk" };
         println!(
             "{} started at height {} with {disk}: answered after {} ms, ready after {} ms",

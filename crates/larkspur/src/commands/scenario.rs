@@ -1,6 +1,7 @@
 //! `larkspur scenario`: plays a file on real processes. `docs/scenarios.md` is the contract.
 
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -44,6 +45,9 @@ pub(super) struct Setup {
     pub(super) seed: u64,
     #[command(flatten)]
     program: Nodes,
+    /// The last release's `larkspur`, on which the nodes start if the scenario has `from_release`.
+    #[arg(long, value_name = "FILE", value_parser = program)]
+    release_binary: Option<PathBuf>,
     /// Let one node of each machine derive each address for all, unless they are `larkspurd`. It saves CPU time, so figures no longer compare with other runs'.
     // It saves each node a derivation of 0.59 to 0.97 s for each address; the gain over a whole run was not measured. It is off
     // because real nodes each derive their own. Turn it on for hundreds of nodes on one machine. See
@@ -61,21 +65,16 @@ pub(super) struct Setup {
 #[derive(clap::Args)]
 pub(super) struct Nodes {
     /// Run the nodes from another `larkspur`, such as an older one. Basalt, the clients and the checks stay this one's.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = program)]
     node_binary: Option<PathBuf>,
     /// Run the nodes from this `larkspurd`. It has no fault controls, so events that need them are refused.
-    #[arg(long, value_name = "FILE", conflicts_with = "node_binary")]
+    #[arg(long, value_name = "FILE", value_parser = program, conflicts_with = "node_binary")]
     larkspurd: Option<PathBuf>,
 }
 
 impl Nodes {
-    pub(super) fn find(&self) -> anyhow::Result<Option<NodeBinary>> {
-        let find = |path: &Path| path.canonicalize().with_context(|| format!("finding {}", path.display()));
-        Ok(match (&self.node_binary, &self.larkspurd) {
-            (Some(binary), _) => Some(NodeBinary::Larkspur(find(binary)?)),
-            (_, Some(binary)) => Some(NodeBinary::Daemon(find(binary)?)),
-            (None, None) => None,
-        })
+    pub(super) fn find(&self) -> Option<NodeBinary> {
+        self.node_binary.clone().map(NodeBinary::Larkspur).or(self.larkspurd.clone().map(NodeBinary::Daemon))
     }
 }
 
@@ -96,6 +95,10 @@ pub(crate) fn run(Args { file, out, setup }: Args) -> anyhow::Result<ExitCode> {
 impl Setup {
     /// Refuses a scenario that these nodes cannot play.
     pub(super) fn can_play(&self, scenario: &Scenario) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.release_binary.is_some() || !scenario.from_release,
+            "from_release: name the release's `larkspur` with --release-binary"
+        );
         anyhow::ensure!(
             self.program.larkspurd.is_none() || scenario.basalt_limits == 1,
             "basalt_limits: larkspurd accepts only Bitcoin's limits"
@@ -118,7 +121,8 @@ impl Setup {
         let &Self { nodes, speed, seed, .. } = self;
         Ok(Options {
             binary,
-            node_binary: self.program.find()?,
+            node_binary: self.program.find(),
+            release_binary: self.release_binary.clone(),
             out: out.into(),
             nodes: nodes.into(),
             speed,
@@ -178,6 +182,13 @@ pub(super) fn exit_code(report: &Report) -> ExitCode {
 pub(super) fn bad_input(path: &Path, error: impl std::fmt::Display) -> ExitCode {
     eprintln!("error: {}: {error}", path.display());
     ExitCode::from(BAD_INPUT)
+}
+
+fn program(text: &str) -> anyhow::Result<PathBuf> {
+    let path = Path::new(text).canonicalize()?;
+    let file = path.metadata()?;
+    anyhow::ensure!(file.is_file() && file.permissions().mode() & 0o111 != 0, "it is not a program");
+    Ok(path)
 }
 
 fn speed(text: &str) -> Result<u32, &'static str> {

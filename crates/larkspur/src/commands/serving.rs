@@ -88,7 +88,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut scratch = tempfile::Builder::new().prefix("larkspur-bench-").tempdir()?;
     let trial = Trial {
         binary: std::env::current_exe().context("finding this program")?,
-        node_binary: args.program.find()?,
+        node_binary: args.program.find(),
         dir: scratch.path().into(),
         history: args.history.map(std::path::absolute).transpose()?,
         speed: args.speed,

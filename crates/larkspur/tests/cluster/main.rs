@@ -19,5 +19,6 @@ mod splits;
 mod spread;
 mod stage;
 mod surrounded;
+mod unattended;
 mod void;
 mod workers;

@@ -48,7 +48,7 @@ pub(crate) fn withdraw(at: u32, kind: &str, sats: u64) -> Value {
     json!({"at": at, "do": "withdraw", "account": 7, "to": 3, "kind": kind, "sats": sats})
 }
 
-fn lines(dir: &TempDir, name: &str) -> Vec<Value> {
+pub(crate) fn lines(dir: &TempDir, name: &str) -> Vec<Value> {
     let text = fs::read_to_string(dir.path().join("out").join(name)).unwrap();
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
@@ -140,10 +140,7 @@ fn faults_follow_the_lead_from_device_to_device_among_the_nodes_of_another_binar
     assert_eq!(struck[..2], ["device:0", "device:0"]);
     assert_ne!(struck[2], "device:0");
     // Four devices, three producers and one restart, but not Basalt.
-    assert_eq!(
-        fs::read_to_string(other.with_extension("calls")).unwrap(),
-        format!("--version\n{}", "node\n".repeat(8))
-    );
+    assert_eq!(fs::read_to_string(other.with_extension("calls")).unwrap(), "node\n".repeat(8));
 }
 
 #[test]

@@ -42,6 +42,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// SIGTERM. The process is gone when this returns, with what went wrong if it did not exit cleanly.
+    pub fn terminate(&mut self, process: impl Into<ProcessId>) -> anyhow::Result<Option<String>> {
+        Ok(self.service(process.into())?.stop()?)
+    }
+
     /// Starts a dead process again, on the same ports and under the same faults. It does not wait for it to answer.
     pub fn restart(&mut self, process: impl Into<ProcessId>) -> anyhow::Result<()> {
         Ok(self.service(process.into())?.start()?)
@@ -172,7 +177,10 @@ impl Cluster {
     /// Whether some side of the network has enough signers of both layers for `tier`, among the nodes that `count`.
     fn has_quorum(&self, signers: &SignerSet, tier: Tier, count: impl Fn(NodeId) -> bool) -> bool {
         let holder = |seat| Some((seat, self.holder_of(&signers.key_at(seat)?)?));
-        let counted: Vec<_> = signers.seats().filter_map(holder).filter(|&(_, node)| count(node)).collect();
+        let has_signer =
+            |&seat: &_| signers.key_at(seat).is_some_and(|key| !self.without_signer.contains(&key));
+        let counted: Vec<_> =
+            signers.seats().filter(has_signer).filter_map(holder).filter(|&(_, node)| count(node)).collect();
         (0..self.sides.len().max(1)).any(|side| {
             let here = counted.iter().filter(|(_, node)| self.side_of(*node) == side);
             let devices = here.clone().filter(|(_, node)| matches!(node, NodeId::Device(_))).count();

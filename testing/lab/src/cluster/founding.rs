@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use vault::{Federation, Member};
 
-use super::Keyring;
+use super::{Keyring, release};
 use crate::scenario::{BLOCK_SECONDS, Scenario};
 
 /// Turns a file's relative hashrates into the lottery's. The opening ones add up to one block in 30 seconds.
@@ -67,7 +67,7 @@ impl Founding {
         let baton = OutPoint::new(block.coinbase().context("an empty block")?.compute_txid(), largest);
 
         let genesis = Genesis {
-            version: chain::CHAIN_VERSION,
+            version: if scenario.from_release { release::GENESIS_VERSION } else { chain::CHAIN_VERSION },
             name: scenario.name.clone(),
             start_ms: Millis::ZERO,
             speed,

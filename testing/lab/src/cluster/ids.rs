@@ -15,9 +15,9 @@ pub enum NodeId {
     /// A second machine with another node's keys, numbered as they were [added](crate::Cluster::add_twin).
     #[display("twin:{_0}")]
     Twin(usize),
-    /// A node with no keys, which a benchmark has added.
-    #[display("follower")]
-    Follower,
+    /// A node with no keys, numbered as they join.
+    #[display("follower:{_0}")]
+    Follower(usize),
 }
 
 impl Serialize for NodeId {

@@ -20,8 +20,8 @@ use tokio::task::JoinHandle;
 
 use super::founding::HashrateScale;
 use super::layout::Site;
-use super::service::{DATA_DIR, FRONT_DIR, Service};
-use super::{Keyring, NodeId};
+use super::service::{DATA_DIR, FRONT_DIR, Program, Service};
+use super::{Keyring, NodeId, release};
 
 pub(super) const GENESIS_FILE: &str = "genesis.json";
 
@@ -48,6 +48,7 @@ pub(super) struct Wiring {
     pub(super) testing: bool,
     pub(super) faults: Faults,
     pub(super) has_separate_signer: bool,
+    pub(super) is_on_release: bool,
 }
 
 /// A node as the lab runs it.
@@ -57,6 +58,7 @@ pub(super) struct ManagedNode {
     pub(super) client: api::Client,
     pub(super) operator_port: api::Client,
     pub(super) service: Service,
+    is_on_release: bool,
     wanted: watch::Sender<Config>,
     applied: watch::Receiver<Config>,
     /// A node on another machine is told by that machine.
@@ -125,7 +127,7 @@ impl ManagedNode {
         Self::configured(
             id,
             &keyring.identity(id),
-            service,
+            (service, wiring.is_on_release),
             config,
             [wiring.api.address, wiring.operator.address],
         )
@@ -144,25 +146,25 @@ impl ManagedNode {
         }
         keyfile::write(&service.dir.join(&config.keys.identity), std::slice::from_ref(identity))?;
         (config.api.listen, config.p2p.listen, config.operator.listen) = (api, p2p, operator);
-        Self::configured(id, identity, service, config, [api, operator])
+        Self::configured(id, identity, (service, self.is_on_release), config, [api, operator])
     }
 
     fn configured(
         id: NodeId,
         identity: &SecretKey,
-        service: Service,
+        (service, is_on_release): (Service, bool),
         config: Config,
         [api, operator]: [SocketAddr; 2],
     ) -> anyhow::Result<Self> {
-        service.configure(&config.to_toml()?)?;
         let client = api::Client::new(format!("http://{api}"));
         let operator_port = client.at(&operator.to_string());
         let ((wanted, news), (told, applied)) = (watch::channel(config.clone()), watch::channel(config));
         let telling =
             keep_telling(operator_port.clone().with_timeout(NEVER), service.dir.clone(), news, told);
         let messenger = service.is_here().then(|| tokio::spawn(telling));
-        Ok(Self {
+        let node = Self {
             id,
+            is_on_release,
             identity: Identity::of(identity),
             client,
             operator_port,
@@ -170,13 +172,28 @@ impl ManagedNode {
             wanted,
             applied,
             messenger,
-        })
+        };
+        node.write_settings()?;
+        Ok(node)
+    }
+
+    fn write_settings(&self) -> anyhow::Result<()> {
+        let config = self.wanted.borrow();
+        let text = if self.is_on_release { release::settings(&config)? } else { config.to_toml()? };
+        Ok(self.service.configure(&text)?)
+    }
+
+    /// From its next start, the node runs `program`, which is the build under test.
+    pub(super) fn upgrade(&mut self, program: Program) -> anyhow::Result<()> {
+        self.is_on_release = false;
+        self.service.install(program);
+        self.write_settings()
     }
 
     /// Changes the node's faults or rigs, now and for its later lives.
     pub(super) fn change(&mut self, change: impl FnOnce(&mut Config)) -> anyhow::Result<()> {
         self.wanted.send_modify(change);
-        Ok(self.service.configure(&self.wanted.borrow().to_toml()?)?)
+        self.write_settings()
     }
 
     /// From its next start, the node has `new` and no longer `old`.
@@ -188,6 +205,20 @@ impl ManagedNode {
         self.change(|config| {
             config.rigs.iter_mut().filter(|rig| rig.target == old).for_each(|rig| rig.target = new.key())
         })
+    }
+
+    /// From its next start, the node lacks the signing key `key`. Its rigs still mine for that key.
+    pub(super) fn remove_key(&mut self, key: Key) -> anyhow::Result<()> {
+        if !self.service.is_here() || self.wanted.borrow().keys.signing.is_empty() {
+            return Ok(());
+        }
+        let file = self.service.dir.join(SIGNING_FILE);
+        let mut keys = keyfile::read(&file)?;
+        keys.retain(|secret| secret.key() != key);
+        if keys.is_empty() {
+            return self.change(|config| config.keys.signing.clear());
+        }
+        write_keys(&file, &keys, self.wanted.borrow().testing)
     }
 
     /// Deletes the anchors and the founding marks of a dead node. A `larkspurd` keeps them in this machine's real memory.

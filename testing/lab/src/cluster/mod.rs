@@ -4,7 +4,6 @@
 
 pub mod cores;
 mod faults;
-mod first_release;
 pub(crate) mod founding;
 mod ids;
 mod keyring;
@@ -16,6 +15,7 @@ mod past;
 mod ports;
 mod process;
 mod proxy;
+mod release;
 mod running;
 mod service;
 mod start;

@@ -10,6 +10,8 @@ pub struct Options {
     pub binary: PathBuf,
     /// Another program, for the nodes alone.
     pub node_binary: Option<NodeBinary>,
+    /// The last release's `larkspur`, for a scenario that starts from it.
+    pub release_binary: Option<PathBuf>,
     /// Where the processes keep their files. An earlier cluster's files there are deleted.
     pub dir: PathBuf,
     /// How many producer processes share the producer keys.

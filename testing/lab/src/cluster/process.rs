@@ -8,11 +8,13 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 /// The kernel sends SIGHUP to an orphaned group that has a stopped member, and the shell must live through it.
 const REAPER: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
+const EXIT_POLL: Duration = Duration::from_millis(2);
 
 /// A process group that dies when this value is dropped, or its owner ends in any way.
 pub(super) struct Group {
@@ -86,6 +88,17 @@ impl Process {
     pub(super) fn resume(&mut self) -> io::Result<()> {
         self.paused = false;
         self.signal(Signal::CONT).map(drop)
+    }
+
+    /// Sends SIGTERM, and wakes it so that it can obey. Returns how it ended, unless it still runs after `patience`.
+    pub(super) fn terminate(&mut self, patience: Duration) -> io::Result<Option<ExitStatus>> {
+        self.signal(Signal::TERM)?;
+        self.resume()?;
+        let began = Instant::now();
+        while self.exit_status().is_none() && began.elapsed() < patience {
+            std::thread::sleep(EXIT_POLL);
+        }
+        Ok(self.exit_status())
     }
 
     /// From now on it cannot write to any file beyond the first `bytes`.

@@ -1,6 +1,6 @@
 //! A running cluster, and what can be asked of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use super::founding::HashrateScale;
 use super::managed::ManagedNode;
 use super::ports::Ports;
 use super::proxy::Proxy;
-use super::service::{DATA_DIR, Service};
+use super::service::{DATA_DIR, Program, Service};
 use super::{Condition, Keyring, NodeId, ProcessId, Usage};
 
 pub(super) const ACCEPTANCE_LOG: &str = "acceptance.jsonl";
@@ -25,8 +25,14 @@ pub struct Cluster {
     /// The key of each [`NodeId::Device`].
     pub(super) devices: Vec<Key>,
     pub(super) shares: HashrateScale,
-    /// The devices, then the producers, then the spare devices, then any twins.
+    /// The devices, then the producers, then the spare devices, then the followers, then any twins.
     pub(super) nodes: Vec<ManagedNode>,
+    /// The build under test, as it runs a node.
+    pub(super) program: Program,
+    /// How many of the scenario's followers have started.
+    pub(super) joined: usize,
+    /// The producer keys that no process signs with.
+    pub(super) without_signer: BTreeSet<Key>,
     pub(super) basalt: Service,
     pub(super) basalt_address: SocketAddr,
     pub(super) control: basalt::control::Client,
@@ -50,9 +56,14 @@ impl Cluster {
         self.keyring
     }
 
-    /// The devices, then the producers, then the spare devices, then any twins.
+    /// The devices, then the producers, then the spare devices, then the followers, then any twins.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.nodes.iter().map(|managed| managed.id)
+    }
+
+    /// How many of the scenario's followers have joined.
+    pub fn joined(&self) -> usize {
+        self.joined
     }
 
     /// A client of one node's public API. It stays good across restarts.

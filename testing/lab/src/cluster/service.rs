@@ -2,11 +2,14 @@
 
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
+use rustix::process::Signal;
 use server::Usage;
 
 use super::process::{Group, Process};
@@ -17,6 +20,8 @@ pub(super) const DATA_DIR: &str = "data";
 pub(super) const FRONT_DIR: &str = "data/node";
 const LOG_FILE: &str = "log";
 const SNAPSHOTS_DIR: &str = "snapshots";
+/// As long as systemd waits for a service to exit.
+const STOP_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// What a process is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,11 +45,28 @@ pub(super) struct Program {
     pub(super) subcommand: Option<&'static str>,
 }
 
+impl Program {
+    /// What runs the separate signer of a node that runs this.
+    fn signer(&self) -> Self {
+        match self.subcommand {
+            Some(_) => Self { binary: self.binary.clone(), subcommand: Some("node-signer") },
+            None => Self { binary: self.binary.with_file_name("larkspur-signer"), subcommand: None },
+        }
+    }
+
+    fn command(&self, dir: &Path) -> Command {
+        // A write past the limit of `fill_disk` must fail as it does on a full disk, and not raise a signal.
+        let mut command = Command::new("/bin/sh");
+        command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#]).arg(&self.binary);
+        command.args(self.subcommand).arg("--config").arg(dir.join(CONFIG_FILE)).env("NO_COLOR", "1");
+        command
+    }
+}
+
 pub(super) struct Service {
     pub(super) dir: PathBuf,
     program: Program,
     log: PathBuf,
-    command: Command,
     /// For a program that another machine runs: what it should be doing, after the faults so far.
     elsewhere: Option<Condition>,
     process: Option<Process>,
@@ -69,17 +91,12 @@ impl Service {
     }
 
     fn describe(group: Arc<Group>, program: Program, dir: PathBuf) -> Self {
-        // A write past the limit of `fill_disk` must fail as it does on a full disk, and not raise a signal.
-        let mut command = Command::new("/bin/sh");
-        command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#]).arg(&program.binary);
-        command.args(program.subcommand).arg("--config").arg(dir.join(CONFIG_FILE)).env("NO_COLOR", "1");
         let (earlier_lives, this_life) = Default::default();
         let log = dir.join(LOG_FILE);
         Self {
             dir,
             log,
             program,
-            command,
             elsewhere: None,
             process: None,
             earlier_lives,
@@ -93,12 +110,18 @@ impl Service {
         Self { log, ..self }
     }
 
-    pub(super) fn with_signer(self, program: Option<Program>) -> Self {
-        let signer = program.filter(|_| self.is_here()).map(|program| {
-            let signer = Self::describe(self.group.clone(), program, self.dir.clone());
+    pub(super) fn with_signer(self, has_signer: bool) -> Self {
+        let signer = (has_signer && self.is_here()).then(|| {
+            let signer = Self::describe(self.group.clone(), self.program.signer(), self.dir.clone());
             signer.with_log(self.log.with_extension("signer")).into()
         });
         Self { signer, ..self }
+    }
+
+    /// Changes what it and its signer run from their next start.
+    pub(super) fn install(&mut self, program: Program) {
+        self.signer().into_iter().for_each(|signer| signer.install(program.signer()));
+        self.program = program;
     }
 
     /// The signer alone, if there is one.
@@ -121,7 +144,7 @@ impl Service {
     /// The same program, in the directory `name` beside this one's.
     pub(super) fn sibling(&self, name: &str) -> io::Result<Self> {
         let sibling = Self::new(self.group.clone(), self.program.clone(), self.dir.with_file_name(name))?;
-        Ok(sibling.with_signer(self.signer.as_ref().map(|it| it.program.clone())))
+        Ok(sibling.with_signer(self.signer.is_some()))
     }
 
     /// Replaces the settings in one step, since a process that is starting may be about to read them.
@@ -148,7 +171,7 @@ impl Service {
     pub(super) fn start(&mut self) -> io::Result<()> {
         self.elsewhere_goes(Condition::Dead, Condition::Running);
         if self.is_here() && self.process.is_none() {
-            self.process = Some(self.group.spawn(&mut self.command, &self.log)?);
+            self.process = Some(self.group.spawn(&mut self.program.command(&self.dir), &self.log)?);
         }
         self.signer().map_or(Ok(()), Self::start)
     }
@@ -159,6 +182,23 @@ impl Service {
         self.process = None;
         self.elsewhere = self.elsewhere.and(Some(Condition::Dead));
         self.earlier_lives = self.earlier_lives.then(std::mem::take(&mut self.this_life));
+    }
+
+    /// Asks it to exit, and kills it if it does not. Returns what went wrong, if it did not exit cleanly.
+    pub(super) fn stop(&mut self) -> io::Result<Option<String>> {
+        let of_signer = self.signer().map(Self::stop).transpose()?.flatten();
+        self.measure();
+        let ending = self.process.as_mut().map(|process| process.terminate(STOP_TIMEOUT)).transpose()?;
+        self.kill();
+        let trouble = match ending {
+            Some(None) => Some(format!("it was killed after {} s", STOP_TIMEOUT.as_secs())),
+            // One that has only just started has no handler yet.
+            Some(Some(status)) if !status.success() && status.signal() != Some(Signal::TERM.as_raw()) => {
+                Some(format!("it ended with {status}: {}", self.last_words()))
+            }
+            _ => None,
+        };
+        Ok(trouble.or(of_signer))
     }
 
     pub(super) fn pause(&mut self) -> io::Result<()> {
@@ -187,10 +227,14 @@ impl Service {
         }
         let status = self.process.as_mut()?.exit_status()?;
         self.kill();
+        Some((status, self.last_words()))
+    }
+
+    fn last_words(&self) -> String {
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let mut last: Vec<&str> = log.lines().rev().take(3).collect();
         last.reverse();
-        Some((status, last.join(" / ")))
+        last.join(" / ")
     }
 
     pub(super) fn measure(&mut self) {

@@ -1,6 +1,6 @@
 //! Starting a cluster: Basalt first, then the nodes, and the chains' clocks last.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -26,8 +26,8 @@ use super::process::Group;
 use super::proxy::Proxy;
 use super::running::ACCEPTANCE_LOG;
 use super::service::{DATA_DIR, Program, Service};
-use super::{Cluster, Keyring, NodeBinary, NodeId, Options, Past, first_release};
-use crate::scenario::{FeeMarket, OPENING_MARKET_RATE, Regions, Scenario};
+use super::{Cluster, Keyring, NodeBinary, NodeId, Options, Past};
+use crate::scenario::{Action, FeeMarket, OPENING_MARKET_RATE, Regions, Scenario};
 
 const BASALT_DIR: &str = "basalt";
 const START_TIMEOUT: Duration = Duration::from_secs(300);
@@ -125,6 +125,7 @@ impl Cluster {
 
         let shares = HashrateScale::of(scenario);
         let (program, testing, p2p) = node_program(options, for_peers.address);
+        let release = release_program(scenario, options)?;
         let source = basalt_client::Settings::one(format!("http://{}", site.address), p2p);
         let faults = if testing { opening_faults(scenario, options)? } else { Faults::default() };
         let mut nodes = Vec::new();
@@ -134,12 +135,12 @@ impl Cluster {
         for (id, at, wiring) in wire(scenario, options, &sites, keyring, servers, testing, &faults) {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
+            let program = release.as_ref().filter(|_| wiring.is_on_release).unwrap_or(&program);
             let service =
-                service(program.clone(), &managed::dir_name(id), at)?.with_signer(signer(scenario, &program));
+                service(program.clone(), &managed::dir_name(id), at)?.with_signer(wiring.has_separate_signer);
             past.map(|past| past.give_to_node(&service)).transpose()?;
             nodes.push(ManagedNode::new(id, service, wiring, keyring, (&keys, shares))?);
         }
-        first_release::adapt(options, &mut genesis, &mut nodes)?;
         let soon = crate::time::now() + time_to_start(scenario, options, &genesis, nodes.len()).into();
         genesis.start_ms = layout.map_or(soon, |layout| layout.start);
         let genesis = past.map_or(Ok(genesis), Past::genesis)?;
@@ -156,6 +157,9 @@ impl Cluster {
             devices: keyring.device_keys(scenario.federation.n + scenario.replacements()),
             shares,
             nodes,
+            program,
+            joined: 0,
+            without_signer: BTreeSet::new(),
             basalt,
             basalt_address: site.address,
             control,
@@ -201,12 +205,20 @@ fn node_program(options: &Options, for_peers: SocketAddr) -> (Program, bool, Opt
     }
 }
 
-/// What runs the separate signer of such a node, if it has one.
-fn signer(scenario: &Scenario, node: &Program) -> Option<Program> {
-    scenario.machines.separate_signers.then(|| match node.subcommand {
-        Some(_) => subcommand(&node.binary, "node-signer"),
-        None => Program { binary: node.binary.with_file_name("larkspur-signer"), subcommand: None },
-    })
+/// What runs a node until it is upgraded, if the scenario starts from the release.
+fn release_program(scenario: &Scenario, options: &Options) -> anyhow::Result<Option<Program>> {
+    let binary = || options.release_binary.as_deref().context("`from_release` needs the release's binary");
+    Ok(scenario.from_release.then(binary).transpose()?.map(|binary| subcommand(binary, "node")))
+}
+
+/// No event can name a spare device before it has its seat, so in a scenario that upgrades it is installed new.
+fn starts_on_release(scenario: &Scenario, node: NodeId) -> bool {
+    let upgrades = || scenario.events.iter().any(|event| matches!(event.action, Action::Upgrade { .. }));
+    match node {
+        NodeId::Follower(_) => false,
+        NodeId::Device(number) if number >= scenario.federation.n => scenario.from_release && !upgrades(),
+        _ => scenario.from_release,
+    }
 }
 
 /// The proxy of this machine's producers, if they have one.
@@ -282,6 +294,7 @@ fn sites(
 ) -> anyhow::Result<Vec<(NodeId, [Site; 3])>> {
     let ids = (0..scenario.federation.n).map(NodeId::Device).chain((0..options.nodes).map(NodeId::Producer));
     let ids = ids.chain((scenario.federation.n..).take(scenario.replacements()).map(NodeId::Device));
+    let ids = ids.chain((0..scenario.joins()).map(NodeId::Follower));
     if let Some(layout) = layout {
         return ids.enumerate().map(|(place, id)| Ok((id, layout.node(place)?))).collect();
     }
@@ -317,7 +330,7 @@ fn wire(
 ) -> Vec<(NodeId, Site, Wiring)> {
     let address =
         |&(id, [_, p2p, _]): &(NodeId, [Site; 3])| node::PeerAddress::of(&keyring.identity(id), p2p.address);
-    let mut founders: Vec<_> = sites.iter().map(address).collect();
+    let mut founders: Vec<_> = sites.iter().take(sites.len() - scenario.joins()).map(address).collect();
     let spares = founders.split_off(scenario.federation.n + options.nodes);
     let producers = founders.split_off(scenario.federation.n);
     // Operators list a new device's host before they approve it. Here they have done so from the start.
@@ -356,7 +369,8 @@ fn wire(
                 basalt,
                 elections,
                 testing,
-                has_separate_signer: scenario.machines.separate_signers,
+                has_separate_signer: scenario.machines.separate_signers && !matches!(id, NodeId::Follower(_)),
+                is_on_release: starts_on_release(scenario, id),
                 faults: Faults { region: regions.get(&id).cloned(), device_operation_ms, ..faults.clone() },
             },
         )
@@ -373,7 +387,7 @@ fn regions(
     let Some(Regions { count, round_trip_ms }) = scenario.machines.regions else { return BTreeMap::new() };
     let mut by_region = BTreeMap::<usize, Vec<NodeId>>::new();
     for id in nodes {
-        if let NodeId::Device(number) | NodeId::Producer(number) = id {
+        if let NodeId::Device(number) | NodeId::Producer(number) | NodeId::Follower(number) = id {
             by_region.entry(number % count).or_default().push(id);
         }
     }

@@ -26,6 +26,8 @@ pub struct Notes {
     pub sealed: BTreeMap<Height, Millis>,
     /// The round that decided each seal that was read, by the height of its block.
     pub seal_rounds: BTreeMap<Height, u32>,
+    /// How often an operator confirmed a disk or overrode.
+    pub operator_actions: usize,
     /// How the nodes held up.
     pub service: Availability,
 }

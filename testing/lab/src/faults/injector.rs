@@ -59,7 +59,12 @@ impl FaultInjector {
                 let holder = cluster.holder(producer);
                 return cluster.withhold(holder).map(|()| vec![holder.to_string()]);
             }
+            Action::NoSigner { producer } => {
+                return cluster.remove_signer(producer).map(|holder| vec![holder.to_string()]);
+            }
+            Action::Join => return cluster.join().map(|follower| vec![follower.to_string()]),
             Action::Kill { who }
+            | Action::Stop { who }
             | Action::Pause { who }
             | Action::Compromise { who }
             | Action::FillDisk { who }
@@ -67,6 +72,7 @@ impl FaultInjector {
             Action::Restart { who } => (who, of_rank(&mut self.killed, who).and_then(VecDeque::pop_front)),
             Action::Resume { who } => (who, of_rank(&mut self.paused, who).and_then(VecDeque::pop_front)),
             Action::Reboot { who }
+            | Action::Upgrade { who }
             | Action::Wipe { who }
             | Action::Corrupt { who }
             | Action::StaleDisk { who, .. } => {
@@ -76,12 +82,17 @@ impl FaultInjector {
         };
         let process = remembered.map_or_else(|| resolve(cluster, network, who), |node| Ok(node.into()))?;
         match action {
-            Action::Kill { .. } => {
+            Action::Kill { .. } | Action::Stop { .. } => {
                 remember(&mut self.killed, who, process);
                 // It is no longer paused, and a later `resume` of its rank must not mean it.
                 self.paused.values_mut().for_each(|meant| meant.retain(|&node| process != node.into()));
-                cluster.kill(process)?;
+                if let Action::Kill { .. } = action {
+                    cluster.kill(process)?;
+                } else if let Some(trouble) = cluster.terminate(process)? {
+                    network.history.warn(format!("{process} did not stop cleanly: {trouble}"));
+                }
             }
+            Action::Upgrade { .. } => cluster.upgrade(as_node(process)?)?,
             Action::Pause { .. } => {
                 remember(&mut self.paused, who, process);
                 cluster.pause(process)?;

@@ -98,6 +98,7 @@ pub async fn measure(dir: &Path, trial: Trial) -> anyhow::Result<Costs> {
     let options = Options {
         binary: trial.binary,
         node_binary: None,
+        release_binary: None,
         dir: dir.join("cluster"),
         nodes: PRODUCER_NODES,
         speed: Size::SPEED,

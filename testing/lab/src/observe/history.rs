@@ -9,6 +9,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use anyhow::Context;
 use api::{ErrorCode, State, Status, SyncState};
 use bitcoin::{OutPoint, Script};
+use chain::Reference;
 use oracle::AddressDeposit;
 use primitives::{Bech32Key, Epoch, Height, Millis, RequestId, Sats, Seq};
 use serde::Serialize;
@@ -30,7 +31,8 @@ pub(crate) enum Entry<'a> {
         event: usize,
         id: RequestId,
         account: Bech32Key,
-        nonce: u64,
+        #[serde(flatten)]
+        once: Once<'a>,
         script: &'a Script,
         sats: Sats,
     },
@@ -108,6 +110,10 @@ pub(crate) enum Entry<'a> {
         node: NodeId,
         keep: Epoch,
     },
+    Approved {
+        node: NodeId,
+        rules: u32,
+    },
     Operator {
         node: NodeId,
         did: Intervention,
@@ -126,6 +132,14 @@ pub(crate) enum Entry<'a> {
     },
     /// From here on, another cluster may listen at the nodes' addresses.
     Stop,
+}
+
+/// What keeps a withdrawal from being recorded twice.
+#[derive(Clone, Copy, Serialize)]
+#[serde(untagged)]
+pub(crate) enum Once<'a> {
+    Nonce { nonce: u64 },
+    Named { reference: &'a Reference, last_height: Height },
 }
 
 /// What an operator did for a cold device.
@@ -189,6 +203,9 @@ impl History {
                     .address_deposits
                     .insert(output, AddressDeposit { epoch, account, max_fee, customer: None });
             }
+        }
+        if let Entry::Operator { .. } = entry {
+            inner.notes.operator_actions += 1;
         }
         if let Entry::Announced { output, .. } = entry {
             inner.notes.announced.insert(output);

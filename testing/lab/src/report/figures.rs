@@ -8,10 +8,11 @@ use super::roles::{Roles, usage_by_role};
 use super::stats::{chain_hours, ratio};
 use super::{
     AddressDeposits, Lateness, NetworkFigures, Percentiles, Recycle, RecycleCpu, Reserve, RoleUsage, Term,
-    costs,
+    Upkeep, costs,
 };
 use crate::cluster::NodeId;
-use crate::evidence::{Analysis, Availability, Evidence, Recovery, WithdrawalOutcome};
+use crate::evidence::{Analysis, Availability, Evidence, WithdrawalOutcome};
+use crate::scenario::Scenario;
 use oracle::{Election, Spend, VaultHistory};
 use primitives::{BasaltHeight, Sats};
 
@@ -78,9 +79,9 @@ pub struct Figures {
     pub recycle_cpu: Option<RecycleCpu>,
     /// One for each signer set that was in office.
     pub terms: Vec<Term>,
-    /// One for each restart.
-    #[serde(rename = "comebacks")]
-    pub recoveries: Vec<Recovery>,
+    /// What was done to keep the network going.
+    #[serde(flatten)]
+    pub upkeep: Upkeep,
     /// How many payouts paid the measured withdrawals.
     pub payouts: usize,
     /// How the nodes held up.
@@ -134,6 +135,7 @@ impl Waits {
 
 impl Figures {
     pub(super) fn of(
+        scenario: &Scenario,
         evidence: &Evidence,
         analysis: &Analysis,
         nodes: usize,
@@ -202,7 +204,7 @@ impl Figures {
             elections: analysis.audit.elections.clone(),
             recycles,
             terms: costs::terms(evidence, analysis, &roles),
-            recoveries: evidence.recoveries.clone(),
+            upkeep: Upkeep::of(scenario, evidence, analysis),
             payouts: payouts().count(),
             service: evidence.notes.service,
             network: NetworkFigures::of(evidence.metrics.values()),

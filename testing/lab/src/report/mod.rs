@@ -13,6 +13,7 @@ mod reserve;
 mod roles;
 mod stats;
 mod summary;
+mod upkeep;
 
 pub use costs::{RecycleCpu, Term};
 pub use deposits::AddressDeposits;
@@ -25,3 +26,4 @@ pub use reserve::Reserve;
 pub use roles::RoleUsage;
 pub use stats::Percentiles;
 pub use summary::{Extent, Report};
+pub use upkeep::Upkeep;

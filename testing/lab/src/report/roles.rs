@@ -50,7 +50,7 @@ impl Roles {
             ProcessId::Node(NodeId::Producer(number)) if self.members.contains(&number) => "member",
             ProcessId::Node(NodeId::Producer(_)) => "producer",
             ProcessId::Node(NodeId::Twin(_)) => "twin",
-            ProcessId::Node(NodeId::Follower) => "follower",
+            ProcessId::Node(NodeId::Follower(_)) => "follower",
         }
     }
 }

@@ -94,7 +94,7 @@ impl Report {
                 larkspur_height: evidence.records.larkspur.len(),
                 basalt_height: evidence.records.basalt.len().saturating_sub(1),
             },
-            figures: Figures::of(evidence, analysis, options.nodes, is_measured),
+            figures: Figures::of(scenario, evidence, analysis, options.nodes, is_measured),
         }
     }
 

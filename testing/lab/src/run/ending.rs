@@ -14,6 +14,7 @@ use super::Phase;
 use super::early_end::HURRIED_BLOCK_SECONDS;
 use super::gather::read_books;
 use super::player::Player;
+use crate::cluster::NodeId;
 use crate::faults::injector::sitting_device;
 use crate::observe::network::Endpoint;
 use crate::observe::watcher;
@@ -84,7 +85,8 @@ impl Player {
             }
             let waiting_for = match self.closing().await {
                 Ok(closing) => {
-                    let grace_blocks = LOOSE_END_BLOCKS + self.blocks_for_dust(&closing.vault);
+                    let grace_blocks = LOOSE_END_BLOCKS
+                        + self.blocks_for_dust(&closing.vault).max(self.blocks_for_rules(&closing.status));
                     let may_wait = now.basalt < done_since.get_or_insert(now.basalt).plus(grace_blocks);
                     // The work was done in time, so a recycle that begins during the extra wait gets its own two epochs.
                     if may_wait {
@@ -125,9 +127,20 @@ impl Player {
         self.network.blocks_time(epochs * genesis.params.epoch_blocks) + on_basalt
     }
 
-    fn blocks_for_dust(&self, vault: &VaultSummary) -> u32 {
+    fn two_epochs_on_basalt(&self) -> u64 {
         let params = &self.network.genesis.params;
-        let blocks = (2 * params.epoch_blocks * params.block_seconds).div_ceil(params.basalt_block_seconds);
+        (2 * params.epoch_blocks * params.block_seconds).div_ceil(params.basalt_block_seconds)
+    }
+
+    /// Rules that both layers have approved come into force an epoch later.
+    fn blocks_for_rules(&self, status: &Status) -> u32 {
+        let is_coming =
+            status.incoming_amendment.is_some() && self.operators.await_newer_rules_than(status.rules);
+        if is_coming { self.two_epochs_on_basalt() as u32 } else { 0 }
+    }
+
+    fn blocks_for_dust(&self, vault: &VaultSummary) -> u32 {
+        let blocks = self.two_epochs_on_basalt();
         let has_dust = dust(&vault.addresses) > 0;
         if has_dust && blocks <= MOST_BLOCKS_FOR_DUST { blocks.max(LEAST_BLOCKS_FOR_DUST) as u32 } else { 0 }
     }
@@ -208,6 +221,7 @@ impl Player {
         for (count, what) in [
             (background as u64, "events are still under way"),
             (self.replacements.left() as u64, "devices are not replaced"),
+            (self.unready_followers(&endpoint, &status) as u64, "followers have not become ready"),
             (unsaved as u64, "requests are not saved"),
             (unpaid, "withdrawals are not paid"),
             (handing_over.into(), "handover is not mined"),
@@ -237,10 +251,20 @@ impl Player {
             (*small_deposits as u64, "small deposits are not forwarded"),
             (dust(&vault.addresses), "small coins are at old addresses"),
             (elected.into(), "elected committee is not in office"),
+            (self.operators.await_newer_rules_than(status.rules).into(), "amendment is not in force"),
             (self.laggards(status) as u64, "nodes are catching up"),
         ]
         .into_iter()
         .find_map(|(count, what)| (count > 0).then(|| format!("{count} {what}")))
+    }
+
+    /// How many followers have joined and never been ready, although they can reach a node that is.
+    fn unready_followers(&self, front: &Endpoint, status: &Status) -> usize {
+        let (view, side) = (self.network.view(), self.cluster.side_of(front.node));
+        let joined = (0..self.cluster.joined()).map(NodeId::Follower);
+        let able = joined
+            .filter(|&node| status.sync_state == SyncState::Ready && self.cluster.side_of(node) == side);
+        able.filter(|&node| view.recoveries.iter().all(|it| it.node != node)).count()
     }
 
     /// How many working nodes that can reach the front runner have yet to agree with it.

@@ -18,7 +18,7 @@ use crate::faults::injector::{self, FaultInjector};
 use crate::observe::network::Network;
 use crate::observe::recovery;
 use crate::observe::watcher;
-use crate::scenario::{Action, ChainTime, Ledger, OPENING_MARKET_RATE, Order, Scenario, Via};
+use crate::scenario::{Action, ChainTime, Event, Ledger, OPENING_MARKET_RATE, Order, Scenario, Via};
 use crate::users::clients::Clients;
 use crate::users::depositors::Deposit;
 use crate::users::device_operators::DeviceOperators;
@@ -71,7 +71,7 @@ impl Player {
         watcher::spawn(&network, &mut tasks);
         tasks.spawn(crate::observe::leader::follow(network.clone()));
         crate::users::eager::spawn(&network, &scenario, seed, &mut tasks);
-        let clients = Clients::spawn(&network, scenario.funding().max_fee, &mut tasks);
+        let clients = Clients::spawn(&network, &scenario, &mut tasks);
         tasks.spawn(queue::follow(network.clone(), clients.clone()));
         let rates = scenario.events.iter().filter_map(|event| match event.action {
             Action::Feerate { sat_per_vb } => Some(sat_per_vb),
@@ -85,7 +85,7 @@ impl Player {
             clock: EventClock::new(now, network.genesis.speed.into()),
             height: network.height.subscribe(),
             operators: Operators::default(),
-            device_operators: DeviceOperators::new(&cluster, &network),
+            device_operators: DeviceOperators::new(&cluster, &network, &scenario),
             replacements: Replacements::default(),
             cut_at: None,
             injector: FaultInjector::default(),
@@ -125,7 +125,7 @@ impl Player {
                 self.cut_at = Some(index);
                 return self.hurry_larkspur();
             }
-            self.fire(index, &event.action);
+            self.fire(index, event);
             self.progress.send_if_modified(|progress| {
                 progress.events_fired = index + 1;
                 false
@@ -167,7 +167,7 @@ impl Player {
         }
     }
 
-    pub(super) fn fire(&mut self, event: usize, action: &Action) {
+    pub(super) fn fire(&mut self, event: usize, Event { at, action }: &Event) {
         match *action {
             Action::Withdraw { account, recipient, sats } => {
                 self.clients.withdraw(Order { event, account, recipient, sats });
@@ -202,6 +202,10 @@ impl Player {
                 self.network.history.fault(event, action, Vec::new(), "done");
                 self.operators.accept_loss(&self.cluster, &self.network);
             }
+            Action::AmendRules => {
+                self.network.history.fault(event, action, Vec::new(), "done");
+                self.operators.amend_rules(&self.cluster, &self.network, *at);
+            }
             _ => self.sabotage(event, action),
         }
     }
@@ -219,8 +223,8 @@ impl Player {
             self.device_operators.note(&self.cluster, &self.network, action, &process);
             if let Action::Wipe { .. } = action {
                 self.wiped.insert(process);
-            } else if let Action::Restart { .. } = action {
-                let wiped = self.wiped.remove(&process);
+            } else if let Action::Restart { .. } | Action::Join = action {
+                let wiped = self.wiped.remove(&process) || *action == Action::Join;
                 self.tasks.spawn(recovery::time(self.network.clone(), process, wiped));
             }
         }

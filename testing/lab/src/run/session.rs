@@ -47,7 +47,7 @@ impl Session {
     /// Fires the next `count` events, or as many as are left.
     pub fn fire(&mut self, count: usize) {
         for (index, event) in self.scenario.events.iter().enumerate().skip(self.fired).take(count) {
-            self.player.fire(index, &event.action);
+            self.player.fire(index, event);
             self.fired += 1;
         }
     }

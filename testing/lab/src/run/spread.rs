@@ -90,7 +90,7 @@ impl Machine {
         let mut clock = EventClock::new(start, genesis.speed.into());
         let (mut height, mut injector) = (self.network.height.subscribe(), FaultInjector::default());
         let mut operators = Operators::default();
-        let mut device_operators = DeviceOperators::new(&self.cluster, &self.network);
+        let mut device_operators = DeviceOperators::new(&self.cluster, &self.network, scenario);
         // Other people's events are waited for too, since the time of each can depend on the one before.
         for (index, event) in scenario.events.iter().enumerate() {
             loop {
@@ -111,6 +111,9 @@ impl Machine {
             } else if event.action == Action::AcceptLoss {
                 self.network.history.fault(index, &event.action, Vec::new(), "done");
                 operators.accept_loss(&self.cluster, &self.network);
+            } else if event.action == Action::AmendRules {
+                self.network.history.fault(index, &event.action, Vec::new(), "done");
+                operators.amend_rules(&self.cluster, &self.network, event.at);
             } else if is_done_to_processes(&event.action) {
                 for process in injector.strike(&mut self.cluster, &self.network, index, &event.action) {
                     device_operators.note(&self.cluster, &self.network, &event.action, &process);

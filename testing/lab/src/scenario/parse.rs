@@ -64,6 +64,9 @@ impl Scenario {
             self_vote_seconds: file.self_vote_seconds.unwrap_or(chain::SELF_VOTE_SECONDS),
             basalt_limits: file.basalt_limits.unwrap_or(1),
             ends_with_recycle: file.ends_with_recycle.unwrap_or_default(),
+            operators: file.operators.unwrap_or(true),
+            references: file.references.unwrap_or_default(),
+            from_release: file.from_release.unwrap_or_default(),
             has_spare_rig: true,
             fee_market: FeeMarket {
                 estimate_spread: file.estimate_spread.unwrap_or_default(),
@@ -107,6 +110,9 @@ struct File {
     self_vote_seconds: Option<u64>,
     basalt_limits: Option<u64>,
     ends_with_recycle: Option<bool>,
+    operators: Option<bool>,
+    references: Option<bool>,
+    from_release: Option<bool>,
     estimate_spread: Option<f64>,
     mempool_lag: Option<ChainTime>,
     eager_recipients: Option<f64>,
@@ -131,6 +137,8 @@ enum Verb {
     Hashrate,
     Feerate,
     Kill,
+    Stop,
+    Upgrade,
     Restart,
     Pause,
     Resume,
@@ -150,6 +158,9 @@ enum Verb {
     AcceptPace,
     ReplaceDevice,
     AcceptLoss,
+    AmendRules,
+    NoSigner,
+    Join,
 }
 
 /// Every field that any event can have. Serde reads a tagged enum through a buffer, which loses the name of a
@@ -209,6 +220,8 @@ impl Fields {
             },
             Verb::Feerate => Action::Feerate { sat_per_vb: self.sat_per_vb.ok_or("sat_per_vb")? },
             Verb::Kill => Action::Kill { who: who? },
+            Verb::Stop => Action::Stop { who: who? },
+            Verb::Upgrade => Action::Upgrade { who: who? },
             Verb::Restart => Action::Restart { who: who? },
             Verb::Pause => Action::Pause { who: who? },
             Verb::Resume => Action::Resume { who: who? },
@@ -232,6 +245,9 @@ impl Fields {
             Verb::AcceptPace => Action::AcceptPace,
             Verb::ReplaceDevice => Action::ReplaceDevice { who: who? },
             Verb::AcceptLoss => Action::AcceptLoss,
+            Verb::AmendRules => Action::AmendRules,
+            Verb::NoSigner => Action::NoSigner { producer: self.producer.ok_or("producer")? },
+            Verb::Join => Action::Join,
             Verb::Pin => Action::Pin { sat_per_vb: self.sat_per_vb, blocks: self.blocks },
             Verb::Fill => Action::Fill {
                 by: self.by.ok_or("by")?,

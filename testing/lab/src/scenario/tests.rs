@@ -48,6 +48,12 @@ fn every_event_survives_being_written_and_read_again() {
         {"at": 22, "do": "reorg", "chain": "larkspur", "depth": 11},
         {"at": 23, "do": "pin"},
         {"at": 24, "do": "compromise", "who": "device:0"},
+        {"at": 25, "do": "stop", "who": "device:1"},
+        {"at": 25, "do": "upgrade", "who": "device:1"},
+        {"at": 25, "do": "reboot", "who": "device:1"},
+        {"at": 26, "do": "amend_rules"},
+        {"at": 26, "do": "no_signer", "producer": 1},
+        {"at": 26, "do": "join"},
     ]);
     let scenario = parse(&file(events.clone())).unwrap().scenario;
     assert_eq!((scenario.epoch_blocks, scenario.emergency_delay_blocks), (2_880, 4_032));
@@ -67,6 +73,11 @@ fn a_bad_event_is_named_by_index_and_field() {
         (json!({"at": 20, "do": "kill", "who": "device:4"}), "events[1].who", "there are 4"),
         (json!({"at": 20, "do": "reboot", "who": "device:0"}), "events[1].who", "must be killed"),
         (json!({"at": 20, "do": "wipe", "who": "device:0"}), "events[1].who", "must be killed"),
+        (json!({"at": 20, "do": "upgrade", "who": "device:0"}), "events[1].who", "must be killed or stopped"),
+        (json!({"at": 20, "do": "upgrade", "who": "basalt"}), "events[1].who", "Basalt can only"),
+        (json!({"at": 20, "do": "stop"}), "events[1]", "missing field `who`"),
+        (json!({"at": 20, "do": "no_signer", "producer": 2}), "events[1].producer", "are 2"),
+        (json!({"at": 20, "do": "join", "times": 1_001}), "events[1].do", "at most 1000"),
         (json!({"at": 20, "do": "top_up", "sats": -1}), "events[1].sats", "-1"),
         (json!({"at": 20, "do": "hashrate", "producer": 2, "share": 1}), "events[1].producer", "are 2"),
         (json!({"at": 13, "do": "heal"}), "events[1].at", "in order"),
@@ -89,6 +100,9 @@ fn a_bad_network_is_named_by_field() {
         ("federation", json!({"n": 4, "m": 5}), "federation.m"),
         ("federation", json!({"n": 5, "m": 3}), "federation.m"),
         ("epoch_blocks", json!(0), "epoch_blocks"),
+        ("operators", json!("no"), "operators"),
+        ("references", json!(1), "references"),
+        ("from_release", json!("0.3.0"), "from_release"),
     ] {
         let mut file = file(json!([]));
         file[field] = value;

@@ -43,6 +43,12 @@ pub struct Scenario {
     pub basalt_limits: u64,
     /// Whether the events that are left when the first recycle is over are dropped.
     pub ends_with_recycle: bool,
+    /// Whether the lab's operators confirm disks and override. They approve what an event asks for in any case.
+    pub operators: bool,
+    /// Whether every withdrawal is a named request with a reference.
+    pub references: bool,
+    /// Whether the last release founds the network, and runs each node until that is upgraded.
+    pub from_release: bool,
     /// Whether genesis has the rig that staged forks need. It has 30 times the hashrate, which shortens the time for which nodes
     /// call a deposit address good.
     #[serde(skip)]
@@ -201,6 +207,10 @@ pub enum Action {
     Feerate { sat_per_vb: f64 },
     /// SIGKILL.
     Kill { who: Who },
+    /// SIGTERM, and a wait for the exit.
+    Stop { who: Who },
+    /// A dead node runs the build under test from its next start.
+    Upgrade { who: Who },
     /// Starts a killed process again.
     Restart { who: Who },
     /// SIGSTOP.
@@ -255,6 +265,12 @@ pub enum Action {
     ReplaceDevice { who: Who },
     /// The operator of every node that an undone credit has halted accepts the loss.
     AcceptLoss,
+    /// Every operator approves the newest rules.
+    AmendRules,
+    /// Key `producer` signs nothing from now on, and its hashrate goes on mining.
+    NoSigner { producer: usize },
+    /// A new follower starts on the build under test, with an empty disk.
+    Join,
 }
 
 /// How a deposit says whose it is.
@@ -326,6 +342,8 @@ impl Action {
     pub(crate) fn targets(&self) -> Vec<Who> {
         match *self {
             Self::Kill { who }
+            | Self::Stop { who }
+            | Self::Upgrade { who }
             | Self::Restart { who }
             | Self::Pause { who }
             | Self::Resume { who }
@@ -354,6 +372,11 @@ impl Scenario {
     /// How many devices will be replaced.
     pub fn replacements(&self) -> usize {
         self.events.iter().filter(|event| matches!(event.action, Action::ReplaceDevice { .. })).count()
+    }
+
+    /// How many followers will join.
+    pub fn joins(&self) -> usize {
+        self.events.iter().filter(|event| event.action == Action::Join).count()
     }
 
     /// Each key's highest share at any time.

@@ -23,6 +23,8 @@ const MAX_REORG_DEPTH: u32 = 10_000;
 const MAX_DELAY_MS: u32 = 60_000;
 /// Basalt's faucet pays every deposit, and needs the rest of its money for fees.
 const MAX_DEPOSITED: Sats = Sats(10_000_000 * 100_000_000);
+/// Each follower has its ports and its directory from the start.
+const MAX_JOINS: usize = 1_000;
 
 /// A field, and what is wrong with it.
 type FieldError = (&'static str, String);
@@ -107,17 +109,14 @@ impl Scenario {
                 require(so_far.advertised.insert(*account), "account", || "a key is advertised once".into())?;
                 so_far.spend(action)
             }
-            Action::Deposit { sats, .. } | Action::TopUp { sats } => {
-                so_far.deposited += *sats;
-                require(so_far.deposited <= MAX_DEPOSITED, "sats", || {
-                    "the deposits and top-ups up to here come to more than 10 million coins".into()
-                })
-            }
+            Action::Deposit { sats, .. } | Action::TopUp { sats } => so_far.deposit(*sats),
             Action::Hashrate { producer, share } => {
                 self.validate_who(Who::Producer(*producer), "producer")?;
                 require(is_amount(*share), "share", || "a hashrate cannot be negative".into())
             }
-            Action::Withhold { producer } => self.validate_who(Who::Producer(*producer), "producer"),
+            Action::Withhold { producer } | Action::NoSigner { producer } => {
+                self.validate_who(Who::Producer(*producer), "producer")
+            }
             Action::Feerate { sat_per_vb } => validate_rate(*sat_per_vb),
             Action::Pin { sat_per_vb, .. } => sat_per_vb.map_or(Ok(()), validate_rate),
             Action::Fill { sat_per_vb, blocks, .. } => {
@@ -126,7 +125,7 @@ impl Scenario {
                 })?;
                 validate_rate(*sat_per_vb)
             }
-            Action::Kill { who } => {
+            Action::Kill { who } | Action::Stop { who } => {
                 so_far.killed.insert(*who);
                 self.validate_who(*who, "who")
             }
@@ -135,9 +134,10 @@ impl Scenario {
                 self.validate_who(*who, "who")
             }
             Action::Pause { who } | Action::Resume { who } => self.validate_who(*who, "who"),
-            Action::Reboot { who } | Action::Wipe { who } | Action::Corrupt { who } => {
-                self.validate_node(*who, "who").and(so_far.require_killed(*who))
-            }
+            Action::Reboot { who }
+            | Action::Wipe { who }
+            | Action::Corrupt { who }
+            | Action::Upgrade { who } => self.validate_node(*who, "who").and(so_far.require_killed(*who)),
             Action::StaleDisk { who, from } => {
                 require(is_amount(from.0) && from <= at, "from", || format!("must be 0 to {}", at.0))?;
                 self.validate_node(*who, "who").and(so_far.require_killed(*who))
@@ -156,7 +156,8 @@ impl Scenario {
                 require(matches!(who, Who::Device(_)), "who", || "expected `device:I`".into())?;
                 self.validate_who(*who, "who")
             }
-            Action::Heal | Action::AcceptPace | Action::AcceptLoss => Ok(()),
+            Action::Join => so_far.join(),
+            Action::Heal | Action::AcceptPace | Action::AcceptLoss | Action::AmendRules => Ok(()),
         }
     }
 
@@ -174,7 +175,7 @@ impl Scenario {
 
     fn validate_node(&self, who: Who, field: &'static str) -> Result<(), FieldError> {
         require(who != Who::Basalt, field, || {
-            "Basalt can only be killed, restarted, paused or resumed".into()
+            "Basalt can only be killed, stopped, restarted, paused or resumed".into()
         })?;
         self.validate_who(who, field)
     }
@@ -212,6 +213,7 @@ struct SoFar {
     time: ChainTime,
     unspoken_for: Sats,
     deposited: Sats,
+    joins: usize,
     killed: BTreeSet<Who>,
     advertised: BTreeSet<AccountId>,
 }
@@ -226,13 +228,25 @@ impl SoFar {
         Ok(())
     }
 
+    fn deposit(&mut self, sats: Sats) -> Result<(), FieldError> {
+        self.deposited += sats;
+        require(self.deposited <= MAX_DEPOSITED, "sats", || {
+            "the deposits and top-ups up to here come to more than 10 million coins".into()
+        })
+    }
+
+    fn join(&mut self) -> Result<(), FieldError> {
+        self.joins += 1;
+        require(self.joins <= MAX_JOINS, "do", || format!("at most {MAX_JOINS} followers can join"))
+    }
+
     /// Many names can mean one producer's process, and which do is known only in the run.
     fn require_killed(&self, who: Who) -> Result<(), FieldError> {
         let is_producer = |who: &Who| matches!(who, Who::Producer(_) | Who::Member(_));
         let may_be_dead =
             self.killed.contains(&who) || is_producer(&who) && self.killed.iter().any(is_producer);
         require(may_be_dead, "who", || {
-            format!("{who} must be killed before its disk or its memory is changed")
+            format!("{who} must be killed or stopped before its disk, its memory or its program is changed")
         })
     }
 }

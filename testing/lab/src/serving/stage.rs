@@ -50,6 +50,7 @@ impl<'a> Stage<'a> {
         let options = Options {
             binary: trial.binary.clone(),
             node_binary: trial.node_binary.clone(),
+            release_binary: None,
             dir: trial.dir.clone(),
             nodes: trial.nodes.unwrap_or(part.nodes()),
             speed: trial.history.as_ref().map_or(trial.speed.unwrap_or(part.speed()), |_| Size::SPEED),

@@ -2,6 +2,7 @@
 //!
 //! An account does not wait for one request before it signs the next, so a refusal leaves a hole in its nonces.
 //! The account fills it with a cancellation. Signing the later requests again would be the way to be paid twice.
+//! A named withdrawal has no nonce, and leaves no hole.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap};
@@ -10,15 +11,16 @@ use std::time::{Duration, Instant};
 
 use api::{ErrorCode, Outcome, State};
 use bitcoin::TxOut;
-use chain::{Action, Request};
+use bitcoin::hex::DisplayHex;
+use chain::{Action, Reference, Request};
 use oracle::Submitted;
-use primitives::{Backoff, Bech32Key, RequestId, Sats, SecretKey, Seq};
+use primitives::{Backoff, Bech32Key, Digest, Height, RequestId, Sats, SecretKey, Seq};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::observe::history::{Answer, Entry};
+use crate::observe::history::{Answer, Entry, Once};
 use crate::observe::network::{Endpoint, Network};
-use crate::scenario::{AccountId, Order};
+use crate::scenario::{AccountId, Order, Scenario};
 
 const TICK: Duration = Duration::from_millis(10);
 const MAX_BATCH: usize = 250;
@@ -34,12 +36,15 @@ const REFUSALS_TO_BELIEVE: u32 = 8;
 const BLOCKS_UNTIL_LOOKUP: u64 = 5;
 /// One that is recorded is looked up again after this many, in case a reorg has lost it.
 const BLOCKS_UNTIL_SAVED: u64 = 24;
+/// No outage of a run outlasts it, so a client never signs a named request again.
+const NEVER_EXPIRES: Height = Height(u32::MAX as u64);
 
 /// All the clients of a run.
 #[derive(Clone)]
 pub(crate) struct Clients {
     network: Arc<Network>,
     max_fee: Sats,
+    names_withdrawals: bool,
     requests: Arc<Mutex<OpenRequests>>,
 }
 
@@ -89,8 +94,9 @@ struct OpenRequest {
 }
 
 impl Clients {
-    pub(crate) fn spawn(network: &Arc<Network>, max_fee: Sats, tasks: &mut JoinSet<()>) -> Self {
-        let clients = Self { network: network.clone(), max_fee, requests: Arc::default() };
+    pub(crate) fn spawn(network: &Arc<Network>, scenario: &Scenario, tasks: &mut JoinSet<()>) -> Self {
+        let (max_fee, names_withdrawals) = (scenario.funding().max_fee, scenario.references);
+        let clients = Self { network: network.clone(), max_fee, names_withdrawals, requests: Arc::default() };
         for withdrawals in [true, false] {
             tasks.spawn(clients.clone().work(withdrawals));
         }
@@ -100,15 +106,27 @@ impl Clients {
     pub(crate) fn withdraw(&self, Order { event, account, recipient, sats }: Order) {
         let script = &recipient.script();
         let action = Action::Withdraw { script: script.clone(), amount: sats, max_fee: self.max_fee };
-        self.ask(event, account, action, |requests, id, account, nonce| {
+        let note = |requests: &mut OpenRequests, id, account: Bech32Key, once| {
             let submitted_at = Some(*self.network.height.borrow());
             requests.events.insert(id, event);
             requests.asked.insert(
                 event,
                 Submitted { id, account: account.0, submitted_at, refused: None, told_saved: Vec::new() },
             );
-            Entry::Request { event, id, account, nonce, script, sats }
-        });
+            Entry::Request { event, id, account, once, script, sats }
+        };
+        if !self.names_withdrawals {
+            return self.ask(event, account, action, |requests, id, account, nonce| {
+                note(requests, id, account, Once::Nonce { nonce })
+            });
+        }
+        let mut requests = self.requests();
+        let (secret, _) = requests.account(&self.network, account);
+        let request = Request::named(self.network.hash, secret, reference_of(event), action, NEVER_EXPIRES);
+        let (reference, last_height) = (&reference_of(event), NEVER_EXPIRES);
+        let once = Once::Named { reference, last_height };
+        self.network.history.record(note(&mut requests, request.id(), Bech32Key(request.account), once));
+        requests.open(event, account, request);
     }
 
     pub(crate) fn transfer(&self, event: usize, account: AccountId, to: AccountId, sats: Sats) {
@@ -133,8 +151,7 @@ impl Clients {
         note: impl FnOnce(&mut OpenRequests, RequestId, Bech32Key, u64) -> Entry<'a>,
     ) {
         let mut requests = self.requests();
-        let key = || (self.network.keyring.account(account), 0);
-        let (secret, next) = requests.accounts.entry(account).or_insert_with(key);
+        let (secret, next) = requests.account(&self.network, account);
         let nonce = std::mem::replace(next, *next + 1);
         let request = Request::sign(self.network.hash, secret, nonce, action);
         self.network.history.record(note(&mut requests, request.id(), Bech32Key(request.account), nonce));
@@ -318,6 +335,10 @@ impl Clients {
 }
 
 impl OpenRequests {
+    fn account(&mut self, network: &Network, account: AccountId) -> &mut (SecretKey, u64) {
+        self.accounts.entry(account).or_insert_with(|| (network.keyring.account(account), 0))
+    }
+
     fn open(&mut self, event: usize, account: AccountId, request: Request) {
         let id = request.id();
         self.schedules[usize::from(request.is_withdrawal())].later.push(Reverse((Instant::now(), event, id)));
@@ -358,6 +379,12 @@ impl OpenRequests {
         open.refusals += 1;
         is_flaw(error.code) || open.refusals >= REFUSALS_TO_BELIEVE
     }
+}
+
+/// As long and as unordered as the UUID that an exchange would use.
+fn reference_of(event: usize) -> Reference {
+    let digits = Digest::of("lab-reference", &(event as u64)).0[..18].to_lower_hex_string();
+    digits.parse().unwrap_or_default()
 }
 
 /// Whether every node would refuse the request, whatever its state.

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use crate::cluster::{Cluster, NodeId};
 use crate::observe::history::{Entry, Intervention};
 use crate::observe::network::{Endpoint, Network};
-use crate::scenario::Action;
+use crate::scenario::{Action, Scenario};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
@@ -46,9 +46,12 @@ struct Attendant {
 
 impl DeviceOperators {
     /// They attend the first start too, which on a machine that has really crashed is a cold one.
-    pub(crate) fn new(cluster: &Cluster, network: &Arc<Network>) -> Self {
+    /// In a scenario without operators, no machine enters the logbook, and so none is ever attended.
+    pub(crate) fn new(cluster: &Cluster, network: &Arc<Network>, scenario: &Scenario) -> Self {
         let mut operators = Self::default();
-        network.endpoints.iter().for_each(|endpoint| operators.attend(cluster, network, endpoint));
+        if scenario.operators {
+            network.endpoints.iter().for_each(|endpoint| operators.attend(cluster, network, endpoint));
+        }
         operators
     }
 

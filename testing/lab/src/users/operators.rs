@@ -1,16 +1,19 @@
-//! The nodes' operators, who vote for a slower rate of blocks, or accept the loss from a deep reorg, when the scenario says so.
+//! The nodes' operators, who vote for a slower rate of blocks, approve new rules, or accept the loss from a deep reorg, when the scenario says so.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{AcceptLoss, Awaits, CastVote};
-use primitives::Epoch;
+use api::{AcceptLoss, AmendedPart, Amendment, Awaits, CastVote};
+use chain::NEWEST_RULES;
+use primitives::{Epoch, Height};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
+use crate::observe::history::Entry;
 use crate::observe::network::{Endpoint, Network};
+use crate::scenario::ChainTime;
 
 /// Each operator acts again after this time for each node of the network, in case its node was down or its vote was lost.
 const REPEAT_PER_NODE: Duration = Duration::from_millis(25);
@@ -19,9 +22,28 @@ const REPEAT_PER_NODE: Duration = Duration::from_millis(25);
 pub(crate) struct Operators {
     tasks: JoinSet<()>,
     recoveries: JoinSet<()>,
+    /// When they were first asked to approve the newest rules, which fixes the proposal on every machine.
+    proposed_at: Option<Height>,
+    approvals: JoinSet<()>,
 }
 
 impl Operators {
+    /// Each operator keeps its node approving the newest rules until those are in force, since a restart forgets an approval.
+    pub(crate) fn amend_rules(&mut self, cluster: &Cluster, network: &Arc<Network>, at: ChainTime) {
+        let proposed_at = *self.proposed_at.get_or_insert(Height(at.split().0));
+        self.approvals = JoinSet::new();
+        for endpoint in network.endpoints.iter().cloned() {
+            if let Some(data_dir) = cluster.data_dir(endpoint.node) {
+                self.approvals.spawn(approve_rules(network.clone(), endpoint, data_dir, proposed_at));
+            }
+        }
+    }
+
+    /// Whether they were asked for newer rules than these.
+    pub(crate) fn await_newer_rules_than(&self, rules: Option<u32>) -> bool {
+        self.proposed_at.is_some() && rules < Some(NEWEST_RULES)
+    }
+
     /// Each operator accepts whatever its node shows, until the node has nothing left to wait for.
     pub(crate) fn accept_loss(&mut self, cluster: &Cluster, network: &Arc<Network>) {
         self.recoveries = JoinSet::new();
@@ -66,6 +88,28 @@ async fn operate(network: Arc<Network>, endpoint: Endpoint, data_dir: PathBuf, l
                 && noted.replace(keep) != Some(keep)
             {
                 network.history.voted(endpoint.node, keep);
+            }
+        }
+        sleep(REPEAT_PER_NODE * network.endpoints.len() as u32).await;
+    }
+}
+
+async fn approve_rules(network: Arc<Network>, endpoint: Endpoint, data_dir: PathBuf, proposed_at: Height) {
+    let change = AmendedPart::Rules(NEWEST_RULES);
+    loop {
+        if let Ok(operator) = endpoint.operator_port.as_operator(&data_dir)
+            && let Ok(all) = operator.amendments().await
+        {
+            if all.rules >= NEWEST_RULES {
+                return;
+            }
+            let amendment = Some(Amendment::usual(change, all.next, proposed_at, &network.genesis));
+            // A node that lacks these rules refuses until it is upgraded.
+            if all.approved.iter().all(|it| it.amendment.change != change)
+                && operator.approved_amendment().await.is_ok_and(|it| it.amendment != amendment)
+                && operator.approve_amendment(amendment).await.is_ok()
+            {
+                network.history.record(Entry::Approved { node: endpoint.node, rules: NEWEST_RULES });
             }
         }
         sleep(REPEAT_PER_NODE * network.endpoints.len() as u32).await;

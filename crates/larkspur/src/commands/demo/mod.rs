@@ -125,6 +125,7 @@ pub(crate) async fn run(Args { seconds, seed, port, size, speed }: Args) -> anyh
     let options = Options {
         binary: std::env::current_exe().context("finding this program")?,
         node_binary: None,
+        release_binary: None,
         out: dir.path().into(),
         nodes: size.nodes,
         speed: size.speed,

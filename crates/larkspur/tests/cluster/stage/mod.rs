@@ -36,6 +36,17 @@ pub(crate) fn wait_for_turn() -> SemaphorePermit<'static> {
     futures::executor::block_on(CLUSTERS.acquire()).unwrap()
 }
 
+/// Requires that the independent checker passes the run whose results are in `out`.
+pub(crate) fn check_independently(out: &Path) {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let exit = Command::new(root.join(".venv/bin/python"))
+        .arg(root.join("testing/checker/check.py"))
+        .arg(out)
+        .output()
+        .expect("the checker's libraries are missing: run scripts/test, which installs them in .venv");
+    assert!(exit.status.success(), "{}", String::from_utf8_lossy(&[exit.stdout, exit.stderr].concat()));
+}
+
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }
@@ -74,6 +85,7 @@ impl Stage {
         let options = lab::run::Options {
             binary: env!("CARGO_BIN_EXE_larkspur").into(),
             node_binary: None,
+            release_binary: None,
             out: logs.0.path().into(),
             nodes: play.pools.len(),
             speed: speed(),
@@ -108,13 +120,7 @@ impl Stage {
     /// Closes, and has the independent checker judge the run as well.
     pub(crate) async fn close_for_the_checker(self) {
         let (_, logs) = self.close_keeping_logs(async |_| ()).await;
-        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-        let exit = Command::new(root.join(".venv/bin/python"))
-            .arg(root.join("testing/checker/check.py"))
-            .arg(logs.0.path())
-            .output()
-            .expect("the checker's libraries are missing: run scripts/test, which installs them in .venv");
-        assert!(exit.status.success(), "{}", String::from_utf8_lossy(&[exit.stdout, exit.stderr].concat()));
+        check_independently(logs.0.path());
     }
 
     /// Closes, and does `late` once the lab has taken the closing state.

@@ -148,6 +148,9 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         self_vote_seconds: chain::SELF_VOTE_SECONDS,
         basalt_limits: if preset == Preset::Capacity { 10 } else { 1 },
         ends_with_recycle: matches!(preset, Preset::WholeRecycle | Preset::FiveRegions),
+        operators: true,
+        references: false,
+        from_release: false,
         has_spare_rig: true,
         fee_market: FeeMarket {
             daily_fee_limit: (preset == Preset::Backlog).then_some(AMPLE_FEE_LIMIT),

@@ -1,0 +1,188 @@
+//! The fields and events of a scenario in which nobody is on call. The lab and the independent checker both judge each run.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::scenarios::{lines, withdraw};
+use crate::stage::{check_independently, wait_for_turn};
+
+const LARKSPUR: &str = env!("CARGO_BIN_EXE_larkspur");
+
+/// Plays a small network with these `fields`. Key 3 shares a process with key 0.
+fn play(dir: &TempDir, fields: Value, flags: &[&str]) -> Output {
+    let mut file = json!({
+        "vault_outputs": [400_000_000, 90_000_000, 7_000_000],
+        "producers": [0.1, 0.3, 0.2, 0.4],
+        "federation": {"n": 4, "m": 3},
+        "epoch_blocks": 100,
+    });
+    file.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    fs::write(dir.path().join("in.json"), file.to_string()).unwrap();
+    let _turn = wait_for_turn();
+    let mut command = Command::new(LARKSPUR);
+    command.args(["scenario", "in.json", "--out", "out", "--nodes", "3", "--speed", "200"]);
+    command.arg("--share-derivations").args(flags).current_dir(dir).output().unwrap()
+}
+
+fn said(run: &Output) -> String {
+    String::from_utf8_lossy(&[run.stdout.as_slice(), &run.stderr].concat()).into()
+}
+
+fn report(dir: &TempDir) -> Value {
+    serde_json::from_slice(&fs::read(dir.path().join("out/report.json")).unwrap()).unwrap()
+}
+
+/// The figures of a run that both judges pass without a warning.
+fn passes(dir: &TempDir, fields: Value, flags: &[&str]) -> Value {
+    let run = play(dir, fields, flags);
+    assert!(run.status.success(), "{}", said(&run));
+    check_independently(&dir.path().join("out"));
+    assert_eq!(report(dir)["warnings"], json!([]));
+    report(dir)["figures"].take()
+}
+
+fn history(dir: &TempDir, kind: &str) -> Vec<Value> {
+    lines(dir, "history.jsonl").into_iter().filter(|line| line["type"] == kind).collect()
+}
+
+/// This build under another name, which notes each start as its subcommand and the node's directory.
+fn stand_in(path: &Path) {
+    let note = r#"echo "$1 $(basename "$(dirname "$3")")" >>"$0.calls""#;
+    fs::write(path, format!("#!/bin/sh\n{note}\nexec '{LARKSPUR}' \"$@\"\n")).unwrap();
+    fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+}
+
+fn starts(path: &Path) -> Vec<String> {
+    let calls = fs::read_to_string(path.with_extension("calls")).unwrap();
+    let mut calls = Vec::from_iter(calls.lines().map(String::from));
+    calls.sort();
+    calls
+}
+
+#[test]
+fn nodes_and_their_signers_run_the_release_until_each_is_upgraded_and_the_rules_are_then_amended() {
+    let dir = TempDir::new().unwrap();
+    let [release, build] = ["release", "build"].map(|name| dir.path().join(name));
+    [&release, &build].into_iter().for_each(|path| stand_in(path));
+    let events = json!([
+        withdraw(10, "p2wpkh", 5_000_000),
+        {"at": 300, "do": "stop", "who": "device:1"},
+        {"at": 300, "do": "upgrade", "who": "device:1"},
+        {"at": 300, "do": "restart", "who": "device:1"},
+        {"at": 600, "do": "pause", "who": "producer:2"},
+        {"at": 600, "do": "stop", "who": "producer:2"},
+        {"at": 600, "do": "restart", "who": "producer:2"},
+        {"at": 900, "do": "amend_rules"},
+        {"at": 900, "do": "join"},
+        withdraw(1_200, "p2tr", 70_000),
+    ]);
+    let fields = json!({"from_release": true, "separate_signers": true, "events": events});
+
+    let figures = passes(&dir, fields, &["--release-binary", "release", "--node-binary", "build"]);
+
+    assert_eq!(starts(&build), ["node device-1", "node follower-0", "node-signer device-1"]);
+    let founders = ["device-0", "device-1", "device-2", "device-3", "producer-0", "producer-1"];
+    let lives = founders.into_iter().chain(["producer-2"; 2]);
+    let of_each = |program| lives.clone().map(move |node| format!("{program} {node}"));
+    assert_eq!(starts(&release), Vec::from_iter(of_each("node").chain(of_each("node-signer"))));
+    let genesis = fs::read(dir.path().join("out/cluster/genesis.json")).unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&genesis).unwrap()["version"], 5);
+    assert_eq!(figures["rules"], chain::NEWEST_RULES);
+    assert!(figures["joins"][0].as_f64() > Some(0.0) && figures["joins"][1].is_null(), "{figures}");
+    assert!(lines(&dir, "committees.jsonl").iter().any(|line| line["node"] == "follower:0"));
+}
+
+#[test]
+fn a_run_from_the_release_is_bad_input_without_the_releases_program() {
+    for (flags, message) in [
+        (&[][..], "from_release: name the release's `larkspur` with --release-binary"),
+        (&["--release-binary", "missing"], "No such file"),
+        (&["--release-binary", "in.json"], "it is not a program"),
+    ] {
+        let run = play(&TempDir::new().unwrap(), json!({"from_release": true, "events": []}), flags);
+
+        assert_eq!(run.status.code(), Some(2));
+        assert!(said(&run).contains(message), "{}", said(&run));
+    }
+}
+
+#[test]
+fn named_withdrawals_are_paid_once_each_and_a_refused_one_leaves_no_hole_for_the_accounts_transfers() {
+    let dir = TempDir::new().unwrap();
+    let events = json!([
+        withdraw(10, "p2wpkh", 5_000_000),
+        withdraw(10, "p2wpkh", 5_000_000),
+        withdraw(11, "p2tr", 1),
+        {"at": 12, "do": "transfer", "account": 7, "to": 8, "sats": 50_000},
+        withdraw(13, "p2pkh", 600_000),
+    ]);
+
+    let figures = passes(&dir, json!({"references": true, "events": events}), &[]);
+
+    assert_eq!((&figures["withdrawals_measured"], &figures["accounts_opened"]), (&json!(3), &json!(1)));
+    let blocks = lines(&dir, "larkspur-blocks.jsonl");
+    let named = blocks.iter().flat_map(|block| block["references"].as_array().unwrap());
+    let named = named.filter(|it| it["last_height"].is_u64()).filter_map(|it| it["reference"].as_str());
+    assert_eq!(BTreeSet::from_iter(named).len(), 3);
+    assert!(history(&dir, "filler").is_empty());
+}
+
+/// Both layers lose their power at once, so nobody remembers what may have been sealed.
+fn power_cut(operators: bool) -> Value {
+    let events = json!([
+        {"at": 600, "do": "kill", "who": "device:0-3"},
+        {"at": 600, "do": "kill", "who": "producer:0-2"},
+        {"at": 600, "do": "reboot", "who": "device:0-3"},
+        {"at": 600, "do": "reboot", "who": "producer:0-2"},
+        {"at": 600, "do": "restart", "who": "device:0-3"},
+        {"at": 600, "do": "restart", "who": "producer:0-2"},
+        withdraw(630, "p2tr", 70_000),
+    ]);
+    json!({"operators": operators, "events": events})
+}
+
+#[test]
+fn operators_confirm_disks_after_a_power_cut_and_each_word_is_counted() {
+    let dir = TempDir::new().unwrap();
+
+    let figures = passes(&dir, power_cut(true), &[]);
+
+    assert!(figures["operator_actions"].as_u64() >= Some(3), "{figures}");
+    assert_eq!(figures["operator_actions"], history(&dir, "operator").len());
+}
+
+#[test]
+fn without_operators_nobody_confirms_a_disk_and_the_same_run_does_not_finish() {
+    let dir = TempDir::new().unwrap();
+
+    let run = play(&dir, power_cut(false), &[]);
+
+    assert!(said(&run).contains("Nothing was paid wrongly, but the run did not finish"), "{}", said(&run));
+    assert_eq!(report(&dir)["figures"]["operator_actions"], 0);
+}
+
+#[test]
+fn a_key_without_a_signer_goes_on_mining_and_the_other_key_of_its_process_goes_on_signing() {
+    let dir = TempDir::new().unwrap();
+    // Without key 3, no quorum can do without key 0.
+    let events = json!([{"at": 60, "do": "no_signer", "producer": 3}, withdraw(900, "p2tr", 70_000)]);
+    let fields = json!({"producers": [0.3, 0.2, 0.15, 0.35], "epoch_blocks": 2_000, "events": events});
+
+    let figures = passes(&dir, fields, &[]);
+
+    assert_eq!(figures["withdrawals_measured"], 1);
+    let genesis = fs::read(dir.path().join("out/cluster/genesis.json")).unwrap();
+    let keys = serde_json::from_slice::<chain::Genesis>(&genesis).unwrap().advertised;
+    let held = keyfile::read(&dir.path().join("out/cluster/producer-0/signing.key")).unwrap();
+    assert_eq!(Vec::from_iter(held.iter().map(|secret| secret.key())), [keys[0]]);
+    let since = history(&dir, "fault")[0]["ms"].as_u64();
+    let later =
+        lines(&dir, "larkspur-blocks.jsonl").into_iter().filter(|it| it["produced_ms"].as_u64() > since);
+    assert!(later.into_iter().any(|block| block["producer"] == json!(keys[3])));
+}

@@ -1,0 +1,49 @@
+//! What the last release, 0.3.0, can read. It refuses a genesis or a setting that it does not know.
+
+use node::Config;
+use toml::{Table, Value};
+
+/// The newest version of genesis that it reads, which starts a network under its newest rules.
+pub(super) const GENESIS_VERSION: u32 = 5;
+
+/// The settings that stand in no section, or whose sections have no fixed fields.
+const PLAIN: &[&str] = &["genesis", "data_dir", "testing", "refuse_coordinators", "device_names", "rigs"];
+
+const SECTIONS: &[(&str, &[&str])] = &[
+    ("keys", &["identity", "signing", "rig_owners", "sponsor"]),
+    ("signer", &["socket", "data_dir"]),
+    ("elections", &["self_vote", "self_vote_seconds"]),
+    ("p2p", &["listen", "bootstrap", "federation", "proxy", "hidden", "private"]),
+    ("api", &["listen", "calls_per_second", "cors_origins", "index", "sponsor_sats_per_day"]),
+    ("operator", &["listen", "hosts"]),
+    ("basalt", &["url", "cookie_file", "ca_cert", "user", "p2p"]),
+    (
+        "faults",
+        &[
+            "cut_off",
+            "cut_is_silent",
+            "region",
+            "disk_sync_ms",
+            "device_operation_ms",
+            "clock_offset_ms",
+            "compromised",
+            "withholding",
+            "derive_seconds",
+            "share_derivations_in",
+            "machine_memory",
+        ],
+    ),
+];
+
+/// The text of a file with those of these settings that the release knows.
+pub(super) fn settings(config: &Config) -> anyhow::Result<String> {
+    let mut table: Table = config.to_toml()?.parse()?;
+    table.retain(|name, value| match (SECTIONS.iter().find(|(section, _)| *section == name), value) {
+        (Some((_, known)), Value::Table(section)) => {
+            section.retain(|name, _| known.contains(&name));
+            true
+        }
+        _ => PLAIN.contains(&name),
+    });
+    Ok(toml::to_string_pretty(&table)?)
+}
