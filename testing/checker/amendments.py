@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 from devices import with_devices
 from formats import elect
 from reader.amendments import Amendment, Fees
+from reader.blocks import FIRST_RULES
 from reader.encoding import key_bytes
 from reader.op_returns import Commitment
 from turnout import outcomes
@@ -33,12 +34,12 @@ class KeptLimit(NamedTuple):
 class Amendments:
     """It is shown each block in turn, and new voters after the block that elects them. `params` are those of genesis."""
 
-    def __init__(self, params: Mapping[str, int]) -> None:
+    def __init__(self, params: Mapping[str, int], rules: int = 1) -> None:
         self.params, self.next_number = params, 1
         # The fee settings, by the height of the block that brought them into force.
         self.in_force: dict[int, Fees] = {}
-        # The height of the block that brought version 2 of the rules into force.
-        self.second_rules_from: int | None = None
+        # The same for the versions of the rules.
+        self.rules: dict[int, int] = {0: rules}
         # A complete amendment, with the least height and slot of a block that brings it into force.
         self.waiting: tuple[Amendment, int, int] | None = None
 
@@ -52,8 +53,8 @@ class Amendments:
             if height >= due_height and slot >= due_slot:
                 if isinstance(amendment.change, Fees):
                     self.in_force[height] = amendment.change
-                elif self.second_rules_from is None:
-                    self.second_rules_from = height
+                else:
+                    self.rules[height] = amendment.change
                 self.next_number, self.waiting = self.next_number + 1, None
             return
         self.approvals.update(approvals)
@@ -71,13 +72,13 @@ class Amendments:
         return {**self.params, **amended[-1]._asdict()} if amended else self.params
 
     def misposted_rules(self, commitments: Iterable[Commitment]) -> Iterator[Commitment]:
-        """Of the mined payouts, in order, only the first under an amendment to version 2 of the rules posts that, and it must."""
-        is_posted = self.second_rules_from == 0
+        """Of the mined payouts, in order, only the first under new rules posts that, and it must."""
+        posted = self.rules[0]
         for commitment in commitments:
-            is_due = not is_posted and self.second_rules_from is not None and self.second_rules_from <= commitment.height
-            if commitment.posts_second_rules != is_due:
+            in_force = max(rules for since, rules in self.rules.items() if since <= commitment.height)
+            if commitment.rules != (in_force if in_force > posted else None):
                 yield commitment
-            is_posted |= is_due
+            posted = max(posted, in_force)
 
     def kept_limits(self, commitments: Iterable[Commitment]) -> Iterator[KeptLimit]:
         """One for each mined payout, in order. The limit follows from Larkspur's blocks, so a payout gains nothing by posting another."""
@@ -98,9 +99,7 @@ class Amendments:
 
 def amendments_in(genesis: dict[str, Any], blocks: list[dict[str, Any]]) -> Amendments:
     """`blocks` start at height 1."""
-    amendments = Amendments(genesis["params"])
-    if genesis["version"] >= 5:
-        amendments.second_rules_from = 0
+    amendments = Amendments(genesis["params"], FIRST_RULES[genesis["version"]])
     approvals = [
         [(key_bytes(each["account"]).hex(), Amendment.from_api(each["amends"])) for each in block["others"] if "amends" in each]
         for block in blocks

@@ -167,8 +167,8 @@ class Evidence:
 
     @cached_property
     def rules_posted_at(self) -> list[int]:
-        """The Basalt heights of the payouts that post version 2 of the rules."""
-        return [self.mined_at[each.tx.txid] for each in self.mined_payouts if (said := Commitment.of(each.tx)) and said.posts_second_rules]
+        """The Basalt heights of the payouts that post new rules, each of which includes version 2."""
+        return [self.mined_at[each.tx.txid] for each in self.mined_payouts if (said := Commitment.of(each.tx)) and said.rules]
 
     def fee_cap(self, payout: Transaction) -> int:
         """In sat/kvB, the one in force at the block on which a payout relies."""

@@ -68,7 +68,13 @@ class GoldenBytes(unittest.TestCase):
     def test_a_commitment_that_posts_the_second_rules(self):
         [plain] = golden("basalt.hex", "commitment that names a skipped address")
         [posting] = golden("basalt.hex", "commitment that also posts the second rules")
-        self.assertEqual(Commitment.parse(posting), Commitment.parse(plain)._replace(posts_second_rules=True))
+        self.assertEqual(Commitment.parse(posting), Commitment.parse(plain)._replace(rules=2))
+        self.assertEqual(Commitment.parse(posting).script(), posting)
+
+    def test_a_commitment_that_posts_later_rules(self):
+        [plain] = golden("basalt.hex", "commitment that names a skipped address")
+        [posting] = golden("basalt.hex", "commitment that also posts the third rules")
+        self.assertEqual(Commitment.parse(posting), Commitment.parse(plain)._replace(rules=3))
         self.assertEqual(Commitment.parse(posting).script(), posting)
 
 
@@ -105,7 +111,14 @@ class SecondRules(MadeUpRun):
         self.approve(2, change={"rules": 2})
         amendments = amendments_in(self.genesis, self.blocks)
         for posting, wrong in ({12}, []), (set(), [12]), ({11, 12}, [11]), ({12, 13}, [13]):
-            payouts = [Commitment(0, height, "", 0, 0, 0, posts_second_rules=height in posting) for height in (11, 12, 13)]
+            payouts = [Commitment(0, height, "", 0, 0, 0, rules=2 if height in posting else None) for height in (11, 12, 13)]
+            self.assertEqual([each.height for each in amendments.misposted_rules(payouts)], wrong)
+
+    def test_a_payout_posts_the_version_that_is_in_force_and_no_other(self):
+        self.approve(2, change={"rules": 3})
+        amendments = amendments_in(self.genesis, self.blocks)
+        for posted, wrong in (3, []), (2, [12]), (None, [12]):
+            payouts = [Commitment(0, 12, "", 0, 0, 0, rules=posted)]
             self.assertEqual([each.height for each in amendments.misposted_rules(payouts)], wrong)
 
     def test_they_give_a_sole_account_every_output_even_if_its_memo_is_wrapped(self):

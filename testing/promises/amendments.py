@@ -14,6 +14,8 @@ class DailyLimits:
         self.amended: dict[int, Fees] = {}
         # The version of the rules, and each recorded approval's height and signer with whether it was valid.
         self.rules = rules
+        # Each later version, by the height of the block that brought it into force.
+        self.amended_rules: dict[int, int] = {}
         self.recorded: list[tuple[int, str, bool]] = []
         self.approvals: dict[str, Amendment] = {}
         # An amendment that waits to come into force, with the block in which it became complete.
@@ -64,5 +66,5 @@ class DailyLimits:
             self.since[block.height] = amendment.change.daily_fee_limit
             self.amended[block.height] = amendment.change
         else:
-            self.rules = amendment.change
+            self.rules = self.amended_rules[block.height] = amendment.change
         self.amendments, self.complete = self.amendments + 1, None

@@ -474,6 +474,12 @@ def extend(record, version, blocks):
     record.genesis["version"] = version
     for block in record.blocks:
         block.extension = (block.extension or Extension()) if block.height in blocks else None
+        block.annex = None
+
+
+@caught_by("formats_match_version")
+def a_block_under_the_third_rules_lacks_the_annex(record):
+    extend(record, version=6, blocks=range(len(record.blocks) + 1))
 
 
 @caught_by("formats_match_version")

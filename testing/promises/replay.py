@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from amendments import DailyLimits
 from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, needed, weight_of
 from encoding import key_of, unhex
+from reader.blocks import FIRST_RULES
 from reader.op_returns import read_memo, read_wrapped_memo
 from reader.watches import price_of_addresses
 
@@ -95,7 +96,7 @@ class Elections:
         self.turnouts = {}
         # A change of device that waits for its election, with the slot in which it became complete.
         self.complete = None
-        self.limits = DailyLimits(params, rules=2 if genesis["version"] >= 5 else 1)
+        self.limits = DailyLimits(params, rules=FIRST_RULES[genesis["version"]])
         self.seat(first, slot=0)
         for block in blocks:
             self.count_requests(block)

@@ -1,6 +1,6 @@
 """Larkspur's blocks. Keys and hashes are in hex."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from .basalt import Outpoint
@@ -9,9 +9,11 @@ from .requests import Request
 from .watches import Sighting, Watch, within_quotas
 
 # By the `version` in genesis, whether the first block must have the extension.
-STARTS_EXTENDED = {3: False, 4: True, 5: True}
+STARTS_EXTENDED = {3: False, 4: True, 5: True, 6: True}
+# By the same, the version of the rules until an amendment.
+FIRST_RULES = {3: 1, 4: 1, 5: 2, 6: 3}
 # The flags in the byte after a body's orphans.
-HAS_REWIND, HAS_EXTENSION = 1, 2
+HAS_REWIND, HAS_EXTENSION, HAS_ANNEX = 1, 2, 4
 
 
 @dataclass
@@ -84,6 +86,18 @@ class Extension:
 
 
 @dataclass
+class Annex:
+    """The last part of a body from version 3 of the rules on: that version, and each field's tag and bytes."""
+
+    rules: int
+    fields: list[tuple[int, bytes]] = field(default_factory=list)
+
+    @staticmethod
+    def read(reader: Reader) -> "Annex":
+        return Annex(reader.number(4), reader.borsh_list(lambda each: (each.number(2), each.borsh_bytes())))
+
+
+@dataclass
 class Block(Header):
     credits: list[Credit]
     requests: list[Request]
@@ -91,6 +105,7 @@ class Block(Header):
     flags: int
     undone: list[Credit]
     extension: Extension | None
+    annex: Annex | None
     # Whether the header commits to this body, and how many bytes follow its last field.
     intact: bool
     unread: int
@@ -99,15 +114,23 @@ class Block(Header):
     def decode(data: bytes) -> "Block":
         reader = Reader(data)
         header = Header.read(reader)
+        start = reader.tell()
+        credits, requests, orphans = reader.borsh_list(Credit.read), reader.borsh_list(Request.read), reader.borsh_list(Header.read)
+        flags = reader.number(1)
+        undone = read_rewind(reader) if flags & HAS_REWIND else []
+        extension = Extension.read(reader) if flags & HAS_EXTENSION else None
+        end = reader.tell() if flags & HAS_ANNEX else len(data)
+        annex, body = Annex.read(reader) if flags & HAS_ANNEX else None, digest("body", data[start:end])
         return Block(
             **vars(header),
-            intact=digest("body", data[reader.tell() :]).hex() == header.body,
-            credits=reader.borsh_list(Credit.read),
-            requests=reader.borsh_list(Request.read),
-            orphans=reader.borsh_list(Header.read),
-            flags=(flags := reader.number(1)),
-            undone=read_rewind(reader) if flags & HAS_REWIND else [],
-            extension=Extension.read(reader) if flags & HAS_EXTENSION else None,
+            intact=(digest("annexed-body", body + data[end:]) if annex else body).hex() == header.body,
+            credits=credits,
+            requests=requests,
+            orphans=orphans,
+            flags=flags,
+            undone=undone,
+            extension=extension,
+            annex=annex,
             unread=len(data) - reader.tell(),
         )
 
@@ -119,20 +142,26 @@ def read_rewind(reader: Reader) -> list[Credit]:
     return undone
 
 
-def format_errors(version: int, chain: Iterable[Block]) -> Iterator[tuple[Block, str | None]]:
-    """Each block from height 1 on, with what is wrong with its format under that version of genesis."""
-    must_extend = STARTS_EXTENDED.get(version)
+def format_errors(version: int, chain: Iterable[Block], amended: Mapping[int, int]) -> Iterator[tuple[Block, str | None]]:
+    """Each block from height 1 on, with what is wrong with its format under that version of genesis.
+
+    `amended` has each later version of the rules, by the height of the block that brought it into force.
+    """
+    must_extend, rules = STARTS_EXTENDED.get(version), FIRST_RULES.get(version, 0)
     for block in chain:
         if version not in STARTS_EXTENDED:
             yield block, "is of an unknown version"
         elif not block.intact:
             yield block, "has another body than its header names"
-        elif block.unread or block.flags & ~(HAS_REWIND | HAS_EXTENSION):
+        elif block.unread or block.flags & ~(HAS_REWIND | HAS_EXTENSION | HAS_ANNEX):
             yield block, "has bytes or flags that mean nothing"
         elif must_extend and block.extension is None:
             yield block, "lacks the extension"
+        elif block.annex != (Annex(rules) if rules >= 3 else None):
+            yield block, f"has another annex than version {rules} of the rules requires"
         elif block.extension and not within_quotas(block.extension.watches, block.extension.sightings, block.basalt_height):
             yield block, "has watches or sightings beyond its quota"
         else:
             yield block, None
         must_extend = must_extend or block.extension is not None
+        rules = amended.get(block.height, rules)

@@ -12,6 +12,7 @@ from .taproot import pay_to
 COMMITMENT_TAG, COMMITMENT = b"LKB", struct.Struct("<3sQQ32sQII")
 LIMIT_TAG, LIMIT = b"LKL", struct.Struct("<3sQ")
 SECOND_RULES_PREFIX = b"LK2"
+LATER_RULES_PREFIX, LATER_RULES = b"LKR", struct.Struct("<3sI")
 MEMO_TAG, MEMO_ENTRY = b"LKSD", struct.Struct("<32sQ")
 
 
@@ -26,20 +27,24 @@ class Commitment(NamedTuple):
     deposit_fee: int
     handover: bytes = b""
     daily_fee_limit: int | None = None
-    posts_second_rules: bool = False
+    rules: int | None = None
 
     @staticmethod
     def parse(script: bytes) -> "Commitment | None":
         data, limit = data_in(script), None
         if script != RETURN + push(data):
             return None
-        posts_rules, data = data.startswith(SECOND_RULES_PREFIX), data.removeprefix(SECOND_RULES_PREFIX)
+        rules = None
+        if data.startswith(SECOND_RULES_PREFIX):
+            rules, data = 2, data.removeprefix(SECOND_RULES_PREFIX)
+        elif data.startswith(LATER_RULES_PREFIX) and len(data) > LATER_RULES.size:
+            rules, data = LATER_RULES.unpack_from(data)[1], data[LATER_RULES.size :]
         if data.startswith(LIMIT_TAG) and len(data) > LIMIT.size:
             data, limit = COMMITMENT_TAG + data[LIMIT.size :], LIMIT.unpack_from(data)[1]
         if len(data) < COMMITMENT.size or not data.startswith(COMMITMENT_TAG):
             return None
         _, paid, height, block, fees, price, deposit_fee = COMMITMENT.unpack_from(data)
-        return Commitment(paid, height, block.hex(), fees, price, deposit_fee, data[COMMITMENT.size :], limit, posts_rules)
+        return Commitment(paid, height, block.hex(), fees, price, deposit_fee, data[COMMITMENT.size :], limit, rules)
 
     @staticmethod
     def of(tx: Transaction) -> "Commitment | None":
@@ -53,7 +58,8 @@ class Commitment(NamedTuple):
     def script(self) -> bytes:
         fields = self.paid, self.height, bytes.fromhex(self.hash), self.fees, self.price, self.deposit_fee
         tag = COMMITMENT_TAG if self.daily_fee_limit is None else LIMIT.pack(LIMIT_TAG, self.daily_fee_limit)
-        tag = SECOND_RULES_PREFIX + tag if self.posts_second_rules else tag
+        if self.rules is not None:
+            tag = (SECOND_RULES_PREFIX if self.rules == 2 else LATER_RULES.pack(LATER_RULES_PREFIX, self.rules)) + tag
         return RETURN + push(tag + COMMITMENT.pack(COMMITMENT_TAG, *fields)[len(COMMITMENT_TAG) :] + self.handover)
 
 

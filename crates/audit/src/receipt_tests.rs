@@ -38,7 +38,7 @@ fn commitment(paid: u64, relies_on: BlockId) -> Commitment {
         prices,
         handover: None,
         daily_fee_limit: None,
-        posts_second_rules: false,
+        rules: None,
     }
 }
 

@@ -3,7 +3,7 @@
 //! A deep reorg can undo a handover, and leave the deposits that followed it. The books do not know their address until the next handover,
 //! which waits for the recovery. If they counted as lost meanwhile, the operators would have to pay for money that the vault has.
 
-use chain::Genesis;
+use chain::{Genesis, Rules};
 use primitives::BasaltHeight;
 use store::Store;
 use vault::Vault;
@@ -23,14 +23,14 @@ pub(crate) struct Ahead {
 
 impl Ahead {
     /// It reads nothing until it is [extended](Self::extend).
-    pub(crate) fn new(genesis: &Genesis, vaults: &[&Vault], rules: u32) -> Self {
+    pub(crate) fn new(genesis: &Genesis, vaults: &[&Vault], rules: Rules) -> Self {
         let mut rescan =
             Rescan::ahead(genesis, vaults, rules, (BasaltHeight::ZERO, bitcoin::hashes::Hash::all_zeros()));
         rescan.end.0 = BasaltHeight(rescan.next.0.saturating_sub(1));
         Self { addresses: vaults.iter().copied().map(Address::from).collect(), rescan, claims: Vec::new() }
     }
 
-    pub(crate) fn is_for(&self, addresses: &[Address], rules: u32) -> bool {
+    pub(crate) fn is_for(&self, addresses: &[Address], rules: Rules) -> bool {
         self.addresses == addresses && self.rescan.rules == rules
     }
 

@@ -1,6 +1,7 @@
 //! The events after which no signature can be trusted to be safe.
 
 use bitcoin::{OutPoint, Txid};
+use chain::Rules;
 use primitives::{BlockId, Epoch};
 
 /// Something that must never happen has happened. The node stops signing.
@@ -21,6 +22,9 @@ pub enum Alarm {
     /// Both layers signed something that no honest signer would.
     #[error("transaction {0} spent the baton and is not a payout")]
     BatonLost(Txid),
+    /// The books cannot read on from the payout that posted these rules. It ends with an upgrade.
+    #[error("the vault has come under {0}, which this build does not know; upgrade it")]
+    UnknownRules(Rules),
     /// The node is connected to some other Basalt.
     #[error("Basalt does not have the block and the baton that genesis names")]
     WrongBasalt,

@@ -4,7 +4,7 @@ use bitcoin::opcodes::all::OP_RETURN;
 use bitcoin::script::{Instruction, PushBytesBuf};
 use bitcoin::{Amount, ScriptBuf, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::Params;
+use chain::{Params, Rules};
 use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Sats, Seq};
 
 use super::coins::Address;
@@ -15,6 +15,8 @@ const TAG: [u8; 3] = *b"LKB";
 const TAG_WITH_LIMIT: [u8; 3] = *b"LKL";
 /// It comes before either of those in the commitment that posts the second rules.
 const SECOND_RULES_PREFIX: [u8; 3] = *b"LK2";
+/// The same for later rules, whose version follows it. Release 0.3.0 cannot read it, so its books stop just where they would go wrong.
+const LATER_RULES_PREFIX: [u8; 3] = *b"LKR";
 
 /// A payout's second output.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,8 +29,8 @@ pub struct Commitment {
     pub handover: Option<Handover>,
     /// An amended limit, if the books still have another. It holds from this payout on.
     pub daily_fee_limit: Option<Sats>,
-    /// Whether it tells the books that an amendment has brought the [second rules](chain::SECOND_RULES). They hold from the next Basalt block on.
-    pub posts_second_rules: bool,
+    /// Amended rules, if the books still have older ones. They hold from the next Basalt block on.
+    pub rules: Option<Rules>,
 }
 
 /// The prices in one baton.
@@ -72,7 +74,11 @@ impl Skipped {
 
 impl Commitment {
     pub fn output(&self) -> TxOut {
-        let mut data = if self.posts_second_rules { SECOND_RULES_PREFIX.to_vec() } else { Vec::new() };
+        let mut data = match self.rules {
+            None => Vec::new(),
+            Some(Rules::SECOND) => SECOND_RULES_PREFIX.to_vec(),
+            Some(later) => [&LATER_RULES_PREFIX[..], &later.version().to_le_bytes()].concat(),
+        };
         match self.daily_fee_limit {
             Some(limit) => data.extend(TAG_WITH_LIMIT.into_iter().chain(limit.0.to_le_bytes())),
             None => data.extend(TAG),
@@ -108,8 +114,12 @@ impl Commitment {
         else {
             return None;
         };
-        let after_prefix = data.as_bytes().strip_prefix(&SECOND_RULES_PREFIX);
-        let (&tag, mut data) = after_prefix.unwrap_or(data.as_bytes()).split_first_chunk()?;
+        let (rules, data) = match data.as_bytes().split_first_chunk()? {
+            (&SECOND_RULES_PREFIX, rest) => (Some(Rules::SECOND), rest),
+            (&LATER_RULES_PREFIX, mut rest) => (Some(Rules::deserialize(&mut rest).ok()?), rest),
+            _ => (None, data.as_bytes()),
+        };
+        let (&tag, mut data) = data.split_first_chunk()?;
         let daily_fee_limit = match tag {
             TAG => None,
             TAG_WITH_LIMIT => Some(Sats::deserialize(&mut data).ok()?),
@@ -119,15 +129,7 @@ impl Commitment {
         let [rate, deposit_fee] = <[u32; 2]>::deserialize(&mut data).ok()?.map(u64::from);
         let prices = Prices { rate: FeeRate::from_sat_per_kvb(rate), deposit_fee: Sats(deposit_fee) };
         let handover = if data.is_empty() { None } else { Some(Handover::read(data)?) };
-        Some(Self {
-            paid,
-            relies_on,
-            fees,
-            prices,
-            handover,
-            daily_fee_limit,
-            posts_second_rules: after_prefix.is_some(),
-        })
+        Some(Self { paid, relies_on, fees, prices, handover, daily_fee_limit, rules })
     }
 }
 

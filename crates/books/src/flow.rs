@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{FIRST_RULES, Memo};
+use chain::{Memo, Rules};
 use primitives::Sats;
 
 use super::baton::SMALLEST_COIN;
@@ -85,13 +85,13 @@ pub(crate) fn coins_made(
     spent: &[Coin],
     addresses: &Addresses,
     deposit_fee: Sats,
-    rules: u32,
+    rules: Rules,
 ) -> Vec<Coin> {
     match swept(tx, spent, addresses) {
         Some(coin) => vec![coin],
         // Only signers can spend a coin of the vault. Their forward has taken its fee, within limits that today's fee may be above.
         // Its memo is exact under any rules.
-        None if !spent.is_empty() => paid(tx, addresses, Sats::ZERO, FIRST_RULES),
+        None if !spent.is_empty() => paid(tx, addresses, Sats::ZERO, Rules::FIRST),
         None => paid(tx, addresses, deposit_fee, rules),
     }
 }
@@ -149,7 +149,7 @@ pub(crate) fn stolen(
 ///
 /// A shared memo is backed by the largest of them alone, so the amounts that it names travel with one coin, and the order of
 /// the outputs does not matter. If that coin cannot cover them all, nobody is credited.
-fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats, rules: u32) -> Vec<Coin> {
+fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats, rules: Rules) -> Vec<Coin> {
     let outputs = (0..).map(|index| OutPoint::new(tx.txid, index)).zip(&tx.outputs);
     let coins = outputs.filter_map(|(outpoint, output)| {
         let address = Address::of(&output.script_pubkey).filter(|&address| addresses.contains(address))?;

@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{BURIED_DEPTH, Chain, Credit, FIRST_RULES, Genesis, SECOND_RULES};
+use chain::{BURIED_DEPTH, Chain, Credit, Genesis, Rules};
 use itertools::Itertools;
 use primitives::{BasaltHeight, Digest, Sats, codec};
 
@@ -31,6 +31,7 @@ use super::dust::DustSchedule;
 use super::fetches::{MAX_FETCHES, is_marked};
 use super::flow::{self, Addresses};
 use super::limit::{Income, Limit, Outlay};
+use super::postings::Postings;
 use super::records::{Balance, PayoutRecord};
 use super::rescan::{self, Rescan};
 use super::settlement::{Input, Settlement};
@@ -58,9 +59,9 @@ pub struct Books {
     fetches: Vec<(u32, BasaltHeight)>,
     /// Oldest first.
     undo: VecDeque<Undo>,
-    /// The block of genesis, or of the payout that posted them, after which the second rules hold. It is [stored](super::stored) by itself.
+    /// They are stored by themselves.
     #[borsh(skip)]
-    pub(super) second_rules_after: Option<BasaltHeight>,
+    pub(super) postings: Postings,
 }
 
 /// The part of the books that is small enough to copy for each block.
@@ -95,8 +96,8 @@ pub struct SweptGifts {
 /// What one block added to the two logs, and the deposits that it brought.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Entries {
-    /// The version of the rules by which its deposits were read.
-    pub rules: u32,
+    /// The rules by which its deposits were read.
+    pub rules: Rules,
     /// What was kept back from each of its deposits with a memo, those of its rescan included.
     pub deposit_fee: Sats,
     /// Deposits that Larkspur may credit once the block is buried.
@@ -157,13 +158,13 @@ impl Books {
         let mut addresses = Addresses::default();
         addresses.extend([baton.address]);
         let (stopped_forwarding, fetches, undo) = Default::default();
-        let second_rules_after = (genesis.first_rules() >= SECOND_RULES).then_some(start.height);
-        Ok(Self { summary, coins, addresses, stopped_forwarding, fetches, undo, second_rules_after })
+        let postings = Postings::at_genesis(genesis);
+        Ok(Self { summary, coins, addresses, stopped_forwarding, fetches, undo, postings })
     }
 
-    /// The version of the rules by which the next block's deposits are read.
-    pub fn rules(&self) -> u32 {
-        rules_at(self.second_rules_after, self.summary.height.plus(1))
+    /// The rules by which the next block's deposits are read.
+    pub fn rules(&self) -> Rules {
+        self.postings.rules_at(self.summary.height.plus(1))
     }
 
     /// Says which earlier blocks must be read again before `block` can be connected.
@@ -243,7 +244,7 @@ impl Books {
         self.addresses.truncate(undo.addresses);
         self.stopped_forwarding.retain(|&(_, height)| height <= undo.summary.height);
         self.fetches.retain(|&(_, height)| height <= undo.summary.height);
-        self.second_rules_after = self.second_rules_after.filter(|&height| height <= undo.summary.height);
+        self.postings.rewind(undo.summary.height);
         self.summary = undo.summary;
         true
     }
@@ -687,10 +688,6 @@ impl Books {
     }
 }
 
-pub(super) fn rules_at(second_rules_after: Option<BasaltHeight>, height: BasaltHeight) -> u32 {
-    if second_rules_after.is_some_and(|after| after < height) { SECOND_RULES } else { FIRST_RULES }
-}
-
 fn outputs_of(tx: &BasaltTx) -> impl Iterator<Item = (OutPoint, &bitcoin::TxOut)> {
     (0..).map(|index| OutPoint::new(tx.txid, index)).zip(&tx.outputs)
 }
@@ -782,7 +779,7 @@ impl BlockConnector<'_> {
 
     /// Takes a coin that is new to the vault.
     fn make_deposit(&mut self, mut coin: Coin) {
-        let arrived_at = (self.entries.rules >= SECOND_RULES).then_some(self.books.summary.height);
+        let arrived_at = self.entries.rules.dates_credits().then_some(self.books.summary.height);
         coin.claims.iter_mut().for_each(|claim| claim.arrived_at = arrived_at);
         self.entries.deposits.push(coin.clone());
         self.make(coin);
@@ -825,8 +822,12 @@ impl BlockConnector<'_> {
         summary.baton = parent.pass(tx).ok_or(Alarm::BatonLost(tx.txid))?;
         summary.baton_height = summary.height;
         let commitment = Commitment::of(tx);
-        if commitment.as_ref().is_some_and(|it| it.posts_second_rules) {
-            self.books.second_rules_after.get_or_insert(summary.height);
+        if let Some(rules) = commitment.as_ref().and_then(|it| it.rules) {
+            // Books that read on by older rules would be wrong, and an upgrade would not mend them.
+            if !Rules::NEWEST.includes(rules) {
+                return Err(Alarm::UnknownRules(rules));
+            }
+            self.books.postings.post(rules, summary.height);
         }
         if let Some(posted) = commitment.and_then(|it| it.daily_fee_limit) {
             summary.limit = summary.limit.under(posted);

@@ -23,6 +23,7 @@ pub mod follower;
 pub mod ledger;
 pub mod limit;
 mod packed;
+mod postings;
 pub mod records;
 pub mod rescan;
 pub mod settlement;

@@ -9,7 +9,7 @@
 //! filter shows a payment to a new address or a spend from one. As a rule there is none.
 
 use bitcoin::{BlockHash, Txid};
-use chain::Genesis;
+use chain::{Genesis, Rules};
 use primitives::{BasaltHeight, Sats};
 use vault::Vault;
 
@@ -31,7 +31,7 @@ pub struct Rescan {
     pub coins: Coins,
     pub deposit_fee: Sats,
     /// Like the fee, they are those of the block that names the addresses.
-    pub(crate) rules: u32,
+    pub(crate) rules: Rules,
     /// The first block to read, unless no address is new.
     pub start: Option<BasaltHeight>,
     pub next: BasaltHeight,
@@ -48,7 +48,7 @@ pub struct Reorganized;
 
 impl Rescan {
     /// For the deposits to `vaults`, oldest first, up to the block `end`. It reads the same blocks as their handover's own rescan will.
-    pub fn ahead(genesis: &Genesis, vaults: &[&Vault], rules: u32, end: (BasaltHeight, BlockHash)) -> Self {
+    pub fn ahead(genesis: &Genesis, vaults: &[&Vault], rules: Rules, end: (BasaltHeight, BlockHash)) -> Self {
         let next = vaults.first().map_or(end.0.plus(1), |first| {
             let elected_at =
                 first.signers().deadline().0.saturating_sub(genesis.params.emergency_delay_blocks);

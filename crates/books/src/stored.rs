@@ -3,23 +3,23 @@
 //! The snapshot is written again once the changes outgrow it. Writing therefore costs in proportion to what changes, and a start reads
 //! about twice the books at most.
 
+use chain::Rules;
 use primitives::BasaltHeight;
 use store::{Paged, SharedStore, Store, Table};
 
-use super::ledger::{self, Books, Redo};
+use super::ledger::{Books, Redo};
+use super::postings::Postings;
 
 const SNAPSHOT: Paged<Books> = Paged::new("books");
 /// By height. It has every block from the snapshot's next to the books' newest, and no other.
 const LATER: Table<u64, Redo> = Table::new("books/later");
-/// The block after which the second rules hold, if they do. The rows above have no place for it in the released formats.
-const SECOND_RULES_AFTER: Table<(), BasaltHeight> = Table::new("books/second-rules");
 
 /// A block that changes no coin takes about as much room as this many changes.
 const EMPTY_BLOCK: usize = 16;
 
-/// The version of the rules by which the stored books have read the deposits of the block at `height`.
-pub fn deposit_rules_at(store: &dyn Store, height: BasaltHeight) -> u32 {
-    ledger::rules_at(SECOND_RULES_AFTER.get(store, &()), height)
+/// The rules by which the stored books have read the deposits of the block at `height`.
+pub fn deposit_rules_at(store: &dyn Store, height: BasaltHeight) -> Rules {
+    Postings::load(store).rules_at(height)
 }
 
 pub(super) struct StoredBooks {
@@ -38,7 +38,7 @@ impl StoredBooks {
             redo.apply(books);
         }
         if let Some(books) = &mut books {
-            books.second_rules_after = SECOND_RULES_AFTER.get(&*store, &());
+            books.postings = Postings::load(&*store);
         }
         (Self { store, later }, books)
     }
@@ -70,11 +70,7 @@ impl StoredBooks {
     }
 
     fn save_rules(&self, books: Option<&Books>) {
-        match books.and_then(|books| books.second_rules_after) {
-            after if after == SECOND_RULES_AFTER.get(&*self.store, &()) => {}
-            Some(height) => SECOND_RULES_AFTER.put(&*self.store, &(), &height),
-            None => SECOND_RULES_AFTER.remove(&*self.store, &()),
-        }
+        books.map_or(&Postings::default(), |books| &books.postings).save(&*self.store);
     }
 }
 

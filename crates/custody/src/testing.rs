@@ -163,16 +163,8 @@ pub fn commitment(paid: Seq, fees: Sats, prices: Prices, skipped: &[Vault]) -> T
         skipped: skipped.iter().map(|it| Skipped { address: it.into(), has_lapsed: false }).collect(),
     };
     let relies_on = BlockId { height: Height::ZERO, hash: primitives::BlockHash([0; 32]) };
-    Commitment {
-        paid,
-        relies_on,
-        fees,
-        prices,
-        handover: Some(handover),
-        daily_fee_limit: None,
-        posts_second_rules: false,
-    }
-    .output()
+    Commitment { paid, relies_on, fees, prices, handover: Some(handover), daily_fee_limit: None, rules: None }
+        .output()
 }
 
 /// What some terms come to, whether or not anyone should sign it.
@@ -399,7 +391,7 @@ pub fn withheld_payout(
         prices,
         handover: None,
         daily_fee_limit: None,
-        posts_second_rules: false,
+        rules: None,
     };
     let outputs = vec![vault.output(Sats(330)), commitment.output()];
     let unsigned =

@@ -13,7 +13,7 @@ use books::coins::{Claim, Coin};
 use books::follower::Follower;
 use books::ledger::{Books, Entries};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Credit, FIRST_RULES, Memo, NEWEST_RULES, Sighted, Sighting};
+use chain::{Credit, Memo, Rules, Sighted, Sighting};
 use policy::tx::deposit::Deposit;
 use policy::view::announcement::Announcement;
 use primitives::{BasaltHeight, Height, Key, Sats, codec};
@@ -305,9 +305,9 @@ impl Records {
         let value = tx.outputs.get(output.vout as usize).map_or(Sats::ZERO, |it| it.value.into());
         let share = |rules| Memo::of(&tx.outputs, rules).shares(value, true).get(&credit.account).copied();
         // The reorg may have moved the payout that posted the second rules, so the books cannot say which have read it.
-        let paid = share(if credit.arrived_at.is_some() { NEWEST_RULES } else { FIRST_RULES });
+        let paid = share(if credit.arrived_at.is_some() { Rules::SECOND } else { Rules::FIRST });
         // Only a forward is credited its whole share. A depositor's own transaction pays the deposit fee.
-        let arrivals = if share(NEWEST_RULES) == Some(credit.amount) {
+        let arrivals = if share(Rules::SECOND) == Some(credit.amount) {
             forwarded(output, tx, mined)
         } else {
             let (credited, ahead) = (Ok(credit.amount), Sats::ZERO);
@@ -544,7 +544,7 @@ fn paid_early(coins: &[Coin], mined: Source, deposit_fee: Sats) -> Vec<Arrival> 
 }
 
 /// `coins` are all that `tx` pays to the vault.
-pub(crate) fn paid_directly(coins: &[Coin], tx: &BasaltTx, mined: Source, rules: u32) -> Vec<Arrival> {
+pub(crate) fn paid_directly(coins: &[Coin], tx: &BasaltTx, mined: Source, rules: Rules) -> Vec<Arrival> {
     let largest = coins.iter().max_by_key(|coin| (coin.amount, !coin.claims.is_empty()));
     let memo = Memo::of(&tx.outputs, rules);
     coins.iter().flat_map(|coin| of_coin(coin, largest == Some(coin), &memo, mined)).collect()

@@ -13,7 +13,7 @@ use books::ledger::Books;
 use books::stored::deposit_rules_at;
 use books::timeouts;
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Chain, SECOND_RULES};
+use chain::Chain;
 use primitives::{BasaltHeight, Height, Key, Millis, Sats, Timer, codec};
 use store::{SharedStore, Store, Table};
 use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
@@ -94,7 +94,9 @@ impl Spenders {
     /// What was paid, if `reclaim` was mined under the second rules. Release 0.2.0 may have called any other final without an amount.
     pub(crate) fn amount_to_show(&self, reclaim: &Reclaim) -> Option<Sats> {
         let amount = AMOUNTS.get(&*self.store, &output_key(reclaim.deposit));
-        amount.filter(|_| deposit_rules_at(&*self.store, reclaim.spent.mined.height) >= SECOND_RULES)
+        amount.filter(|_| {
+            deposit_rules_at(&*self.store, reclaim.spent.mined.height).settles_unsighted_reclaims()
+        })
     }
 
     pub(super) fn add_sighted(&self, deposit: OutPoint, spending: Spending) {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, Txid};
 use books::basalt::{BasaltBlock, BasaltTx};
 use books::ledger::{Books, Entries};
-use chain::{Chain, MAX_BLOCK_SIGHTINGS, SECOND_RULES, Sighted, Sighting};
+use chain::{Chain, MAX_BLOCK_SIGHTINGS, Sighted, Sighting};
 use policy::tx::forward::ForwardTerms;
 use policy::view::announcement::{Announcement, MAX_POOLED, by_priority};
 use policy::view::chains::View;
@@ -292,7 +292,7 @@ impl Tracker {
         sighting: &Sighting,
     ) -> bool {
         self.spenders.reclaim(sighting.outpoint).is_some_and(|it| {
-            chain.rules_at(block.plus(1)) < SECOND_RULES
+            !chain.rules_at(block.plus(1)).settles_unsighted_reclaims()
                 && self.records.is_on_best_chain(books, it.spent.mined)
                 && ends_sightings(chain, block, it.spent.mined.height)
                 && !self.undone.has_payer(sighting.outpoint.txid)

@@ -57,6 +57,7 @@ impl Context {
             run,
         };
         cx.assign_seats();
+        cx.outbox.reach(cx.chain.rules());
         Ok(cx)
     }
 
@@ -263,6 +264,7 @@ impl Context {
         if !update.is_empty() {
             let Update { disconnected, connected, requeued } = update;
             self.requeued.extend(requeued.iter().map(chain::Request::place));
+            self.outbox.reach(self.chain.rules());
             self.outbox.report(Report::Tip { disconnected, connected });
         }
     }

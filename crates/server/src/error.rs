@@ -75,7 +75,7 @@ impl From<RequestError> for HttpError {
             | RequestError::RecipientIsNoKey
             | RequestError::CannotBeNamed
             | RequestError::FalseDuplicate
-            | RequestError::NeedsExtension
+            | RequestError::NeedsNewerRules
             | RequestError::AlreadyAdvertised
             | RequestError::DeviceKey
             | RequestError::NothingToReplace(_)

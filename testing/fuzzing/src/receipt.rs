@@ -86,15 +86,8 @@ impl Paid {
 fn payout(parent: &Transaction, pays: bool, relies_on: BlockId) -> Transaction {
     let prices = Prices { rate: FeeRate::from_sat_per_vb(1), deposit_fee: Sats::ZERO };
     let (paid, fees) = (Seq(pays.into()), Sats::ZERO);
-    let commitment = Commitment {
-        paid,
-        relies_on,
-        fees,
-        prices,
-        handover: None,
-        daily_fee_limit: None,
-        posts_second_rules: false,
-    };
+    let commitment =
+        Commitment { paid, relies_on, fees, prices, handover: None, daily_fee_limit: None, rules: None };
     let payment = pays.then(|| TxOut { value: AMOUNT.into(), script_pubkey: recipient(0) });
     Transaction {
         input: vec![TxIn { previous_output: OutPoint::new(parent.compute_txid(), 0), ..TxIn::default() }],

@@ -19,9 +19,9 @@ pub struct Commitment {
     /// The daily fee limit that it posts, if any.
     #[borsh(skip)]
     pub daily_fee_limit: Option<Sats>,
-    /// Whether it posts version 2 of the rules.
+    /// The version of the rules that it posts, if any.
     #[borsh(skip)]
-    pub posts_second_rules: bool,
+    pub rules: Option<u32>,
 }
 
 /// The bytes after the tag that come before a handover's skipped addresses.
@@ -30,12 +30,8 @@ const BEFORE_SKIPPED: usize = 64 + 8;
 impl Commitment {
     /// The commitment in the second output, if there is one.
     pub fn of(payout: &Transaction) -> Option<Self> {
-        let (posts_second_rules, daily_fee_limit, mut data) = data(payout)?;
-        Some(Self {
-            daily_fee_limit,
-            posts_second_rules,
-            ..borsh::BorshDeserialize::deserialize(&mut data).ok()?
-        })
+        let (rules, daily_fee_limit, mut data) = data(payout)?;
+        Some(Self { daily_fee_limit, rules, ..borsh::BorshDeserialize::deserialize(&mut data).ok()? })
     }
 
     /// The output keys of the addresses that it lists as skipped, each with whether it says that the set has lapsed.
@@ -48,12 +44,15 @@ impl Commitment {
     }
 }
 
-/// Whether it posts the second rules, the limit that it posts, and the bytes after that.
-fn data(payout: &Transaction) -> Option<(bool, Option<Sats>, &[u8])> {
+/// The version of the rules and the limit that it posts, and the bytes after that.
+fn data(payout: &Transaction) -> Option<(Option<u32>, Option<Sats>, &[u8])> {
     let push = payout.output.get(1)?.script_pubkey.instructions().nth(1)?.ok()?;
     let bitcoin::script::Instruction::PushBytes(data) = push else { return None };
-    let (rules, data) =
-        data.as_bytes().strip_prefix(b"LK2").map_or((false, data.as_bytes()), |it| (true, it));
+    let (rules, data) = match data.as_bytes() {
+        [b'L', b'K', b'2', rest @ ..] => (Some(2), rest),
+        &[b'L', b'K', b'R', a, b, c, d, ref rest @ ..] => (Some(u32::from_le_bytes([a, b, c, d])), rest),
+        all => (None, all),
+    };
     let Some(rest) = data.strip_prefix(b"LKL") else {
         return Some((rules, None, data.strip_prefix(b"LKB")?));
     };

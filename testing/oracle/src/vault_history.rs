@@ -233,9 +233,8 @@ impl VaultHistory {
         let looks_forwarded = matches!(&transaction.output[..], [first, second, _]
             if first.script_pubkey == second.script_pubkey && Sats::from(second.value) == CONNECTOR);
         let deposits = Vec::from_iter(made.into_iter().map(|(&outpoint, coin)| {
-            let posts = |(payout, it): (&Spend, Commitment)| {
-                it.posts_second_rules && payout.height < self.read_at(coin)
-            };
+            let posts =
+                |(payout, it): (&Spend, Commitment)| it.rules.is_some() && payout.height < self.read_at(coin);
             let is_lenient = !coin.is_from_signers
                 && !looks_forwarded
                 && (starts_under_second_rules || self.commitments().any(posts));

@@ -177,7 +177,7 @@ def one_chain(record):
 
 def formats_match_version(record):
     version = record.genesis["version"]
-    for block, error in format_errors(version, record.blocks):
+    for block, error in format_errors(version, record.blocks, record.elections.limits.amended_rules):
         yield not error, f"block {block.height}, under a genesis of version {version}, {error}"
 
 

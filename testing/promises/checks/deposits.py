@@ -14,7 +14,7 @@ from stage import STRANGER
 def _credits_due(record):
     vault, due = record.vault, Counter()
     payout_heights = [payout.height for payout in vault.payouts]
-    posting = [payout.height for payout in vault.payouts if commitment_of(payout).posts_second_rules]
+    posting = [payout.height for payout in vault.payouts if commitment_of(payout).rules]
     second_rules_after = -1 if record.genesis["version"] >= 5 else min(posting, default=math.inf)
     for tx in (tx for tx in vault.txs.values() if tx.memo or tx.wrapped_memo):
         is_exact = tx.from_vault or (len(tx.outs) == 3 and tuple(tx.outs[1]) == (CONNECTOR_SATS, tx.outs[0][1]))

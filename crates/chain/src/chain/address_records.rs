@@ -61,7 +61,7 @@ impl Chain {
 
     /// The Basalt height that was buried at the last sealed block of release 0.1.0, if that release founded this network.
     pub fn buried_before_the_upgrade(&self) -> Option<BasaltHeight> {
-        if self.genesis.starts_extended() {
+        if self.genesis.first_rules().requires_extension() {
             return None;
         }
         let last =

@@ -7,16 +7,16 @@ use vault::Seat;
 
 use super::Chain;
 use crate::rules::amendment;
-use crate::types::{Action, Amended, Amendment, ApprovedAmendment, Params, Request, RequestError};
+use crate::types::{Action, Amended, Amendment, ApprovedAmendment, Params, Request, RequestError, Rules};
 
 /// A version of the rules that both layers have approved, and that this build lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the network follows version {version} of the rules after height {}, and this build knows only up to version {known}; upgrade it", after.0)]
+#[error("the network follows {rules} after height {}, and this build knows only up to version {}; upgrade it", after.0, known.version())]
 pub struct UnknownRules {
-    /// The version.
-    pub version: u32,
+    /// The rules.
+    pub rules: Rules,
     /// The newest that this build knows.
-    pub known: u32,
+    pub known: Rules,
     /// The last block that it can check.
     pub after: Height,
 }
@@ -53,18 +53,18 @@ impl Chain {
         }
     }
 
-    /// The version of the rules for the next block.
-    pub fn rules(&self) -> u32 {
-        self.tip_state.rules()
+    /// The rules for the next block that this node would make.
+    pub fn rules(&self) -> Rules {
+        self.tip_state.rules().extended()
     }
 
-    /// The version for a payout that relies on the best chain's block at `height`, and for the block after that one.
-    pub fn rules_at(&self, height: Height) -> u32 {
-        self.tip_state.rules_at(height)
+    /// The rules for a payout that relies on the best chain's block at `height`, and for the block after that one.
+    pub fn rules_at(&self, height: Height) -> Rules {
+        self.tip_state.rules_at(height).extended()
     }
 
-    /// The newest version of the rules that this node can follow.
-    pub fn newest_rules(&self) -> u32 {
+    /// The newest rules that this node can follow.
+    pub fn newest_rules(&self) -> Rules {
         self.newest_rules
     }
 
@@ -81,8 +81,8 @@ impl Chain {
 
     pub(super) fn unknown_in(&self, approved: &ApprovedAmendment) -> Option<UnknownRules> {
         let (known, after) = (self.newest_rules, approved.due_height);
-        let Amended::Rules(version) = approved.amendment.change else { return None };
-        (version > known).then_some(UnknownRules { version, known, after })
+        let rules = approved.amendment.rules().filter(|&rules| !known.includes(rules))?;
+        Some(UnknownRules { rules, known, after })
     }
 
     /// Whether `amendment` could be the next.

@@ -12,7 +12,7 @@ use primitives::{BlockId, Epoch, Height};
 use vault::{SignerSet, Vault};
 
 use super::Chain;
-use crate::types::{Action, Block, Header, Peg, SAVED_DEPTH, SECOND_RULES};
+use crate::types::{Action, Block, Header, Peg, SAVED_DEPTH};
 
 /// The addresses that this node has derived since it started.
 #[derive(Default)]
@@ -69,7 +69,7 @@ impl Chain {
     fn wrongly_pays(&self, Block { header, body, .. }: &Block, is_vault: impl Fn(&Script) -> bool) -> bool {
         let mut actions = body.requests.iter().map(|request| &request.action);
         actions.any(|action| matches!(action, Action::Withdraw { script, .. } if is_vault(script)))
-            && self.state_at(header.parent_id()).rules() >= SECOND_RULES
+            && self.state_at(header.parent_id()).rules().refuses_vault_as_recipient()
     }
 
     /// Whether `script` pays a set that was elected below the block of `header`.

@@ -2,12 +2,12 @@
 
 use super::Chain;
 use crate::mempool::Submitted;
-use crate::types::{CheckedRequest, RequestError, Seal};
+use crate::types::{CheckedRequest, RequestError, Rules, Seal};
 
 impl Chain {
-    /// Makes this a build that knows the [`TEST_RULES`](crate::testing::TEST_RULES).
-    pub fn know_test_rules(&mut self) {
-        self.newest_rules = crate::testing::TEST_RULES;
+    /// Makes this an older build, which knows no rules after the `newest`.
+    pub fn know_rules(&mut self, newest: Rules) {
+        self.newest_rules = newest;
     }
 
     /// [`submit_checked`](Self::submit_checked) for a request that no block records.

@@ -6,7 +6,7 @@ use primitives::{Height, Sats};
 
 use super::{amendment, device_change, turnout, watches};
 use crate::state::{State, UsedReferences};
-use crate::types::{Action, Genesis, Request, RequestError, Tariff};
+use crate::types::{Action, Genesis, Request, RequestError, Rules, Tariff};
 
 /// Everything that decides whether a request can be recorded next.
 #[derive(Clone, Copy)]
@@ -38,6 +38,10 @@ impl Admission<'_> {
     /// `available` to spend. Returns what is left.
     pub(crate) fn admit(&self, request: &Request, available: Sats) -> Result<Sats, RequestError> {
         let request = self.as_recorded(request);
+        // A node relays what it admits, and its peers may be unable to read a request of rules that are not in force.
+        if !self.state.rules().extended().includes(request.oldest_rules()) {
+            return Err(RequestError::NeedsNewerRules);
+        }
         self.admit_with_fee(self.fee(&request), &request, available)
     }
 
@@ -47,6 +51,14 @@ impl Admission<'_> {
             Some(nonce) => nonce >= self.state.account(&request.account).nonce,
             None => self.check_reference(request).is_ok(),
         }
+    }
+
+    /// Whether a block under `rules` can hold a request of this kind, and with this reference.
+    pub(crate) fn check_under(&self, rules: Rules, request: &Request) -> Result<(), RequestError> {
+        if !rules.includes(request.oldest_rules()) {
+            return Err(RequestError::NeedsNewerRules);
+        }
+        if rules.records_references_once() { self.check_reference(request) } else { Ok(()) }
     }
 
     /// The rules on a request's reference and last height.
@@ -84,8 +96,6 @@ impl Admission<'_> {
             Action::Amend { amendment, elected } => {
                 amendment::check_approval(self.state, request.account, *amendment, *elected, self.height)?
             }
-            #[cfg(feature = "testing")]
-            Action::Stamp { .. } if self.state.rules() == crate::testing::TEST_RULES => {}
             // A replaced device is still in office until its successor's set is seated, and may need a stamp to vote for that.
             Action::Stamp { .. } if self.state.has_seated(request.account) => {}
             Action::Stamp { .. } => return Err(RequestError::NeedlessStamp),

@@ -24,8 +24,9 @@ pub(crate) fn check(state: &State, amendment: Amendment, height: Height) -> Resu
         return Err(RequestError::WrongQuorum);
     }
     // A node that has stopped at unknown rules must never be needed again.
-    if matches!(amendment.change, Amended::Rules(version) if version <= state.rules()) {
-        return Err(RequestError::OldRules { in_force: state.rules() });
+    let in_force = state.rules().extended();
+    if amendment.rules().is_some_and(|rules| in_force.includes(rules)) {
+        return Err(RequestError::OldRules { in_force: in_force.version() });
     }
     Ok(())
 }

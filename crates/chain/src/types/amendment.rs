@@ -6,15 +6,7 @@ use primitives::{FeeRate, Height, Sats, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::params::Params;
-
-/// The version of the rules under which the networks of releases 0.1.0 and 0.2.0 started.
-pub const FIRST_RULES: u32 = 1;
-
-/// The version under which a new network starts. `docs/formats.md` lists what it changes.
-pub const SECOND_RULES: u32 = 2;
-
-/// The newest version that this build knows.
-pub const NEWEST_RULES: u32 = SECOND_RULES;
+use super::rules::Rules;
 
 /// What both layers are asked to approve.
 #[derive(
@@ -101,6 +93,16 @@ pub struct ApprovedAmendment {
     pub due_at: Slot,
     /// That block, once there is one. The amendment holds for later blocks, and for payouts that rely on it or a later one.
     pub in_force_at: Option<Height>,
+}
+
+impl Amendment {
+    /// The rules that it brings, unless it changes the fee settings.
+    pub fn rules(&self) -> Option<Rules> {
+        match self.change {
+            Amended::Rules(version) => Some(Rules::of_version(version)),
+            Amended::Fees(_) => None,
+        }
+    }
 }
 
 impl Params {

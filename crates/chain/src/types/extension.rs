@@ -1,4 +1,4 @@
-//! The part of a block's body that puts the block under the current rules, and holds what it records for free about deposit addresses.
+//! The part of a block's body that holds what it records for free about deposit addresses.
 
 use std::collections::BTreeSet;
 

@@ -22,6 +22,9 @@ pub enum InvalidBlock {
     /// A miner could go back to rules under which a reference is paid twice.
     #[error("it lacks the extension, which its chain already has")]
     NoExtension,
+    /// It lacks the annex or has a needless one, or its annex names other rules or has a field that they do not define.
+    #[error("its annex is not what its rules require")]
+    WrongAnnex,
     /// They cost their producer nothing, so the work that they cause must be bounded.
     #[error("it holds a free watch or a sighting that it has no right to")]
     OverQuota,

@@ -8,7 +8,7 @@ use bitcoin::script::{Instruction, PushBytesBuf};
 use bitcoin::{Script, ScriptBuf, TxOut};
 use primitives::{Key, Sats};
 
-use super::amendment::SECOND_RULES;
+use super::rules::Rules;
 
 /// Tells a deposit's memo from any other `OP_RETURN`.
 const MEMO_TAG: [u8; 4] = *b"LKSD";
@@ -25,10 +25,10 @@ pub enum Memo {
 }
 
 impl Memo {
-    /// What the memos among a transaction's outputs mean under that version of the `rules`.
-    pub fn of(outputs: &[TxOut], rules: u32) -> Self {
+    /// What the memos among a transaction's outputs mean under `rules`.
+    pub fn of(outputs: &[TxOut], rules: Rules) -> Self {
         let mut amounts = memo_amounts(outputs);
-        if rules < SECOND_RULES || has_form_of_forward(outputs) {
+        if !rules.credits_whole_memo() || has_form_of_forward(outputs) {
             return Self::Shared(amounts);
         }
         for (account, amount) in

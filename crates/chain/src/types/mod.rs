@@ -2,6 +2,7 @@
 
 mod action;
 mod amendment;
+mod annex;
 mod block;
 mod credit;
 mod device_change;
@@ -15,6 +16,7 @@ mod request;
 mod request_codec;
 mod request_error;
 mod rig;
+mod rules;
 mod seal;
 mod seal_error;
 mod sighting;
@@ -23,9 +25,8 @@ mod turnout;
 mod watch;
 
 pub use action::{Action, Replaced, duplicate_id};
-pub use amendment::{
-    Amended, Amendment, ApprovedAmendment, FIRST_RULES, FeeSettings, NEWEST_RULES, SECOND_RULES,
-};
+pub use amendment::{Amended, Amendment, ApprovedAmendment, FeeSettings};
+pub use annex::{Annex, Field, MAX_ANNEX_FIELDS, MAX_FIELD_BYTES};
 pub use block::{
     Block, Body, Header, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, MAX_BLOCK_REQUESTS,
     SignedHeader,
@@ -43,6 +44,7 @@ pub use request::{
 };
 pub use request_error::RequestError;
 pub use rig::{Hashrate, Rig, RigId, Ticket};
+pub use rules::Rules;
 pub use seal::{
     Attestation, Conflict, MAX_ATTESTATIONS, MAX_SKIPPED, Office, OfficeSummary, Seal, SealsHeld, Statement,
     precommit_digest,

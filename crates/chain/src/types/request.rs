@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::action::{Action, Replaced, duplicate_id};
 use super::reference::{Reference, ReferenceKey};
 use super::request_error::RequestError;
+use super::rules::Rules;
 
 /// How far above the tip a client puts a named request's last height, unless it has a reason for another: a day.
 pub const DEFAULT_LIFETIME_BLOCKS: u64 = 2_880;
@@ -83,6 +84,15 @@ pub struct CheckedRequest {
 }
 
 impl Request {
+    /// The oldest rules under which a block can record it.
+    pub fn oldest_rules(&self) -> Rules {
+        match self.action {
+            Action::Duplicate(_) | Action::Watch { .. } | Action::Amend { .. } => Rules::FIRST,
+            _ if self.nonce().is_none() => Rules::FIRST,
+            _ => Rules::UNEXTENDED,
+        }
+    }
+
     /// Signs `action` as the account's request number `nonce`.
     pub fn sign(network: GenesisHash, secret: &SecretKey, nonce: u64, action: Action) -> Self {
         Self::sign_with_reference(network, secret, nonce, action, Reference::default())

@@ -77,8 +77,8 @@ pub enum RequestError {
     #[error("only a block can mark a request as a duplicate, and only if its reference is used")]
     FalseDuplicate,
     /// The old rules have no such request.
-    #[error("only a block with the extension can record such a request")]
-    NeedsExtension,
+    #[error("only a block under newer rules can record such a request")]
+    NeedsNewerRules,
     /// Earlier requests are missing. The mempool tolerates a gap; a block does not.
     #[error("the nonce is too far ahead: the account's next is {next}")]
     NonceAhead {

@@ -1,8 +1,8 @@
 //! Amending a network: who must approve, when it comes into force, and what a build does that lacks the new rules.
 
-use chain::testing::{Network, Setup, TEST_RULES, account, device, producer};
+use chain::testing::{Network, Setup, account, device, producer};
 use chain::{
-    Action, Amended, Amendment, BlockError, Chain, FeeSettings, Params, Request, RequestError, UnknownRules,
+    Action, Amended, Amendment, BlockError, Chain, FeeSettings, Params, RequestError, Rules, UnknownRules,
 };
 use primitives::{Epoch, FeeRate, Height, Sats, SecretKey};
 use store::{MemoryStore, Store};
@@ -23,7 +23,7 @@ const OF_FEES: Amendment = Amendment {
     change: Amended::Fees(FEES),
 };
 pub(crate) const OF_RULES: Amendment =
-    Amendment { devices: 13, weight_percent: 85, change: Amended::Rules(TEST_RULES), ..OF_FEES };
+    Amendment { devices: 13, weight_percent: 85, change: Amended::Rules(3), ..OF_FEES };
 
 pub(crate) fn everyone() -> Vec<SecretKey> {
     signers(15, &[0, 1, 2, 3])
@@ -177,24 +177,23 @@ fn an_amendment_outlasts_a_restart_and_leaves_with_its_blocks() {
 fn a_build_that_lacks_new_rules_stops_at_their_first_block_and_goes_on_once_it_is_upgraded() {
     let (net, store) = (Network::default(), MemoryStore::shared());
     let (mut new, mut old) = (net.chain(), net.open(store.clone()));
-    new.know_test_rules();
-    let stamp = Request::sign(net.id(), &account(0), 0, Action::Stamp { run: 7 });
-    let unknown = UnknownRules { version: TEST_RULES, known: chain::NEWEST_RULES, after: Height(21) };
+    old.know_rules(Rules::SECOND);
+    let unknown = UnknownRules { rules: Rules::THIRD, known: Rules::SECOND, after: Height(21) };
 
     net.feed(&mut old, &approve(&net, &mut new, OF_RULES, &everyone()));
     net.feed(&mut old, &net.grow(&mut new, run(0, 19)));
     assert_eq!((old.approved_unknown_rules(), old.unknown_rules()), (Some(unknown), None));
-    assert_refused(&net, &mut new, &account(0), stamp.action.clone(), RequestError::NeedlessStamp);
 
     net.feed(&mut old, &net.grow(&mut new, [0]));
-    assert_eq!((old.unknown_rules(), new.unknown_rules(), new.rules()), (Some(unknown), None, TEST_RULES));
-    let first = net.block(&new.tip_header(), 0, body([stamp]));
+    assert_eq!((old.unknown_rules(), new.unknown_rules(), new.rules()), (Some(unknown), None, Rules::THIRD));
+    let first = net.block(&new.tip_header(), 0, chain::Body::under(Rules::THIRD));
     net.feed(&mut new, [&first]);
     assert_eq!(offer(&net, &mut old, &first), Err(BlockError::UnknownRules(unknown)));
 
     let mut upgraded = net.open(store);
+    upgraded.know_rules(Rules::SECOND);
     assert_eq!(upgraded.unknown_rules(), Some(unknown));
-    upgraded.know_test_rules();
+    upgraded.know_rules(Rules::THIRD);
     net.feed(&mut upgraded, [&first]);
     assert_eq!(upgraded.tip(), new.tip());
 }
@@ -203,19 +202,19 @@ fn a_build_that_lacks_new_rules_stops_at_their_first_block_and_goes_on_once_it_i
 fn a_build_that_lacks_the_rules_in_force_stops_whatever_was_amended_after_them() {
     let (net, store) = (Network::default(), MemoryStore::shared());
     let mut new = net.open(store.clone());
-    new.know_test_rules();
     approve(&net, &mut new, OF_RULES, &everyone());
     net.grow(&mut new, run(0, 20));
     let voters =
         Vec::from_iter(everyone().into_iter().filter(|it| new.voters().seat_of(&it.key()).is_some()));
     approve(&net, &mut new, Amendment { number: 2, ..OF_FEES }, &voters);
-    assert_eq!((new.rules(), new.amendments().count()), (TEST_RULES, 2));
+    assert_eq!((new.rules(), new.amendments().count()), (Rules::THIRD, 2));
     net.grow(&mut new, run(0, 11));
     net.seal_deep(&mut new);
 
     // Its operator has gone back to the old build.
     let mut old = net.open(store);
-    let unknown = UnknownRules { version: TEST_RULES, known: chain::NEWEST_RULES, after: Height(21) };
+    old.know_rules(Rules::SECOND);
+    let unknown = UnknownRules { rules: Rules::THIRD, known: Rules::SECOND, after: Height(21) };
     assert_eq!(old.unknown_rules(), Some(unknown));
     let next = net.block(&old.tip_header(), 0, body([]));
     assert_eq!(offer(&net, &mut old, &next), Err(BlockError::UnknownRules(unknown)));

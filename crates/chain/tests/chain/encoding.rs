@@ -34,6 +34,10 @@ fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
     let credit = chain::Credit { arrived_at: Some(credit.basalt_height), ..credit };
     let orphan = net.block(&net.genesis.header(), 1, Body::default()).signed_header();
     let rewind = |undone| Rewind { undone: vec![credit.clone(); undone], kept: Some(credit.clone()) };
+    let annex = |fields, bytes| chain::Annex {
+        version: 3,
+        fields: vec![chain::Field { tag: 1, value: vec![0; bytes] }; fields],
+    };
     let block = |requests, credits, orphans| {
         let (credits, requests) =
             (vec![credit.clone(); credits], vec![request(59).into_duplicate(); requests]);
@@ -49,6 +53,7 @@ fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
                 }
                 .into(),
             ),
+            annex: Some(annex(chain::MAX_ANNEX_FIELDS, chain::MAX_FIELD_BYTES).into()),
         };
         net.block(&net.genesis.header(), 0, body)
     };
@@ -59,6 +64,9 @@ fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
     assert!(!survives(&block(0, MAX_BLOCK_CREDITS + 1, 0)));
     assert!(!survives(&block(0, 0, MAX_BLOCK_ORPHANS + 1)));
     assert!(!survives(&request(60)));
+    assert!(
+        !survives(&annex(chain::MAX_ANNEX_FIELDS + 1, 0)) && !survives(&annex(1, chain::MAX_FIELD_BYTES + 1))
+    );
     assert!(!survives(&rewind(MAX_UNDONE_CREDITS + 1)));
 }
 

@@ -1,4 +1,4 @@
-//! When the current rules begin on a network that was founded before them.
+//! When the extension begins on a network that was founded before them.
 
 use chain::testing::{Network, Setup};
 use chain::{Block, BlockError, Body, CHAIN_VERSION, Chain, Genesis, Header, InvalidBlock};
@@ -63,7 +63,7 @@ fn a_body_that_announces_an_unknown_part_does_not_decode() {
         bytes.split_off(bytes.len() - borsh::object_length(&chain::Extension::default()).unwrap());
     assert_eq!(bytes.pop(), Some(2));
 
-    for flags in [0, 2, 4, 6, 128] {
+    for flags in [0, 2, 8, 10, 128] {
         let parts = if flags & 2 == 0 { &[] } else { &extension[..] };
         assert_eq!(borsh::from_slice::<Body>(&[&bytes[..], &[flags], parts].concat()).is_ok(), flags < 4);
     }

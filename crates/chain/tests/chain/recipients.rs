@@ -2,10 +2,7 @@
 
 use bitcoin::ScriptBuf;
 use chain::testing::{Network, Setup, account, recipient};
-use chain::{
-    Added, Amended, Amendment, Block, CHAIN_VERSION, Chain, FIRST_RULES, Genesis, Request, RequestError,
-    SECOND_RULES,
-};
+use chain::{Added, Amended, Amendment, Block, CHAIN_VERSION, Chain, Genesis, Request, RequestError, Rules};
 use primitives::{BasaltHeight, Digest, Epoch, Sats};
 use store::MemoryStore;
 
@@ -40,9 +37,10 @@ fn is_parked(net: &Network, chain: &mut Chain, to: ScriptBuf) -> bool {
 #[test]
 fn only_a_new_genesis_starts_under_the_second_rules_and_the_released_ones_keep_their_hashes() {
     for (version, tag, rules) in [
-        (3, "genesis-2", FIRST_RULES),
-        (4, "genesis-4", FIRST_RULES),
-        (CHAIN_VERSION, "genesis-5", SECOND_RULES),
+        (3, "genesis-2", Rules::FIRST),
+        (4, "genesis-4", Rules::FIRST),
+        (5, "genesis-5", Rules::SECOND),
+        (CHAIN_VERSION, "genesis-6", Rules::THIRD),
     ] {
         let net = founded(version, 1);
         assert_eq!((net.id().0, net.chain().rules()), (Digest::of(tag, &*net.genesis).0, rules));
@@ -84,7 +82,7 @@ fn the_rule_covers_every_set_up_to_the_holder_and_a_node_that_lacks_their_addres
 fn a_running_network_takes_the_rule_with_the_block_after_its_amendment_comes_into_force() {
     let (net, store) = (founded(4, 1), MemoryStore::shared());
     let mut chain = net.open(store.clone());
-    approve(&net, &mut chain, Amendment { change: Amended::Rules(SECOND_RULES), ..OF_RULES }, &everyone());
+    approve(&net, &mut chain, Amendment { change: Amended::Rules(2), ..OF_RULES }, &everyone());
     net.grow(&mut chain, run(0, net.genesis.params.epoch_blocks as usize - 1));
 
     assert!(!is_parked(&net, &mut chain, vault(0)), "release 0.2.0 accepts this block");

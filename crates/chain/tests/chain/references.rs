@@ -144,7 +144,7 @@ fn an_old_block_holds_no_named_request_and_no_duplicate() {
     let rent = |once| sign(&net, once, "rent", withdraw(9_000));
     for new in [rent(NAMED), rent(Once::Nonce(1)).into_duplicate()] {
         let block = old_block(&net, &net.genesis.header(), [rent(Once::Nonce(0)), new.clone()]);
-        let refusal = InvalidBlock::Request(new.id(), RequestError::NeedsExtension);
+        let refusal = InvalidBlock::Request(new.id(), RequestError::NeedsNewerRules);
         assert_eq!(offer(&net, &mut net.chain(), &block), Err(refusal.into()));
     }
 }

@@ -102,7 +102,7 @@ fn the_old_rules_have_no_watch() {
     let request = purchase(&net, watch(0, 1..=1), Sats(10_000));
     let block = net.block(&net.genesis.header(), 0, Body { extension: None, ..body([request.clone()]) });
 
-    let refusal = InvalidBlock::Request(request.id(), RequestError::NeedsExtension);
+    let refusal = InvalidBlock::Request(request.id(), RequestError::NeedsNewerRules);
     assert_eq!(offer(&net, &mut net.chain(), &block), Err(refusal.into()));
 }
 

@@ -117,7 +117,7 @@ impl<'a> Deposits<'a> {
     /// Whether a memo for one account credits whatever is paid from now on, short of a deep reorg.
     pub fn takes_any_amount(self) -> bool {
         let rules_after = |buried: BasaltHeight| books::stored::deposit_rules_at(self.store, buried.plus(1));
-        chain::Peg::buried(self.follower).map(rules_after) >= Some(chain::SECOND_RULES)
+        chain::Peg::buried(self.follower).is_some_and(|it| rules_after(it).credits_whole_memo())
     }
 
     /// What one mined output has paid `account`.

@@ -74,7 +74,7 @@ fn payout(
         prices: baton.prices,
         handover: None,
         daily_fee_limit: None,
-        posts_second_rules: false,
+        rules: None,
     };
     let proper = Payout::build(view, &terms).and_then(|payout| {
         let conflict = mempool.pending.map(|it| (it.chunk_rate, it.with_descendants.fee));

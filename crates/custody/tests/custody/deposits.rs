@@ -377,7 +377,7 @@ pub(crate) fn amend_to_the_second_rules(bench: &mut Bench) {
         last_height: primitives::Height::MAX,
         devices: 11,
         weight_percent: 50,
-        change: chain::Amended::Rules(chain::SECOND_RULES),
+        change: chain::Amended::Rules(2),
     };
     // It then comes into force well after a handover, which would post it on its way.
     bench.grow(5);

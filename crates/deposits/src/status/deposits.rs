@@ -7,7 +7,7 @@ use books::basalt::BasaltTx;
 use books::coins::Address;
 use books::follower::Follower;
 use books::ledger::Books;
-use chain::{Chain, Credit, SECOND_RULES, Sighting};
+use chain::{Chain, Credit, Sighting};
 use policy::view::announcement::Announcement;
 use primitives::{BasaltHeight, Epoch, Height, Key, Sats};
 use vault::RECLAIM_AFTER_BLOCKS;
@@ -206,7 +206,7 @@ impl Reader<'_> {
         let DepositState::Reclaimed { height, .. } = status.state else { return false };
         match status.sighted_in {
             Some(block) => {
-                self.chain.rules_at(block) >= SECOND_RULES
+                self.chain.rules_at(block).settles_unsighted_reclaims()
                     && ends_sightings(self.chain, block.minus(1), height)
             }
             None => ends_sightings(self.chain, self.chain.sealed().height, height),

@@ -13,7 +13,7 @@ use books::coins::CONNECTOR;
 use books::commitment::{Commitment, Handover, Skipped};
 use books::limit::Limit;
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Params, SECOND_RULES, Withdrawal};
+use chain::{Params, Rules, Withdrawal};
 use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Sats, Seq, VBytes};
 use vault::{SignerSet, SpendPath, Vault};
 
@@ -96,7 +96,7 @@ impl<'a> Payout<'a> {
             fees: baton.fees,
             prices: prices::at(prices::with_margin(view, params, terms.rate), to, params),
             daily_fee_limit: (!is_posted).then_some(params.daily_fee_limit),
-            posts_second_rules: must_post_rules(view, terms.relies_on),
+            rules: rules_to_post(view, terms.relies_on),
             handover: handover(view, from, to, terms.relies_on)?,
         };
 
@@ -114,7 +114,7 @@ impl<'a> Payout<'a> {
             || (delay == Some(Delay::Gathering) && draft.inputs > 1)
             || !builder.connectors.is_empty()
             || commitment.handover.is_some()
-            || commitment.posts_second_rules
+            || commitment.rules.is_some()
             || prices::is_stale(baton.prices.rate, commitment.prices.rate);
         // Nobody answers while devices are locked on a seal that cannot be decided, or disagree on a settlement. No wallet can then make
         // the withdrawal that would settle that block. So a payout may do just that, once the last one's block is final.
@@ -157,9 +157,9 @@ impl<'a> Payout<'a> {
     }
 }
 
-/// Whether the second rules are in force at `relies_on`, and the books, which read only Basalt, have yet to learn that from a payout.
-pub fn must_post_rules(view: &View, relies_on: BlockId) -> bool {
-    view.books.rules() < SECOND_RULES && view.chain.rules_at(relies_on.height) >= SECOND_RULES
+/// The rules in force at `relies_on`, if the books, which read only Basalt, have yet to learn them from a payout.
+pub fn rules_to_post(view: &View, relies_on: BlockId) -> Option<Rules> {
+    Some(view.chain.rules_at(relies_on.height)).filter(|&rules| !view.books.rules().includes(rules))
 }
 
 /// What the commitment says about a move of the baton from one address to another, if it moves or makes way for that.

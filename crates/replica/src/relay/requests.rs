@@ -109,19 +109,21 @@ impl RequestRelay {
         self.unsent.extend(new);
     }
 
+    /// A batch is passed on as it came only if its envelope `is_as_ours`. Any other could hide it from our peers, or get us banned.
     pub(crate) fn handle_gossip(
         &mut self,
         cx: &mut Context,
         presence: &Presence,
         from: PeerId,
         requests: Vec<Request>,
+        is_as_ours: bool,
         now: Now,
     ) -> Result<Verdict, Misbehaviour> {
         let count = requests.len();
         let (new, known) = accept_to_mempool(cx, from, requests, now)?;
         // Our peers blame us for every request that we forward. One that was refused may not have been checked, and could get us
         // banned. And if one new request could carry many old ones, a stranger could cheaply make honest nodes ignore each other.
-        let is_fit = new.len() + known == count && new.len() >= known.max(1);
+        let is_fit = is_as_ours && new.len() + known == count && new.len() >= known.max(1);
         if is_fit && (new.len() >= FULL_ROUND || now.steady >= self.rounds.next_at()) {
             self.rounds.use_one(now.steady);
             return Ok(Verdict::Accept);

@@ -23,8 +23,8 @@ impl Replica {
         self.attacks.seal_of_private_fork()
     }
 
-    /// Makes this a build that knows the version of the rules which exists only in tests.
-    pub fn know_test_rules(&mut self) {
-        self.cx.chain.know_test_rules();
+    /// Makes this an older build, which knows no rules after the `newest`.
+    pub fn know_rules(&mut self, newest: chain::Rules) {
+        self.cx.chain.know_rules(newest);
     }
 }

@@ -8,7 +8,7 @@ use crate::relay::{BlockRelay, OfferRelay, Route, UndoneRelay, lingering};
 use crate::signing::{Cosigning, Rejoining};
 use crate::sync::{self, LocalStatus};
 use crate::wire::{Direct, Gossip, Status, is_unknown};
-use crate::{Action, Event, Misbehaviour, PeerId, Verdict};
+use crate::{Action, Event, Misbehaviour, PeerId, Verdict, envelope};
 
 impl Replica {
     /// Takes in one event. What comes of it is returned by the next [`flush`](Self::flush).
@@ -57,10 +57,11 @@ impl Replica {
     }
 
     fn handle_gossip(&mut self, from: PeerId, bytes: &[u8], now: Now) -> Result<Verdict, Misbehaviour> {
-        if !self.should_read(from, bytes, now)? || is_unknown::<Gossip>(bytes) {
+        if !self.should_read(from, bytes, now)? || is_unknown::<Gossip>(bytes, self.cx.chain.newest_rules()) {
             return Ok(Verdict::Ignore);
         }
         let message = Gossip::decode(bytes)?;
+        let is_as_ours = self.cx.outbox.would_use(envelope::open(bytes).0, &message);
         if matches!(message, Gossip::Block(_) | Gossip::CompactBlock { .. }) {
             self.hold_needed_blocks();
         }
@@ -80,7 +81,7 @@ impl Replica {
                 sealing.handle(cx, presence, from, seal::Message::Lock(lock), now).map(|()| verdict)
             }
             Gossip::Requests { requests, .. } => {
-                relay.requests.handle_gossip(cx, presence, from, requests, now)
+                relay.requests.handle_gossip(cx, presence, from, requests, is_as_ours, now)
             }
             Gossip::Deposits { announcements, .. } => {
                 self.tell_custody(custody::Event::Announced(primitives::Sender(from.0), announcements), now);
@@ -90,7 +91,7 @@ impl Replica {
     }
 
     fn handle_direct(&mut self, from: PeerId, bytes: &[u8], now: Now) -> Result<(), Misbehaviour> {
-        if !self.should_read(from, bytes, now)? || is_unknown::<Direct>(bytes) {
+        if !self.should_read(from, bytes, now)? || is_unknown::<Direct>(bytes, self.cx.chain.newest_rules()) {
             return Ok(());
         }
         let message = Direct::decode(bytes)?;

@@ -1,6 +1,6 @@
 //! Answering a peer that is catching up. That peer validates all that it is sent, so a node serves it in any sync state.
 
-use chain::{Amended, Block, Chain};
+use chain::{Block, Chain};
 use primitives::{BlockId, Now};
 
 use crate::PeerId;
@@ -38,7 +38,7 @@ fn batch(chain: &Chain, request: &GetBlocks) -> Batch {
 fn blocks_after(chain: &Chain, shared: BlockId, top: BlockId) -> Vec<Block> {
     let most = top.height.min(shared.height.plus(BATCH_BLOCKS as u64));
     // An old build may be unable to decode a block of new rules. It must get the ones before, which tell it to upgrade.
-    let new_rules = chain.amendments().filter(|it| matches!(it.amendment.change, Amended::Rules(_)));
+    let new_rules = chain.amendments().filter(|it| it.amendment.rules().is_some());
     let last_of_old_rules = new_rules.filter_map(|it| it.in_force_at).filter(|&it| it > shared.height);
     let end = chain.ancestor(top, last_of_old_rules.fold(most, Ord::min));
     let lineage = std::iter::successors(end, |&block| chain.header(block).map(|header| header.parent_id()));
@@ -55,7 +55,7 @@ fn blocks_after(chain: &Chain, shared: BlockId, top: BlockId) -> Vec<Block> {
 #[cfg(test)]
 mod tests {
     use chain::testing::{Network, device, producer};
-    use chain::{Amended, Amendment, SECOND_RULES};
+    use chain::{Amended, Amendment, Rules};
     use primitives::Height;
 
     use super::blocks_after;
@@ -64,7 +64,7 @@ mod tests {
     fn a_batch_ends_with_the_last_block_of_the_old_rules() {
         let network = Network::default();
         let mut chain = network.chain();
-        let change = Amended::Rules(SECOND_RULES);
+        let change = Amended::Rules(Rules::NEWEST.version());
         let amendment =
             Amendment { number: 1, last_height: Height(9), devices: 11, weight_percent: 50, change };
         for signer in (0..15).map(device).chain((0..4).map(producer)) {

@@ -16,8 +16,8 @@ impl View<'_> {
         };
         Amendments {
             fees: self.fee_settings(),
-            rules: self.chain.rules(),
-            newest_rules: self.chain.newest_rules(),
+            rules: self.chain.rules().version(),
+            newest_rules: self.chain.newest_rules().version(),
             approved: self.chain.amendments().map(|it| ApprovedAmendment::of(it, self.genesis)).collect(),
             next: self.chain.next_amendment(),
             proposed: self.chain.proposed_amendments().into_iter().map(proposed).collect(),

@@ -97,7 +97,7 @@ impl View<'_> {
                 .incoming_amendment()
                 .map(|it| api::ApprovedAmendment::of(it, self.genesis)),
             fees: Some(self.fee_settings()),
-            rules: Some(self.chain.rules()),
+            rules: Some(self.chain.rules().version()),
             delay,
             deposit_delay: self.knows_why_it_is_late().then(|| self.deposit_delay()).flatten(),
             bump: self.custody.payouts().bump().map(describe),
@@ -318,6 +318,7 @@ fn name_of(alarm: &books::alarm::Alarm) -> &'static str {
         books::alarm::Alarm::CreditUndone { .. } => "credit_undone",
         books::alarm::Alarm::BatonOffChain(_) | books::alarm::Alarm::OfficeOffChain(_) => "baton_off_chain",
         books::alarm::Alarm::BatonLost(_) => "baton_lost",
+        books::alarm::Alarm::UnknownRules(_) => "unknown_rules",
         books::alarm::Alarm::WrongBasalt => "wrong_basalt",
     }
 }

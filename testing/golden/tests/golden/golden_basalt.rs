@@ -49,8 +49,12 @@ fn addresses_memos_and_commitments() {
     let handover = commitment(Seq(7), Sats(600), prices, &[vault]);
     samples.bytes("commitment that names a skipped address", handover.script_pubkey.as_bytes());
     let plain = books::commitment::Commitment::among(&[handover.clone(), handover]).unwrap();
-    let with_rules = books::commitment::Commitment { posts_second_rules: true, ..plain.clone() }.output();
+    let with_rules =
+        books::commitment::Commitment { rules: Some(chain::Rules::SECOND), ..plain.clone() }.output();
     samples.bytes("commitment that also posts the second rules", with_rules.script_pubkey.as_bytes());
+    let with_rules =
+        books::commitment::Commitment { rules: Some(chain::Rules::THIRD), ..plain.clone() }.output();
+    samples.bytes("commitment that also posts the third rules", with_rules.script_pubkey.as_bytes());
     let with_limit = books::commitment::Commitment { daily_fee_limit: Some(Sats(800)), ..plain }.output();
     samples.bytes("commitment that also posts a daily fee limit", with_limit.script_pubkey.as_bytes());
     samples.compare("basalt.hex");

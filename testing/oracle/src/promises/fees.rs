@@ -36,10 +36,10 @@ pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
     );
 
     let (opening, mut most) = (records.genesis.params.daily_fee_limit, 0);
-    let (mut limit, mut has_second_rules) = (opening, audit.rules.get(&0) >= Some(&2));
+    let (mut limit, mut rules) = (opening, audit.rules.get(&0).copied());
     for (payout, commitment) in history.commitments() {
-        has_second_rules |= commitment.posts_second_rules;
-        if has_second_rules != audit.rules.range(..=commitment.relies_on.0).any(|(_, &it)| it >= 2) {
+        rules = rules.max(commitment.rules);
+        if rules != audit.rules.range(..=commitment.relies_on.0).map(|(_, &it)| it).max() {
             breaches.push(format!("payout {} keeps to rules that are not in force", payout.txid));
         }
         limit = commitment.daily_fee_limit.unwrap_or(limit);

@@ -1,7 +1,7 @@
 //! Both layers change the fee settings and the rules of a network that goes on paying.
 
-use chain::testing::{Network, TEST_RULES, account};
-use chain::{Action, Amended, Amendment, Chain, FeeSettings, Hashrate, Params, Request};
+use chain::testing::{Network, account};
+use chain::{Amended, Amendment, Chain, FeeSettings, Hashrate, Params, Request, Rules};
 use primitives::{FeeRate, Height, Millis, Sats, Seq, Slot};
 use rayon::prelude::*;
 use replica::{Read, Scope, Unapprovable, Unready};
@@ -122,11 +122,12 @@ fn neither_layer_can_amend_alone() {
 fn a_node_approves_neither_rules_that_it_lacks_nor_settings_that_would_freeze_the_vault() {
     let cluster = &mut busy_network(Topology::default()).cluster;
     let frozen = of_fees(cluster, |it| it.daily_fee_limit = Sats(10_000));
-    let [unsound, unknown] = [frozen, Amendment { change: Amended::Rules(TEST_RULES), ..frozen }].map(|it| {
+    let future = Rules::NEWEST.version() + 1;
+    let [unsound, unknown] = [frozen, Amendment { change: Amended::Rules(future), ..frozen }].map(|it| {
         cluster.call(HostId(0), |replica, _| replica.operator().approve_amendment(Some(it))).unwrap()
     });
     assert!(matches!(unsound, Err(Unapprovable::Unsound(_))), "{unsound:?}");
-    assert_eq!(unknown, Err(Unapprovable::UnknownRules(TEST_RULES)));
+    assert_eq!(unknown, Err(Unapprovable::UnknownRules(future)));
 }
 
 /// Works until `done`. No saved withdrawal may meanwhile miss more than the Basalt block that was already being mined.
@@ -161,9 +162,10 @@ fn new_rules_come_node_by_node_with_no_pause_in_payments_and_stragglers_stop_and
         Topology { federation: FederationSize::SEVEN, producers: vec![8, 7, 4, 1], ..Topology::default() };
     let mut trial = busy_network(topology);
     trial.takes_deposits = false;
+    trial.cluster.run_the_last_release();
     let cluster = &trial.cluster;
     let stragglers = [HostId(6), cluster.producers().last().unwrap(), cluster.followers().next().unwrap()];
-    let (seer, rules) = (observer(cluster), Amended::Rules(TEST_RULES));
+    let (seer, rules) = (observer(cluster), Amended::Rules(Rules::NEWEST.version()));
     let amendment = Amendment { devices: 6, weight_percent: 85, change: rules, ..of_fees(cluster, |_| ()) };
 
     for host in trial.cluster.hosts().filter(|host| !stragglers.contains(host)) {
@@ -185,21 +187,14 @@ fn new_rules_come_node_by_node_with_no_pause_in_payments_and_stragglers_stop_and
         chain.amendments().any(|it| it.in_force_at.is_some_and(|height| height < chain.sealed().height))
     });
 
-    // Only the new rules let anyone but a device stamp a block.
-    let stamp = Request::sign(trial.cluster.genesis().hash(), &account(1_000), 0, Action::Stamp { run: 7 });
-    trial.cluster.call(seer, |replica, _| replica.submit(stamp.clone())).unwrap().unwrap();
     let (office, before) = (chain(&trial.cluster, seer).office().epoch(), paid(&trial.cluster));
     pay_promptly_until(&mut trial, |cluster| {
-        chain(cluster, seer).is_saved(stamp.id())
-            && chain(cluster, seer).office().epoch() > office.next()
-            && paid(cluster) > before
+        chain(cluster, seer).office().epoch() > office.next() && paid(cluster) > before
     });
 
     for host in stragglers {
         let answer = await_answer(&mut trial.cluster, host, Read::of(Scope::Larkspur, |_, _| ()));
-        let says_why = |why: &str| {
-            why.contains(&format!("version {TEST_RULES} of the rules")) && why.contains("upgrade")
-        };
+        let says_why = |why: &str| why.contains(&Rules::NEWEST.to_string()) && why.contains("upgrade");
         assert!(matches!(&answer, Err(Unready::Halted(why)) if says_why(why)), "{answer:?}");
         assert_eq!(
             chain(&trial.cluster, host).tip().height,
@@ -214,8 +209,8 @@ fn new_rules_come_node_by_node_with_no_pause_in_payments_and_stragglers_stop_and
 #[test]
 fn a_network_takes_the_second_rules_while_it_pays_and_the_audit_passes() {
     let mut trial = crate::forwarding_network(Topology::default());
-    let (seer, change) = (observer(&trial.cluster), Amended::Rules(chain::SECOND_RULES));
-    assert_eq!(chain(&trial.cluster, seer).rules(), chain::FIRST_RULES);
+    let (seer, change) = (observer(&trial.cluster), Amended::Rules(2));
+    assert_eq!(chain(&trial.cluster, seer).rules(), Rules::FIRST);
 
     let amendment = Amendment { change, ..of_fees(&trial.cluster, |_| ()) };
     pass(&mut trial, amendment);
@@ -225,7 +220,7 @@ fn a_network_takes_the_second_rules_while_it_pays_and_the_audit_passes() {
     let ledger = trial.cluster.ledger();
     let mined = (0..=ledger.height()).flat_map(|height| &ledger.block_at(height).unwrap().txdata);
     let commitments = mined.filter_map(|tx| books::commitment::Commitment::among(&tx.output));
-    assert_eq!(commitments.filter(|it| it.posts_second_rules).count(), 1);
+    assert_eq!(Vec::from_iter(commitments.filter_map(|it| it.rules)), [Rules::SECOND]);
     assert_eq!(trial.cluster.audit_at(seer, 0).unwrap().unwrap().amendments.len(), 1);
 }
 
@@ -245,7 +240,7 @@ fn even_under_the_first_rules_no_mempool_takes_a_withdrawal_to_the_vault() {
 #[test]
 fn under_the_second_rules_no_miner_gets_a_withdrawal_to_a_new_address_of_the_vault_saved() {
     let mut trial = busy_network(Topology::default());
-    let (seer, change) = (observer(&trial.cluster), Amended::Rules(chain::SECOND_RULES));
+    let (seer, change) = (observer(&trial.cluster), Amended::Rules(2));
     let amendment = Amendment { change, ..of_fees(&trial.cluster, |_| ()) };
     pass(&mut trial, amendment);
     let cluster = &mut trial.cluster;

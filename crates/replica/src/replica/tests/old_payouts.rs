@@ -50,7 +50,7 @@ impl Story {
             prices,
             handover: None,
             daily_fee_limit: None,
-            posts_second_rules: false,
+            rules: None,
         };
         let baton: TxOut = self.basalt.blocks[0].transactions[0].outputs[0].clone();
         let payout =

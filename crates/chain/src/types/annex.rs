@@ -1,0 +1,43 @@
+//! The last part of a block's body, which names the block's rules and has room for what later rules add.
+//!
+//! Headers keep their bytes for ever, so a new commitment is a new [`Field`] here. The body's digest covers the annex apart from the rest,
+//! so that a header and one more digest prove a field to someone who has no use for the block.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use primitives::codec;
+use serde::{Deserialize, Serialize};
+
+use super::rules::Rules;
+
+/// The most fields in an annex.
+pub const MAX_ANNEX_FIELDS: usize = 8;
+
+/// The most bytes in one of them.
+pub const MAX_FIELD_BYTES: usize = 4_096;
+
+/// Every block has one if its rules [require it](Rules::requires_annex), and no other block does.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Annex {
+    /// The version of the rules that the block is under. It lets a node that lacks the block's parent tell who can read it.
+    pub version: u32,
+    /// A wallet or a verifier skips those that it does not know. A block is valid only if its rules define them all.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_ANNEX_FIELDS, _, _>")]
+    pub fields: Vec<Field>,
+}
+
+/// One thing that an annex records.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Field {
+    /// What it is.
+    pub tag: u16,
+    /// Its bytes.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_FIELD_BYTES, _, _>")]
+    pub value: Vec<u8>,
+}
+
+impl Annex {
+    /// What a block under `rules` must have. No version defines a field yet.
+    pub fn under(rules: Rules) -> Option<Box<Self>> {
+        rules.requires_annex().then(|| Box::new(Self { version: rules.version(), fields: Vec::new() }))
+    }
+}

@@ -1,0 +1,93 @@
+//! The rules that a block, a payout or a deposit is judged by. `docs/formats.md` lists what each version changes.
+//!
+//! Code that depends on the rules asks one of the questions here, and nothing else compares versions. To change the rules, add a question
+//! that holds from the unreleased version on. The answers under a released version never change, since history is checked by them.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// One version of the rules, which may be newer than this build knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rules(u32);
+
+impl Rules {
+    /// Those of the blocks that release 0.1.0 made. A network leaves them with no amendment, by its first block that has the extension.
+    pub const UNEXTENDED: Self = Self(0);
+    /// Those of the networks that releases 0.1.0 and 0.2.0 founded.
+    pub const FIRST: Self = Self(1);
+    /// The newest that release 0.3.0 knows.
+    pub const SECOND: Self = Self(2);
+    /// The version that this release adds.
+    pub const THIRD: Self = Self(3);
+    /// The newest that this build knows, under which a new network starts.
+    pub const NEWEST: Self = Self::THIRD;
+
+    /// The rules that an amendment, a payout or a peer names by this number.
+    pub const fn of_version(version: u32) -> Self {
+        Self(version)
+    }
+
+    /// Their number.
+    pub const fn version(self) -> u32 {
+        self.0
+    }
+
+    /// Whether a build that knows these rules also knows `other`.
+    pub fn includes(self, other: Self) -> bool {
+        self.0 >= other.0
+    }
+
+    /// The newer of the two.
+    #[must_use]
+    pub fn or_newer(self, other: Self) -> Self {
+        Self(self.0.max(other.0))
+    }
+
+    /// The rules of a block that has the extension, as every new one does, on a chain that is under these.
+    #[must_use]
+    pub(crate) fn extended(self) -> Self {
+        self.or_newer(Self::FIRST)
+    }
+
+    /// Whether every block has the [extension](super::Extension).
+    pub fn requires_extension(self) -> bool {
+        self.includes(Self::FIRST)
+    }
+
+    /// Whether an account can use a reference only once.
+    pub fn records_references_once(self) -> bool {
+        self.includes(Self::FIRST)
+    }
+
+    /// Whether a memo for one account credits all that was paid, and a wrapped memo counts.
+    pub fn credits_whole_memo(self) -> bool {
+        self.includes(Self::SECOND)
+    }
+
+    /// Whether a credit states the Basalt height at which its deposit reached the vault.
+    pub fn dates_credits(self) -> bool {
+        self.includes(Self::SECOND)
+    }
+
+    /// Whether no block may record a withdrawal to one of the vault's own addresses.
+    pub fn refuses_vault_as_recipient(self) -> bool {
+        self.includes(Self::SECOND)
+    }
+
+    /// Whether a reclaimed payment's entry is final without a sighting, so that a late one changes nothing.
+    pub fn settles_unsighted_reclaims(self) -> bool {
+        self.includes(Self::SECOND)
+    }
+
+    /// Whether every block has an [annex](super::Annex), and blocks and requests travel in an envelope that names the rules.
+    pub fn requires_annex(self) -> bool {
+        self.includes(Self::THIRD)
+    }
+}
+
+impl fmt::Display for Rules {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "version {} of the rules", self.0)
+    }
+}
