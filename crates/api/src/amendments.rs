@@ -1,7 +1,7 @@
 //! The settings that both layers can change, and the amendments that do so.
 
 use chain::Amended;
-use primitives::{FeeRate, Height, Millis, Sats, Weight};
+use primitives::{Epoch, FeeRate, Height, Key, Millis, Sats, Weight};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,6 +20,46 @@ pub struct Amendments {
     pub next: u32,
     /// Those that have some approvals since the last election, but not enough.
     pub proposed: Vec<ProposedAmendment>,
+    /// How ready the signers are for the newest rules of this node's build. It is null once the network is under those.
+    #[serde(default)]
+    pub readiness: Option<Readiness>,
+}
+
+/// Which signers run a build that knows new rules, as far as they have told this node. Ask a device, since only devices hear from members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Readiness {
+    /// The version of those rules.
+    pub rules: u32,
+    /// The set in office, the last one elected, and the earlier ones that still sweep or forward. Oldest first.
+    pub sets: Vec<SetReadiness>,
+}
+
+/// How ready one signer set is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SetReadiness {
+    /// Its epoch.
+    pub epoch: Epoch,
+    /// Whether the rules would cost it a quorum. This node then signs no approval of them.
+    pub holds_up: bool,
+    /// Its devices, each of which counts as 1.
+    pub devices: LayerReadiness,
+    /// Its members, by weight. It is null unless this node is a device.
+    pub members: Option<LayerReadiness>,
+}
+
+/// How ready one layer of a set is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LayerReadiness {
+    /// The signers that know the rules.
+    pub ready: u32,
+    /// Those that run an older build. The rest have not been connected to this node since it started.
+    pub behind: u32,
+    /// The normal quorum.
+    pub needed: u32,
+    /// All of them.
+    pub total: u32,
+    /// The keys of those that are not known to be ready.
+    pub awaited: Vec<Key>,
 }
 
 /// The settings that take the place of those in genesis.

@@ -40,7 +40,8 @@ pub mod tls;
 pub use account_requests::{AccountRequest, References, RequestsQuery};
 pub use address::{NETWORK, Recipient, address_of, script_of};
 pub use amendments::{
-    AmendedPart, Amendment, AmendmentApproval, Amendments, ApprovedAmendment, FeeSettings, ProposedAmendment,
+    AmendedPart, Amendment, AmendmentApproval, Amendments, ApprovedAmendment, FeeSettings, LayerReadiness,
+    ProposedAmendment, Readiness, SetReadiness,
 };
 pub use blocks::{
     BehindQuery, BlockRef, BlockSummary, Credited, Recorded, Replacement, RequestKind, Transfer,

@@ -19,6 +19,7 @@ use crate::compact::Compactor;
 use crate::keys::Keys;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
+use crate::readiness::Builds;
 use crate::wire::{CompactBlock, Direct, Gossip, Timestamp};
 use crate::{PeerId, Report};
 
@@ -30,6 +31,7 @@ pub(crate) struct Context {
     pub(crate) chain: Chain,
     pub(crate) custody: Custody,
     pub(crate) peers: Peers,
+    pub(crate) builds: Builds,
     pub(crate) outbox: Outbox,
     pub(crate) compactor: Compactor,
     /// The places of the requests that reorgs have returned to the mempool.
@@ -50,6 +52,7 @@ impl Context {
             custody: Custody::open(genesis.clone(), store.clone(), signer.clone()),
             keys: Keys::new(signer),
             peers: Peers::default(),
+            builds: Builds::default(),
             outbox: Outbox::default(),
             compactor: Compactor::default(),
             requeued: BTreeSet::new(),

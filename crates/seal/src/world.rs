@@ -21,6 +21,9 @@ pub struct World<'a> {
     /// Whether enough signers have derived the address of an elected set. Until then this device neither proposes to seat it, nor
     /// expects a leader to.
     pub is_derived: &'a dyn Fn(&SignerSet) -> bool,
+    /// Whether an elected set could go on signing under the rules that are on their way. If not, this device neither proposes to seat it
+    /// nor starts a vote on that.
+    pub may_seat: &'a dyn Fn(&SignerSet) -> bool,
     /// Basalt's tip, which a statement records for information.
     pub basalt_height: BasaltHeight,
 }
@@ -65,6 +68,12 @@ impl World<'_> {
         let is_relied_on = |&other: &BlockId| self.chain.ancestor(other, block.height) == Some(block);
         (self.chain.on_best_chain(block) && block.height <= self.chain.deep().height)
             || self.must_agree.iter().any(is_relied_on)
+    }
+
+    /// Whether `statement` seats a set that this device would rather not.
+    pub(crate) fn objects_to_seating(&self, statement: &Statement) -> bool {
+        incoming(self.chain, statement.block)
+            .is_some_and(|set| set.epoch() == statement.office && !(self.may_seat)(set))
     }
 
     /// Whether `block` can never be sealed, because Basalt has settled another branch.

@@ -20,6 +20,7 @@ pub struct Bulletin {
     pub(crate) needs_operator: bool,
     pub(crate) key_operations: BTreeMap<String, u64>,
     pub(crate) key_operation_time: Millis,
+    pub(crate) rules_readiness: Option<api::Readiness>,
     /// `None` if the signer does not say.
     pub(crate) deposits: Option<DepositRecords>,
 }

@@ -147,6 +147,7 @@ impl Rules {
     fn votes_for(&self, Node { chain, custody, .. }: &Node, motion: Motion) -> bool {
         let (seal, must_agree) = (self.fixture.seal(motion), &custody.finality().must_agree(chain));
         let world = seal::World {
+            may_seat: &|_| true,
             is_derived: &|_| true,
             chain,
             now: Now::default(),

@@ -7,6 +7,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use vault::{RECLAIM_AFTER_BLOCKS, Vault};
 
+use crate::amenders::{self, Amends};
 use crate::check::mined_forwards;
 use crate::cluster::Signed;
 use crate::faults::Faults;
@@ -107,8 +108,7 @@ pub struct Trial {
     pub has_reboots: bool,
     /// The devices that refuse to sign for good.
     pub(crate) refusers: Vec<HostId>,
-    /// Whether operators keep amending the fee settings.
-    pub(crate) amends: bool,
+    pub(crate) amends: Option<Amends>,
     rng: SeededRng,
 }
 
@@ -125,7 +125,7 @@ impl Trial {
             operators: None,
             has_reboots: seed >= FIRST_SEED_WITH_REBOOTS,
             refusers: Vec::new(),
-            amends: false,
+            amends: None,
             cluster,
             rng: stream(seed, 2),
         }
@@ -319,8 +319,10 @@ impl Trial {
             }
         }
         self.users.sign_again(&mut self.cluster, host);
-        if self.amends {
-            crate::amenders::attend(&mut self.cluster, host);
+        match self.amends {
+            Some(Amends::Fees) => amenders::amend_fees(&mut self.cluster, host),
+            Some(Amends::Rules) => amenders::amend_rules(&mut self.cluster, host, &mut self.rng),
+            None => {}
         }
         if self.takes_address_deposits {
             self.users.depositors.act(&mut self.cluster, host);

@@ -592,6 +592,11 @@ impl Custody {
         self.alarm.is_none() && self.alarm().is_some()
     }
 
+    /// The sets that may be asked to sign: the one in office, and those whose addresses have coins. Some may come twice.
+    pub fn signing_sets<'a>(&'a self, chain: &'a Chain) -> impl Iterator<Item = &'a vault::SignerSet> {
+        signing_sets(chain, self.follower.books())
+    }
+
     /// Whether this node holds a key that may be asked to sign: for the address in office, or one that has coins.
     pub fn signs(&self, chain: &Chain) -> bool {
         is_seated(&self.signer, chain, self.follower.books())
@@ -603,8 +608,14 @@ impl Custody {
     }
 }
 
-fn is_seated(signer: &Cosigner, chain: &Chain, books: Option<&Books>) -> bool {
+fn signing_sets<'a>(
+    chain: &'a Chain,
+    books: Option<&'a Books>,
+) -> impl Iterator<Item = &'a vault::SignerSet> {
     let in_use = books.into_iter().flat_map(|books| vaults::signing_sets(chain, books));
-    let mut sets = [&chain.office().signers].into_iter().chain(in_use);
-    sets.any(|set| signer.keys().any(|key| set.seat_of(&key).is_some()))
+    [&chain.office().signers].into_iter().chain(in_use)
+}
+
+fn is_seated(signer: &Cosigner, chain: &Chain, books: Option<&Books>) -> bool {
+    signing_sets(chain, books).any(|set| signer.keys().any(|key| set.seat_of(&key).is_some()))
 }

@@ -174,6 +174,7 @@ async fn list(node: &Client, output: Output) -> anyhow::Result<()> {
         "rules",
         format!("version {}; this node knows up to version {}", all.rules, all.newest_rules),
     ));
+    rows.extend(readiness(&all));
     rows.extend(all.approved.iter().map(|it| ("approved", history(it, now))));
     rows.extend(
         all.proposed.iter().map(|it| ("proposed", format!("{}: {}", summary(it.amendment), progress(it)))),
@@ -246,6 +247,7 @@ fn describe(
         }
         AmendedPart::Rules(version) => {
             rows.push(("rules", format!("version {version}, in place of {}", all.rules)));
+            rows.extend(readiness(all));
             if weight_percent < Amendment::WEIGHT_FOR_RULES {
                 rows.push((
                     "warning",
@@ -262,6 +264,30 @@ fn describe(
     ));
     if let Some(earlier) = all.approved.last().filter(|it| it.in_force_at.is_none()) {
         rows.push(("waits for", format!("amendment {} to come into force", earlier.amendment.number)));
+    }
+    rows
+}
+
+/// A row for each layer of each set that may yet have to sign.
+fn readiness(all: &Amendments) -> Rows {
+    let Some(api::Readiness { rules, sets }) = &all.readiness else { return Rows::new() };
+    let mut rows = Rows::new();
+    for api::SetReadiness { epoch, holds_up, devices, members } in sets {
+        let count = |it: &api::LayerReadiness, unit| {
+            format!("{} of {} {unit} ({} needed)", it.ready, it.total, it.needed)
+        };
+        let weight =
+            members.as_ref().map_or("only a device hears from members".into(), |it| count(it, "weight"));
+        rows.push((
+            "ready",
+            format!("for version {rules} in epoch {}: {}; {weight}", epoch.0, count(devices, "devices")),
+        ));
+        if *holds_up {
+            let awaited = devices.awaited.iter().chain(members.iter().flat_map(|it| &it.awaited));
+            let awaited =
+                Vec::from_iter(awaited.map(|&key| primitives::Bech32Key(key).to_string())).join(", ");
+            rows.push(("waits for", format!("more of that set to upgrade: {awaited}")));
+        }
     }
     rows
 }

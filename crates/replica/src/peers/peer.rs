@@ -58,6 +58,9 @@ pub(crate) struct Peer {
     pub(crate) lags_since: Option<Millis>,
     /// The newest seal that it has, as far as we can tell.
     pub(crate) seal: SealNumber,
+    /// The newest rules that it says it knows, and when we last told it ours.
+    pub(crate) knows: Option<chain::Rules>,
+    pub(crate) rules_told: Option<Millis>,
     pub(crate) download: PeerDownload,
     pub(crate) roll_calls: PeerRollCalls,
     pub(crate) offers: PeerOffers,

@@ -143,6 +143,7 @@ impl Replica {
                 );
             }
             Direct::Adversary(_) => {}
+            Direct::Knows(rules) => _ = cx.peers.entry(from).and_modify(|peer| peer.knows = Some(rules)),
             Direct::Settlement(settlement) => {
                 relay.settlements.handle(cx, &relay.polkas.preferred, from, settlement, now)
             }

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chain::{Amendment, DeviceProposal};
+use chain::{Amendment, DeviceProposal, Rules};
 use primitives::{BlockId, Key, Millis};
 use signer::{Absence, Expiry, Purpose};
 
 use super::Replica;
 use crate::Override;
+use crate::readiness::{self, SetReadiness};
 use crate::signing::overriding;
 
 /// How this node's signers stand.
@@ -101,6 +102,12 @@ impl<'a> Signers<'a> {
     /// The change of device that this node's operator has approved, until it lapses, or it or another with its number is complete.
     pub fn approved_proposal(self) -> Option<DeviceProposal> {
         self.replica.approval.proposal(&self.replica.cx, self.replica.stepped_at)
+    }
+
+    /// The newest rules that this build knows, until the network is under them, and how ready each set is that may yet have to sign.
+    pub fn readiness(self) -> Option<(Rules, Vec<SetReadiness<'a>>)> {
+        let cx = &self.replica.cx;
+        readiness::coming_rules(&cx.chain).map(|rules| (rules, readiness::of_sets(cx, rules)))
     }
 
     /// The amendment that this node's operator has approved, until it lapses, or it or another with its number is complete.

@@ -59,6 +59,7 @@ impl Replica {
         if is_tick || self.cx.chain.tip() != self.last_step.tip {
             self.cx.update_best_chain(&self.relay.polkas.preferred, self.relay.settlements.block(), now);
             self.presence.update_role(&mut self.cx, now);
+            crate::readiness::step(&mut self.cx, &self.presence, now);
         }
         self.cx.custody.check_credits(&self.cx.chain);
         sync::match_claims(&mut self.cx);

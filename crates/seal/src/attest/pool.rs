@@ -89,8 +89,10 @@ impl AttestationPool {
         let sitting = &chain.office().signers;
         // A quorum at the lowest threshold is cheap to rule out, and most blocks here lack even that.
         self.quorum(sitting, Tier::Emergency, block, chain)?;
-        let (tier, elected) =
-            (chain.attest_tier(block)?, incoming(chain, block).filter(|&set| (world.is_derived)(set)));
+        let (tier, elected) = (
+            chain.attest_tier(block)?,
+            incoming(chain, block).filter(|&set| (world.is_derived)(set) && (world.may_seat)(set)),
+        );
         let handover = elected.and_then(|elected| {
             let mut attestations = self.quorum(sitting, tier, block, chain)?;
             attestations.extend(self.quorum(elected, Tier::Normal, block, chain)?);

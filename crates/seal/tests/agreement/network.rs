@@ -347,6 +347,7 @@ impl Network {
                         ready: true,
                         must_agree,
                         is_derived: &|_| true,
+                        may_seat: &|_| true,
                         basalt_height,
                     }),
                     voter.next_wake(),

@@ -90,6 +90,7 @@ impl Harness {
             ready: *ready,
             must_agree,
             is_derived: &|_| true,
+            may_seat: &|_| true,
             basalt_height,
         });
         self.store.sync().unwrap();

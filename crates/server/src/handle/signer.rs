@@ -39,6 +39,7 @@ impl Bulletin {
                 .map(|(it, &count)| (it.to_string(), count))
                 .collect(),
             key_operation_time: replica.signers().key_operation_time(),
+            rules_readiness: crate::view::amendments::readiness(replica),
             deposits: Some(DepositRecords {
                 unsealed: replica.custody().deposits().unsealed(),
                 has_own_addresses: replica.custody().deposits().has_own_addresses(),

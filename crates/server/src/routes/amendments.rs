@@ -8,10 +8,13 @@ use super::operator::set_approval;
 use crate::App;
 use crate::error::{HttpError, Result};
 
-/// The fee settings and the version of the rules in force, the amendments that both layers have approved, and those that are gathering approvals.
+/// The fee settings and the version of the rules in force, the amendments that both layers have approved, those that are gathering approvals, and
+/// how ready the signers are for new rules.
 #[utoipa::path(get, path = "/amendments", tag = "signers", responses((status = OK, body = Amendments)))]
 pub(super) async fn amendments(State(app): State<App>) -> Result<Json<Amendments>> {
-    app.read_larkspur(|view| view.amendments()).await.map(Json)
+    let amendments = app.read_larkspur(|view| view.amendments()).await?;
+    let readiness = app.node.bulletin().await?.and_then(|it| it.rules_readiness.clone());
+    Ok(Json(Amendments { readiness, ..amendments }))
 }
 
 /// The amendment that this node approves, until it lapses, or it or another with its number is complete.

@@ -44,6 +44,7 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     }
     if let Some(bulletin) = bulletin {
         metrics.keys(&bulletin.key_operations, bulletin.key_operation_time);
+        bulletin.rules_readiness.iter().for_each(|it| metrics.rules_readiness(it));
         metrics.signers(&app.node.roles.name_devices(bulletin.signers.clone()));
     }
     metrics.role(&status);
@@ -95,6 +96,7 @@ impl Metrics {
         self.gauge("sealed_height", "The height of the sealed block", status.sealed.height.0 as f64);
         self.gauge("seal_number", "The number of the newest seal", status.seal_number.0 as f64);
         self.gauge("epoch", "The epoch in office", status.office.0);
+        status.rules.inspect(|&it| self.gauge("rules", "The version of the rules in force", it));
         self.gauge(
             "basalt_height",
             "The height of Basalt's best chain",
@@ -115,6 +117,24 @@ impl Metrics {
             "1 for each alarm that is raised",
             "name",
             status.alarms.iter().map(|alarm| (&alarm.name, 1.0)),
+        );
+    }
+
+    fn rules_readiness(&mut self, api::Readiness { sets, .. }: &api::Readiness) {
+        let shares = sets.iter().flat_map(|set| {
+            let layers = [("devices", Some(&set.devices)), ("members", set.members.as_ref())];
+            layers.into_iter().filter_map(|(name, layer)| {
+                let share = layer.map(|it| f64::from(it.ready) / f64::from(it.total.max(1)))?;
+                Some(([set.epoch.0.to_string(), name.into()], share))
+            })
+        });
+        let help = "The share of each layer of each signing set that knows this build's newest rules";
+        self.family("rules_ready_ratio", help, ["epoch", "layer"], shares);
+        let holds_up = sets.iter().filter(|it| it.holds_up).count();
+        self.gauge(
+            "rules_unready_sets",
+            "The signer sets whose quorum those rules would cost",
+            holds_up as f64,
         );
     }
 

@@ -5,7 +5,7 @@
 
 mod account_requests;
 mod accounts;
-mod amendments;
+pub(crate) mod amendments;
 mod blocks;
 mod customers;
 mod delay;

@@ -25,7 +25,7 @@ fn of_fees(cluster: &Cluster, change: impl FnOnce(&mut Params)) -> Amendment {
     }
 }
 
-fn approve(cluster: &mut Cluster, amendment: Amendment, hosts: impl IntoIterator<Item = HostId>) {
+pub(crate) fn approve(cluster: &mut Cluster, amendment: Amendment, hosts: impl IntoIterator<Item = HostId>) {
     for host in hosts {
         cluster
             .call(host, |replica, _| replica.operator().approve_amendment(Some(amendment)))
@@ -34,7 +34,7 @@ fn approve(cluster: &mut Cluster, amendment: Amendment, hosts: impl IntoIterator
     }
 }
 
-fn approved(cluster: &Cluster) -> usize {
+pub(crate) fn approved(cluster: &Cluster) -> usize {
     chain(cluster, observer(cluster)).amendments().count()
 }
 
@@ -48,7 +48,7 @@ fn pass(trial: &mut Trial, amendment: Amendment) {
     });
 }
 
-fn paid(cluster: &Cluster) -> Seq {
+pub(crate) fn paid(cluster: &Cluster) -> Seq {
     cluster.replica(observer(cluster)).unwrap().custody().basalt().baton().unwrap().paid
 }
 

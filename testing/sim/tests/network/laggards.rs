@@ -1,0 +1,110 @@
+//! New rules wait until they cost no signer set its quorum.
+
+use chain::{Amended, Amendment, Rules};
+use primitives::{Epoch, Height};
+use rayon::prelude::*;
+use sim::{Cluster, FederationSize, HostId, Topology, Trial};
+
+use crate::amending::{approve, approved, paid};
+use crate::replacing::{observer, work_until};
+use crate::{busy_network, chain, forwarding_network};
+
+/// It asks for no more than the normal quorums, so only the nodes' own care can hold it up.
+const TO_THE_NEWEST: Amendment = Amendment {
+    number: 1,
+    last_height: Height::MAX,
+    devices: 5,
+    weight_percent: 50,
+    change: Amended::Rules(Rules::NEWEST.version()),
+};
+
+fn topology(epoch_blocks: u64) -> Topology {
+    Topology {
+        federation: FederationSize::SEVEN,
+        producers: vec![8, 7, 4, 1],
+        epoch_blocks,
+        ..Topology::default()
+    }
+}
+
+fn upgrade_all_but(trial: &mut Trial, laggards: &[HostId]) {
+    trial.cluster.run_the_last_release();
+    for host in trial.cluster.hosts().filter(|host| !laggards.contains(host)) {
+        trial.cluster.upgrade(host);
+        work_until(trial, |cluster| cluster.is_ready(host));
+    }
+}
+
+fn approve_where_upgraded(cluster: &mut Cluster) {
+    let signers =
+        Vec::from_iter(cluster.devices().chain(cluster.producers()).filter(|&it| cluster.is_upgraded(it)));
+    approve(cluster, TO_THE_NEWEST, signers);
+}
+
+fn mine_for(cluster: &mut Cluster, rigs: &[HostId], target: HostId) {
+    let key = cluster.keys(target)[0];
+    rigs.iter().for_each(|&host| cluster.steer(host, None, Some(key)));
+}
+
+fn office(cluster: &Cluster) -> Epoch {
+    chain(cluster, observer(cluster)).office().epoch()
+}
+
+fn is_sealed_under_the_newest_rules(cluster: &Cluster) -> bool {
+    let chain = chain(cluster, observer(cluster));
+    chain.rules_at(chain.sealed().height) == Rules::NEWEST
+}
+
+#[test]
+fn approvals_wait_for_an_earlier_set_that_still_forwards_and_devices_say_whom_it_needs() {
+    let mut trial = forwarding_network(topology(120));
+    let producers = Vec::from_iter(trial.cluster.producers());
+    upgrade_all_but(&mut trial, &producers[..2]);
+    mine_for(&mut trial.cluster, &producers[..2], producers[2]);
+    let laggards = Vec::from_iter(producers[..2].iter().map(|&it| trial.cluster.keys(it)[0]));
+    let has_seat = |cluster: &Cluster| {
+        laggards.iter().any(|key| chain(cluster, observer(cluster)).office().signers.seat_of(key).is_some())
+    };
+    work_until(&mut trial, |cluster| !has_seat(cluster));
+
+    approve_where_upgraded(&mut trial.cluster);
+    let before = office(&trial.cluster);
+    work_until(&mut trial, |cluster| office(cluster) > before.next());
+
+    assert_eq!(approved(&trial.cluster), 0);
+    let (_, sets) = trial.cluster.replica(HostId(0)).unwrap().signers().readiness().unwrap();
+    let held = sets.iter().find(|it| it.holds_up).unwrap();
+    assert!(held.set.epoch() < before && held.devices.ready == 7);
+    assert!(laggards.iter().all(|key| held.members.as_ref().unwrap().awaited.contains(key)));
+
+    producers[..2].iter().for_each(|&host| trial.cluster.upgrade(host));
+    work_until(&mut trial, is_sealed_under_the_newest_rules);
+    trial.finish().unwrap();
+}
+
+#[test]
+fn laggards_that_win_the_election_before_new_rules_take_office_only_once_they_have_upgraded() {
+    let mut trial = busy_network(topology(300));
+    let producers = Vec::from_iter(trial.cluster.producers());
+    let (winner, old_device) = (producers[3], HostId(6));
+    upgrade_all_but(&mut trial, &[winner, old_device]);
+    mine_for(&mut trial.cluster, &producers[..3], winner);
+    approve_where_upgraded(&mut trial.cluster);
+    work_until(&mut trial, |cluster| approved(cluster) == 1);
+    assert_eq!(chain(&trial.cluster, HostId(0)).voters().epoch(), Epoch::ZERO);
+
+    work_until(&mut trial, is_sealed_under_the_newest_rules);
+    let saved = trial.cluster.saved();
+    work_until(&mut trial, |cluster| paid(cluster) > saved);
+    assert_eq!(office(&trial.cluster), Epoch::ZERO);
+
+    [winner, old_device].into_iter().for_each(|host| trial.cluster.upgrade(host));
+    work_until(&mut trial, |cluster| office(cluster) > Epoch::ZERO);
+    trial.finish().unwrap();
+}
+
+#[test]
+fn every_promise_is_kept_through_faults_while_hosts_upgrade_and_amend_the_rules() {
+    let seeds = (0..6).into_par_iter().map(|seed| sim::FIRST_SEED_WITH_REBOOTS + seed);
+    assert!(seeds.filter(|&seed| sim::amend_the_rules(seed).unwrap() == Rules::NEWEST).count() >= 3);
+}
