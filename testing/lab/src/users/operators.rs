@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use api::{AcceptLoss, AmendedPart, Amendment, Awaits, CastVote};
-use chain::NEWEST_RULES;
+use chain::Rules;
 use primitives::{Epoch, Height};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -41,7 +41,7 @@ impl Operators {
 
     /// Whether they were asked for newer rules than these.
     pub(crate) fn await_newer_rules_than(&self, rules: Option<u32>) -> bool {
-        self.proposed_at.is_some() && rules < Some(NEWEST_RULES)
+        self.proposed_at.is_some() && rules < Some(Rules::NEWEST.version())
     }
 
     /// Each operator accepts whatever its node shows, until the node has nothing left to wait for.
@@ -95,12 +95,12 @@ async fn operate(network: Arc<Network>, endpoint: Endpoint, data_dir: PathBuf, l
 }
 
 async fn approve_rules(network: Arc<Network>, endpoint: Endpoint, data_dir: PathBuf, proposed_at: Height) {
-    let change = AmendedPart::Rules(NEWEST_RULES);
+    let change = AmendedPart::Rules(Rules::NEWEST.version());
     loop {
         if let Ok(operator) = endpoint.operator_port.as_operator(&data_dir)
             && let Ok(all) = operator.amendments().await
         {
-            if all.rules >= NEWEST_RULES {
+            if all.rules >= Rules::NEWEST.version() {
                 return;
             }
             let amendment = Some(Amendment::usual(change, all.next, proposed_at, &network.genesis));
@@ -109,7 +109,9 @@ async fn approve_rules(network: Arc<Network>, endpoint: Endpoint, data_dir: Path
                 && operator.approved_amendment().await.is_ok_and(|it| it.amendment != amendment)
                 && operator.approve_amendment(amendment).await.is_ok()
             {
-                network.history.record(Entry::Approved { node: endpoint.node, rules: NEWEST_RULES });
+                network
+                    .history
+                    .record(Entry::Approved { node: endpoint.node, rules: Rules::NEWEST.version() });
             }
         }
         sleep(REPEAT_PER_NODE * network.endpoints.len() as u32).await;
