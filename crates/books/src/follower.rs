@@ -4,6 +4,7 @@
 
 mod doubt;
 mod in_step;
+mod old_coinbases;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use store::{SharedStore, Table};
 use vault::Vault;
 
 use self::doubt::Doubt;
+use self::old_coinbases::OldCoinbases;
 use super::ahead::Ahead;
 use super::alarm::Alarm;
 use super::baton::Baton;
@@ -86,6 +88,7 @@ pub struct Follower {
     pub newest_time: Option<Millis>,
     /// The last request was only for that time, which a release did not store.
     asked_for_time: bool,
+    old_coinbases: OldCoinbases,
     is_reading_old_blocks: bool,
     /// What `reached` was at the last [`ask`](Self::ask), and the time since it last rose.
     reached_before: BasaltHeight,
@@ -112,7 +115,7 @@ impl PayoutRecord {
 impl Follower {
     pub fn open(genesis: Arc<Genesis>, store: SharedStore) -> Self {
         let ((stored, books), winner) =
-            (StoredBooks::open(store.clone()), WINNER.get(&*store, &()).flatten());
+            (StoredBooks::open(store.clone(), genesis.basalt.height), WINNER.get(&*store, &()).flatten());
         let (waiting, connected, asked_at, retry, fresh, is_unreachable, reached, loss) = Default::default();
         let (noticed_at, ahead, extended_at, asked_ahead) = Default::default();
         Self {
@@ -134,6 +137,7 @@ impl Follower {
             doubt: None,
             newest_time: None,
             asked_for_time: false,
+            old_coinbases: OldCoinbases::default(),
             is_reading_old_blocks: false,
             reached_before: reached,
             chain_moved: Timer::default(),
@@ -190,6 +194,9 @@ impl Follower {
         if self.asked_for_time {
             return tip.map(|height| Request::Block { height, parent: None });
         }
+        if let Some(height) = self.ask_for_coinbase(now) {
+            return Some(Request::Block { height, parent: None });
+        }
         self.asked_ahead = self.current(now).and(self.ahead.as_ref()).and_then(Ahead::wanted);
         if let Some(height) = self.asked_ahead {
             return Some(Request::Block { height, parent: None });
@@ -211,6 +218,10 @@ impl Follower {
             if let Fetched::Block { block, .. } = fetched {
                 self.note_time(&block);
             }
+            return Ok(());
+        }
+        if std::mem::take(&mut self.old_coinbases.is_asked) {
+            self.read_coinbase(fetched, now);
             return Ok(());
         }
         self.is_unreachable = matches!(fetched, Fetched::Unreachable | Fetched::OtherChain);
@@ -413,10 +424,11 @@ impl Follower {
         self.set_winner(None);
     }
 
-    /// How many coins at `address` are worth at least `least`. However often clients ask, they are counted once for each block.
+    /// How many mature coins at `address` are worth at least `least`. However often clients ask, they are counted once for each block.
     pub fn count_from(&self, address: Address, least: Sats) -> usize {
         let Some(books) = self.books() else { return 0 };
-        let count = || books.at(address).largest_first().take_while(|&(_, amount)| amount >= least).count();
+        let coins = books.at(address).largest_first().take_while(|&(_, amount)| amount >= least);
+        let count = || coins.filter(|(coin, _)| books.is_mature(coin)).count();
         *self.counts.borrow_mut().entry((address, least)).or_insert_with(count)
     }
 

@@ -23,6 +23,7 @@ pub(super) use self::redo::Redo;
 use self::undo::{Change, Undo};
 use super::alarm::Alarm;
 use super::baton::{Baton, FIRST_PAYMENT};
+use super::coinbases::Coinbases;
 use super::coins::{
     Address, CONNECTOR, Claim, Coin, Coins, FeeOutput, GUARD_KEYS_BLOCKS, Holding, MAX_SPARE_CONNECTORS,
 };
@@ -41,7 +42,7 @@ mod redo;
 mod undo;
 
 /// How many blocks can be disconnected. After a deeper reorg the books are read again from the start.
-const UNDO_DEPTH: usize = 24;
+pub(super) const UNDO_DEPTH: usize = 24;
 /// A spare connector can be used while its payout's baton was the newest in one of so many blocks. That is well within what every node can still undo.
 const SPARE_LASTS_BLOCKS: usize = 12;
 
@@ -62,6 +63,9 @@ pub struct Books {
     /// They are stored by themselves.
     #[borsh(skip)]
     pub(super) postings: Postings,
+    /// So are these.
+    #[borsh(skip)]
+    pub(super) coinbases: Coinbases,
 }
 
 /// The part of the books that is small enough to copy for each block.
@@ -157,9 +161,9 @@ impl Books {
         };
         let mut addresses = Addresses::default();
         addresses.extend([baton.address]);
-        let (stopped_forwarding, fetches, undo) = Default::default();
+        let (stopped_forwarding, fetches, undo, coinbases) = Default::default();
         let postings = Postings::at_genesis(genesis);
-        Ok(Self { summary, coins, addresses, stopped_forwarding, fetches, undo, postings })
+        Ok(Self { summary, coins, addresses, stopped_forwarding, fetches, undo, postings, coinbases })
     }
 
     /// The rules by which the next block's deposits are read.
@@ -216,6 +220,7 @@ impl Books {
             (Undo::before(self), Entries { rules: self.rules(), deposit_fee, ..Entries::default() });
         self.summary.height = self.summary.height.plus(1);
         self.summary.block = block.hash;
+        self.coinbases.connect(self.summary.height, block);
         let (reserve_before, deficit_before) = (self.secure_reserve(Sats::ZERO), self.deficit(Sats::ZERO));
         let outlay = Outlay::default();
         let mut connector = BlockConnector { books: self, undo, entries, outlay, change: Sats::ZERO };
@@ -245,6 +250,7 @@ impl Books {
         self.stopped_forwarding.retain(|&(_, height)| height <= undo.summary.height);
         self.fetches.retain(|&(_, height)| height <= undo.summary.height);
         self.postings.rewind(undo.summary.height);
+        self.coinbases.disconnect(undo.summary.height, undo.summary.block);
         self.summary = undo.summary;
         true
     }
@@ -262,6 +268,21 @@ impl Books {
     /// How deep the block at `height` is, counting itself.
     pub fn confirmations(&self, height: BasaltHeight) -> u32 {
         self.summary.height.plus(1).0.saturating_sub(height.0)
+    }
+
+    /// The height at which `outpoint` has 100 confirmations, if it is a coinbase's and that is still ahead or was only lately.
+    pub fn mature_at(&self, outpoint: &OutPoint) -> Option<BasaltHeight> {
+        self.coinbases.mature_at(outpoint)
+    }
+
+    /// Whether the next block may spend `outpoint`, which is mined. That is so for all but the outputs of a young coinbase.
+    pub fn is_mature(&self, outpoint: &OutPoint) -> bool {
+        self.mature_at(outpoint).is_none_or(|height| height <= self.summary.height)
+    }
+
+    /// For how many blocks `outpoint` has been there to spend, counting the first, if it was `mined` at that height.
+    pub fn spendable_for(&self, outpoint: &OutPoint, mined: BasaltHeight) -> u32 {
+        self.confirmations(self.mature_at(outpoint).unwrap_or(mined))
     }
 
     /// The hash of the newest block connected.

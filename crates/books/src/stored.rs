@@ -3,16 +3,20 @@
 //! The snapshot is written again once the changes outgrow it. Writing therefore costs in proportion to what changes, and a start reads
 //! about twice the books at most.
 
+use bitcoin::hashes::Hash;
 use chain::Rules;
 use primitives::BasaltHeight;
 use store::{Paged, SharedStore, Store, Table};
 
+use super::coinbases::Coinbases;
 use super::ledger::{Books, Redo};
 use super::postings::Postings;
 
 const SNAPSHOT: Paged<Books> = Paged::new("books");
 /// By height. It has every block from the snapshot's next to the books' newest, and no other.
 const LATER: Table<u64, Redo> = Table::new("books/later");
+/// The rows above have no place for these in the released formats. They count only with the books of the block whose hash they come with.
+const COINBASES: Table<(), ([u8; 32], Coinbases)> = Table::new("books/coinbases");
 
 /// A block that changes no coin takes about as much room as this many changes.
 const EMPTY_BLOCK: usize = 16;
@@ -29,7 +33,8 @@ pub(super) struct StoredBooks {
 }
 
 impl StoredBooks {
-    pub(super) fn open(store: SharedStore) -> (Self, Option<Books>) {
+    /// The vault began at the height `first`.
+    pub(super) fn open(store: SharedStore, first: BasaltHeight) -> (Self, Option<Books>) {
         let (mut books, mut later) = (SNAPSHOT.get(&*store), Vec::new());
         while let Some(books) = &mut books
             && let Some(redo) = LATER.get(&*store, &(height(books) + 1))
@@ -39,6 +44,10 @@ impl StoredBooks {
         }
         if let Some(books) = &mut books {
             books.postings = Postings::load(&*store);
+            books.coinbases = match COINBASES.get(&*store, &()) {
+                Some((block, coinbases)) if block == books.block().to_byte_array() => coinbases,
+                _ => Coinbases::unknown(first, books.height(), books.block()),
+            };
         }
         (Self { store, later }, books)
     }
@@ -46,14 +55,14 @@ impl StoredBooks {
     pub(super) fn connected(&mut self, books: &Books) {
         let has_room = self.later.iter().map(|&(_, size)| size).sum::<usize>() < books.size(EMPTY_BLOCK);
         let Some(redo) = Redo::of(books).filter(|_| has_room) else { return self.replace(Some(books)) };
-        self.save_rules(Some(books));
+        self.save_beside(Some(books));
         LATER.put(&*self.store, &height(books), &redo);
         self.later.push((height(books), EMPTY_BLOCK + redo.changes()));
     }
 
     /// There are no `books` if the reorg was too deep for them.
     pub(super) fn disconnected(&mut self, books: Option<&Books>) {
-        self.save_rules(books);
+        self.save_beside(books);
         match self.later.pop_if(|_| books.is_some()) {
             Some((height, _)) => LATER.remove(&*self.store, &height),
             None => self.replace(books),
@@ -61,7 +70,7 @@ impl StoredBooks {
     }
 
     pub(super) fn replace(&mut self, books: Option<&Books>) {
-        self.save_rules(books);
+        self.save_beside(books);
         self.later.drain(..).for_each(|(height, _)| LATER.remove(&*self.store, &height));
         match books {
             Some(books) => SNAPSHOT.put(&*self.store, books),
@@ -69,7 +78,12 @@ impl StoredBooks {
         }
     }
 
-    fn save_rules(&self, books: Option<&Books>) {
+    pub(super) fn save_coinbases(&self, books: &Books) {
+        COINBASES.put(&*self.store, &(), &(books.block().to_byte_array(), books.coinbases.clone()));
+    }
+
+    fn save_beside(&self, books: Option<&Books>) {
+        books.into_iter().for_each(|books| self.save_coinbases(books));
         books.map_or(&Postings::default(), |books| &books.postings).save(&*self.store);
     }
 }

@@ -299,18 +299,18 @@ impl Tracker {
         })
     }
 
-    /// The unspent payments that can pay `least_fee` and whose sets still forward, each with its confirmations.
+    /// The unspent, mature payments that can pay `least_fee` and whose sets still forward, each with the blocks that it has waited.
     pub fn forwardable(&self, view: &View, least_fee: Sats) -> impl Iterator<Item = (Announcement, u32)> {
         let is_waiting = move |payment: &&Payment| {
             payment.announcement.deposit.affordable_fee() >= least_fee
+                && view.books.is_mature(&payment.announcement.deposit.outpoint)
                 && self.records.is_on_best_chain(view.books, payment.mined)
                 && payment.spent.is_none_or(|it| !self.records.is_on_best_chain(view.books, it.mined))
                 && view.vault_of(payment.announcement.epoch).is_some_and(|vault| view.forwards(vault))
         };
-        self.waiting
-            .iter()
-            .filter(is_waiting)
-            .map(|it| (it.announcement, view.books.confirmations(it.mined.height)))
+        self.waiting.iter().filter(is_waiting).map(|&Payment { announcement, mined, .. }| {
+            (announcement, view.books.spendable_for(&announcement.deposit.outpoint, mined.height))
+        })
     }
 
     /// As many of those as a pool holds.

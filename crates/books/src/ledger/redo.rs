@@ -22,7 +22,7 @@ pub(crate) struct Redo {
 impl Redo {
     /// That of the newest block, unless the books have only just been opened.
     pub(crate) fn of(books: &Books) -> Option<Self> {
-        let Books { summary, coins, addresses, stopped_forwarding, fetches, undo, postings: _ } = books;
+        let Books { summary, coins, addresses, stopped_forwarding, fetches, undo, .. } = books;
         let undo = undo.back()?.clone();
         let made = BTreeSet::from_iter(undo.changes.iter().filter_map(Change::made));
         let named = addresses.iter().skip(undo.addresses as usize);

@@ -175,7 +175,12 @@ impl<'a> Addresses<'a> {
     pub(super) fn worth_sweeping(self, books: &Books, address: Address) -> usize {
         let planner = Planner::as_posted(self.genesis, books);
         let least = planner.by_script(1).max(planner.dust_limit(address) + Sats(1));
-        // Fee outputs that were not needed are the last to go home.
-        self.follower.count_from(address, least).max(usize::from(books.at(address).in_fee_outputs() >= least))
+        // Fee outputs that were not needed are the last to go home, unless they wait for a coinbase to mature.
+        let holding = books.at(address);
+        let are_spare = || holding.largest_first().all(|(coin, _)| books.is_mature(&coin));
+        match self.follower.count_from(address, least) {
+            0 => usize::from(holding.in_fee_outputs() >= least && are_spare()),
+            coins => coins,
+        }
     }
 }

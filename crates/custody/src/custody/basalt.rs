@@ -72,6 +72,11 @@ impl<'a> Basalt<'a> {
             .map(|source| source.block)
     }
 
+    /// The height at which `outpoint` has 100 confirmations, if it is a coinbase's and that is still ahead or was only lately.
+    pub fn mature_at(self, outpoint: &bitcoin::OutPoint) -> Option<BasaltHeight> {
+        self.custody.follower.books()?.mature_at(outpoint)
+    }
+
     /// The newest mined baton.
     pub fn baton(self) -> Option<&'a Baton> {
         self.custody.follower.books().map(Books::baton)

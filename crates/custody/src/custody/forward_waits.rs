@@ -17,7 +17,7 @@ pub(super) struct ForwardWaits {
 }
 
 impl Custody {
-    /// For each set, the confirmations of its oldest deposit that could pay for a forward of its own and has had none.
+    /// For each set, the longest wait in blocks of a deposit that could have had a forward of its own.
     pub fn forward_waits(&self, chain: &Chain) -> BTreeMap<Epoch, u32> {
         let Some(((view, _), fees)) = self.view(chain).zip(self.basalt().forward_fees(chain)) else {
             return BTreeMap::new();

@@ -36,9 +36,9 @@ impl Custody {
 
     fn find_late_sweeps(&self, books: &Books) -> LateSweeps {
         let least = Planner::as_posted(&self.genesis, books).by_script(1);
-        let is_late = |height| books.confirmations(height) > u32::from(PATIENT_TARGET);
         let mut late = LateSweeps { at: Some(books.block()), ..LateSweeps::default() };
         for coin in books.claimed_coins().filter(|coin| coin.amount >= least) {
+            let is_late = |height| books.spendable_for(&coin.outpoint, height) > u32::from(PATIENT_TARGET);
             for claim in coin.claims.iter().filter(|it| self.arrival_of(books, it).is_some_and(is_late)) {
                 late.deposits.insert(claim.deposit, coin.address);
                 late.addresses.insert(coin.address);

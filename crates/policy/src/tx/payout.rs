@@ -402,16 +402,16 @@ impl<'a> Builder<'a> {
 
 /// The coins beside the baton at `home` that pay for their inputs, largest first.
 ///
-/// One that is worth no more than a connector is left out. A forward may be spending it, and Basalt would then refuse the payout.
+/// Basalt would refuse a payout that spends a young coinbase, or a coin that a forward is spending. So the first kind is left out, and
+/// so is any coin that is worth no more than a connector.
 fn usable_coins<'a>(
     view: &View<'a>,
     home: &Vault,
     input_fee: Sats,
 ) -> impl Iterator<Item = (OutPoint, Sats)> + use<'a> {
-    view.books
-        .at(home.into())
-        .largest_first()
-        .take_while(move |&(_, amount)| amount > input_fee.max(CONNECTOR))
+    let (books, least) = (view.books, input_fee.max(CONNECTOR));
+    let coins = books.at(home.into()).largest_first().take_while(move |&(_, amount)| amount > least);
+    coins.filter(|(coin, _)| books.is_mature(coin))
 }
 
 /// What a payout may plan to spend of `budget`. A quarter is held back, because a replacement must pay more than what it replaces.

@@ -52,16 +52,29 @@ pub struct Batch {
 /// The fee outputs at `from` take its coins in order of size. Those that are spare, or left over, go home with no coins.
 ///
 /// Dust is left out unless the dust budget has paid for it. It would otherwise use up what a fee output had for the script.
+///
+/// A young coinbase is left out of its batch only after the coins are divided, so that the other batches are those of release 0.3.0. A
+/// batch with nothing else gives its fee output to the next, and the one that is then left over waits for it.
 pub fn batches(view: &View, from: &Vault) -> Vec<Batch> {
     let (holding, len) = (view.books.at(from.into()), batch_len(view.genesis));
     let dust = Planner::as_posted(view.genesis, view.books).dust_limit(from.into());
     let mut coins = in_order(view, from.into()).peekable();
     let ((movers, mut spare), mut batches) =
         (funding::sort_out(holding, view.books.baton().address), Vec::new());
+    let mut young_batches = 0;
     for (outpoint, amount, output) in movers {
         let may_move = |&(_, coin): &(OutPoint, Sats)| coin > dust || output.moves_dust;
-        let coins = Vec::from_iter(std::iter::from_fn(|| coins.next_if(may_move)).take(len));
-        if coins.is_empty() {
+        let coins = loop {
+            let mut batch = Vec::from_iter(std::iter::from_fn(|| coins.next_if(may_move)).take(len));
+            let young = batch.extract_if(.., |(coin, _)| !view.books.is_mature(coin)).count();
+            if young == 0 || !batch.is_empty() {
+                break batch;
+            }
+            young_batches += 1;
+        };
+        if coins.is_empty() && young_batches > 0 {
+            young_batches -= 1;
+        } else if coins.is_empty() {
             spare.push((outpoint, amount, output));
         } else {
             let (to, is_fresh) = (output.made_for, funding::is_fresh(view.books, &output));

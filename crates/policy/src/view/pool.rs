@@ -34,7 +34,7 @@ pub struct Pool {
     /// What Basalt gave no answer for. It is asked again once `retry` has ended, and holds up nothing meanwhile.
     failed: BTreeSet<Announcement>,
     retry: Timer,
-    /// What is unspent as of the newest block, with its confirmations.
+    /// What is unspent and mature as of the newest block, with its confirmations.
     checked: BTreeMap<OutPoint, (Announcement, u32)>,
     /// What was checked when the newest block came.
     earlier: BTreeSet<OutPoint>,
@@ -144,6 +144,7 @@ impl Pool {
             let Announcement { epoch, deposit } = announcement;
             if let Some(utxo) = unspent.get(&deposit.outpoint)
                 && !self.checked.contains_key(&deposit.outpoint)
+                && view.is_some_and(|view| view.books.is_mature(&deposit.outpoint))
                 && let Some(vault) = view.and_then(|view| view.vault_of(epoch).filter(|it| view.forwards(it)))
                 && utxo.output == deposit.address(vault).output(deposit.amount)
             {

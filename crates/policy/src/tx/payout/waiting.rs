@@ -38,7 +38,7 @@ impl Builder<'_> {
         delay: Delay,
     ) -> Delay {
         // The market has outgrown coins that it needs, and no sweep will change that.
-        if delay == Delay::AwaitingSweeps && !self.is_at_old_addresses(planner, draft, next) {
+        if delay == Delay::AwaitingSweeps && !self.is_on_its_way(planner, draft, next) {
             return Delay::ReserveEmpty;
         }
         let is_too_costly = matches!(delay, Delay::ReserveEmpty | Delay::FeeLimit) && draft.payments == 0;
@@ -117,13 +117,16 @@ impl Builder<'_> {
         })
     }
 
-    /// Whether the old addresses hold what the baton's lacks for `next`.
-    fn is_at_old_addresses(&self, planner: Planner, draft: Draft, next: &Withdrawal) -> bool {
+    /// Whether young coinbases and the old addresses hold what the baton's address lacks for `next`.
+    fn is_on_its_way(&self, planner: Planner, draft: Draft, next: &Withdrawal) -> bool {
         // Fee outputs come back, and so may those that `draft` makes.
         let missing =
             self.missing(draft.with_fee_outputs(&[]), next).saturating_sub(self.left_at_home(draft));
         let in_fee_outputs = self.old_holdings().map(|(_, holding)| holding.in_fee_outputs());
-        running_totals(in_fee_outputs.chain(self.old_coins(planner))).any(|(_, total)| total >= missing)
+        let books = self.view.books;
+        let young = books.at(self.from.into()).largest_first().filter(|(coin, _)| !books.is_mature(coin));
+        let coming = young.map(|(_, amount)| amount).chain(in_fee_outputs).chain(self.old_coins(planner));
+        running_totals(coming).any(|(_, total)| total >= missing)
     }
 
     /// The amounts of the coins at old addresses that are not dust, largest first.
