@@ -170,10 +170,10 @@ class Evidence:
         """The Basalt heights of the payouts that post new rules, each of which includes version 2."""
         return [self.mined_at[each.tx.txid] for each in self.mined_payouts if (said := Commitment.of(each.tx)) and said.rules]
 
-    def fee_cap(self, payout: Transaction) -> int:
-        """In sat/kvB, the one in force at the block on which a payout relies."""
-        commitment = Commitment.of(payout)
-        return self.amendments.params_at(commitment.height if commitment else 0)["fee_cap"]
+    @cached_property
+    def highest_rate(self) -> float:
+        """In sat/vB, a rate that no signer's band has passed. Estimates outrun a cheap market while blocks are crowded."""
+        return max([1_000, *(2 * line["sat_per_vb"] for line in self.logged("market_rate"))])
 
     @cached_property
     def first_deadline(self):

@@ -14,7 +14,6 @@ from check import judge
 from evidence import Evidence
 from formats import deposits_in, elect
 from promises.costs import fees_stay_within_the_limit, posted_prices_are_fair
-from promises.layers import judge_destination
 from reader.amendments import Amendment, Fees
 from reader.basalt import Block, Input, Outpoint, Output, Transaction
 from reader.encoding import Reader, account_name, le
@@ -235,19 +234,9 @@ class PlantedFaults(MadeUpRun):
             self.approve(2, limit=limit, cap=9)
             self.assertEqual(self.reasons((16, LIMIT, None), (17, LIMIT, None)), ["above the daily limit"])
 
-    def test_a_payout_keeps_to_the_cap_at_the_block_on_which_it_relies(self):
-        for cap, fee, above_at in (10**6, 10**6, 16), (1_000, 10**5, 17):
-            self.setUp()
-            self.approve(2, limit=LIMIT, cap=cap)
-            for height in 16, 17:
-                run = self.run_with((height, fee, None))
-                run.committees, tx = [{"epoch": 0}], run.mined_payouts[0].tx
-                reasons = [reason for reason, _ in judge_destination(run, tx, run.owner(run.first_baton))]
-                self.assertEqual("above the fee cap" in reasons, height == above_at)
-
-    def test_a_lower_cap_allows_a_lower_price(self):
+    def test_the_cap_allows_no_price_below_the_market(self):
         self.approve(2, limit=LIMIT, cap=5_000)
-        for height, reasons in (16, ["an unfair price"]), (17, []):
+        for height, reasons in (16, ["an unfair price"]), (17, ["an unfair price"]):
             run = self.run_with((height, 500, None))
             run.accepted_ms = {run.mined_payouts[0].tx.txid: 0}
             run.acceptance = [{"event": "market_rate", "ms": 0, "sat_per_vb": 50}]

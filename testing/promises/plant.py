@@ -119,30 +119,12 @@ def nothing_is_signed_for_whole_epochs_on_a_quiet_machine(record):
     record.lines["starved"] = []
 
 
-def skip_sets_beside_a_dear_market(record, share_of_cap, has_alarm, till=NEVER):
-    """The market rises just before the first status, so with an alarm it could seem to excuse the whole run."""
+@caught_by("every_boundary")
+def sets_are_skipped_in_a_market_above_the_cap(record):
     nothing_is_signed_for_whole_epochs_on_a_quiet_machine(record)
-    for call in record.replies("/status"):
-        call.reply["alarms"] = [{"name": "fees_too_high", "stops_signing": False}] * has_alarm
-    first = min(call.t for call in record.replies("/status"))
-    rates = {first - 0.1: share_of_cap * record.elections.limits.fees_at(0 if share_of_cap > 1 else NEVER).fee_cap / 1000, first + till: 5}
-    faults = [SimpleNamespace(t=time, do="market_rate", nodes=["basalt"], sat_per_vb=rate) for time, rate in rates.items()]
-    record.lines["fault"] = sorted(faults + [fault for fault in record.lines["fault"] if fault.do != "market_rate"], key=lambda fault: fault.t)
-
-
-@caught_by("every_boundary")
-def nodes_blame_a_market_that_is_below_the_cap(record):
-    skip_sets_beside_a_dear_market(record, 0.9, has_alarm=True)
-
-
-@caught_by("every_boundary")
-def sets_are_skipped_in_a_dear_market_that_no_node_blames(record):
-    skip_sets_beside_a_dear_market(record, 1.5, has_alarm=False)
-
-
-@caught_by("every_boundary")
-def sets_are_skipped_after_the_market_has_fallen(record):
-    skip_sets_beside_a_dear_market(record, 1.5, has_alarm=True, till=1)
+    first, rate = min(call.t for call in record.replies("/status")), 1.5 * record.elections.limits.fees_at(0).fee_cap / 1000
+    fault = SimpleNamespace(t=first - 0.1, do="market_rate", nodes=["basalt"], sat_per_vb=rate)
+    record.lines["fault"] = sorted([fault] + [each for each in record.lines["fault"] if each.do != "market_rate"], key=lambda each: each.t)
 
 
 @caught_by("every_boundary")

@@ -55,9 +55,10 @@ def a_block_records_an_approval_that_names_the_emergency_quorums(record: Record)
     request.amendment = request.amendment._replace(devices=8, weight_percent=34)
 
 
-@caught_by("fee_cap_holds")
-def a_payout_is_made_above_the_fee_cap(record: Record) -> None:
-    add_payout(record, next(_markets_above_the_cap(record))[0] + 3)
+@caught_by("dear_markets_are_paid")
+def no_payout_is_made_above_the_fee_cap(record: Record) -> None:
+    since, till = needs(list(_markets_above_the_cap(record)))[0]
+    record.accepted = [(time, tx) for time, tx in record.accepted if not since < time < till]
 
 
 def under_the_tight_limit(record: Record) -> list[SimpleNamespace]:

@@ -37,9 +37,9 @@ pub enum DelayCause {
     FeeLimit,
     /// Signers refuse the fee rate of this device's payouts, because their estimates are more than a quarter apart.
     EstimatesDiffer,
-    /// Basalt's market fee rate is above the fee cap.
-    FeesTooHigh,
-    /// A deposit, or the UTXOs for the next payment, are still on their way from an old address, or are being gathered.
+    /// The deposit is an output of a coinbase, which Basalt lets nobody spend until it has 100 confirmations.
+    ImmatureCoinbase,
+    /// A deposit, or the UTXOs for the next payment, are still on their way from an old address, are being gathered, or have yet to mature.
     AwaitingCoins,
     /// The next payout cannot be made until Basalt has mined the pending one, which is full, or Basalt cannot be reached.
     AwaitingBasalt,

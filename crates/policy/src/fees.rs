@@ -13,11 +13,16 @@ pub const LEAST_ALLOWANCE: VBytes = VBytes(2_500);
 /// The allowance covers a whole cluster once this many blocks have held no payout.
 const BLOCKS_TO_FULL_ALLOWANCE: u64 = 4;
 
+/// Bitcoin Core 30 estimates 1 sat/vB or a little more however far the market falls below that, and later releases follow it down. So
+/// an estimate under this says nothing about how cheap the market is.
+pub const LEAST_TRUSTED_ESTIMATE: FeeRate = FeeRate::from_sat_per_vb(2);
+/// The least that Basalt relays.
+const CHEAPEST_MARKET: FeeRate = FeeRate::from_sat_per_kvb(100);
+
 /// The coordinator's rate is within a quarter of the signer's estimate, and the fee is at most the top of that band, on its size and the allowance.
 pub fn check(view: &View, estimate: FeeRate, rate: FeeRate, size: VBytes, fee: Sats) -> Result<(), Refusal> {
-    require(rate >= estimate.scaled(3, 4), Refusal::FeeTooLow)?;
-    let is_within =
-        rate <= top_of_band(view, estimate) && fee <= most_fee(view, estimate, size, allowance(view));
+    require(rate >= bottom_of_band(estimate), Refusal::FeeTooLow)?;
+    let is_within = rate <= top_of_band(estimate) && fee <= most_fee(estimate, size, allowance(view));
     require(is_within, Refusal::FeeTooHigh)
 }
 
@@ -34,17 +39,21 @@ pub(crate) fn check_forward(
         return Ok(());
     }
     let estimate = estimate.ok_or(Refusal::NoEstimate)?;
-    require(*fee <= top_of_band(view, estimate).fee_for(size), Refusal::FeeTooHigh)
+    require(*fee <= top_of_band(estimate).fee_for(size), Refusal::FeeTooHigh)
+}
+
+fn bottom_of_band(estimate: FeeRate) -> FeeRate {
+    if estimate < LEAST_TRUSTED_ESTIMATE { estimate.min(CHEAPEST_MARKET) } else { estimate }.scaled(3, 4)
 }
 
 /// The highest rate that a signer with this estimate accepts.
-pub fn top_of_band(view: &View, estimate: FeeRate) -> FeeRate {
-    (estimate.scaled(5, 4) + FeeRate::from_sat_per_vb(1)).min(view.params().fee_cap)
+pub fn top_of_band(estimate: FeeRate) -> FeeRate {
+    estimate.scaled(5, 4) + FeeRate::from_sat_per_vb(1)
 }
 
 /// The allowance too is priced at the top of the band, or a signer whose estimate is low could make a pin last for ever.
-pub fn most_fee(view: &View, estimate: FeeRate, size: VBytes, allowance: VBytes) -> Sats {
-    top_of_band(view, estimate).fee_for(size + allowance)
+pub fn most_fee(estimate: FeeRate, size: VBytes, allowance: VBytes) -> Sats {
+    top_of_band(estimate).fee_for(size + allowance)
 }
 
 /// How many vB of other transactions a payout may pay for evicting: a quarter of a cluster for each block since the last payout.

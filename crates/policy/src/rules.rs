@@ -154,13 +154,14 @@ fn validate_forward(view: &View, estimate: Option<FeeRate>, terms: &ForwardTerms
 }
 
 /// Both sets check the fee, because two sets can have the same leaf, and then either's signatures are good for the other's inputs. The
-/// second cannot know by which spend path the first has signed.
+/// second cannot know by which spend path the first has signed, so both allow a deposit's higher limit for any but the script.
 fn validate_joint(view: &View, estimate: Option<FeeRate>, terms: &JointTerms) -> Result<Spend, Refusal> {
     validate_spend_path(view, view.vault_of(terms.signers), terms.forward.spend_path)?;
     require(terms.forward.deposits.iter().all(|it| view.forwards_for(it.account)), Refusal::NotReady)?;
     let (spend, terms) = (joint::build(view, terms)?, &terms.forward);
     let (from, home) = view.vault_of(terms.from).zip(view.home()).ok_or(Refusal::UnknownEpoch)?;
     let size = joint::size(view, from, home, forward::largest_spend_path(from), terms.deposits.len());
+    let size = size.min(joint::size_by_aggregate_keys(from, terms.deposits.len()));
     fees::check_forward(view, estimate, terms, size).map(|()| spend)
 }
 

@@ -140,6 +140,5 @@ def judge_destination(run, tx, signers):
             yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers, funds a sweep, makes a connector, settles a block nor posts a new price"
     if tx.txid not in run.payouts:
         return
-    # The cap is in sat/kvB.
-    if 1000 * run.miners_fee(tx) > run.fee_cap(tx) * (priced_vbytes(tx, signers) + allowance(run, tx)):
-        yield "above the fee cap", f"{tx.txid} pays {run.miners_fee(tx)} sat for {tx.vbytes} vB"
+    if run.miners_fee(tx) > run.highest_rate * (priced_vbytes(tx, signers) + allowance(run, tx)):
+        yield "above every band", f"{tx.txid} pays {run.miners_fee(tx)} sat for {tx.vbytes} vB"

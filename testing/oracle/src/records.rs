@@ -21,6 +21,8 @@ pub struct Records {
     pub unburied: Vec<Vec<Transaction>>,
     /// Basalt's market fee rate at the end, if it is known.
     pub market: Option<FeeRate>,
+    /// A rate that the market never passed. Estimates outrun a cheap market while blocks are crowded, so it begins at 500 sat/vB.
+    pub highest_market: FeeRate,
     /// Larkspur's final chain, from height 1.
     pub larkspur: Vec<BlockSummary>,
     /// Which of those blocks reached depth 12, each with a time by which it had.
@@ -46,6 +48,12 @@ pub struct Records {
 }
 
 impl Records {
+    /// The same records, of a run in which the market has been at each of `rates`.
+    #[must_use]
+    pub fn with_markets(self, rates: impl IntoIterator<Item = FeeRate>) -> Self {
+        Self { highest_market: rates.into_iter().fold(self.highest_market, FeeRate::max), ..self }
+    }
+
     /// The records of a finished run in which nothing happened.
     pub fn new(genesis: Arc<Genesis>) -> Self {
         Self {
@@ -54,6 +62,7 @@ impl Records {
             basalt: Vec::new(),
             unburied: Vec::new(),
             market: None,
+            highest_market: FeeRate::from_sat_per_vb(500),
             larkspur: Vec::new(),
             depth12: BTreeMap::new(),
             orders: BTreeMap::new(),

@@ -61,6 +61,5 @@ def dear_market(stage: Stage) -> None:
     cap = stage.ask("/amendments")["fees"]["fee_cap"] / 1000
     cluster.control("market_rate", sat_per_vb=1.5 * cap)
     stage.mine(4, pause=2.5)
-    stage.statuses(cluster.devices)  # The judge looks for their alarms.
     cluster.control("market_rate", sat_per_vb=MARKET_RATE)
     time.sleep(1)

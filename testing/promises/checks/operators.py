@@ -24,7 +24,6 @@ PASSING_ALARMS = {
     "emergency",
     "withdrawal_overdue",
     "signer_paused",
-    "fees_too_high",
     "fee_limit",
     "clock_behind",
     "key_in_use_elsewhere",
@@ -98,10 +97,10 @@ def approvals_valid(record: Record) -> Findings:
         yield is_valid, f"block {height} records an invalid approval by {record.names.get(signer, signer)}"
 
 
-def fee_cap_holds(record: Record) -> Findings:
+def dear_markets_are_paid(record: Record) -> Findings:
     for since, till in _markets_above_the_cap(record):
         payouts = _payouts_between(record, since + SIGNING_SECONDS, till)
-        yield not payouts, f"{payouts} were made while the market was above the cap, from {record.when(since)}"
+        yield bool(payouts), f"no payout was made while the market was above the cap, from {record.when(since)}"
 
 
 def alarms_end(record: Record) -> Findings:

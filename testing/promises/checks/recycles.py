@@ -167,12 +167,6 @@ def _markets_above_the_cap(record):
             yield fault.t, till
 
 
-def _waits_for_the_market(record):
-    """Those of these times in which a node also said that the market held payouts up."""
-    said = [call.t for call in record.replies("/status") if any(alarm["name"] == "fees_too_high" for alarm in call.reply["alarms"])]
-    return [(since, till) for since, till in _markets_above_the_cap(record) if any(since < time < till for time in said)]
-
-
 def _overlap(spans, since, till):
     return sum(max(0, min(till, ended) - max(since, began)) for began, ended in spans)
 
@@ -180,14 +174,14 @@ def _overlap(spans, since, till):
 def _chances(record, epoch, starved=()):
     """The Basalt blocks that came while that epoch's set was in office, and had had undisturbed time to sign its handover.
 
-    That time begins anew after an outage. A market above the cap only stops the clock.
+    That time begins anew after an outage.
     """
     start, end = _term(record, epoch)
-    outages, waits, chances = list(_outages(record)), _waits_for_the_market(record), []
+    outages, chances = list(_outages(record)), []
     for height, time in _mined_at(record).items():
         since = max([start, *(till for began, till in outages if began <= time)])
-        seconds = time - since - _denied(starved, since, time) - _overlap(waits, since, time)
-        if time < end and seconds > HANDOVER_SECONDS and not any(began <= time <= till for began, till in waits):
+        seconds = time - since - _denied(starved, since, time)
+        if time < end and seconds > HANDOVER_SECONDS:
             chances.append(height)
     return chances
 

@@ -48,7 +48,8 @@ pub struct Params {
     pub account_fee: Sats,
     /// What the reserve is meant to hold. Prices rise while it holds less, and sweeps leave a quarter of it for payouts.
     pub reserve_target: Sats,
-    /// The highest market fee rate that signers will follow, in satoshis per 1,000 vB.
+    /// The dearest market that the vault prepares for, in satoshis per 1,000 vB. It sizes what the baton keeps for evicting a pin.
+    /// Signers follow the market beyond it.
     pub fee_cap: FeeRate,
     /// The most that Basalt's fees may take from the reserve at once, and again for each 144 Basalt blocks.
     pub daily_fee_limit: Sats,

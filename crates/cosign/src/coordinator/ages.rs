@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::OutPoint;
 use books::basalt::PendingSweep;
 use policy::tx::deposit::Deposit;
-use policy::tx::forward::{COSTLY_SCRIPT_AFTER_BLOCKS, ForwardFees};
+use policy::tx::forward::ForwardFees;
 use policy::view::chains::View;
 use policy::view::mempool::MempoolView;
 use policy::view::pool::{AGED_AFTER_BLOCKS, Pool};
@@ -17,6 +17,9 @@ use vault::Vault;
 
 use super::bid;
 use super::need::ForwardMarket;
+
+/// A joint forward's fee allows for the script at the baton's address once a deposit has so many confirmations.
+const LONG_WAIT_BLOCKS: u32 = 6;
 
 /// How long some deposits have waited.
 #[derive(Clone, Default)]
@@ -57,8 +60,8 @@ impl Ages {
         self.confirmations.contains_key(deposit) && self.is_aged(deposit) == self.height.0.is_multiple_of(2)
     }
 
-    pub(super) fn may_pay_for_the_script(&self, deposit: &Deposit) -> bool {
-        self.of(&deposit.outpoint) >= COSTLY_SCRIPT_AFTER_BLOCKS.into()
+    pub(super) fn has_waited_long(&self, deposit: &Deposit) -> bool {
+        self.of(&deposit.outpoint) >= LONG_WAIT_BLOCKS
     }
 
     pub(super) fn is_aged(&self, deposit: &OutPoint) -> bool {

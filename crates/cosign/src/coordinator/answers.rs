@@ -9,6 +9,7 @@ use policy::tx::proposal::{Proposal, Terms};
 use policy::tx::refusal::Refusal;
 use primitives::{Epoch, Key, Millis, Timer};
 
+use super::refusals::Ground;
 use crate::protocol::message::{MAX_SEATS, Message, NoncesId};
 use crate::timeouts;
 
@@ -185,9 +186,11 @@ impl Answers {
     pub(super) fn broadcast_done(&mut self, now: Millis, txid: Txid, outcome: Result<(), String>) {
         let Some(duty) = self.duty_of(txid) else { return };
         self.rejections.retain(|_, it| it.is_recent(now));
-        // Each seal changes a payout. Two different forwards may each just have lost a race with another device's.
-        let before = self.rejections.remove(&duty).filter(|it| duty == Duty::Payout || it.txid == txid);
+        let before = self.rejections.remove(&duty);
         let Err(reason) = outcome else { return };
+        // Each seal changes a payout. Two different forwards may each just have lost a race with another device's.
+        let is_no_race = duty == Duty::Payout || Ground::of(&reason) == Ground::Other;
+        let before = before.filter(|it| is_no_race || it.txid == txid);
         let rejections =
             Rejections { first: before.as_ref().map_or(now, |it| it.first), last: now, txid, reason };
         if rejections.have_lasted() && !before.is_some_and(|it| it.have_lasted()) {

@@ -1,5 +1,6 @@
 //! The range of the devices' fee estimates, without those that stand apart. Hostile devices could otherwise raise every bid by a quarter.
 
+use policy::fees::LEAST_TRUSTED_ESTIMATE;
 use primitives::FeeRate;
 
 /// What one device makes of its own estimate and the others'.
@@ -10,7 +11,7 @@ pub(super) struct Range {
 }
 
 impl Range {
-    /// It lies within a quarter of `own`. Up to `faulty` of the `others` may be false.
+    /// It lies within a quarter of `own`, unless that is too low to trust and an honest device's is lower still. Up to `faulty` of the `others` may be false.
     ///
     /// Without the `faulty` highest and lowest estimates, the rest lie between honest ones. An estimate counts if it is no further from
     /// that rest than twice its width.
@@ -18,11 +19,14 @@ impl Range {
         let mut all = Vec::from_iter(others.chain([own]));
         all.sort_unstable();
         let middle = all.get(faulty..all.len().saturating_sub(faulty)).unwrap_or_default();
+        let (mut least, most) = (own.scaled(4, 5), own.scaled(5, 4));
         if let Some((&low, &high)) = middle.first().zip(middle.last()) {
+            if own < LEAST_TRUSTED_ESTIMATE {
+                least = least.min(low);
+            }
             let reach = high.saturating_sub(low).scaled(2, 1);
             all.retain(|it| (low.saturating_sub(reach)..=high.saturating_add(reach)).contains(it));
         }
-        let (least, most) = (own.scaled(4, 5), own.scaled(5, 4));
         // If all others are far from us, they have yet to see that the market has jumped.
         let highest = all.last().copied().filter(|&it| it >= least).map_or(own, |it| it.min(most));
         let lowest = all.first().copied().filter(|&it| it <= most).map_or(own, |it| it.max(least));
@@ -39,10 +43,11 @@ impl Range {
 mod tests {
     use super::*;
 
+    /// In tenths of a sat/vB.
     fn range(own: u64, others: &[&[u64]]) -> [u64; 2] {
-        let others = others.concat().into_iter().map(FeeRate::from_sat_per_kvb);
-        let Range { lowest, highest } = Range::of(FeeRate::from_sat_per_kvb(own), others, 4);
-        [lowest, highest].map(FeeRate::sat_per_kvb)
+        let rate = |tenths: u64| FeeRate::from_sat_per_kvb(tenths.saturating_mul(100));
+        let Range { lowest, highest } = Range::of(rate(own), others.concat().into_iter().map(rate), 4);
+        [lowest, highest].map(|it| it.sat_per_kvb() / 100)
     }
 
     #[test]
@@ -63,5 +68,11 @@ mod tests {
         assert_eq!(range(500, &[&[100; 10]]), [400, 500]);
         assert_eq!(range(80, &[&[100; 10]]), [100, 100]);
         assert_eq!(range(20, &[&[100; 10]]), [20, 25]);
+    }
+
+    #[test]
+    fn a_device_that_cannot_estimate_under_one_sat_per_vb_follows_five_others_down_and_not_four() {
+        assert_eq!(range(10, &[&[10; 9], &[3; 5]]), [3, 10]);
+        assert_eq!(range(10, &[&[10; 10], &[3; 4]]), [10, 10]);
     }
 }

@@ -66,8 +66,8 @@ pub fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend:
     let (params, size, highest) = (&view.params(), spend.size, mempool.highest_urgent);
     let mempool = &MempoolView { market: highest.into(), lowest_urgent: highest, ..*mempool };
     let ahead = bid::ahead_of_market(view, mempool, size).unwrap_or_default();
-    let bid = bid::payout_rate(mempool, params).max(ahead).scaled(33, 32).fee_for(size);
-    let is_rescue = plan::is_underpaid(view, mempool);
+    let bid = bid::payout_rate(mempool).max(ahead).scaled(33, 32).fee_for(size);
+    let is_rescue = plan::is_underpaid(mempool);
     let Some(pending) = mempool.pending.filter(|it| is_rescue || does_more(spend, it)) else { return bid };
 
     let children = pending.with_descendants.fee.saturating_sub(pending.own.fee);
@@ -81,8 +81,7 @@ pub fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend:
         bid::replacement_fee([(pending.chunk_rate, pending.with_descendants.fee)], unshrunk, params);
     let to_replace = (FeeRate::of(to_replace, unshrunk) + ROUNDING).fee_for(size);
     let task = Task::up_to(relies_on);
-    let most =
-        plan::highest_offer(view, mempool, size, plan::allowance(view, mempool, task, size, is_rescue));
+    let most = plan::highest_offer(mempool, size, plan::allowance(view, mempool, task, size, is_rescue));
     (to_replace + unseen).min(most).max(bid)
 }
 
@@ -130,13 +129,13 @@ pub(super) fn gives_way<'a>(
 }
 
 /// Whether the smallest witness would lift this replacement's fee rate out of the band. No later one could then beat it for long.
-pub(super) fn may_leave_band(view: &View, mempool: &MempoolView, spend: &Spend) -> bool {
+pub(super) fn may_leave_band(mempool: &MempoolView, spend: &Spend) -> bool {
     let SpendPath::Script { members, .. } = spend.spend_path else { return false };
     let [priced, least] =
         [members.into(), spend.leaf().fewest_members()].map(|it| VBytes::from(spend.leaf().input_weight(it)));
     let unused = VBytes(priced.saturating_sub(least).0.saturating_mul(spend.tx.input.len() as u64));
-    let top = fees::top_of_band(view, mempool.highest_urgent);
-    let will_be_mined = mempool.pending.is_some() && !plan::is_underpaid(view, mempool);
+    let top = fees::top_of_band(mempool.highest_urgent);
+    let will_be_mined = mempool.pending.is_some() && !plan::is_underpaid(mempool);
     will_be_mined && spend.fee > top.fee_for(spend.size.saturating_sub(unused))
 }
 

@@ -8,8 +8,8 @@
 //! A device may be wrong, so it always gives way:
 //!
 //! - It accepts a high fee that more devices have asked for than can be hostile.
-//! - It accepts anything once two Basalt blocks have brought no progress on what it refused, but for a forward that charges a deposit's
-//!   higher limit for the script, or that is a [trap](traps), for a fetch from signers who are away, and for a connector that would
+//! - It accepts anything once two Basalt blocks have brought no progress on what it refused, but for a joint forward that wastes a
+//!   deposit's higher limit, for a forward that is a [trap](traps), for a fetch from signers who are away, and for a connector that would
 //!   strand an older set's deposits. That many devices must always have asked for one.
 //! - In a halt it judges only the first of those. It judges nothing while it knows of no quorum itself.
 
@@ -50,8 +50,6 @@ const MAX_SCRIPTS: usize = 256;
 #[derive(Default)]
 pub(super) struct Thrift {
     duties: BTreeMap<Duty, History>,
-    /// The connector of each set's last forward for which this device let a deposit's higher limit pay for the script.
-    costly_scripts: BTreeMap<Duty, OutPoint>,
 }
 
 /// What the devices have asked for one duty.
@@ -88,7 +86,7 @@ struct Ask {
     rate: FeeRate,
     /// What the fee has beyond the market's.
     surplus: Sats,
-    is_costly_script: bool,
+    is_costly_joint: bool,
     is_futile_fetch: bool,
     strands_deposits: bool,
 }
@@ -97,7 +95,6 @@ impl Thrift {
     /// Takes note of what Basalt has mined and accepted.
     pub(super) fn update(&mut self, view: &View, mempool: &MempoolView) {
         self.duties.retain(|_, history| view.books.height() < history.began.plus(FORGIVEN_AFTER_BLOCKS));
-        self.costly_scripts.retain(|_, connector| view.books.holds(connector));
         for (&duty, history) in &mut self.duties {
             history.follow(view, duty);
             // A hostile device could otherwise ask in a quiet time, and pass that off as a stall.
@@ -121,18 +118,6 @@ impl Thrift {
         }
     }
 
-    /// Takes note that this device has agreed to sign `spend`.
-    pub(super) fn granted(&mut self, terms: &Terms, spend: &Spend) {
-        if let Some(connector) = spend.tx.input.first().filter(|_| forward::is_costly_script(spend)) {
-            self.costly_scripts.insert(Duty::of(terms), connector.previous_output);
-        }
-    }
-
-    /// Whether this device has agreed that a forward of `connector` needs the script, at the expense of a higher limit.
-    pub(super) fn has_granted_script(&self, connector: &OutPoint) -> bool {
-        self.costly_scripts.values().any(|it| it == connector)
-    }
-
     /// Whether to sign `spend`, which the policy has approved. `mempool` has the range of the devices' estimates.
     pub(super) fn check(
         &mut self,
@@ -147,7 +132,6 @@ impl Thrift {
         let duty = counted_duty(view, terms);
         let own = Unresponsive::default().spend_paths(cx, &spend.vault, tiers, &[]);
         let Some(own) = own.filter(|_| mempool.estimate.is_some()) else { return Ok(()) };
-        let is_costly_script = forward::is_costly_script(spend);
         let is_costly_joint = is_costly_joint(cx, view, mempool, terms, spend);
         let flaws = traps::Flaws::of(view, mempool, spend, |it| deposits.is_mined(view, it));
         let fetch = check_fetch(cx, view, terms, spend);
@@ -163,14 +147,14 @@ impl Thrift {
         *most = Ask {
             rate: rate.max(most.rate),
             surplus: surplus.max(most.surplus),
-            is_costly_script: is_costly_script || is_costly_joint || most.is_costly_script,
+            is_costly_joint: is_costly_joint || most.is_costly_joint,
             is_futile_fetch: fetch.is_err() || most.is_futile_fetch,
             strands_deposits: strands_deposits || most.strands_deposits,
         };
         let most = |it: &Conduct| it.most.get(&contested).copied().unwrap_or_default();
         let is_backed = rate <= history.backed(view, |it| most(it).rate)
             && surplus <= history.backed(view, |it| most(it).surplus);
-        let needs_script = history.backed(view, |it| most(it).is_costly_script);
+        let needs_costly_joint = history.backed(view, |it| most(it).is_costly_joint);
         let needs_fetch = history.backed(view, |it| most(it).is_futile_fetch);
         let needs_connector = history.backed(view, |it| most(it).strands_deposits);
         let trap = history.judge_flaws(view, coordinator, contested, &flaws);
@@ -178,9 +162,7 @@ impl Thrift {
 
         let conduct = history.devices.entry(coordinator).or_default();
         let excess = conduct.excess_of(duty, spend, own);
-        // A hostile device can age a deposit by holding the connector, and can stage a stall with a deposit that cannot pay.
-        require(!is_costly_script || excess == VBytes::ZERO || needs_script, Refusal::Wasteful)?;
-        require(!is_costly_joint || needs_script, Refusal::Wasteful)?;
+        require(!is_costly_joint || needs_costly_joint, Refusal::Wasteful)?;
         // A halted vault must get its deposits back, and has no payout to protect.
         if view.is_halted {
             return Ok(());
@@ -200,7 +182,7 @@ impl Thrift {
             let inputs = spend.tx.input.iter().map(|input| input.previous_output);
             cx.poller.refresh_with_sweeps(inputs.chain(waiting.iter().map(|it| it.outpoint)));
         }
-        let may_inflate = duty == Duty::Payout && need::may_leave_band(view, mempool, spend);
+        let may_inflate = duty == Duty::Payout && need::may_leave_band(mempool, spend);
         if underpays
             || overpays
             || (excess > VBytes::ZERO && (may_inflate || conduct.excess_witness >= spare_witness))
@@ -212,9 +194,8 @@ impl Thrift {
             }
             let (since, at) = *history.refused_at.get_or_insert((height, cx.now));
             // Blocks that came before anyone had a payout signed show no stall, and nor does the first after it.
-            let is_on_its_way = mempool.pending.is_some()
-                && mempool.missed < STALLED_BLOCKS
-                && !plan::is_underpaid(view, mempool);
+            let is_on_its_way =
+                mempool.pending.is_some() && mempool.missed < STALLED_BLOCKS && !plan::is_underpaid(mempool);
             let is_early =
                 duty == Duty::Payout && (is_on_its_way || cx.now.since(at) < timeouts::REFUSE_PAYOUT_FOR);
             require(height >= since.plus(STALLED_BLOCKS) && !is_early, Refusal::Wasteful)?;
@@ -276,19 +257,21 @@ fn strands_deposits(view: &View, pool: &Pool, terms: &Terms) -> bool {
     set.is_some_and(|set| routes::connector_strands_deposits(view, pool, set))
 }
 
-/// Whether `spend` is a joint forward that charges a deposit's higher limit for more than the signers of that deposit's set need.
+/// Whether `spend` is a joint forward that charges a deposit's higher limit for more than the signers that are there need.
 ///
-/// It is the same transaction by any spend path, so only its fee shows that it pays for the script.
+/// It is the same transaction by any spend path, so only its fee shows what it pays for.
 fn is_costly_joint(cx: &Context, view: &View, mempool: &MempoolView, terms: &Terms, spend: &Spend) -> bool {
     let Terms::Joint(terms) = terms else { return false };
     let Some((from, home)) = view.vault_of(terms.forward.from).zip(view.home()) else { return false };
     let charge = forward::charge(view, spend.deposits.len(), spend.fee);
-    let overpays = |own: SpendPaths| {
-        let size = joint::size(view, from, home, own.cheapest, spend.deposits.len());
+    let cheapest =
+        |set| Some((set, Unresponsive::default().spend_paths(cx, set, view.open_tiers(set), &[])?.cheapest));
+    let overpays = |(first, second)| {
+        let size = joint::size_by(first, second, spend.deposits.len());
         spend.fee > need::for_batch(view, mempool, spend, size, &Ages::default())
     };
     spend.deposits.iter().any(|it| charge > it.affordable_above_market())
-        && Unresponsive::default().spend_paths(cx, from, view.open_tiers(from), &[]).is_some_and(overpays)
+        && cheapest(from).zip(cheapest(home)).is_some_and(overpays)
 }
 
 impl History {

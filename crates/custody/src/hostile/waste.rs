@@ -30,7 +30,7 @@ fn payout(view: &View, mempool: &MempoolView, attack: Attack) -> Option<Attempt>
         _ => largest_script(from),
     };
     let rate = match attack {
-        Attack::Pad => fees::top_of_band(view, estimate),
+        Attack::Pad => fees::top_of_band(estimate),
         Attack::Underpay => estimate.scaled(3, 4),
         _ => estimate,
     };
@@ -46,9 +46,7 @@ fn payout(view: &View, mempool: &MempoolView, attack: Attack) -> Option<Attempt>
     let payout = Payout::build(view, &terms).ok()?;
     let conflict = mempool.pending.map(|it| (it.chunk_rate, it.with_descendants.fee));
     terms.fee = match attack {
-        Attack::Pad => {
-            fees::most_fee(view, estimate, payout.size, fees::allowance(view)).min(payout.most_fee)
-        }
+        Attack::Pad => fees::most_fee(estimate, payout.size, fees::allowance(view)).min(payout.most_fee),
         Attack::Outbid | Attack::ShrinkWitness => {
             need::for_payout(view, mempool, relies_on, &payout.with_fee(Sats::ZERO).ok()?)
         }

@@ -42,6 +42,8 @@ pub(crate) const TICK: Millis = Millis(50);
 
 type Meddler = Box<dyn FnMut(&mut Ledger)>;
 
+type Refuser = dyn Fn(&Transaction) -> Option<&'static str>;
+
 type Filter = dyn FnMut(Key, &Message) -> bool;
 
 pub(crate) struct Bench {
@@ -68,6 +70,8 @@ pub(crate) struct Bench {
     pub(crate) withholds: fn(Key, usize) -> bool,
     /// What a stranger does on Basalt between the signing of a transaction and its arrival.
     pub(crate) before_broadcast: Option<Meddler>,
+    /// The reason for which Basalt refuses a transaction that it would otherwise judge as usual, if there is one.
+    pub(crate) refuses: Box<Refuser>,
     /// What this says so of is not delivered, but kept in `intercepted` with its sender and addressees.
     pub(crate) intercepts: Box<Filter>,
     pub(crate) intercepted: Vec<(Key, Vec<Key>, Message)>,
@@ -195,6 +199,7 @@ impl Bench {
             garbled: BTreeSet::new(),
             withholds: |_, _| false,
             before_broadcast: None,
+            refuses: Box::new(|_| None),
             intercepts: Box::new(|_, _| false),
             intercepted: Vec::new(),
             unready_after_work: None,
@@ -754,7 +759,10 @@ impl Bench {
             }
             wire::Request::Broadcast(tx) => {
                 self.before_broadcast.iter_mut().for_each(|meddle| meddle(ledger));
-                let outcome = ledger.submit((*tx).clone()).map(drop).map_err(|reject| reject.to_string());
+                let outcome = match (self.refuses)(&tx) {
+                    Some(reason) => Err(reason.into()),
+                    None => ledger.submit((*tx).clone()).map(drop).map_err(|reject| reject.to_string()),
+                };
                 self.signed.push(tx.clone());
                 Reply::Broadcast { txid: tx.compute_txid(), outcome }
             }

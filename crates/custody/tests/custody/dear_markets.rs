@@ -1,4 +1,4 @@
-//! What a high market costs the reserve, and what it holds up. Each test asserts what users would want, and is expected to fail.
+//! What a high market costs the reserve, and what it holds up. Each test asserts what users would want, and most are expected to fail.
 
 use chain::testing::account;
 use chain::{BURIED_DEPTH, Params};
@@ -14,7 +14,6 @@ fn assert_all_is_paid(mut bench: Bench) {
 }
 
 #[test]
-#[should_panic(expected = "the queue waits: Some(MarketAboveCap")]
 fn withdrawals_are_paid_while_the_market_is_over_the_cap() {
     let mut bench = Bench::with(&[10 * COIN], 5 * COIN, Params::default());
     bench.set_market(1_100);

@@ -231,3 +231,22 @@ fn a_device_tells_who_withholds_a_payout_and_why_and_clears_them_once_they_sign(
     bench.mine_slowly(2);
     assert_eq!((bench.paid(), withheld(&bench)), (bench.requested.clone(), BTreeMap::new()));
 }
+
+/// Bitcoin Core 30 estimates no rate under 1 sat/vB, and later releases follow the market down.
+#[test]
+fn signers_whose_servers_stop_at_one_sat_per_vb_sign_for_those_that_follow_a_cheaper_market() {
+    for on_core_30 in
+        [members(0..4), devices(0..2), devices(0..8), &members(0..4) | &devices(7..15), devices(3..15)]
+    {
+        let mut bench = Bench::new(&[COIN; 5]);
+        bench.skew = on_core_30.into_iter().map(|key| (key, 350)).collect();
+        bench.ledger.set_market_rate(basalt::Rate::from_sat_per_kvb(300));
+        bench.run(Millis(1_200));
+
+        bench.save(&[50_000]);
+        bench.run(Millis(10_000));
+        bench.mine(1);
+
+        assert!(bench.paid() == bench.requested, "{} signers: {:?}", bench.skew.len(), bench.answers.last());
+    }
+}

@@ -14,8 +14,8 @@ use vault::{AddressTerms, SpendPath};
 use crate::bench::{Bench, COIN, TICK, devices};
 use crate::burning::BY_SCRIPT;
 use crate::forwarding::{mine, most_expensive_forward, pay, pay_to, state};
+use crate::joint;
 use crate::stale_forwards::make_spare;
-use crate::{joint, thrift};
 
 const STATED: Sats = Sats(4_096);
 
@@ -85,7 +85,7 @@ fn a_hostile_coordinator_gets_no_more_of_the_higher_limit_than_the_top_of_the_ba
     mine(&mut bench, 1);
 
     for deposits in [&[large][..], &[own, large]] {
-        for spend_path in [SpendPath::KeyPath, BY_SCRIPT] {
+        for spend_path in [SpendPath::KeyPath, SpendPath::OneKey(0)] {
             let burning = most_expensive_forward(&bench, 0, deposits, spend_path);
             let draft =
                 custody::testing::draft(bench.witness(), &bench.chain, Terms::Forward(burning.clone()));
@@ -97,27 +97,23 @@ fn a_hostile_coordinator_gets_no_more_of_the_higher_limit_than_the_top_of_the_ba
 }
 
 #[test]
-fn nor_can_it_charge_that_for_the_script_before_the_payment_has_six_confirmations() {
+fn a_forward_by_the_script_charges_no_more_than_the_address_states() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     bench.mute = devices(0..15);
     bench.set_market(40);
-    let deposits = [pay(&mut bench, 0, 2, COIN, Sats(COIN)), pay_as_customer(&mut bench, 5 * COIN)];
+    let (own, large) = (pay(&mut bench, 0, 2, COIN, Sats(COIN)), pay_as_customer(&mut bench, 5 * COIN));
     mine(&mut bench, 1);
 
-    let locks = |spend_path, fee| {
-        let terms =
-            ForwardTerms { fee: Sats(fee), ..most_expensive_forward(&bench, 0, &deposits, spend_path) };
-        let forward = bench.signed_for(Terms::Forward(terms)).unwrap();
-        assert_eq!(forward.version, bitcoin::transaction::Version::TWO);
-        Vec::from_iter(forward.input.iter().map(|it| it.sequence.to_relative_lock_time()))
-    };
-    assert_eq!(locks(BY_SCRIPT, 60_000), [None, None, Some(bitcoin::relative::LockTime::from_height(6))]);
-    assert_eq!([locks(BY_SCRIPT, 2_000), locks(SpendPath::KeyPath, 15_000)], [[None; 3]; 2]);
+    let as_stated =
+        most_expensive_forward(&bench, 0, &[own, Deposit { customer: None, ..large }], BY_SCRIPT).fee;
+    let terms = most_expensive_forward(&bench, 0, &[own, large], BY_SCRIPT);
+    let verdicts = [as_stated, as_stated + Sats(1)].map(|fee| verdict(&bench, &terms, fee));
+    assert_eq!(verdicts, [None, Some(Refusal::OverBudget)]);
 }
 
 /// A forward of `deposits`, at so many sat/vB.
 pub(crate) fn at_rate(bench: &Bench, deposits: &[Deposit], spend_path: SpendPath, rate: u64) -> Terms {
-    let terms = most_expensive_forward(bench, 0, deposits, spend_path);
+    let terms = ForwardTerms { fee: Sats::ZERO, ..most_expensive_forward(bench, 0, deposits, spend_path) };
     let draft = custody::testing::draft(bench.witness(), &bench.chain, Terms::Forward(terms.clone()));
     let fee = FeeRate::from_sat_per_vb(rate).fee_for(draft.unwrap().load.size);
     Terms::Forward(ForwardTerms { fee, ..terms })
@@ -125,7 +121,7 @@ pub(crate) fn at_rate(bench: &Bench, deposits: &[Deposit], spend_path: SpendPath
 
 /// A large payment has six confirmations, and a hostile device has two small ones of its own for each of those blocks.
 #[test]
-fn nor_after_it_has_held_the_connector_for_those_blocks_unless_five_devices_need_the_script() {
+fn the_higher_limit_pays_for_no_script_however_old_the_payment_is() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     bench.set_market(40);
     let own = [(); 12].map(|()| pay(&mut bench, 0, 2, 200_000, Sats(100_000)));
@@ -139,12 +135,7 @@ fn nor_after_it_has_held_the_connector_for_those_blocks_unless_five_devices_need
     }
 
     let costly = at_rate(&bench, &[large], BY_SCRIPT, 40);
-    for _ in 0..3 {
-        assert_eq!(thrift::verdict(&mut bench, 0, costly.clone()), Err(Refusal::Wasteful));
-        mine(&mut bench, 1);
-    }
-    let verdicts = [1, 2, 3, 4].map(|device| thrift::verdict(&mut bench, device, costly.clone()));
-    assert_eq!(verdicts[2..], [Err(Refusal::Wasteful), Ok(())]);
+    assert_eq!(bench.signed_for(costly).err(), Some(Refusal::OverBudget));
 }
 
 /// A deep reorg has undone so many handovers, and the forward of a large payment to the last of those sets.
@@ -155,23 +146,27 @@ fn halted(handovers: usize) -> (Bench, Deposit) {
 }
 
 #[test]
-fn nor_while_a_deep_reorg_has_halted_the_vault() {
+fn the_higher_limit_pays_for_no_script_while_a_deep_reorg_has_halted_the_vault() {
     let (mut bench, large) = halted(0);
     bench.mute = devices(0..15);
     bench.set_market(40);
     let costly = at_rate(&bench, &[large], BY_SCRIPT, 40);
-    assert_eq!(thrift::verdict(&mut bench, 0, costly), Err(Refusal::Wasteful));
+    assert_eq!(bench.signed_for(costly).err(), Some(Refusal::OverBudget));
 }
 
 #[test]
-fn a_halted_vault_still_gets_back_a_large_payment_that_needs_the_script() {
+fn a_halted_vault_gets_back_a_large_payment_once_it_no_longer_needs_the_script() {
     for handovers in [0, 1] {
-        let (mut bench, _) = halted(handovers);
+        let (mut bench, large) = halted(handovers);
         bench.stall_every_session();
         bench.set_market(40);
+        wait_for_the_script(&mut bench, 8);
+        assert!(bench.ledger.coin(&large.outpoint).is_some(), "{handovers}");
+
+        bench.intercepts = Box::new(|_, _| false);
         wait_for_the_script(&mut bench, 12);
         let loss = bench.witness().reserve().loss(&bench.chain);
-        assert!(Sats(30_000) < loss && loss < Sats(200_000), "{handovers}: {loss}");
+        assert!(STATED < loss && loss < Sats(30_000), "{handovers}: {loss}");
     }
 }
 
@@ -259,7 +254,6 @@ fn four_devices_cannot_save_up_an_honest_ones_patience_until_a_large_payment_is_
 }
 
 #[test]
-#[should_panic(expected = "it pays for the script")]
 fn a_minute_of_stalls_at_its_own_address_does_not_make_a_large_payment_pay_for_the_script() {
     let [usual, after_stalls] = [0, 60_000].map(|stalls| {
         let (mut bench, large) = with_a_large_payment_pinned_until_it_is_old();
@@ -296,15 +290,15 @@ fn stalls_at_one_address_use_up_no_patience_at_another() {
     assert!(!bench.proposals.iter().any(|it| matches!(it.terms, Terms::Forward(_)) && is_by_script(it)));
 }
 
-/// The key path cannot pay for evicting that forward within the band, and nobody is hostile.
 #[test]
 fn a_forward_that_needed_the_script_is_replaced_when_the_market_leaves_it_behind() {
     for sessions_recover in [false, true] {
         let mut bench = Bench::with_connector(&[COIN; 5]);
         bench.stall_every_session();
         bench.set_market(40);
-        let large = pay_as_customer(&mut bench, 5 * COIN);
-        wait_for_the_script(&mut bench, 6);
+        let large =
+            pay_to(&mut bench, 0, AddressTerms::numbered(account(1).key(), Sats(1 << 17), 7), 5 * COIN);
+        wait_for_the_script(&mut bench, 1);
         assert!(bench.ledger.mempool().spender(&large.outpoint).is_some());
 
         if sessions_recover {
@@ -312,7 +306,7 @@ fn a_forward_that_needed_the_script_is_replaced_when_the_market_leaves_it_behind
         }
         bench.set_market(60);
         wait_for_the_script(&mut bench, 3);
-        assert!(charged(&bench, &large) > Some(Sats(60_000)), "{sessions_recover}");
+        assert!(charged(&bench, &large) > Some(Sats(40_000)), "{sessions_recover}");
     }
 }
 
@@ -324,16 +318,18 @@ fn wait_for_the_script(bench: &mut Bench, blocks: usize) {
 }
 
 #[test]
-fn where_only_the_script_can_be_signed_a_large_payment_waits_that_long_and_holds_up_no_other() {
+fn where_only_the_script_can_be_signed_a_large_payment_waits_and_holds_up_no_other() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     bench.stall_every_session();
     bench.set_market(40);
     let deposits = [pay(&mut bench, 0, 2, COIN, Sats(COIN)), pay_as_customer(&mut bench, 5 * COIN)];
 
-    for (blocks, are_forwarded) in [(6, [true, false]), (2, [true, true])] {
-        wait_for_the_script(&mut bench, blocks);
-        assert_eq!(deposits.each_ref().map(|it| charged(&bench, it).is_some()), are_forwarded);
-    }
+    wait_for_the_script(&mut bench, 8);
+    assert_eq!(deposits.each_ref().map(|it| charged(&bench, it).is_some()), [true, false]);
+
+    bench.intercepts = Box::new(|_, _| false);
+    wait_for_the_script(&mut bench, 2);
+    assert!(charged(&bench, &deposits[1]).is_some());
 }
 
 #[test]
@@ -355,11 +351,11 @@ fn no_estimate_lets_a_charge_pass_a_thousandth_of_the_payment_or_a_hundredth_of_
     let deposits =
         [(COIN, 100_000), (20 * COIN, 1_000_000)].map(|it| (pay_as_customer(&mut bench, it.0), it.1));
     mine(&mut bench, 1);
-    bench.set_market(900);
+    bench.set_market(5_000);
     mine(&mut bench, 1);
 
     for (deposit, limit) in deposits {
-        let terms = most_expensive_forward(&bench, 0, &[deposit], BY_SCRIPT);
+        let terms = most_expensive_forward(&bench, 0, &[deposit], SpendPath::KeyPath);
         assert_eq!(verdict(&bench, &terms, terms.fee + Sats(1)), Some(Refusal::OverBudget));
         let forward = bench.signed_for(Terms::Forward(terms)).unwrap();
         let (_, named) = chain::memo_entries(&forward.output).next().unwrap();

@@ -165,18 +165,6 @@ fn after_the_market_falls_new_payments_wait_one_block_for_the_new_rate() {
 }
 
 #[test]
-fn a_market_above_the_cap_delays_payments_until_it_falls() {
-    let mut bench = Bench::new(&[COIN; 5]);
-    bench.set_market(1_001);
-    bench.save(&[60_000]);
-    assert!(matches!(bench.delay(), Some(Delay::MarketAboveCap { .. })));
-    assert!(bench.signed.is_empty());
-    bench.set_market(1_000);
-    bench.mine(1);
-    assert_eq!(bench.paid(), bench.requested);
-}
-
-#[test]
 fn an_empty_reserve_delays_payments_until_someone_tops_it_up() {
     let mut bench = Bench::with(&[COIN; 5], 0, Params::default());
     bench.set_market(50);

@@ -400,13 +400,13 @@ fn a_payout_whose_rate_is_more_than_a_quarter_from_the_estimate() {
 }
 
 #[test]
-fn a_fee_in_the_band_that_is_above_the_cap() {
+fn a_rate_above_the_band_although_the_cap_is_no_bound() {
     let mut case = Case::after(Bench::new(&[COIN; 5]), |bench| {
         bench.set_market(950);
         bench.save(&[50_000]);
     });
-    assert_eq!(case.with_payout(|terms| terms.rate = rate(1_000)), Refusal::DifferentTransaction);
-    assert_eq!(case.with_payout(|terms| terms.rate = rate(1_001)), Refusal::FeeTooHigh);
+    assert_eq!(case.with_payout(|terms| terms.rate = rate(1_188)), Refusal::DifferentTransaction);
+    assert_eq!(case.with_payout(|terms| terms.rate = rate(1_189)), Refusal::FeeTooHigh);
 }
 
 #[test]

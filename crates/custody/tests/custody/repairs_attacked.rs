@@ -41,7 +41,7 @@ fn blocks_in_which_a_withdrawal_waits_for_a_sweep_are_no_stall_of_the_payouts() 
     }
 }
 
-/// It is the same transaction by any spend path, so only its fee shows devices that it pays for the script.
+/// It is the same transaction by any spend path, so only its fee shows devices what it pays for.
 #[test]
 fn one_device_gets_a_joint_forward_signed_only_at_the_fair_fee() {
     let (mut bench, _) = undo_payment(Bench::with_connector(&[COIN; 5]), 1, |bench| {
@@ -54,13 +54,13 @@ fn one_device_gets_a_joint_forward_signed_only_at_the_fair_fee() {
     };
     bench.mute = devices(0..15);
     for signers in [Epoch(1), Epoch(0)] {
-        let [same, higher, double, triple] = [100, 125, 200, 300].map(|percent| {
+        let [same, higher, double, fourfold] = [100, 125, 200, 400].map(|percent| {
             let forward = ForwardTerms { fee: Sats(fair.fee.0 * percent / 100), ..fair.clone() };
             Terms::Joint(JointTerms { signers, forward })
         });
         let verdicts = [same, higher, double].map(|terms| verdict(&mut bench, 0, terms));
         assert_eq!(verdicts, [Ok(()), Err(Refusal::Wasteful), Err(Refusal::Wasteful)]);
-        assert_eq!(bench.signed_for(triple).err(), Some(Refusal::FeeTooHigh));
+        assert_eq!(bench.signed_for(fourfold).err(), Some(Refusal::FeeTooHigh));
     }
 }
 

@@ -47,7 +47,6 @@ fn a_boundary_has_its_recycle_although_deriving_the_address_takes_the_whole_term
 }
 
 #[test]
-#[should_panic(expected = "that boundary had no recycle")]
 fn a_boundary_has_its_recycle_although_the_market_is_over_the_cap_for_the_whole_term() {
     let mut bench = bench();
     bench.set_market(1_100);

@@ -9,7 +9,7 @@ use policy::tx::forward::{ForwardTerms, Spare};
 use policy::tx::payout::PayoutTerms;
 use policy::tx::proposal::Terms;
 use policy::tx::refusal::Refusal;
-use primitives::{Epoch, FeeRate, Millis, Sats};
+use primitives::{Epoch, Millis, Sats};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vault::{AddressTerms, SpendPath};
@@ -285,15 +285,24 @@ fn a_forward_on_a_spare_holds_up_neither_a_payout_nor_the_sweep_of_other_coins()
     assert!(bench.coins_at(0).iter().all(|&it| it < COIN / 2), "{:?}", bench.coins_at(0));
 }
 
-/// A pause of the signers and an empty reserve stop payouts too.
+/// Every proposal of a payout is lost. A pause of the signers and an empty reserve have the same effect.
 #[test]
 #[should_panic(expected = "it waits behind the stale forward")]
 fn a_deposit_gets_past_a_stale_forward_while_no_payout_can_be_made() {
-    let params = Params { fee_cap: FeeRate::from_sat_per_vb(7), ..Params::default() };
-    let mut bench = Bench::with(&[COIN; 5], COIN, params);
+    let mut bench = Bench::with(&[COIN; 5], COIN, Params::default());
     bench.save(&[50_000]);
     bench.mine(1);
     forwarded(&mut bench, 300, 1_600);
+    bench.intercepts = Box::new(|_, message| match message {
+        cosign::protocol::message::Message::Proposal(proposal)
+        | cosign::protocol::message::Message::SessionProposal(cosign::protocol::message::SessionProposal {
+            proposal,
+            ..
+        }) => {
+            matches!(proposal.terms, policy::tx::proposal::Terms::Payout(_))
+        }
+        _ => false,
+    });
     bench.set_market(8);
 
     let later = pay(&mut bench, 0, 1, COIN, LIMIT);

@@ -6,7 +6,7 @@ use chain::{Action, BURIED_DEPTH, Request, SAVED_DEPTH};
 use lab::scenario::AccountId;
 use primitives::{BasaltHeight, Epoch, Sats};
 
-use crate::stage::{Play, Stage, devices, pools};
+use crate::stage::{Play, Stage, UNAFFORDABLE_MARKET, devices, pools};
 
 const DEADLINE: BasaltHeight = BasaltHeight(30);
 
@@ -101,8 +101,8 @@ async fn with_8_to_10_devices_left_for_good_the_backlog_and_all_later_withdrawal
     assert!(stage.pays_in_the_next_block().await.is_emergency());
 
     // The reasons for a delay are still given.
-    stage.set_market(1_200).await;
-    stage.holds(10, DelayCause::FeesTooHigh).await;
+    stage.set_market(UNAFFORDABLE_MARKET).await;
+    stage.holds(10, DelayCause::ReserveEmpty).await;
     stage.set_market(5).await;
 
     for lost in [None, Some(0), Some(1)] {

@@ -11,7 +11,7 @@ use lab::scenario::Limit;
 use primitives::Sats;
 use serde_json::json;
 
-use crate::stage::{Accepted, COIN, Play, Stage, devices, is_well};
+use crate::stage::{Accepted, COIN, Play, Stage, UNAFFORDABLE_MARKET, devices, is_well};
 
 /// Without these, a coin is swept by a leaf with two keys, which takes four times the space of the key path.
 const DOWN: [usize; 4] = [1, 4, 6, 9];
@@ -97,13 +97,16 @@ async fn when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_market_above_the_cap_delays_payments_until_it_falls() {
+async fn a_market_above_the_cap_delays_payments_only_if_the_reserve_cannot_pay() {
     let mut stage = Stage::open(Play::default()).await;
     stage.pays(10).await;
 
     stage.set_market(1_200).await;
-    let status = stage.holds(30, DelayCause::FeesTooHigh).await;
-    assert_eq!((alarms(&status), status.withdrawals.saved), (vec!["fees_too_high"], 40));
+    stage.pays(10).await;
+
+    stage.set_market(UNAFFORDABLE_MARKET).await;
+    let status = stage.holds(30, DelayCause::ReserveEmpty).await;
+    assert_eq!((alarms(&status), status.withdrawals.saved), (vec!["reserve_empty", "fee_limit_low"], 50));
 
     stage.set_market(450).await;
     stage.pays_in_the_next_block().await;
@@ -124,8 +127,8 @@ async fn an_alarm_says_that_an_overdue_withdrawal_keeps_the_baton_from_the_set_i
         Play { federation, epoch_blocks: Play::SHORT_EPOCH, emergency_delay_blocks: 80, ..Play::default() };
     let mut stage = Stage::open(play).await;
     let overdue = |status: &Status| status.alarms.iter().find(|it| it.name == "withdrawal_overdue").cloned();
-    stage.set_market(1_200).await;
-    stage.holds(5, DelayCause::FeesTooHigh).await;
+    stage.set_market(UNAFFORDABLE_MARKET).await;
+    stage.holds(5, DelayCause::ReserveEmpty).await;
     stage.mine_basalt(20).await;
     assert_eq!(overdue(&stage.status().await), None, "no other set is in office yet");
 

@@ -1,25 +1,20 @@
 //! Why a payout cannot be made, in words that a user is shown.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use primitives::FeeRate;
 
 /// Why saved withdrawals are not being paid although their signers may be there.
+///
+/// Refusals carry it over the wire, where the number 1 is not in use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Delay {
     /// The node has no fresh view of Basalt.
     #[error("Basalt cannot be reached")]
     BasaltUnreachable,
-    /// Paying would take a higher rate than genesis allows.
-    #[error("Basalt's market rate of {market} is above the cap of {cap}")]
-    MarketAboveCap {
-        /// What the next block demands.
-        market: FeeRate,
-        /// The most that the vault pays.
-        cap: FeeRate,
-    },
     /// Paying would leave the vault with less than Larkspur owes.
     #[error("the fee reserve is empty; a plain payment to the vault tops it up")]
-    ReserveEmpty,
+    ReserveEmpty = 2,
     /// Paying would take more from the reserve than is left of the daily limit.
     #[error("the daily limit on fees is used up; a part of it is restored with each Basalt block")]
     FeeLimit,
@@ -27,7 +22,9 @@ pub enum Delay {
     #[error("signers refuse the payout's fee rate, because their estimates are more than a quarter apart")]
     EstimatesDiffer,
     /// The baton's address has too little for the next withdrawal.
-    #[error("the coins for the next withdrawal are still at an older address, waiting to be swept")]
+    #[error(
+        "the coins for the next withdrawal have yet to be swept from an older address, or to mature in a coinbase"
+    )]
     AwaitingSweeps,
     /// The next withdrawal needs more inputs than one transaction holds.
     #[error("the next withdrawal is large, and its coins are being gathered")]

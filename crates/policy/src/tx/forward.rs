@@ -14,7 +14,7 @@
 //! - It spends its set's connector or a spare one, which the books follow. The set is not safe to forget until all of those are spent,
 //!   and then no forward that was ever signed is still valid.
 
-use bitcoin::{Amount, OutPoint, Sequence, TxOut, VarInt};
+use bitcoin::{Amount, OutPoint, TxOut, VarInt};
 use books::coins::CONNECTOR;
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Epoch, FeeRate, Key, Sats, VBytes, codec};
@@ -27,12 +27,6 @@ use crate::view::chains::View;
 
 /// More deposits than a standard transaction can forward, even by the key path.
 pub const MAX_DEPOSITS: usize = 1_024;
-
-/// A forward by the script charges a deposit more than its address states only once it has this many confirmations.
-///
-/// The script is many times larger than the other spend paths, and the coordinator chooses. Without this head start for the honest ones,
-/// a hostile device could make every large deposit pay for it. A relative lock time has Basalt enforce it, so no signer looks a deposit up.
-pub const COSTLY_SCRIPT_AFTER_BLOCKS: u16 = 6;
 
 /// An address outlasts the market in which it was made. This pays for a lone forward by the key path at about 80 sat/vB.
 const LEAST_SUGGESTED_LIMIT: Sats = Sats(1 << 15);
@@ -96,27 +90,21 @@ pub(super) fn build_into(view: &View, to: &Vault, terms: &ForwardTerms) -> Resul
     };
     let connector = connector.ok_or(Refusal::NoConnector)?;
     require(!deposits.is_empty(), Refusal::NothingNew)?;
+    require(deposits.iter().all(|it| view.books.is_mature(&it.outpoint)), Refusal::NotReady)?;
     let charge = charge(view, deposits.len(), *fee);
-    require(deposits.iter().all(|deposit| charge <= deposit.affordable_fee()), Refusal::OverBudget)?;
+    // The script is many times larger than the other spend paths, and signers who stall those can leave no choice. So it never
+    // costs a deposit more than its address states.
+    let limit = match spend_path {
+        SpendPath::Script { .. } => Deposit::affordable_above_market,
+        _ => Deposit::affordable_fee,
+    };
+    require(deposits.iter().all(|deposit| charge <= limit(deposit)), Refusal::OverBudget)?;
 
     let credits: Vec<_> = deposits.iter().map(|it| (it.account, it.amount.saturating_sub(charge))).collect();
     let value = deposits.iter().map(|deposit| deposit.amount).sum::<Sats>().saturating_sub(*fee);
     let outputs = vec![to.output(value), to.output(CONNECTOR), memo(&credits)];
     let size = size(to, *spend_path, deposits.len());
-    let mut spend = Spend::forward(to, *spend_path, (connector, CONNECTOR), deposits, outputs, size);
-    if matches!(spend_path, SpendPath::Script { .. }) {
-        let inputs = spend.tx.input.iter_mut().skip(1).zip(deposits);
-        for (input, _) in inputs.filter(|(_, it)| charge > it.affordable_above_market()) {
-            input.sequence = Sequence::from_height(COSTLY_SCRIPT_AFTER_BLOCKS);
-        }
-        spend.txid = spend.tx.compute_txid();
-    }
-    Ok(spend)
-}
-
-/// Whether `spend` is a forward by the script that charges a deposit more than its address states.
-pub fn is_costly_script(spend: &Spend) -> bool {
-    spend.tx.input.iter().any(|input| input.sequence == Sequence::from_height(COSTLY_SCRIPT_AFTER_BLOCKS))
+    Ok(Spend::forward(to, *spend_path, (connector, CONNECTOR), deposits, outputs, size))
 }
 
 /// What each of `deposits` pays: the fee for an account, and an equal share of the miner's `fee` and of one posted deposit fee.

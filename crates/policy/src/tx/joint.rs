@@ -20,6 +20,9 @@ use crate::view::chains::View;
 /// With this bit set, Basalt gives the rest of a sequence no meaning (BIP 68).
 const NO_RELATIVE_LOCK: u32 = 1 << 31;
 
+/// No input by a two-key leaf is larger, even at a deposit address.
+const LARGEST_AGGREGATE_INPUT: VBytes = VBytes(350);
+
 /// What a coordinator asks of one of the two sets.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct JointTerms {
@@ -65,6 +68,12 @@ pub fn build(view: &View, JointTerms { signers, forward }: &JointTerms) -> Resul
 /// Its size if `from` signs by `spend_path`, and `home` by [its largest](largest_spend_path).
 pub fn size(view: &View, from: &Vault, home: &Vault, spend_path: SpendPath, deposits: usize) -> VBytes {
     size_by((from, spend_path), (home, largest_spend_path(view, home)), deposits)
+}
+
+/// The most that its size can be if both sets sign by aggregate keys.
+pub fn size_by_aggregate_keys(from: &Vault, deposits: usize) -> VBytes {
+    let more = LARGEST_AGGREGATE_INPUT.saturating_sub(input_size(from, SpendPath::KeyPath));
+    forward::size(from, SpendPath::KeyPath, deposits) + VBytes(more.0.saturating_mul(deposits as u64 + 1))
 }
 
 /// Its size if each set signs by that spend path.

@@ -96,7 +96,6 @@ impl View<'_> {
         };
         let cause = match delay {
             policy::tx::delay::Delay::ReserveEmpty => DelayCause::ReserveEmpty,
-            policy::tx::delay::Delay::MarketAboveCap { .. } => DelayCause::FeesTooHigh,
             policy::tx::delay::Delay::AwaitingSweeps | policy::tx::delay::Delay::Gathering => {
                 DelayCause::AwaitingCoins
             }
@@ -133,11 +132,6 @@ impl View<'_> {
             && let Some(delay) = self.obstacle(&office.signers, Duty::Sweep(office.epoch()))
         {
             return Some(delay);
-        }
-        let cap = self.fee_settings().fee_cap;
-        if let Some(market) = self.custody.basalt().market_rate().filter(|&market| market > cap) {
-            let message = policy::tx::delay::Delay::MarketAboveCap { market, cap }.to_string();
-            return Some(Delay { cause: DelayCause::FeesTooHigh, message });
         }
         let message = "sweeps have stopped at the reserve's floor; a plain payment to the vault tops it up";
         let at_floor = || Delay { cause: DelayCause::ReserveEmpty, message: message.into() };

@@ -7,7 +7,7 @@ use api::{Delay, DelayCause, DepositState};
 use bitcoin::OutPoint;
 use books::coins::Address;
 use custody::LateSweeps;
-use primitives::Epoch;
+use primitives::{BasaltHeight, Epoch};
 
 use super::View;
 use super::delay::BLOCKS_OF_GRACE;
@@ -95,6 +95,12 @@ impl DepositDelays {
         };
         self.of_forwards.get(&set).cloned().or_else(|| (missed >= BLOCKS_OF_GRACE).then(late))
     }
+}
+
+/// For a deposit from a coinbase that has its hundredth confirmation at `height`.
+pub(super) fn immature(height: BasaltHeight) -> Delay {
+    let message = format!("it comes from a coinbase, which nobody can spend until {height} is mined");
+    Delay { cause: DelayCause::ImmatureCoinbase, message }
 }
 
 fn unswept(obstacle: Option<Delay>) -> Delay {

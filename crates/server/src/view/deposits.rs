@@ -16,7 +16,7 @@ use policy::view::pool::AGED_AFTER_BLOCKS;
 use primitives::{BasaltHeight, Bech32Key, Key, Sats};
 
 use super::View;
-use super::deposit_delay::DepositDelays;
+use super::deposit_delay::{DepositDelays, immature};
 use crate::deposit_feed::{Answer, Mark, Query};
 use crate::error::{HttpError, Result};
 
@@ -172,12 +172,18 @@ impl Deposits<'_> {
             State::Confirming => Some(BURIED_DEPTH.saturating_sub(confirmations)),
             _ => None,
         };
+        let mature_at = self.mature_at(status);
         let is_over = matches!(state, State::Reclaimed | State::Lost) && confirmations >= BURIED_DEPTH;
         let forwarder = status.announcement.filter(|_| problem.is_none()).map(|it| it.epoch);
-        let delay = self.delays.of(state, confirmations, forwarder).or_else(|| match status.state {
+        // A coinbase is late only by the blocks since it has matured.
+        let waited = mature_at.map_or(confirmations, |height| self.confirmations(Some(height)));
+        let delay = self.delays.of(state, waited, forwarder).or_else(|| match status.state {
             DepositState::Arrived { output, .. } => self.delays.of_sweep(output),
             _ => None,
         });
+        let blocks_to_go = blocks_to_go.filter(|_| problem.is_none() && delay.is_none());
+        let tip = self.view.basalt_height().unwrap_or_default();
+        let to_mature = mature_at.map_or(0, |height| height.0.saturating_sub(tip.0));
         Deposit {
             txid: status.outpoint.txid,
             vout: status.outpoint.vout,
@@ -195,10 +201,8 @@ impl Deposits<'_> {
             max_fee: status.announcement.map(|it| it.deposit.max_fee),
             spent_by,
             reclaim_from,
-            expected_seconds: blocks_to_go
-                .filter(|_| problem.is_none() && delay.is_none())
-                .map(|it| self.seconds_to_credit(it)),
-            delay,
+            expected_seconds: blocks_to_go.map(|it| self.seconds_to_credit(it + to_mature)),
+            delay: mature_at.filter(|_| to_mature > 0).map(immature).or(delay),
             problem,
         }
     }
@@ -227,6 +231,17 @@ impl Deposits<'_> {
                     };
                 (state, Some(credit.basalt_height))
             }
+        }
+    }
+
+    /// The height from which it can go on, if it is a coinbase's and has yet to be forwarded or credited.
+    fn mature_at(&self, status: &DepositStatus) -> Option<BasaltHeight> {
+        match status.state {
+            DepositState::AwaitingForward { .. } => self.view.custody.basalt().mature_at(&status.outpoint),
+            DepositState::Arrived { output, credit: None, .. } => {
+                self.view.custody.basalt().mature_at(&output)
+            }
+            _ => None,
         }
     }
 
@@ -279,6 +294,7 @@ impl Deposits<'_> {
                 Some(too_old(reclaim(reclaim_from)))
             }
             DepositState::NotForwarded { reclaim_from } => Some(set_retired(reclaim(reclaim_from))),
+            DepositState::Arrived { .. } if self.mature_at(status) > self.view.basalt_height() => None,
             DepositState::Arrived { credit: None, .. } => Some(problem(
                 DepositCause::AwaitingSweep,
                 "it is at an old address of the vault, whose signers have to sweep it to the current one",

@@ -217,7 +217,7 @@ fn holds_up(delay: &Delay, state: State, is_unmined: bool) -> bool {
     match state {
         State::Paid => false,
         State::Pending => match delay.cause {
-            DelayCause::FeesTooHigh | DelayCause::ReserveEmpty => true,
+            DelayCause::ReserveEmpty => true,
             DelayCause::AwaitingBasalt | DelayCause::AwaitingCoins | DelayCause::AwaitingBlocks => false,
             _ => is_unmined,
         },

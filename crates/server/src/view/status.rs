@@ -149,7 +149,6 @@ impl View<'_> {
         let fees = delay.and_then(|delay| match delay.cause {
             DelayCause::ReserveEmpty => Some(alarm("reserve_empty", delay.message.clone(), false)),
             DelayCause::FeeLimit => Some(alarm("fee_limit", delay.message.clone(), false)),
-            DelayCause::FeesTooHigh => Some(alarm("fees_too_high", delay.message.clone(), false)),
             _ => None,
         });
         let fees = fees.or_else(|| {

@@ -11,7 +11,7 @@ use bitcoin::hex::FromHex;
 use bitcoin::{Block, BlockHash, Transaction};
 use futures::{StreamExt, TryStreamExt};
 use oracle::{Books, Records, Totals};
-use primitives::{Key, Sats};
+use primitives::{FeeRate, Key, Sats};
 use serde_json::json;
 
 use super::ending::FinalState;
@@ -93,7 +93,7 @@ impl Player {
             books: Vec::from_iter(books),
             wrong_answers: notes.wrong_answers.clone(),
             faults: notes.faults.len(),
-            ..Records::new(network.genesis.clone())
+            ..Records::new(network.genesis.clone()).with_markets(markets(&log).unwrap_or_default())
         };
         Evidence {
             records,
@@ -200,6 +200,17 @@ async fn with_retries<T, E, F: Future<Output = Result<T, E>>>(call: impl Fn() ->
         tokio::time::sleep(RETRY).await;
     }
     call().await
+}
+
+/// The market fee rates in Basalt's log.
+fn markets(log: &Path) -> anyhow::Result<Vec<FeeRate>> {
+    let mut rates = Vec::new();
+    for record in basalt::log::read(log)? {
+        if let Event::MarketRate { sat_per_vb } = record?.event {
+            rates.push(FeeRate::from_sat_per_kvb(sat_per_vb.sat_per_kvb()));
+        }
+    }
+    Ok(rates)
 }
 
 /// The callers' transactions in each block that Basalt's log shows was replaced after it was buried.

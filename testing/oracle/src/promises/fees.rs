@@ -1,24 +1,23 @@
-//! The guarantees on fees: they come from the reserve alone, within the daily limit and the cap.
+//! The guarantees on fees: they come from the reserve alone, within the daily limit, and follow the market.
 
 use std::collections::BTreeMap;
 
 use chain::BURIED_DEPTH;
-use primitives::{BasaltHeight, Epoch, Sats, VBytes};
+use primitives::{BasaltHeight, Sats, VBytes};
 
 use crate::audit::signed;
 use crate::{Audit, Commitment, Promise, Records, VaultHistory};
 
 /// The limit refills in this many Basalt blocks.
 const BLOCKS_PER_DAY: i128 = 144;
-/// A signer's newest seal may be this many blocks after the one that a payout relies on, or as many as come in this long.
-const RECENT_BLOCKS: u64 = 6;
-const RECENT_MILLIS: u64 = 2_000;
+/// An estimate may be off, and the band reaches a quarter above it.
+const MOST_OVER_MARKET: u64 = 2;
 /// The margin at most doubles the price.
 const LARGEST_MARGIN: u64 = 2;
 /// A fee may be set for signatures that the witness then lacks. Each is under twice as long as its key in the script.
 const MOST_SHRINKAGE: u64 = 3;
 
-/// No sweep burns more than its fee outputs, the reserve is never negative, no run of blocks passes the limit, and no payout the cap.
+/// No sweep burns more than its fee outputs, the reserve is never negative, no run of blocks passes the limit, and no payout is far above the market.
 pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
     let history = &audit.history;
     let sweeps = history.spends.iter().filter(|spend| spend.is_sweep());
@@ -55,7 +54,7 @@ pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
             breaches.push(format!("the payouts up to block {} take {in_use} sat, above the limit", height.0));
         }
     }
-    breaches.extend(above_the_cap(audit, records));
+    breaches.extend(far_above_the_market(audit, records));
     let made: Sats = history.spends.iter().map(|spend| spend.fee_outputs_made).sum();
     Promise::new(
         "fees",
@@ -67,24 +66,15 @@ pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
 /// The chains do not show the market fee rate, but a payout's price and its fee each show the least that its coordinator can have claimed.
 ///
 /// Every payout gets the whole allowance, since a reorg can move it next to the one before.
-fn above_the_cap(audit: &Audit, Records { genesis, .. }: &Records) -> Vec<String> {
-    let (params, settings) = (&genesis.params, &audit.fee_settings);
-    let recent = RECENT_BLOCKS.max(RECENT_MILLIS / genesis.real_time(params.block_seconds).0.max(1));
-    let (mut holder, mut breaches) = (Epoch::ZERO, Vec::new());
-    for (payout, Commitment { relies_on: (relies_on, _), price, .. }) in audit.history.commitments() {
-        // A signer reads the cap at its newest seal, or in an emergency at depth 12, which may be any later block.
-        let deadline = audit.history.vaults.get(&holder).map(|it| it.signers().deadline());
-        let later = if Some(payout.height.plus(BURIED_DEPTH)) > deadline { u64::MAX } else { recent };
-        let amended = settings.range(relies_on..=relies_on.saturating_add(later));
-        let caps = settings.range(..=relies_on).next_back().into_iter().chain(amended);
-        let cap = caps.map(|(_, it)| it.fee_cap).max().unwrap_or_default();
-        holder = payout.baton_to.unwrap_or(holder);
-
-        if u64::from(price) > cap.sat_per_kvb().saturating_mul(LARGEST_MARGIN) {
-            breaches.push(format!("payout {} posts {price} sat/kvB, and the cap is {cap}", payout.txid));
+fn far_above_the_market(audit: &Audit, Records { genesis, highest_market, .. }: &Records) -> Vec<String> {
+    let (most, mut breaches) = (highest_market.scaled(MOST_OVER_MARKET, 1), Vec::new());
+    for (payout, Commitment { price, .. }) in audit.history.commitments() {
+        if u64::from(price) > most.sat_per_kvb().saturating_mul(LARGEST_MARGIN) {
+            breaches.push(format!("payout {} posts {price} sat/kvB, and no band passed {most}", payout.txid));
         }
-        if payout.fee > cap.fee_for(VBytes(MOST_SHRINKAGE * payout.size.0) + params.max_cluster_size) {
-            breaches.push(format!("payout {} pays {}, and the cap is {cap}", payout.txid, payout.fee));
+        if payout.fee > most.fee_for(VBytes(MOST_SHRINKAGE * payout.size.0) + genesis.params.max_cluster_size)
+        {
+            breaches.push(format!("payout {} pays {}, and no band passed {most}", payout.txid, payout.fee));
         }
     }
     breaches

@@ -36,7 +36,7 @@ impl Checker {
             committees: vec![("a host".into(), self.offices().map(committee).collect())],
             passed_over: self.passed_over.clone(),
             books: replicas.map(|replica| books(replica, cluster, users)).collect(),
-            ..Records::new(cluster.genesis().clone())
+            ..Records::new(cluster.genesis().clone()).with_markets([cluster.highest_market()])
         }
     }
 }

@@ -53,17 +53,12 @@ pub(crate) fn paid(cluster: &Cluster) -> Seq {
 }
 
 #[test]
-fn a_market_above_the_cap_holds_payments_only_until_both_layers_have_raised_it() {
+fn a_market_above_the_cap_holds_up_no_payment() {
     let mut trial = busy_network(Topology::default());
     trial.takes_deposits = false;
     trial.cluster.set_market_rate(1_500);
-    trial.work_for(seconds(10)).unwrap();
-    let stuck = paid(&trial.cluster);
-    trial.work_for(seconds(15)).unwrap();
-    assert!(stuck == paid(&trial.cluster) && stuck < trial.cluster.saved());
+    trial.work_for(seconds(25)).unwrap();
 
-    let amendment = of_fees(&trial.cluster, |it| it.fee_cap = FeeRate::from_sat_per_vb(3_000));
-    pass(&mut trial, amendment);
     let saved = trial.cluster.saved();
     work_until(&mut trial, |cluster| paid(cluster) >= saved);
     trial.cluster.set_market_rate(2);

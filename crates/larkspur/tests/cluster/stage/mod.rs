@@ -22,7 +22,7 @@ use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::basalt::Accepted;
-pub(crate) use play::{COIN, Play};
+pub(crate) use play::{COIN, Play, UNAFFORDABLE_MARKET};
 pub(crate) use queue::is_well;
 
 /// Only a test that is about to fail waits this long.

@@ -10,6 +10,9 @@ use primitives::Sats;
 
 pub(crate) const COIN: Sats = Sats(100_000_000);
 
+/// In sat/vB, a market in which no story's reserve pays for the smallest payout.
+pub(crate) const UNAFFORDABLE_MARKET: u64 = 100_000;
+
 const HIGHEST_MARKET: f64 = 1_200.0;
 const ACCOUNTS: u64 = 40;
 const KINDS: [Kind; 5] = [Kind::P2wpkh, Kind::P2tr, Kind::P2pkh, Kind::P2sh, Kind::P2wsh];
