@@ -18,7 +18,7 @@ use crate::Outcome;
 use crate::http::RUNTIME;
 
 pub(crate) const NOISE: &[u8] = b"\x13/multistream/1.0.0\n\x07/noise\n";
-pub(crate) const GOSSIPSUB: &[u8] = b"\x13/multistream/1.0.0\n\x0f/meshsub/1.2.0\n";
+pub(crate) const GOSSIPSUB: &[u8] = b"\x13/multistream/1.0.0\n\x0f/meshsub/1.3.0\n";
 const YAMUX: &[u8] = b"\x13/multistream/1.0.0\n\x0d/yamux/1.0.0\n";
 
 /// A frame that joins the topic.

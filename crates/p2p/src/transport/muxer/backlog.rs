@@ -1,6 +1,6 @@
 //! The gossip that a peer has yet to read.
 //!
-//! Gossipsub's own queue for a peer counts messages and not bytes, has no bound at all for GRAFT and PRUNE, and cannot be
+//! Gossipsub's own queue for a peer counts messages and not bytes, holds 20,000 GRAFTs and PRUNEs besides, and cannot be
 //! seen from outside. So its stream never blocks, which keeps that queue empty, and the frames wait here, where they are
 //! bounded and charged for.
 //!
@@ -13,6 +13,7 @@ use std::task::{Context, Poll};
 use futures::AsyncWrite;
 
 use crate::connection_limiter::{Charge, Connection};
+use crate::protocols::gossip_frame::without_extensions;
 
 /// A frame is dropped if this much is waiting already. Gossip may be lost, and the replica makes up for it.
 pub(super) const MAX_BYTES: usize = 4 << 20;
@@ -57,7 +58,8 @@ impl Backlog {
 
     pub(super) fn write(&mut self, bytes: &[u8]) {
         self.longest_write = self.longest_write.max(bytes.len());
-        if *self.keeps_frame.get_or_insert(self.bytes < MAX_BYTES) {
+        let bytes = without_extensions(bytes);
+        if !bytes.is_empty() && *self.keeps_frame.get_or_insert(self.bytes < MAX_BYTES) {
             self.bytes += bytes.len() + OVERHEAD;
             self.writes.push_back(bytes.to_vec());
         }
