@@ -79,6 +79,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [overload](overload.md): more requests than a machine can check, and why seals go on.
 - [serving](serving.md): more users at one node.
 - [network-costs](network-costs.md): what idle devices, eager readers and full mempools cost.
+- [libp2p-057](libp2p-057.md): a newer gossipsub beside nodes that ban its greeting, and which workarounds went.
 - [serving-second-round](serving-second-round.md): profiles of reads, signed requests and floods, and what each repair gained.
 - [serving-third-round](serving-third-round.md): the pace of roll calls, a device that hangs, and why signatures are not checked in batches.
 - [serving-fourth-round](serving-fourth-round.md): a stall of long answers, why mimalloc and LTO stay out, and why three speed targets are missed.
@@ -86,6 +87,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [attack-amendments-and-the-signer](attack-amendments-and-the-signer.md): an independent attempt on amendments, the separate signer, the record's commit and the pause.
 - [posing-as-basalt](posing-as-basalt.md): what a lying Basalt server can get signed, why the signer asks who runs it, and the memory that a hacked node can use.
 - [signer-process](signer-process.md): the keys in a process with no listener, where to cut a node in two, and the pause.
+- [keys-apart-by-default](keys-apart-by-default.md): why a node refuses signing keys unless it has a signer.
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
 - [segments](segments.md): a store for five years, in sorted files that never change.
 - [replaying-history](replaying-history.md): which signatures a new node may skip, and what else made catching up slow.

@@ -32,6 +32,24 @@ fn settings_that_ask_for_fault_controls_or_the_adversary_are_refused() {
 }
 
 #[test]
+fn keys_stay_out_of_the_process_that_faces_the_network_unless_the_settings_put_them_there() {
+    let signer = "signer = { socket = 'signer.sock', data_dir = 'signer' }";
+    for kind in ["signing", "rig_owners"] {
+        let keys = format!("keys.{kind} = ['some.key']");
+
+        assert!(complaint(&keys).contains("could copy its keys"), "{kind}");
+        assert!(complaint(&format!("{keys}\nkeys.in_this_process = false")).contains("could copy its keys"));
+        for remedy in [signer, "keys.in_this_process = true"] {
+            assert!(
+                complaint(&format!("{keys}\n{remedy}")).contains("error: genesis file"),
+                "{kind}, {remedy}"
+            );
+        }
+        assert!(complaint(&format!("{keys}\nkeys.in_this_process = true\n{signer}")).contains("contradicts"));
+    }
+}
+
+#[test]
 fn it_says_so_in_its_log_and_its_version_if_it_holds_test_code() {
     let version = Command::new(env!("CARGO_BIN_EXE_larkspurd")).arg("--version").output().unwrap().stdout;
 

@@ -82,6 +82,12 @@ pub struct Keys {
     /// The owner keys of the rigs, in any order.
     #[serde(default)]
     pub rig_owners: Vec<PathBuf>,
+    /// Lets `larkspurd` hold those two kinds of key itself, with no separate signer.
+    // It saves the signer's process, which is 0.8 times the node's CPU and memory. It is off because whoever hacks the process that
+    // faces the network could then copy the keys. Turn it on for a test, or to upgrade a node before moving its keys. See
+    // journal/keys-apart-by-default.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub in_this_process: bool,
     /// The key of an account that buys a watch for any address of this node's clients whose free watch is crowded out.
     // It lets those addresses outlast this disk during a flood; there is no speed to measure. It is off because it needs an account
     // with money. Set it at a node that serves depositors. See journal/customer-numbers.md.
@@ -196,6 +202,9 @@ pub enum ConfigProblem {
     /// The node could rewrite its signer's chain.
     #[error("`signer.data_dir` must differ from `data_dir`")]
     SharedDataDir,
+    /// It says both that the node holds the keys and that its signer does.
+    #[error("`keys.in_this_process = true` contradicts the section `signer`; remove one of the two")]
+    KeysInBothProcesses,
     /// It asks for faults on a node that is not for tests.
     #[cfg(feature = "faults")]
     #[error("[faults] needs `testing = true`")]
@@ -212,6 +221,11 @@ impl Config {
     /// The text of a file with these settings. Fails on a path that is not Unicode.
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         toml::to_string_pretty(self)
+    }
+
+    /// Whether the process that faces the network would hold a signing key or a rig's.
+    pub fn exposes_keys(&self) -> bool {
+        self.signer.is_none() && !(self.keys.signing.is_empty() && self.keys.rig_owners.is_empty())
     }
 
     /// What is left for a node whose signer is separate: no secret but its identity and its sponsor's key.
@@ -234,7 +248,7 @@ impl Config {
             return Err(ConfigProblem::FaultsWithoutTesting);
         }
         config.basalt.resolve(directory);
-        let Keys { identity, signing, rig_owners, sponsor } = &mut config.keys;
+        let Keys { identity, signing, rig_owners, sponsor, .. } = &mut config.keys;
         let fixed = [&mut config.genesis, &mut config.data_dir, identity];
         let of_signer = config.signer.iter_mut().flat_map(|it| [&mut it.socket, &mut it.data_dir]);
         for path in fixed.into_iter().chain(of_signer).chain(signing).chain(rig_owners).chain(sponsor) {
@@ -242,6 +256,9 @@ impl Config {
         }
         if config.signer.as_ref().is_some_and(|it| it.data_dir == config.data_dir) {
             return Err(ConfigProblem::SharedDataDir);
+        }
+        if config.signer.is_some() && config.keys.in_this_process {
+            return Err(ConfigProblem::KeysInBothProcesses);
         }
         #[cfg(feature = "faults")]
         config.faults.machine_memory.iter_mut().for_each(|path| *path = directory.join(&*path));

@@ -135,6 +135,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
             identity: key.clone(),
             signing: vec![key.clone()],
             rig_owners: vec![key],
+            in_this_process: true,
             sponsor: None,
         },
         signer: None,

@@ -97,17 +97,6 @@ async fn a_node_whose_store_went_to_its_signer_counts_its_unsealed_addresses_and
     eventually("the count is left out", async || unsealed().await.is_none().then_some(())).await;
 }
 
-/// Only the process that holds a device's key can confirm its disk.
-#[tokio::test]
-#[should_panic(expected = "the process that faces the network holds the key")]
-async fn a_device_whose_settings_name_no_signer_keeps_its_key_apart_too() {
-    let network = Network::start().await;
-    let node =
-        network.cluster.operator_port(DEVICE).unwrap().as_operator(&network.config(DEVICE).data_dir).unwrap();
-    let is_referred = node.confirm_disk().await.is_err_and(|it| it.to_string().contains("own socket"));
-    assert!(is_referred, "the process that faces the network holds the key");
-}
-
 async fn only_the_signer_takes_the_operators_calls(network: &Network) {
     let port = network.cluster.operator_port(DEVICE).unwrap();
     let node = port.as_operator(&network.config(DEVICE).data_dir).unwrap();

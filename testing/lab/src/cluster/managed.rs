@@ -98,6 +98,7 @@ impl ManagedNode {
             identity: key_file("identity.key", vec![keyring.identity(id)])?.remove(0),
             signing: key_file(SIGNING_FILE, signing)?,
             rig_owners: key_file("rigs.key", owners)?,
+            in_this_process: !wiring.testing && !wiring.has_separate_signer,
             sponsor: None,
         };
         let signer = wiring
