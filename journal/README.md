@@ -114,7 +114,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [paying-by-name](paying-by-name.md): which of the clients' guards the rule on references replaced.
 - [one-place-for-a-payments-fate](one-place-for-a-payments-fate.md): what became of a payment, from the outbox and the node together.
 - [paying-a-list](paying-a-list.md): lists, cold keys and statements.
-- [finding-rewritten-references](finding-rewritten-references.md): how the wallet finds a row that a spreadsheet has respelled.
+- [reading-a-list](reading-a-list.md): a control total and a rule for references, in place of guesses.
+- [finding-rewritten-references](finding-rewritten-references.md): how release 0.3.0 found a row that a spreadsheet had respelled.
 - [openapi](openapi.md): a document that generators and validators can use.
 - [account-page](account-page.md): the dashboard's account page and search.
 - [receipts](receipts.md): proving a payment, and checking a deposit address, without trusting a node.

@@ -19,15 +19,16 @@ class ListPayer(Client):
         if not self.crowd.loading or self.cluster.on_first_release:
             return
         self.key, self.list = self.crowd.payers[self.account], self.cluster.out / f"{self.name}.csv"
-        self.list.write_text("reference,address,amount (sat)\n" + "".join(self.row() for _ in range(10)))
+        amounts = [self.rng.randrange(200_000, 300_000) for _ in range(10)]
+        self.list.write_text("reference,address,amount (sat)\n" + "".join(map(self.row, amounts)) + f"Total,,{sum(amounts)}\n")
         self.crowd.open[self.name] = {"list": self.list}
         while self.crowd.running and not self.pay(self.machine()):
             time.sleep(0.5)
         if self.crowd.running:
             self.crowd.open[self.name] = {}
 
-    def row(self) -> str:
-        program, amount = self.rng.randbytes(20), self.rng.randrange(200_000, 300_000)
+    def row(self, amount: int) -> str:
+        program = self.rng.randbytes(20)
         self.cluster.log("wallet", script="0014" + program.hex(), amount=amount, account=self.key.hex, client=type(self).__name__)
         return f"row-{program[:6].hex()},{bech32.encode('bcrt', 0, program)},{amount}\n"
 

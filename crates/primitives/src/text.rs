@@ -16,6 +16,11 @@ pub fn decode(bytes: &[u8]) -> io::Result<Cow<'_, str>> {
     }
 }
 
+/// The same for a file of which only ASCII matters. What is in another encoding becomes U+FFFD.
+pub fn decode_lossy(bytes: &[u8]) -> Cow<'_, str> {
+    encoding_rs::UTF_8.decode(bytes).0
+}
+
 /// A pasted value without the blanks, quotation marks and punctuation that were selected with it.
 pub fn trim(text: &str) -> &str {
     let is_wrapping = |it| is_blank(it) || "\"'`<>“”„‘’«»".contains(it);

@@ -49,6 +49,8 @@ pub(crate) const LONG_ANSWERS_AT_ONCE: usize = 16;
 
 /// A page or a batch costs one more call for every so many items.
 const ITEMS_PER_CALL: usize = 20;
+/// To look a reference up takes one read of the store, and its answer is one word.
+const REFERENCES_PER_CALL: usize = 250;
 /// However low the rate, a client that has been quiet can afford the largest page.
 const MIN_BURST: NonZeroU32 = NonZeroU32::new(2 * (MAX_PAGE / ITEMS_PER_CALL) as u32).unwrap();
 
@@ -99,13 +101,21 @@ fn limiter(per_second: NonZeroU32) -> RateLimiter {
 impl ClientQuota {
     /// Charges for a page or a batch of this many items.
     pub(crate) fn spend_on(&self, items: usize) -> Result<()> {
+        self.spend_on_batch(items, ITEMS_PER_CALL)
+    }
+
+    pub(crate) fn spend_on_references(&self, references: usize) -> Result<()> {
+        self.spend_on_batch(references, REFERENCES_PER_CALL)
+    }
+
+    fn spend_on_batch(&self, items: usize, per_call: usize) -> Result<()> {
         if items > MAX_PAGE {
             return Err(HttpError::new(
                 ErrorCode::TooLarge,
                 format!("a batch holds at most {MAX_PAGE} items"),
             ));
         }
-        self.spend((items / ITEMS_PER_CALL) as u32)
+        self.spend((items / per_call) as u32)
     }
 
     /// Waits until the client can afford this many items of a stream. It pays a page at a time, since it could never afford more.
@@ -172,6 +182,15 @@ mod tests {
         quota.owe_for(1_000 * MAX_PAGE);
 
         assert!(quota.spend(1).is_err());
+    }
+
+    #[test]
+    fn one_burst_pays_for_looking_up_twenty_thousand_references() {
+        let rates = Arc::new(ClientRateLimits::new(NonZeroU32::new(100)));
+        let quota = ClientQuota { rates, client: [10, 0, 0, 1].into() };
+
+        assert!((0..20).all(|_| quota.spend(1).and(quota.spend_on_references(MAX_PAGE)).is_ok()));
+        assert!(quota.spend_on_references(MAX_PAGE + 1).is_err());
     }
 
     #[test]

@@ -1,6 +1,5 @@
 //! Amounts as people type and read them: always with a unit, and never with a guess at what a dot or a comma means.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -36,119 +35,10 @@ pub(crate) fn unit_named(name: &str) -> Option<Denomination> {
     }
 }
 
-/// The number and its unit. The text must name the unit unless that is `given`.
-fn parts(text: &str, given: Option<Denomination>) -> Result<(&str, Denomination), String> {
-    let number = text.trim_matches(char::is_alphabetic);
-    let name = text.replacen(number, "", 1);
-    match if name.is_empty() { given } else { unit_named(&name) } {
-        None => Err("give the unit, btc or sat, as in 0.05btc or 5000000sat".into()),
-        Some(unit) if given.is_some_and(|it| it != unit) => Err("its column has another unit".into()),
-        Some(unit) => Ok((number.trim(), unit)),
-    }
-}
-
 fn with_unit(text: &str) -> Result<Sats, String> {
-    parts(text, None).and_then(|(number, unit)| value(number, unit))
-}
-
-/// Which of the dot and the comma marks decimals in a column of amounts.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum DecimalMark {
-    Shown(char),
-    /// Nothing shows one. A dot in BTC is then read as on the command line.
-    Unknown,
-    /// There are signs of both.
-    Disputed,
-}
-
-impl DecimalMark {
-    /// Settles it for the cells of a column, each with the unit that its heading or its row gives. `usual` is the mark that the
-    /// file's delimiter suggests.
-    pub(crate) fn of<'a>(cells: impl Iterator<Item = (&'a str, Option<Denomination>)>, usual: char) -> Self {
-        let numbers = Vec::from_iter(cells.filter_map(|(cell, given)| parts(cell, given).ok()));
-        let shown = BTreeSet::from_iter(numbers.iter().filter_map(|(number, _)| mark_shown_by(number)));
-        // `12,500` sat is 12.5 sat only to a program that writes fractions of one. Its amounts would not all be under 1,000 sat,
-        // with three decimals and the mark that the delimiter speaks against.
-        let is_grouped = |&(number, unit): &(&str, _)| {
-            unit == Denomination::Satoshi && is_in_thousands(number.split(other_mark(usual)))
-        };
-        let grouped =
-            Vec::from_iter(numbers.iter().map(|it| it.0).filter(|it| it.contains(other_mark(usual))));
-        let are_thousands = numbers.iter().all(is_grouped)
-            && grouped.len() > 1
-            && grouped.iter().any(|it| !it.ends_with("000"));
-        match Vec::from_iter(shown)[..] {
-            [mark] => Self::Shown(mark),
-            [] if are_thousands => Self::Shown(usual),
-            [] if usual == '.' => Self::Unknown,
-            _ => Self::Disputed,
-        }
-    }
-}
-
-/// The decimal mark that a spreadsheet must be using for this to be a number.
-fn mark_shown_by(number: &str) -> Option<char> {
-    let last = number.chars().rfind(|it| ".,".contains(*it))?;
-    if number.contains(other_mark(last)) || !is_in_thousands(number.split(last)) {
-        return Some(last);
-    }
-    // No number has two decimal marks.
-    (number.matches(last).count() > 1).then(|| other_mark(last))
-}
-
-/// Whether a cell holds nothing but digits, their marks, and perhaps a unit.
-pub(crate) fn is_number(cell: &str) -> bool {
-    let unit =
-        [Denomination::Bitcoin, Denomination::Satoshi].into_iter().find_map(|it| parts(cell, Some(it)).ok());
-    unit.is_some_and(|(number, _)| {
-        number.contains(|it: char| it.is_ascii_digit())
-            && number.chars().all(|it| it.is_ascii_digit() || it.is_whitespace() || ".,'’_".contains(it))
-    })
-}
-
-/// Reads a spreadsheet's cell, whose column may have a unit.
-pub(crate) fn in_cell(cell: &str, given: Option<Denomination>, mark: DecimalMark) -> Result<Sats, String> {
-    if !cell.contains(|it: char| it.is_ascii_digit()) {
-        return Err("that is not a number".into());
-    }
-    let (number, unit) = parts(cell, given)?;
-    if number.contains(['e', 'E']) {
-        let exact = without_exponent(number)
-            .ok_or("a spreadsheet may have rounded that; format the column to show every digit");
-        return value(&exact?, unit);
-    }
-    let of_column = match mark {
-        // Other cells never make thousands of BTC of this one, since it may have been typed by hand.
-        DecimalMark::Shown(mark) if unit == Denomination::Satoshi || number.contains(mark) => Some(mark),
-        _ => None,
-    };
-    let Some(mark) = mark_shown_by(number).or(of_column) else {
-        if number.contains('.') && [DecimalMark::Shown(','), DecimalMark::Disputed].contains(&mark) {
-            return Err("that is ambiguous, since a dot may mark thousands in this file; write it without one, or with more decimals".into());
-        }
-        return value(number, unit);
-    };
-    let (whole, fraction) = number.split_once(mark).unwrap_or((number, "0"));
-    if whole.contains(other_mark(mark)) && !is_in_thousands(whole.split(other_mark(mark)))
-        || fraction.contains(['.', ','])
-    {
-        return Err("the digits are not in groups of three".into());
-    }
-    value(&format!("{}.{fraction}", whole.replace(other_mark(mark), "")), unit)
-}
-
-/// Spreadsheets and Python write 0.00005 as `5E-05` unasked, and exactly. A column that is formatted so has only three digits,
-/// which is too few from 0.00001 up.
-fn without_exponent(number: &str) -> Option<String> {
-    let (mantissa, exponent) = number.split_once(['e', 'E'])?;
-    let (whole, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
-    let place = exponent.strip_prefix('-')?.parse::<usize>().ok().filter(|it| (5..=8).contains(it))?;
-    let may_be_rounded = place == 5 && fraction.len() == 2 && number.contains('E');
-    (whole.len() == 1 && !may_be_rounded).then(|| format!("0.{whole:0>place$}{fraction}"))
-}
-
-fn other_mark(mark: char) -> char {
-    if mark == '.' { ',' } else { '.' }
+    let number = text.trim_matches(char::is_alphabetic);
+    let unit = unit_named(&text.replacen(number, "", 1));
+    value(number.trim(), unit.ok_or("give the unit, btc or sat, as in 0.05btc or 5000000sat")?)
 }
 
 fn value(number: &str, unit: Denomination) -> Result<Sats, String> {

@@ -72,6 +72,10 @@ impl Records {
         self.filed.iter().map(|it| &it.file)
     }
 
+    pub(super) fn holds(&self, reference: &Reference) -> bool {
+        !self.open_with(reference).is_empty()
+    }
+
     fn open_with(&self, reference: &Reference) -> &[Request] {
         self.by_reference.get(&reference.key(self.account.key)).map_or(&[], Vec::as_slice)
     }

@@ -43,14 +43,18 @@ pub(super) fn text_if_there(file: &Path) -> anyhow::Result<Option<String>> {
     if_there(text).with_context(|| format!("reading {}", file.display()))
 }
 
-/// A list that the user has named.
+/// A file that the user has named.
 pub(super) fn text_of(file: &Path) -> anyhow::Result<String> {
+    read_list(file, |bytes| Ok(text::decode(bytes)?.into_owned()))
+}
+
+pub(super) fn read_list(file: &Path, decode: fn(&[u8]) -> io::Result<String>) -> anyhow::Result<String> {
     let read = || {
         let bytes = bytes_up_to(file, MAX_LIST_MIB)?;
         let bytes =
             bytes.with_context(|| format!("it is over {MAX_LIST_MIB} MiB; split it into several files"))?;
         ensure!(!bytes.starts_with(b"PK\x03\x04"), "it is a workbook or an archive; save the sheet as CSV");
-        Ok(text::decode(&bytes)?.into_owned())
+        Ok(decode(&bytes)?)
     };
     read().with_context(|| format!("reading {}", file.display()))
 }

@@ -187,6 +187,8 @@ enum Command {
     },
     /// Pay a list. It checks every row first. Run it again after any failure, on any machine: each row is paid once.
     Pay(list::PayArgs),
+    /// Take back every row of a list that no block has recorded. Each costs the fee of a transfer, and uses its reference up.
+    CancelList(list::ListArgs),
     /// Write a payment or a list to a file, for a key that is kept offline. It needs only --account.
     Prepare(list::PrepareArgs),
     /// Show and sign a file from `prepare`. It needs no node.
@@ -355,6 +357,7 @@ async fn perform(wallet: Wallet, command: Command) -> anyhow::Result<()> {
         }
         Command::Transfer { amount, account, options } => wallet.transfer(amount, account.0, options).await,
         Command::Pay(args) => wallet.pay(args).await,
+        Command::CancelList(args) => wallet.cancel_list(args).await,
         Command::Prepare(args) => wallet.prepare(args).await,
         Command::Sign(args) => wallet.sign_file(&args),
         Command::Submit(args) => wallet.submit(&args).await,

@@ -258,19 +258,6 @@ impl Outbox {
         read_if_there(&self.reference_file(account, reference))
     }
 
-    /// That request for each of the account's references that has one.
-    pub(super) fn numbered(&self, account: Key) -> anyhow::Result<Vec<Request>> {
-        let (Listing(files), mut numbered) = (Listing::of_directory(&self.directory)?, Vec::new());
-        let is_of_a_reference = |file: &PathBuf| {
-            file.file_name().and_then(|it| it.to_str()).is_some_and(|it| it.starts_with("reference-"))
-        };
-        for file in BTreeSet::from_iter(files.into_iter().filter(is_of_a_reference)) {
-            let is_ours = |it: &Request| self.reference_file(account, &it.reference) == file;
-            numbered.extend(read_if_there(&file)?.filter(is_ours));
-        }
-        Ok(numbered)
-    }
-
     /// The owner has been told that request `id` is saved, or that it is dead. To forget that is safe, so it is not synced.
     pub(super) fn close(&self, id: RequestId) -> anyhow::Result<()> {
         fs::create_dir_all(&self.directory)

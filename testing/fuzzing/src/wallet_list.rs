@@ -12,7 +12,7 @@ use wallet::fuzzing::read_list;
 use crate::Outcome;
 
 /// `@` stands for an address, and `&` for an account.
-const LISTS: [&str; 8] = [
+const LISTS: [&str; 9] = [
     "reference,address,amount\n007,@,0.0005 BTC\nb,&,125000000sat",
     "Reference , Address , Amount (BTC)\r\n 007 , @ , 5E-05 \r\n\r\n,,\r\n\"b\",\"@\",\"1.250\"\r\n",
     "sep=;\nreference;address;amount in BTC\n\"#7\";@;0,0005\n\"#8\";@;1,250\n",
@@ -21,6 +21,7 @@ const LISTS: [&str; 8] = [
     "reference|address|amountSat|currency\n007|@|50\u{a0}000|BTC\nb|@|125’000’000.0|BTC\n",
     "reference,address,amount,unit\n007,@,50000,sat\nb,@,125000000,sat\nTotal,,125050000,\n",
     "Payouts, May\n\nreference,address,BTC amount\n007,@,.0005\nreference,address,BTC amount\n# late\nb,@,1.25\nSum:,,1.2505\nThe end\n",
+    "Total for May: 1.5 BTC\nreference,address,amount (BTC),usd,note\na-1,@,1,95000,\nSubtotal,,1\na-2,&,0.5,47500,rent\nGrand total 1.5\n",
 ];
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
@@ -33,7 +34,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
 }
 
 pub(crate) fn run(input: &[u8]) -> Outcome {
-    let Ok(text) = text::decode(input) else { return Outcome::Refused };
+    let text = text::decode_lossy(input);
     let Ok(payments) = read_list(&text) else { return Outcome::Refused };
     let references = BTreeSet::from_iter(payments.iter().map(|(reference, _)| reference.to_string()));
     assert_eq!(references.len(), payments.len());
@@ -46,8 +47,9 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
         )
     };
     // A line that begins with one of these is taken for a comment.
-    let has_marks =
-        references.iter().any(|it| ["#", "//", "/*", "--", ";", "%"].iter().any(|mark| it.starts_with(mark)));
+    let has_marks = references
+        .iter()
+        .any(|it| ["#", "//", "/*", "<!--", "--", ";", "%"].iter().any(|mark| it.starts_with(mark)));
     let other_line_ends = text.replace("\r\n", "\n").replace(['\r', '\n'], "\r\n");
     for again in [plain([1, 0, 2]), other_line_ends].into_iter().chain((!has_marks).then(|| plain([0, 1, 2])))
     {

@@ -44,7 +44,7 @@ async fn lose(network: &Network, command: &[&str]) -> String {
 
 /// Writes a list of one row, and a signed file for it.
 async fn sign_rent(network: &Network) {
-    network.write("list.csv", &format!("reference,address,amount\nrent,{RECIPIENT},1btc\n"));
+    network.write("list.csv", &format!("reference,address,amount\nrent,{RECIPIENT},1btc\nTotal,,1btc\n"));
     wallet(network, &[&["prepare", "list.csv", "--out", "unsigned.json"]]).await.unwrap();
     wallet(network, &[&["sign", "unsigned.json", "--out", "signed.json", "--yes"]]).await.unwrap();
 }
@@ -74,7 +74,9 @@ async fn a_request_that_every_node_has_forgotten_keeps_its_nonce() {
 #[tokio::test]
 async fn a_request_that_every_node_has_forgotten_keeps_its_reference_also_if_it_is_a_row_of_a_list() {
     let mut network = Network::running().await;
-    let list = |reference, amount| format!("reference,address,amount\n{reference},{RECIPIENT},{amount}\n");
+    let list = |reference, amount| {
+        format!("reference,address,amount\n{reference},{RECIPIENT},{amount}\nTotal,,{amount}\n")
+    };
     let held = withdraw(&network, "1btc", &[&HELD, &["--reference", "single"]]).await.unwrap();
     network.write("list.csv", &list("row", "1btc"));
     wallet(&network, &[&["pay", "list.csv", "--yes"], &HELD]).await.unwrap();
@@ -94,7 +96,7 @@ async fn a_request_that_every_node_has_forgotten_keeps_its_reference_also_if_it_
 async fn a_request_that_is_held_up_or_forgotten_keeps_its_money() {
     let mut network = Network::running().await;
     restore_elsewhere(&network).await;
-    network.write("list.csv", &format!("reference,address,amount\nsecond,{RECIPIENT},5btc\n"));
+    network.write("list.csv", &format!("reference,address,amount\nsecond,{RECIPIENT},5btc\nTotal,,5btc\n"));
     wallet(&network, &[&["prepare", "list.csv", "--out", "unsigned.json"]]).await.unwrap();
     wallet(&network, &[&["sign", "unsigned.json", "--out", "signed.json", "--yes"]]).await.unwrap();
     withdraw(&network, "6btc", &[&HELD, &["--reference", "first"]]).await.unwrap();
@@ -516,7 +518,7 @@ async fn a_lost_cancellation_is_not_sent_against_another_payment_with_its_nonce(
 async fn a_signed_file_is_refused_if_only_its_fees_would_take_a_held_payments_money() {
     let network = Network::running().await;
     let rows = String::from_iter((0..20).map(|row| format!("row-{row},{RECIPIENT},10000sat\n")));
-    network.write("list.csv", &format!("reference,address,amount\n{rows}"));
+    network.write("list.csv", &format!("reference,address,amount\n{rows}Total,,200000sat\n"));
     wallet(&network, &[&["prepare", "list.csv", "--out", "unsigned.json", "--allow-high-fee"]])
         .await
         .unwrap();
@@ -587,7 +589,10 @@ async fn a_command_does_not_take_the_money_or_the_reference_of_one_that_has_over
     .into_iter()
     .enumerate()
     {
-        network.write("list.csv", &format!("reference,address,amount\nrow-{round},{RECIPIENT},6btc\n"));
+        network.write(
+            "list.csv",
+            &format!("reference,address,amount\nrow-{round},{RECIPIENT},6btc\nTotal,,6btc\n"),
+        );
         let (sender, overtaker) = std::sync::mpsc::channel();
         let held = [&["wallet", "withdraw", amount, RECIPIENT, "--reference", other][..], &HELD].concat();
         let mut held = network.command(&held);

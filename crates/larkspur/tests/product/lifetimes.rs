@@ -31,7 +31,7 @@ async fn sign_list(network: &Network, name: &str, options: &str, change: impl Fn
 #[tokio::test]
 async fn a_payment_lasts_a_day_and_a_signed_file_a_week_or_as_many_days_as_were_asked() {
     let network = Network::running().await;
-    network.write("list.csv", &format!("reference,address,amount\nwages,{RECIPIENT},1btc\n"));
+    network.write("list.csv", &format!("reference,address,amount\nwages,{RECIPIENT},1btc\nTotal,,1btc\n"));
 
     for (name, options, expected) in [("usual", "", 7), ("longer", " --days 30", 30)] {
         let since = tip(&network).await;
@@ -47,7 +47,7 @@ async fn expired_payments_are_made_once_when_they_are_run_or_prepared_again() {
     let network = Network::running().await;
     network.write(
         "list.csv",
-        &format!("reference,address,amount\nwages,{RECIPIENT},1btc\nrent,{RECIPIENT},2btc\n"),
+        &format!("reference,address,amount\nwages,{RECIPIENT},1btc\nrent,{RECIPIENT},2btc\nTotal,,3btc\n"),
     );
     let last = tip(&network).await + 1;
     sign_list(&network, "expired", "", |drafts| drafts["last_height"] = last.into()).await;

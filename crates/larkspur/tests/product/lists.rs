@@ -16,11 +16,16 @@ use crate::http::answer;
 use crate::network::{EMERGENCY_DELAY, NODES, Network, Pace, Process, RECIPIENT, repository, until};
 use crate::reruns::{MINERS, id_of, restore_elsewhere, withdrawals_made};
 
+/// A list of these rows, whose amounts are in sat, and their total.
+pub(crate) fn list_of(rows: &str) -> String {
+    let total: u64 = rows.lines().map(|it| it.rsplit(',').next().unwrap().parse::<u64>().unwrap()).sum();
+    format!("reference,address,amount (sat)\n{}\nTotal,,{total}\n", rows.trim_end().replace('@', RECIPIENT))
+}
+
 /// Order N pays 10,000 + N sat.
-fn write_list(network: &Network, orders: Range<u64>, more: &str) {
-    let rows =
-        String::from_iter(orders.map(|order| format!("order-{order},{RECIPIENT},{}\n", 10_000 + order)));
-    network.write("list.csv", &format!("reference,address,amount (sat)\n{rows}{more}"));
+pub(crate) fn write_list(network: &Network, orders: Range<u64>, more: &str) {
+    let rows = String::from_iter(orders.map(|order| format!("order-{order},@,{}\n", 10_000 + order)));
+    network.write("list.csv", &list_of(&(rows + more)));
 }
 
 pub(crate) async fn wallet(network: &Network, command: &str) -> Result<Value, api::Error> {
@@ -28,7 +33,7 @@ pub(crate) async fn wallet(network: &Network, command: &str) -> Result<Value, ap
     network.run(&Vec::from_iter(command.split(' '))).await
 }
 
-fn column(rows: &Value, field: &str) -> Value {
+pub(crate) fn column(rows: &Value, field: &str) -> Value {
     rows.as_array().unwrap().iter().map(|row| row[field].clone()).collect()
 }
 
@@ -97,28 +102,6 @@ async fn a_list_pays_nothing_if_one_row_is_wrong_or_its_owner_does_not_agree_and
         (false, json!(["paid", "cancelled", "cancelled", "paid"]))
     );
     assert_eq!((&rows[0]["id"], withdrawals_made(&network).await), (&numbered["id"], 3));
-}
-
-#[tokio::test]
-async fn a_list_whose_references_have_lost_their_leading_zeros_is_not_paid_again() {
-    let network = Network::running().await;
-    let write = |rows: &str| {
-        network
-            .write("list.csv", &format!("reference,address,amount (sat)\n{}", rows.replace('@', RECIPIENT)))
-    };
-    write("007,@,10007\n008,@,10008\n");
-    wallet(&network, "pay list.csv --yes --wait").await.unwrap();
-
-    write("7,@,10007\n8,@,20000\n");
-    let refusal = wallet(&network, "pay list.csv --yes").await.unwrap_err().message;
-    assert!(
-        refusal.contains("line 2: the reference is 7, and the same payment was made as 007"),
-        "{refusal}"
-    );
-
-    write("007,@,10007\n8,@,20000\n");
-    wallet(&network, "pay list.csv --yes --wait").await.unwrap();
-    assert_eq!(withdrawals_made(&network).await, 3);
 }
 
 #[tokio::test]
@@ -236,7 +219,8 @@ async fn every_row_whose_reference_is_taken_is_named() {
     let network = Network::running().await;
     write_list(&network, 0..30, "");
     wallet(&network, "pay list.csv --yes").await.unwrap();
-    network.write("list.csv", &network.read("list.csv").replace(",100", ",200"));
+    network
+        .write("list.csv", &list_of(&String::from_iter((0..30).map(|it| format!("order-{it},@,20000\n")))));
 
     let refusal = wallet(&network, "pay list.csv --yes").await.unwrap_err().message;
 

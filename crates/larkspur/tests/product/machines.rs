@@ -129,7 +129,7 @@ impl Story {
             Some(reference) if self.rng.random_ratio(1, 3) => {
                 self.network.write(
                     "list.csv",
-                    &format!("reference,address,amount\n{reference},{RECIPIENT},{text}\n"),
+                    &format!("reference,address,amount\n{reference},{RECIPIENT},{text}\nTotal,,{text}\n"),
                 );
                 self.run(machine, &[&["pay", "list.csv", "--yes"][..], &max_fee].concat()).await
             }

@@ -60,7 +60,7 @@ pub(super) async fn used_references(
     Path(Bech32Key(key)): Path<Bech32Key>,
     Json(References { references }): Json<References>,
 ) -> Result<Json<Vec<bool>>> {
-    quota.spend_on(references.len())?;
+    quota.spend_on_references(references.len())?;
     app.look_at_larkspur(move |view| view.used_references(key, &references)).await.map(Json)
 }
 

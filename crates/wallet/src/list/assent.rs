@@ -1,19 +1,37 @@
 //! Asking for the owner's yes before a list is signed.
 
-use std::io;
+use std::io::{self, IsTerminal};
 
 use crate::output::advise;
 
 #[derive(Clone, Copy, clap::Args)]
 pub(super) struct Assent {
     /// Sign without asking.
-    // It lets a script pay a list; there is no gain to measure. It is off because a wrong file or unit shows only in the total.
+    // It lets a script pay a list; there is no gain to measure. It is off because a person may notice a wrong file that adds up.
     // Turn it on where the list has been checked already. See journal/paying-a-list.md.
     #[arg(long, short)]
     yes: bool,
 }
 
 impl Assent {
+    /// For a command that signs nothing, and so has no `--yes`. It asks only if a person is there.
+    pub(super) fn of_a_person() -> Self {
+        Self { yes: !io::stdin().is_terminal() }
+    }
+
+    /// Where nothing has stated a list's total, only a person can confirm it.
+    pub(super) fn ask_about_list(self, question: &str, has_control_total: bool) -> anyhow::Result<()> {
+        if self.yes && !has_control_total {
+            let advice = "Nothing was signed. Give the sum of all rows from your own records with --total, or end the list with it, under the amounts.";
+            return Err(advise(
+                "the list has no control total, and nobody is asked to confirm its sum",
+                advice,
+            )
+            .into());
+        }
+        self.ask(question)
+    }
+
     pub(super) fn ask(self, question: &str) -> anyhow::Result<()> {
         if self.yes {
             return Ok(());

@@ -11,8 +11,9 @@ use serde_json::json;
 
 use super::assent::Assent;
 use super::payment::Payment;
-use super::plan::Fees;
+use super::plan::{Fees, Purpose};
 use super::report::report;
+use super::review::List;
 use super::sheet::{self, Row};
 use crate::amount::Amount;
 use crate::files::{refuse_to_replace, text_of, write_new};
@@ -24,19 +25,19 @@ use crate::{Wallet, names};
 #[derive(clap::Args)]
 pub(crate) struct PrepareArgs {
     /// A list of payments, as for `pay`.
-    #[arg(required_unless_present = "reference", conflicts_with = "reference")]
+    #[arg(required_unless_present = "reference", conflicts_with_all = ["reference", "to", "amount"])]
     file: Option<PathBuf>,
     /// The reference of a single payment, in place of a list.
-    #[arg(long, value_name = "TEXT", value_parser = names::reference, requires = "single")]
+    #[arg(long, value_name = "TEXT", value_parser = names::reference, requires = "single", conflicts_with = "about_the_list")]
     reference: Option<Reference>,
     /// Its recipient: a Basalt address or a Larkspur account.
     #[arg(long, value_name = "RECIPIENT", group = "single", requires_all = ["reference", "amount"])]
     to: Option<String>,
     /// What the recipient gets.
-    #[arg(long, value_name = "AMOUNT", requires = "to")]
+    #[arg(long, value_name = "AMOUNT", requires = "to", conflicts_with = "cancel")]
     amount: Option<Amount>,
-    /// Prepare the cancellation of that reference instead.
-    #[arg(long, group = "single", requires = "reference")]
+    /// Prepare the cancellation of the list's rows, or of that reference, instead.
+    #[arg(long, group = "single", conflicts_with_all = ["max_fee", "allow_high_fee"])]
     cancel: bool,
     /// For how many days from now the requests can be recorded.
     #[arg(long, value_name = "N", default_value_t = 7, value_parser = clap::value_parser!(u64).range(1..=365))]
@@ -46,6 +47,8 @@ pub(crate) struct PrepareArgs {
     /// The file to write, for `wallet sign`.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    #[command(flatten)]
+    options: sheet::Options,
 }
 
 #[derive(clap::Args)]
@@ -55,6 +58,9 @@ pub(crate) struct SignArgs {
     /// The file to write, for `wallet submit`.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    /// Sign only if the file's payments add up to this.
+    #[arg(long, value_name = "AMOUNT")]
+    total: Option<Amount>,
     #[command(flatten)]
     assent: Assent,
     #[command(flatten)]
@@ -89,16 +95,21 @@ pub(super) struct Draft {
 
 impl Wallet {
     pub(crate) async fn prepare(&self, args: PrepareArgs) -> anyhow::Result<()> {
-        let rows = match (&args.file, args.to.zip(args.amount)) {
-            (Some(file), _) => sheet::read(&text_of(file)?)?,
+        let list = match (&args.file, args.to.zip(args.amount)) {
+            (Some(file), _) => List::read(file, &args.options)?,
             (None, single) => {
                 let action = single.map_or(Ok(Action::Cancel), |(to, amount)| sheet::payment(&to, amount.0));
                 let action = action.map_err(|why| advise(why, "Nothing was written."))?;
-                vec![Row { line: 0, reference: args.reference.unwrap_or_default(), action }]
+                List::of(Row { line: 0, reference: args.reference.unwrap_or_default(), action })
             }
         };
         refuse_to_replace(&args.out)?;
-        let (planned, _) = self.plan(rows, args.fees).await?;
+        let needs_total = !args.cancel && !list.has_control_total;
+        let (planned, _) =
+            self.plan(list, if args.cancel { Purpose::Cancel } else { Purpose::Pay(args.fees) }).await?;
+        if needs_total && planned.iter().any(Payment::needs_funds) {
+            Assent::of_a_person().ask_about_list("Is that total right?", false)?;
+        }
         let (open, others): (Vec<_>, Vec<_>) = planned.into_iter().partition(Payment::is_open);
         let open = open.into_iter();
         let unsigned = Unsigned {
@@ -130,6 +141,12 @@ impl Wallet {
         refuse_to_replace(&args.out)?;
         unsigned.payments.iter().try_for_each(|it| it.check(args.consent))?;
         unsigned.show()?;
+        if let Some(total) = args.total {
+            let checked = sheet::check_given_total(total, unsigned.sum(Action::amount).0);
+            checked.map_err(|why| {
+                advise(why, "Nothing was signed. `prepare` leaves out the rows that are saved already.")
+            })?;
+        }
         args.assent.ask("Sign these payments?")?;
         let Unsigned { genesis, last_height, payments, .. } = unsigned;
         let sign =
@@ -218,6 +235,10 @@ impl Draft {
 }
 
 impl Unsigned {
+    fn sum(&self, part: fn(&Action) -> Sats) -> Amount {
+        Amount(self.payments.iter().map(|it| part(&it.action)).fold(Sats::ZERO, Sats::saturating_add))
+    }
+
     fn show(&self) -> std::io::Result<()> {
         let row = |Draft { reference, action }: &Draft| {
             let to = Payee::of(action).name().unwrap_or_else(|| "nobody: this cancels the reference".into());
@@ -225,17 +246,14 @@ impl Unsigned {
             [reference.to_string(), to, Amount(action.amount()).to_string(), max_fee]
         };
         table(std::io::stderr(), ["reference", "to", "amount", "most fee"], self.payments.iter().map(row))?;
-        let sum = |part: fn(&Action) -> Sats| {
-            Amount(self.payments.iter().map(|it| part(&it.action)).fold(Sats::ZERO, Sats::saturating_add))
-        };
         eprintln!("\nfrom         {}", self.account);
         eprintln!("network      {}", self.genesis);
         eprintln!("last height  {}", self.last_height.0);
         eprintln!("payments     {}", self.payments.len());
-        eprintln!("total        {}", sum(Action::amount));
+        eprintln!("total        {}", self.sum(Action::amount));
         eprintln!(
             "fees         at most {}, besides those that are fixed",
-            sum(|it| it.max_fee().unwrap_or_default())
+            self.sum(|it| it.max_fee().unwrap_or_default())
         );
         Ok(())
     }

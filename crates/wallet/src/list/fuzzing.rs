@@ -8,7 +8,11 @@ use crate::spend::Consent;
 
 /// The payments of a list, as `wallet pay` reads it.
 pub fn read_list(text: &str) -> Result<Vec<(Reference, Action)>, api::Error> {
-    Ok(sheet::read(text)?.into_iter().map(|row| (row.reference, row.action)).collect())
+    Ok(sheet::read(text, &sheet::Options::default())?
+        .0
+        .into_iter()
+        .map(|row| (row.reference, row.action))
+        .collect())
 }
 
 /// Whether `wallet sign` would offer to sign this file.

@@ -2,28 +2,17 @@
 
 mod assent;
 mod cold;
-mod columns;
-#[cfg(test)]
-mod damage_tests;
 mod delivery;
 #[cfg(feature = "lab")]
 pub(super) mod fuzzing;
-mod gaps;
-mod history;
-mod months;
 mod payment;
 mod plan;
 mod problems;
-mod records;
+mod references;
 mod report;
+mod review;
 mod sheet;
-#[cfg(test)]
-mod sheet_tests;
-mod shifts;
 mod spelling;
-mod totals;
-mod twins;
-mod words;
 
 use std::path::PathBuf;
 
@@ -33,31 +22,51 @@ use self::assent::Assent;
 pub(super) use self::cold::{PrepareArgs, SignArgs, SubmitArgs};
 use self::payment::Payment;
 pub(super) use self::payment::standing;
-use self::plan::Fees;
+use self::plan::{Fees, Purpose};
+use self::review::List;
 pub(super) use self::spelling::could_rewrite;
 use super::Wallet;
-use super::files::text_of;
 
 #[derive(clap::Args)]
 pub(super) struct PayArgs {
+    #[command(flatten)]
+    fees: Fees,
+    #[command(flatten)]
+    list: ListArgs,
+}
+
+#[derive(clap::Args)]
+pub(super) struct ListArgs {
     /// A CSV file with the columns reference, address and amount, and up to 100,000 rows. Give the unit in each cell, as in
     /// 0.05 BTC, or in the header, as in `amount (sat)`.
     file: PathBuf,
     #[command(flatten)]
     assent: Assent,
-    /// Follow the payments until they are paid.
+    /// Follow every row to its end.
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
-    fees: Fees,
+    options: sheet::Options,
 }
 
 impl Wallet {
     pub(super) async fn pay(&self, args: PayArgs) -> anyhow::Result<()> {
-        let (rows, secret) = (sheet::read(&text_of(&args.file)?)?, self.secret()?);
-        let (mut payments, leeway) = self.plan(rows, args.fees).await?;
+        self.send_list(args.list, Purpose::Pay(args.fees)).await
+    }
+
+    pub(super) async fn cancel_list(&self, args: ListArgs) -> anyhow::Result<()> {
+        self.send_list(args, Purpose::Cancel).await
+    }
+
+    async fn send_list(&self, args: ListArgs, purpose: Purpose) -> anyhow::Result<()> {
+        let (list, secret) = (List::read(&args.file, &args.options)?, self.secret()?);
+        let has_control_total = list.has_control_total;
+        let (mut payments, leeway) = self.plan(list, purpose).await?;
         if payments.iter().any(Payment::needs_funds) {
-            args.assent.ask("Pay them?")?;
+            match purpose {
+                Purpose::Pay(_) => args.assent.ask_about_list("Pay them?", has_control_total)?,
+                Purpose::Cancel => args.assent.ask("Cancel them for good?")?,
+            }
         }
         let (network, named) =
             (self.outbox().await?.network, Once::Named { last_height: self.last_height().await? });

@@ -6,6 +6,7 @@ use primitives::{Key, RequestId};
 
 use super::sheet::Row;
 use crate::follow::is_done;
+use crate::output::advise;
 
 pub(super) struct Payment {
     /// Its line in the list, or 0.
@@ -15,6 +16,8 @@ pub(super) struct Payment {
     /// That of the named request, unless one with a nonce has made the payment already.
     pub(super) id: RequestId,
     pub(super) signed: Option<Request>,
+    /// Whether neither the node nor the outbox knows its reference.
+    pub(super) is_new: bool,
     /// Whether the node has all that it needs of this payment, as far as we know.
     pub(super) is_sent: bool,
     pub(super) status: Option<RequestStatus>,
@@ -24,13 +27,31 @@ pub(super) struct Payment {
 impl Payment {
     pub(super) fn new(account: Key, Row { line, reference, action }: Row) -> Self {
         let id = action.named_id(account, &reference);
-        Self { line, reference, action, id, signed: None, is_sent: false, status: None, refusal: None }
+        Self {
+            line,
+            reference,
+            action,
+            id,
+            signed: None,
+            is_new: false,
+            is_sent: false,
+            status: None,
+            refusal: None,
+        }
     }
 
     pub(super) fn of(request: Request) -> Self {
         let row = Row { line: 0, reference: request.reference.clone(), action: request.action.clone() };
         let unsigned = Self::new(request.account, row);
         Self { id: request.id(), signed: Some(request), ..unsigned }
+    }
+
+    /// The cancellation of this payment. It is refused from the start if a block has recorded the payment.
+    pub(super) fn cancellation(&self, account: Key) -> Self {
+        let row = Row { line: self.line, reference: self.reference.clone(), action: Action::Cancel };
+        let too_late = || advise("it is too late to cancel, since a block has recorded the payment", "");
+        let is_made = self.action != Action::Cancel && self.is_recorded();
+        Self { refusal: is_made.then(too_late), ..Self::new(account, row) }
     }
 
     /// Takes in what the node says of it. What waits there may be an earlier run's signature, which offers less, and a reorg or a

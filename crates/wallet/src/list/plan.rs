@@ -10,7 +10,7 @@ use primitives::{Key, Sats};
 use super::payment::Payment;
 use super::problems::Problems;
 use super::report::tally;
-use super::sheet::Row;
+use super::review::List;
 use crate::amount::Amount;
 use crate::fate::{Records, Use, asks_for, taken_by};
 use crate::leeway::Leeway;
@@ -22,7 +22,7 @@ use crate::{Wallet, with_retries};
 type Prices = BTreeMap<(usize, Option<Key>), (Sats, Option<Sats>)>;
 
 /// What the owner will pay in fees.
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, Default, clap::Args)]
 pub(super) struct Fees {
     /// The most that each withdrawal may be charged. The default is twice the present fee. To raise it, run the command again.
     #[arg(long, value_name = "AMOUNT")]
@@ -31,13 +31,32 @@ pub(super) struct Fees {
     consent: Consent,
 }
 
+/// What to do with the rows of a list.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Pay(Fees),
+    Cancel,
+}
+
 impl Wallet {
     /// Finds which rows are paid already, prices the rest, and shows the owner the totals.
-    pub(super) async fn plan(&self, rows: Vec<Row>, fees: Fees) -> anyhow::Result<(Vec<Payment>, Leeway)> {
+    pub(super) async fn plan(&self, list: List, purpose: Purpose) -> anyhow::Result<(Vec<Payment>, Leeway)> {
         // The balance is read first, or the requests of a second run at the same time would count twice against it.
         let records = self.records().await?;
-        let mut payments = Vec::from_iter(rows.into_iter().map(|row| Payment::new(records.account.key, row)));
-        let problems = self.survey(&records, &mut payments).await?;
+        let mut payments =
+            Vec::from_iter(list.rows.into_iter().map(|row| Payment::new(records.account.key, row)));
+        let mut problems = self.survey(&records, &mut payments).await?;
+        if !list.is_exact {
+            self.check_new_references(&records, &payments, &mut problems).await?;
+        }
+        let (fees, label) = match purpose {
+            Purpose::Pay(fees) => (fees, "to pay"),
+            Purpose::Cancel => {
+                payments = Vec::from_iter(payments.iter().map(|it| it.cancellation(records.account.key)));
+                self.look_up(payments.iter_mut().filter(|it| it.is_open()).collect()).await?;
+                (Fees::default(), "to cancel")
+            }
+        };
         self.rule_out_vaults(&payments, problems).await?;
         let (fee, max_fee) = self.price_all(&mut payments, fees).await?;
 
@@ -49,13 +68,14 @@ impl Wallet {
             check_funds(amount.saturating_add(fee), funds)?;
         }
         eprintln!("the list   {}", tally(&payments));
-        eprintln!("to pay     {}, by {} of them", Amount(amount), new.len());
+        let by = if amount == Sats::ZERO { String::new() } else { format!("{}, by ", Amount(amount)) };
+        eprintln!("{label:11}{by}{} of them", new.len());
         eprintln!("fees       {} now, and at most {}", Amount(fee), Amount(max_fee));
         eprintln!("available  {}", Amount(funds));
         Ok((payments, Leeway::of_list(&records, own, funds, amount.saturating_add(fee))))
     }
 
-    /// Learns where each payment stands. Returns the rows whose reference names some other payment, or respells that of the same.
+    /// Learns where each payment stands. Returns the rows whose reference names some other payment.
     pub(super) async fn survey(
         &self,
         records: &Records,
@@ -66,15 +86,13 @@ impl Wallet {
         for (index, batch) in payments.chunks_mut(MAX_PAGE).enumerate() {
             progress.live(format!("checked {} of {count} payments", index * MAX_PAGE));
             let references = Vec::from_iter(batch.iter().map(|it| it.reference.clone()));
-            let used = with_retries(async || {
-                self.node.used_references(records.account.key, references.clone()).await
-            })
-            .await?;
+            let used = self.are_used(records, &references).await?;
             let made =
                 batch.iter_mut().zip(&used).filter_map(|(payment, &is_used)| is_used.then_some(payment));
             self.look_up(made.collect()).await?;
             for (payment, is_used) in batch.iter_mut().zip(used).filter(|(it, _)| it.status.is_none()) {
                 if !is_used && !self.has_signed_another(records, &payment.reference, payment.id).await? {
+                    payment.is_new = !records.holds(&payment.reference);
                     continue;
                 }
                 if problems.are_enough() {
@@ -98,7 +116,6 @@ impl Wallet {
                 problems.add(payment.line, why);
             }
         }
-        self.find_twins(records, payments, &mut problems).await?;
         Ok(problems)
     }
 

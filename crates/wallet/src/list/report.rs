@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use api::RequestStatus;
-use chain::Reference;
+use chain::{Action, Reference};
 use primitives::RequestId;
 use serde::Serialize;
 
@@ -20,13 +20,18 @@ struct Entry<'a> {
     error: Option<&'a api::Error>,
 }
 
+fn are_cancellations(payments: &[Payment]) -> bool {
+    payments.first().is_some_and(|it| it.action == Action::Cancel)
+}
+
 /// Such as "3 payments: 2 paid, 1 held".
 pub(super) fn tally(payments: &[Payment]) -> String {
     let mut counts = BTreeMap::<_, usize>::new();
     payments.iter().for_each(|it| *counts.entry(it.standing()).or_default() += 1);
     let counts = Vec::from_iter(counts.into_iter().map(|(standing, count)| format!("{count} {standing}")));
     let plural = if payments.len() == 1 { "" } else { "s" };
-    format!("{} payment{plural}: {}", payments.len(), counts.join(", "))
+    let kind = if are_cancellations(payments) { "cancellation" } else { "payment" };
+    format!("{} {kind}{plural}: {}", payments.len(), counts.join(", "))
 }
 
 /// It fails, after it has shown them all, unless every payment is paid or with the node.
@@ -46,6 +51,8 @@ pub(super) fn report(output: Output, payments: &[Payment]) -> anyhow::Result<()>
     let mut rows = Vec::from_iter(entries.iter().filter_map(trouble));
     rows.push(("", format!("{}.", tally(payments))));
     if payments.iter().any(Payment::is_open) {
+        let caveat = "A payment may still go through until its cancellation is saved.";
+        rows.extend(are_cancellations(payments).then(|| ("", caveat.into())));
         rows.push((
             "",
             "To follow them, run the same command with --wait, or `larkspur wallet payments`.".into(),
@@ -55,8 +62,9 @@ pub(super) fn report(output: Output, payments: &[Payment]) -> anyhow::Result<()>
     match payments.iter().filter(|it| it.status.is_none()).count() {
         0 => Ok(()),
         count => {
+            let kind = if are_cancellations(payments) { "cancellations" } else { "payments" };
             let advice = "Running the same command again pays nothing twice. Give a payment a new reference only if it is cancelled.";
-            Err(advise(format!("the node has not taken {count} of the {} payments", payments.len()), advice)
+            Err(advise(format!("the node has not taken {count} of the {} {kind}", payments.len()), advice)
                 .into())
         }
     }

@@ -1,0 +1,73 @@
+//! A list as its file has it, and what its owner is shown of it before anything is signed.
+
+use std::cmp::Reverse;
+use std::path::Path;
+
+use primitives::{Sats, text};
+
+use super::sheet::{self, Control, Findings, Options, Row};
+use crate::amount::Amount;
+use crate::files::read_list;
+use crate::spend::Payee;
+
+/// A slip of the unit or of the decimal mark makes one of these.
+const LARGEST_SHOWN: usize = 5;
+/// More would push the total off the screen.
+const IGNORED_SHOWN: usize = 30;
+
+pub(super) struct List {
+    pub(super) rows: Vec<Row>,
+    /// Whether the file or the command line has stated the sum of all rows.
+    pub(super) has_control_total: bool,
+    /// Whether new references are taken as they stand.
+    pub(super) is_exact: bool,
+}
+
+impl List {
+    /// Reads the file, and shows what it has.
+    pub(super) fn read(file: &Path, options: &Options) -> anyhow::Result<Self> {
+        // Every cell that is paid by is ASCII, so a name in an old code page does no harm.
+        let text = read_list(file, |bytes| Ok(text::decode_lossy(bytes).into_owned()))?;
+        let (rows, findings) = sheet::read(&text, options)?;
+        eprint!("{}", summary(&rows, &findings));
+        Ok(Self { rows, has_control_total: findings.control.is_some(), is_exact: options.exact_references })
+    }
+
+    /// One row from the command line, which no spreadsheet has seen and which is its own total.
+    pub(super) fn of(row: Row) -> Self {
+        Self { rows: vec![row], has_control_total: true, is_exact: true }
+    }
+}
+
+fn summary(rows: &[Row], Findings { control, ignored_columns, ignored_lines }: &Findings) -> String {
+    let mut lines = Vec::new();
+    if !ignored_columns.is_empty() {
+        lines.push(("ignored", format!("the columns {}", ignored_columns.join(", "))));
+    }
+    lines.extend(
+        ignored_lines
+            .iter()
+            .take(IGNORED_SHOWN)
+            .map(|(line, text)| ("ignored", format!("line {line}: {text}"))),
+    );
+    if let Some((line, _)) = ignored_lines.get(IGNORED_SHOWN) {
+        lines.push((
+            "ignored",
+            format!("{} more lines of text, from line {line}", ignored_lines.len() - IGNORED_SHOWN),
+        ));
+    }
+    let mut largest = Vec::from_iter(rows);
+    largest.sort_by_key(|it| Reverse(it.action.amount()));
+    for Row { line, reference, action } in largest.into_iter().take(LARGEST_SHOWN) {
+        let to = Payee::of(action).name().unwrap_or_default();
+        lines.push(("largest", format!("line {line}: {reference}, {} to {to}", Amount(action.amount()))));
+    }
+    let total = Amount(rows.iter().map(|it| it.action.amount()).fold(Sats::ZERO, Sats::saturating_add));
+    let source = match control {
+        Some(Control::Line(line)) => format!("as line {line} says"),
+        Some(Control::CommandLine) => "as --total says".into(),
+        None => "which nothing confirms: compare it with your own records".into(),
+    };
+    lines.extend([("rows", rows.len().to_string()), ("total", format!("{total}, {source}"))]);
+    lines.into_iter().map(|(label, text)| format!("{label:11}{text}\n")).collect()
+}

@@ -1,0 +1,258 @@
+//! The header, which decides how a list is read: its separator, its columns and its unit.
+
+use bitcoin::Denomination;
+
+use super::options::Options;
+use super::records::{Record, records, shown, words};
+use crate::amount::unit_named;
+use crate::output::advise;
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+/// How far down the header may be.
+pub(super) const MAX_TITLE_LINES: usize = 50;
+/// A column is harmless if its heading has no other words. `status` and `fee` are missing on purpose.
+const HARMLESS: [&str; 22] = [
+    "note",
+    "notes",
+    "comment",
+    "comments",
+    "remark",
+    "remarks",
+    "memo",
+    "description",
+    "label",
+    "name",
+    "first",
+    "last",
+    "customer",
+    "client",
+    "user",
+    "recipient",
+    "payee",
+    "email",
+    "date",
+    "id",
+    "no",
+    "number",
+];
+/// A column gives each row's unit if its heading has one of these words.
+const OF_UNITS: [&str; 7] = ["unit", "currency", "ccy", "asset", "coin", "token", "denomination"];
+const OTHER_MONEY: [&str; 7] = ["usd", "eur", "gbp", "chf", "jpy", "cad", "aud"];
+
+/// What a column is for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    Reference,
+    Address,
+    Amount,
+    Unit,
+    /// What the amount is worth in other money.
+    Worth,
+    Harmless,
+    /// The owner has named it to be ignored.
+    Ignored,
+    /// It has no heading, so it must be empty.
+    Nameless,
+}
+
+/// The columns that every list has, and their usual headings.
+const NEEDED: [(Role, &str); 3] =
+    [(Role::Reference, "reference"), (Role::Address, "address"), (Role::Amount, "amount")];
+
+pub(super) struct Columns {
+    pub(super) separator: u8,
+    pub(super) line: u64,
+    pub(super) headings: Vec<String>,
+    pub(super) roles: Vec<Role>,
+    pub(super) reference: usize,
+    pub(super) address: usize,
+    pub(super) amount: usize,
+    /// That of the whole list.
+    pub(super) unit: Option<Denomination>,
+}
+
+pub(super) fn names_other_money(text: &str) -> bool {
+    text.contains(['$', '€', '£', '¥']) || words(text).iter().any(|it| OTHER_MONEY.contains(&it.as_str()))
+}
+
+/// `None` if the wallet does not understand the column.
+fn role_of(heading: &str, options: &Options) -> Option<Role> {
+    let words = words(heading);
+    let is_named = |name: &String| self::words(name) == words;
+    let named = [&options.reference_column, &options.address_column, &options.amount_column];
+    if let Some(place) = named.iter().position(|it| it.as_ref().is_some_and(is_named)) {
+        return Some(NEEDED[place].0);
+    }
+    let [has_reference, has_address, has_amount] = named.map(Option::is_some);
+    let is_of_worth = |it: &String| names_other_money(it) || ["amount", "value", "in"].contains(&it.as_str());
+    match words.concat().as_str() {
+        _ if options.ignore_column.iter().any(is_named) => Some(Role::Ignored),
+        "" => Some(Role::Nameless),
+        "reference" | "ref" if !has_reference => Some(Role::Reference),
+        "address" if !has_address => Some(Role::Address),
+        joined if !has_amount && (joined == "amount" || unit_beside_amount(joined).is_some()) => {
+            Some(Role::Amount)
+        }
+        _ if words.iter().any(|it| OF_UNITS.contains(&it.as_str())) => Some(Role::Unit),
+        _ if names_other_money(heading) && words.iter().all(is_of_worth) => Some(Role::Worth),
+        _ if words.iter().all(|it| HARMLESS.contains(&it.as_str())) => Some(Role::Harmless),
+        _ => None,
+    }
+}
+
+/// As in `amountbtc`, `amountinsats` and `btcamount`.
+fn unit_beside_amount(joined: &str) -> Option<Denomination> {
+    let name = joined.strip_prefix("amountin").or(joined.strip_prefix("amount"));
+    unit_named(name.or(joined.strip_suffix("amount"))?)
+}
+
+/// How many of the needed columns this line names.
+pub(super) fn likeness_to_a_header(record: &Record, options: &Options) -> usize {
+    let has = |role| record.cells.iter().any(|it| role_of(it, options) == Some(role));
+    NEEDED.iter().filter(|(role, _)| has(*role)).count()
+}
+
+impl Columns {
+    /// The header is the first line that names the most of the needed columns, with whichever separator.
+    pub(super) fn find(text: &str, options: &Options) -> Result<Self, api::Error> {
+        let mut best = None::<(usize, u8, Record)>;
+        for separator in SEPARATORS {
+            for record in records(text, separator).take(MAX_TITLE_LINES) {
+                let likeness = likeness_to_a_header(&record, options);
+                if record.cells.len() > 1 && likeness > best.as_ref().map_or(0, |it| it.0) {
+                    best = Some((likeness, separator, record));
+                }
+                if likeness == NEEDED.len() {
+                    break;
+                }
+            }
+        }
+        let Some((_, separator, header)) = best else {
+            let problem = match text.trim() {
+                "" => "the file is empty",
+                _ => "the file has no header that names the columns reference, address and amount",
+            };
+            let advice = "Begin it with a line such as `reference,address,amount (BTC)`, or name your own headings with --reference-column, --address-column and --amount-column.";
+            return Err(advise(problem, advice));
+        };
+        let mut problems = super::Problems::default();
+        let columns = Self::named_by(&header, separator, options, |why| problems.add(header.line, why));
+        problems.into_result().map(|()| columns)
+    }
+
+    /// The result means nothing if it has called `refuse`.
+    fn named_by(header: &Record, separator: u8, options: &Options, mut refuse: impl FnMut(String)) -> Self {
+        let headings = header.cells.clone();
+        let mut roles = Vec::from_iter(headings.iter().map(|it| role_of(it, options)));
+        // Data frames and spreadsheets number their rows in a first column without a heading.
+        if let Some(first @ Some(Role::Nameless)) = roles.first_mut() {
+            *first = Some(Role::Harmless);
+        }
+        let [reference, address, amount] = NEEDED.map(|(role, name)| {
+            let places = Vec::from_iter((0..roles.len()).filter(|&it| roles[it] == Some(role)));
+            match places[..] {
+                [_] => {}
+                [] => refuse(format!("no column gives the {name}; name its heading with --{name}-column")),
+                _ => refuse(format!(
+                    "two columns give the {name}; delete one, or name it with --ignore-column"
+                )),
+            }
+            places.first().copied().unwrap_or_default()
+        });
+        for (heading, _) in headings.iter().zip(&roles).filter(|(_, role)| role.is_none()) {
+            let heading = shown(heading);
+            refuse(format!(
+                "the wallet does not know the column {heading}; if it has no bearing on what is paid, name it with --ignore-column"
+            ));
+        }
+        for name in &options.ignore_column {
+            let is_it = |(it, role): (&String, &Option<Role>)| {
+                words(it) == words(name) && *role == Some(Role::Ignored)
+            };
+            if !headings.iter().zip(&roles).any(is_it) {
+                refuse(format!("there is no column {} to ignore; check its spelling", shown(name)));
+            }
+        }
+        let heading = header.cell(amount);
+        let mut units = Vec::from_iter(words(heading).iter().filter_map(|it| unit_named(it)));
+        units.extend(unit_beside_amount(&words(heading).concat()).into_iter().chain(options.unit));
+        units.dedup();
+        if roles.get(amount) == Some(&Some(Role::Amount)) && (units.len() > 1 || names_other_money(heading)) {
+            refuse(format!(
+                "the column {} is in another unit; pay a column in BTC or in sat",
+                shown(heading)
+            ));
+        }
+        header.check_quotes().unwrap_or_else(&mut refuse);
+        let (roles, unit) = (roles.into_iter().flatten().collect(), units.pop());
+        Self { separator, line: header.line, headings, roles, reference, address, amount, unit }
+    }
+
+    pub(super) fn role(&self, column: usize) -> Role {
+        self.roles.get(column).copied().unwrap_or(Role::Nameless)
+    }
+
+    /// The headings of the columns that are not read.
+    pub(super) fn ignored(&self) -> Vec<String> {
+        let is_ignored = |role: Role| matches!(role, Role::Worth | Role::Harmless | Role::Ignored);
+        self.headings.iter().zip(&self.roles).filter(|it| is_ignored(*it.1)).map(|it| shown(it.0)).collect()
+    }
+
+    /// Whether a cell too few or too many can do no worse than change the amount into a note, which the control total shows.
+    /// Otherwise it could change the reference, which nothing would show, or put dollars in the amount's place.
+    fn has_only_notes_at_the_end(&self) -> bool {
+        self.amount == 2
+            && self.reference.max(self.address) == 1
+            && self.roles[3..].iter().all(|it| matches!(it, Role::Harmless | Role::Nameless))
+    }
+
+    /// Fails unless each cell of a payment stands under its own heading.
+    pub(super) fn check_cells(&self, record: &Record) -> Result<(), String> {
+        let (count, wanted) = (record.cells.len(), self.headings.len());
+        let is_stray =
+            |(column, cell): (usize, &String)| self.role(column) == Role::Nameless && !cell.is_empty();
+        if record.cells.iter().enumerate().any(is_stray) {
+            return Err("it has more cells than the header has headings; put quotation marks around a cell that has the separator in it, or give the column a heading".into());
+        }
+        if count != wanted && !self.has_only_notes_at_the_end() {
+            return Err(format!(
+                "it has {count} cells and the header has {wanted}, so they may have moved; give it one for each column"
+            ));
+        }
+        match (0..wanted).find(|&it| self.role(it) == Role::Worth && record.cell(it).is_empty()) {
+            Some(column) => Err(format!(
+                "its cell under {} is empty, so that figure may have moved to the amount; fill it, or name the column with --ignore-column",
+                shown(&self.headings[column])
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// The unit of a line, unless only its amount's own cell can say.
+    pub(super) fn unit_of(&self, record: &Record) -> Result<Option<Denomination>, String> {
+        let named_under = |role| record.cells.iter().enumerate().filter(move |it| self.role(it.0) == role);
+        let mut unit = self.unit;
+        for (column, name) in named_under(Role::Unit).filter(|it| !it.1.is_empty()) {
+            unit = match unit_named(name) {
+                // BTC is also the name of the currency whose amounts are given in sat.
+                Some(Denomination::Bitcoin) => unit.or(Some(Denomination::Bitcoin)),
+                Some(sat) if self.unit != Some(Denomination::Bitcoin) => Some(sat),
+                _ => return Err(self.other_unit(column, name)),
+            };
+        }
+        let is_foreign = |name: &str| {
+            OTHER_MONEY.contains(&name.to_lowercase().as_str())
+                || unit == Some(Denomination::Bitcoin) && unit_named(name) == Some(Denomination::Satoshi)
+        };
+        let foreign = named_under(Role::Harmless).find(|it| is_foreign(it.1));
+        foreign.map_or(Ok(unit), |(column, name)| Err(self.other_unit(column, name)))
+    }
+
+    fn other_unit(&self, column: usize, name: &str) -> String {
+        format!(
+            "it names another unit, {}, under {}; convert or delete the row, or name that column with --ignore-column",
+            shown(name),
+            shown(&self.headings[column])
+        )
+    }
+}
