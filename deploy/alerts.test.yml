@@ -109,9 +109,9 @@ tests:
         eval_time: 15m
         exp_alerts:
           - exp_labels: { severity: warn, seat: "3", name: Acme }
-            exp_annotations: { summary: "The device in seat 3 is missing: Acme" }
+            exp_annotations: { summary: "The device in seat 3 is missing or cannot sign: Acme" }
           - exp_labels: { severity: warn, seat: "4", name: Globex }
-            exp_annotations: { summary: "The device in seat 4 is missing: Globex" }
+            exp_annotations: { summary: "The device in seat 4 is missing or cannot sign: Globex" }
       - alertname: LarkspurFeeLimitNear
         eval_time: 15m
         exp_alerts:

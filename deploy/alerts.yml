@@ -64,12 +64,12 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "The {{ $labels.layer }} have less than a tenth of their weight to spare" }
 
-      # Fires for each device that no host hears. Five minutes outlast a restart for an upgrade.
+      # Fires for each device that no host hears, or that is paused, halted or without Basalt. Five minutes outlast a restart for an upgrade.
       - alert: LarkspurDeviceMissing
         expr: max by (seat, name) (larkspur_device_live) unless on (seat) larkspur_device_live == 1
         for: 5m
         labels: { severity: warn }
-        annotations: { summary: "The device in seat {{ $labels.seat }} is missing: {{ $labels.name }}" }
+        annotations: { summary: "The device in seat {{ $labels.seat }} is missing or cannot sign: {{ $labels.name }}" }
 
       # In blocks, not minutes: Basalt can go an hour without one through nobody's fault.
       - alert: LarkspurQueueOld

@@ -96,6 +96,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 
 ### Operators
 
+- [who-can-sign](who-can-sign.md): how a device learns which signers cannot sign and why, also beside release 0.3.0, and that elections go unseated.
 - [daemon](daemon.md): a signer's binary with no attack code in it, and a credential for every control.
 - [operators](operators.md): a port for health checks, a node's role, names for the devices, and what following the runbook found.
 - [bitcoin-core](bitcoin-core.md): what a node assumes about its server, and how it checks that.

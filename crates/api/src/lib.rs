@@ -77,7 +77,9 @@ pub use requests::{
 pub use role::{HeldSeat, Role, RoleKind, Version};
 pub use search::{EntriesQuery, Entry, EntryKind, SearchQuery};
 pub use seen::{SEEN_HEADER, Seen};
-pub use signers::{Candidate, Committee, CommitteesQuery, Election, LastAnswer, Layer, Signer, Signers};
+pub use signers::{
+    Candidate, Committee, CommitteesQuery, Election, Hindrance, LastAnswer, Layer, Signer, Signers,
+};
 pub use socket::{OPERATOR_SOCKET, SocketPath};
 pub use status::{
     Alarm, Bump, BumpCause, CostlyPayout, Counts, HistoryQuery, Sample, Status, StatusQuery, SyncState,

@@ -88,12 +88,16 @@ pub struct Signers {
     /// The same for the set that holds the baton and so signs the payouts, while that is an earlier one.
     #[schema(no_recursion)]
     pub baton_holder: Option<Box<Signers>>,
+    /// The same for the newest election's winners, until a seal has seated them. That takes over half of their weight.
+    #[serde(default)]
+    #[schema(no_recursion)]
+    pub elected: Option<Box<Signers>>,
 }
 
 /// One of the two layers that every spend needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Layer {
-    /// The weight that was heard from lately, and is ready.
+    /// The weight that can sign now.
     pub live: Weight,
     /// The part of it that withholds its signatures.
     pub withholding: Weight,
@@ -116,10 +120,13 @@ pub struct Signer {
     pub name: Option<String>,
     /// Its weight within its layer.
     pub weight: Weight,
-    /// Whether it was heard from lately, and is ready. While too few devices are ready, all wait for the missing ones, so being heard is enough.
+    /// Whether it can sign now. While too few devices are ready, all wait for the missing ones, so one that is only `not_ready` or `cold` counts too.
     pub live: bool,
-    /// Whether it is connected, but not ready to sign.
+    /// Whether it is heard from, but cannot sign.
     pub waiting: bool,
+    /// Why it cannot sign. It is null if it can, and at a node that does not hear it and does not hear all.
+    #[serde(default)]
+    pub hindrance: Option<Hindrance>,
     /// Whether it keeps refusing or ignoring a transaction that is still waiting to be signed.
     pub withholding: bool,
     /// What it did when this device last asked it to sign.
@@ -128,6 +135,15 @@ pub struct Signer {
     pub asked: usize,
     /// How many of those it signed.
     pub signed: usize,
+}
+
+/// Why a signer cannot sign now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Hindrance {
+    /// One of `unheard`, `not_ready`, `cold`, `halted`, `no_basalt`, `paused` and `not_voting`. More may be added.
+    pub cause: String,
+    /// The same for people.
+    pub message: String,
 }
 
 /// What a signer did when it was asked to sign.

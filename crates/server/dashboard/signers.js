@@ -3,12 +3,16 @@
 import { card, figures, h, pill, table } from "./dom.js";
 import { count, duration, percent, plural, sentence, short } from "./format.js";
 
-/** A card for the set in office, and one for an earlier set that still holds the baton while payments are late. */
-export function whoCanSign(office, { delay, election_rates }) {
+const HINDRANCES = { paused: "Paused", no_basalt: "No Basalt", halted: "Halted", not_voting: "Not attesting" };
+
+/** A card for the set in office, and one for an earlier set that still holds the baton while payments are late, and one for winners that are long unseated. */
+export function whoCanSign(office, { delay, alarms, election_rates }) {
+  const elected = alarms.some((it) => it.name === "election_unseated") && office.elected;
   const holder = delay && office.baton_holder;
   return [
     signerSet(office, "is in office", delay, election_rates.hashrate_of_majority),
     holder && signerSet(holder, "holds the baton", delay, null),
+    elected && signerSet(elected, "is elected, and is not seated", delay, null),
   ];
 }
 
@@ -18,8 +22,8 @@ function signerSet({ epoch, emergency, hears_all, devices, members, fewest_membe
   const hedged = ({ live, total }, text) => (hears_all || live === total ? text : live ? `at least ${text}` : "none heard");
   const row = (name, layer, text, threshold) =>
     bar(name, layer, needed(layer), verdict(layer, needed(layer), hears_all, delay), hears_all, `${hedged(layer, text)}, needs ${threshold}`);
-  const online = ({ signers }) => (signers.some((signer) => signer.waiting) ? "ready" : "online");
-  const heads = members.signers.filter((signer) => signer.live).length;
+  const online = ({ signers }) => (signers.some((signer) => signer.waiting) ? "can sign" : "online");
+  const heads = members.signers.filter((signer) => signer.live || signer.waiting).length;
   return card(
     "",
     "Who can sign",
@@ -52,8 +56,8 @@ function verdict({ live, withholding }, needed, hearsAll, isLate) {
 function bar(name, { signers, total }, needed, [tone, word], hearsAll, text) {
   const blame = tone === "bad" ? "bad" : "";
   const signs = ({ live, waiting, withholding }) => live && !waiting && !withholding;
-  const state = ({ live, waiting, last_answer }) =>
-    waiting ? "not ready" : live ? `online${last_answer ? `; ${last_answer.message}` : ""}` : "not heard";
+  const state = ({ live, waiting, hindrance, last_answer }) =>
+    waiting ? hindrance.message : live ? `online${last_answer ? `; ${last_answer.message}` : ""}` : "not heard";
   const seats = signers
     .toSorted((a, b) => signs(b) - signs(a))
     .map((it) =>
@@ -62,19 +66,19 @@ function bar(name, { signers, total }, needed, [tone, word], hearsAll, text) {
         title: `${it.name ?? short(it.key)}: weight ${it.weight}, ${state(it)}`,
       }),
     );
-  const withholding = signers.filter((it) => it.withholding);
-  const reasons = [...new Set(withholding.map((it) => it.last_answer.message))];
+  const byReason = (label, holds, reason) =>
+    [...new Set(signers.filter(holds).map(reason))].map((why) => [
+      names(label, signers.filter((it) => holds(it) && reason(it) === why), blame),
+      h("p.muted", sentence(why)),
+    ]);
   return h(
     "div.layer",
     h("div.row", h("h3", name), h("span.muted", text), pill(tone, word)),
     h("div.seats", seats, h("b.threshold", { style: `left:${(100 * needed) / total}%`, title: "threshold" })),
     hearsAll && [
       names("Missing:", signers.filter((it) => !it.live && !it.waiting), blame),
-      names("Not ready:", signers.filter((it) => it.waiting), ""),
-      reasons.map((why) => [
-        names("Not signing:", withholding.filter((it) => it.last_answer.message === why), blame),
-        h("p.muted", sentence(why)),
-      ]),
+      byReason("Cannot sign:", (it) => it.waiting, (it) => it.hindrance.message),
+      byReason("Not signing:", (it) => it.withholding, (it) => it.last_answer.message),
     ],
   );
 }
@@ -87,9 +91,9 @@ function names(label, signers, tone) {
 
 /** A row for each member in office, the heaviest first. */
 export function memberList({ epoch, hears_all, members }) {
-  const state = ({ live, waiting, withholding }) => {
+  const state = ({ live, waiting, hindrance, withholding }) => {
     if (withholding) return pill("bad", "Not signing");
-    if (waiting) return pill("warn", "Not ready");
+    if (waiting) return pill("warn", HINDRANCES[hindrance.cause] ?? "Not ready");
     return live ? pill("good", "Online") : pill(hears_all ? "warn" : "plain", hears_all ? "Missing" : "Not heard");
   };
   const answer = ({ last_answer: last }) =>

@@ -44,6 +44,7 @@ impl Roles {
     pub(crate) fn name_devices(&self, mut signers: Signers) -> Signers {
         signers.devices.signers.iter_mut().for_each(|device| device.name = self.name_of(device.key));
         signers.baton_holder = signers.baton_holder.map(|it| self.name_devices(*it).into());
+        signers.elected = signers.elected.map(|it| self.name_devices(*it).into());
         signers
     }
 

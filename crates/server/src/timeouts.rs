@@ -62,6 +62,9 @@ pub(crate) const EVENT_STREAM_RETRY: Duration = Duration::from_millis(250);
 /// The shortest time between two samples of `/v1/history`.
 pub(crate) const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// No alarm says that an election is unseated until it closed this long ago. On a network that runs fast, deriving an address outlasts many blocks.
+pub(crate) const SEATING_GRACE: Millis = Millis(20_000);
+
 /// The status explains why a seal or a payout is late only after this long, since each takes a few message delays.
 pub(crate) const DELAY_GRACE: Millis = Millis(3_000);
 

@@ -4,7 +4,7 @@
 //! record the new bytes:
 //!
 //! ```text
-//! UPDATE_EXPECT=1 cargo test -p golden -p replica -p node -p wallet golden
+//! UPDATE_EXPECT=1 cargo test -p golden -p replica -p node -p server -p wallet golden
 //! ```
 //!
 //! The tests are in this crate, except those of private types: messages in `replica`, the API in `node`, and the wallet's files in `wallet`.

@@ -70,7 +70,7 @@ async fn firing(network: &Network) -> BTreeSet<String> {
     names
 }
 
-async fn until_firing(network: &Network, alerts: &[&str]) {
+pub(crate) async fn until_firing(network: &Network, alerts: &[&str]) {
     let all_fire = async || {
         let firing = firing(network).await;
         println!("{firing:?}");
@@ -80,7 +80,7 @@ async fn until_firing(network: &Network, alerts: &[&str]) {
 }
 
 /// The producers of this network list no other, which is the only fault that it starts with.
-async fn until_quiet(network: &Network) {
+pub(crate) async fn until_quiet(network: &Network) {
     let is_quiet = async || {
         let firing = firing(network).await;
         println!("{firing:?}");
@@ -90,7 +90,7 @@ async fn until_quiet(network: &Network) {
 }
 
 /// A network with no election soon, whose Basalt mines only on demand, and whose deadline is just over a week away.
-async fn quiet_network() -> Network {
+pub(crate) async fn quiet_network() -> Network {
     quiet_network_with(&[]).await
 }
 
@@ -243,7 +243,9 @@ async fn halted_nodes_show_that_an_undone_credit_has_left_the_vault_short() {
     let rival = json!([bitcoin::consensus::encode::serialize_hex(&rival), 0]);
     network.basalt().rpc::<String>("sendrawtransaction", rival).await.unwrap();
 
-    until_firing(&network, &["VaultShort", "ReserveLow", "Alarm"]).await;
+    until_firing(&network, &["VaultShort", "ReserveLow", "Alarm", "QuorumLost"]).await;
+    let words = ["Halted", "0 of 4 devices can sign", "0% of the weight can sign", "An alarm has halted it"];
+    crate::dashboard::shows(&network, "device-1", "/", &words).await;
 }
 
 #[tokio::test]

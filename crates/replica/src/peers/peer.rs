@@ -46,7 +46,11 @@ pub(crate) struct Peer {
     pub(crate) last_received: Millis,
     /// Its newest status.
     pub(crate) status: Option<Status>,
-    /// Whether that status names something that we lack.
+    /// The code of the hindrance that it last told of, and the timestamp of the status that went with that.
+    pub(crate) hindered: Option<(Timestamp, u8)>,
+    /// How many turns to vote or to attest it has missed in a row, and when the first was.
+    pub(crate) missed: Option<(u32, Millis)>,
+    /// Whether its status names something that we lack.
     pub(crate) is_ahead: bool,
     /// The newest of our timestamps that it has echoed.
     pub(crate) echoed: Option<Millis>,

@@ -3,6 +3,7 @@
 use primitives::{Key, Now, Signature};
 
 use super::{Replica, word};
+use crate::hindrance::{Hindrance, Turns};
 use crate::peers::{Peer, Usage};
 use crate::relay::{BlockRelay, OfferRelay, Route, UndoneRelay, lingering};
 use crate::signing::{Cosigning, Rejoining};
@@ -111,6 +112,7 @@ impl Replica {
         let route = Route::Direct(from);
         match message {
             Direct::Status(status) => self.handle_status(from, status, now)?,
+            Direct::Hindered(at, code) => Hindrance::note(cx, from, at, code),
             Direct::Presence(proofs) => self.handle_presence(from, &proofs, now)?,
             Direct::GetBlocks(request) => sync::serve(cx, from, &request, now),
             Direct::Batch(batch) => downloader.handle_batch(cx, tracker, from, batch, now)?,
@@ -130,6 +132,7 @@ impl Replica {
             Direct::Inventory(message) => lingering::handle(cx, from, message, now),
             Direct::Sealing(message) => {
                 self.equivocations.note(cx, from, &message, now);
+                Turns::note(cx, from, &message);
                 sealing.handle(cx, presence, from, message, now)?;
             }
             Direct::Cosign { from: key, message, origin } => {
@@ -187,8 +190,9 @@ impl Replica {
             self.presence.prove_keys(&mut self.cx, from);
         }
         if status.wants_reply {
-            let has_lease = self.roll_calls.hears_devices(now);
-            let local = LocalStatus { tracker: &self.tracker, presence: &self.presence, has_lease };
+            let (has_lease, hindrance) = (self.roll_calls.hears_devices(now), self.hindrance(now));
+            let local =
+                LocalStatus { tracker: &self.tracker, presence: &self.presence, has_lease, hindrance };
             local.send(&mut self.cx, from, false, now);
         }
         Ok(())

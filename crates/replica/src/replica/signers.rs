@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chain::{Amendment, DeviceProposal, Rules};
-use primitives::{BlockId, Key, Millis};
+use primitives::{BlockId, Key, Millis, Now};
 use signer::{Absence, Expiry, Purpose};
+use vault::SignerSet;
 
 use super::Replica;
-use crate::Override;
 use crate::readiness::{self, SetReadiness};
 use crate::signing::overriding;
+use crate::{Hindrance, Override};
 
 /// How this node's signers stand.
 #[derive(Clone, Copy)]
@@ -21,6 +22,10 @@ impl Replica {
     /// How this node's signers stand.
     pub fn signers(&self) -> Signers<'_> {
         Signers { replica: self }
+    }
+
+    pub(super) fn hindrance(&self, now: Now) -> Option<Hindrance> {
+        Hindrance::own(&self.cx, self.tracker.state(&self.cx), self.rejoining.standing.is_cold, now)
     }
 }
 
@@ -97,6 +102,11 @@ impl<'a> Signers<'a> {
     /// This node's keys, and those of the ready signers that it has heard from lately. Only a device hears from members.
     pub fn live(self) -> &'a BTreeSet<Key> {
         self.replica.presence.live()
+    }
+
+    /// Why each signer of `set` that cannot sign now cannot, as far as this node hears. Only a device hears from members.
+    pub fn hindrances(self, set: &SignerSet, now: Now) -> BTreeMap<Key, Hindrance> {
+        Hindrance::of_set(&self.replica.cx, set, self.replica.hindrance(now), now.steady)
     }
 
     /// The change of device that this node's operator has approved, until it lapses, or it or another with its number is complete.

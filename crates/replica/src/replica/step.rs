@@ -72,6 +72,8 @@ impl Replica {
         self.mine(self.clock.for_mining(now));
         self.sealing.attest(&mut self.cx, &self.presence, &self.tracker, now);
         self.sealing.vote(&mut self.cx, &mut self.presence, &self.tracker, &mut self.relay.seals, now);
+        let is_ready = self.tracker.is_ready(&self.cx);
+        self.turns.step(&mut self.cx, self.sealing.backed, is_ready, now.steady);
         if let Some(polka) = self.sealing.voter().and_then(Voter::newest_polka) {
             self.relay.polkas.announce(&mut self.cx, polka, now);
         }
@@ -108,8 +110,8 @@ impl Replica {
         }
         let speak = |cx: &Context, challenge| word(cx, &self.sealing, challenge);
         self.roll_calls.step(&mut self.cx, &speak, now);
-        let has_lease = self.roll_calls.hears_devices(now);
-        let local = LocalStatus { tracker: &self.tracker, presence: &self.presence, has_lease };
+        let (has_lease, hindrance) = (self.roll_calls.hears_devices(now), self.hindrance(now));
+        let local = LocalStatus { tracker: &self.tracker, presence: &self.presence, has_lease, hindrance };
         self.heartbeat.step(&mut self.cx, &local, now);
 
         if is_tick {

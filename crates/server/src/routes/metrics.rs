@@ -278,12 +278,7 @@ impl Metrics {
             [("devices", &signers.devices), ("members", &signers.members)]
                 .map(|(name, layer)| (name, weight(layer).0.into()))
         };
-        self.gauges(
-            "weight_live",
-            "A layer's weight that was heard from lately",
-            "layer",
-            each(&|layer| layer.live),
-        );
+        self.gauges("weight_live", "A layer's weight that can sign now", "layer", each(&|layer| layer.live));
         self.gauges(
             "weight_needed",
             "The least weight that can sign",
@@ -306,9 +301,21 @@ impl Metrics {
             .map(|(seat, device)| ([seat.to_string(), name_of(device)], u8::from(device.live).into()));
         self.family(
             "device_live",
-            "1 if a device in office was heard from lately",
+            "1 if a device in office can sign, or only waits for the others",
             ["seat", "name"],
             devices,
+        );
+        let layers = [("devices", &signers.devices), ("members", &signers.members)];
+        let hindered = layers.into_iter().flat_map(|(name, layer)| {
+            layer.signers.iter().filter_map(move |it| {
+                Some(([name.into(), name_of(it), it.hindrance.clone()?.cause], it.weight.0.into()))
+            })
+        });
+        self.family(
+            "signer_hindered",
+            "The weight of each signer in office that cannot sign",
+            ["layer", "name", "cause"],
+            hindered,
         );
     }
 

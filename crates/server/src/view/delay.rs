@@ -6,10 +6,11 @@ use chain::SAVED_DEPTH;
 use cosign::coordinator::answers::{Duty, LastAnswer, Response};
 use policy::tx::refusal::Refusal;
 use primitives::{Epoch, Key, Weight};
+use replica::Hindrance;
 use vault::{SignerSet, Tier};
 
 use super::View;
-use super::signers::in_words;
+use super::signers::{in_words, tally};
 use crate::timeouts;
 
 /// A transaction that arrives just before a Basalt block can miss it. Missing this many needs a reason.
@@ -27,7 +28,7 @@ impl View<'_> {
     }
 
     pub(super) fn missing_quorum(&self) -> Option<Delay> {
-        self.too_few_online(&self.chain.office().signers)
+        self.too_few_can_sign(&self.chain.office().signers, Duty::Payout)
     }
 
     /// In an emergency, payments do not wait for seals.
@@ -140,7 +141,9 @@ impl View<'_> {
 
     /// What keeps the transactions of `set` for `duty` out of Basalt's mempool.
     fn obstacle(&self, set: &SignerSet, duty: Duty) -> Option<Delay> {
-        self.too_few_online(set).or_else(|| self.too_many_withhold(set, duty)).or_else(|| self.rejected(duty))
+        self.too_few_can_sign(set, duty)
+            .or_else(|| self.too_many_withhold(set, duty))
+            .or_else(|| self.rejected(duty))
     }
 
     fn rejected(&self, duty: Duty) -> Option<Delay> {
@@ -152,9 +155,21 @@ impl View<'_> {
     }
 
     /// Only a device is connected to every signer, so only a device can tell that a quorum is missing.
-    fn too_few_online(&self, set: &SignerSet) -> Option<Delay> {
-        let (cause, layer, figures) = self.shortfall(set, "online", |key| self.live.contains(key))?;
-        self.replica.is_device().then(|| Delay { cause, message: format!("{layer} has {figures}") })
+    fn too_few_can_sign(&self, set: &SignerSet, duty: Duty) -> Option<Delay> {
+        if !self.replica.is_device() {
+            return None;
+        }
+        if let Some((cause, layer, figures)) = self.shortfall(set, "online", |key| self.live.contains(key)) {
+            return Some(Delay { cause, message: format!("{layer} has {figures}") });
+        }
+        // Forwards and sweeps need no seal, and go on in a pause or a halt.
+        let mut hindrances = self.hindrances(set);
+        hindrances.retain(|_, &mut it| duty == Duty::Payout || it == Hindrance::NoBasalt);
+        let (cause, layer, figures) = self
+            .shortfall(set, "able to sign", |key| self.live.contains(key) && !hindrances.contains_key(key))?;
+        hindrances.retain(|key, _| set.devices().contains(key) == (cause == DelayCause::DevicesBelowQuorum));
+        let others = tally(hindrances.into_values());
+        Some(Delay { cause, message: format!("{layer} has {figures} ({others}); /v1/signers names them") })
     }
 
     fn too_many_withhold(&self, set: &SignerSet, duty: Duty) -> Option<Delay> {

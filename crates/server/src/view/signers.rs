@@ -1,17 +1,18 @@
 //! The committees, the election, who is online, and who signs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use api::{Alarm, Candidate, Committee, Election, Layer, Page, PageQuery, Signer, Signers, Status};
 use chain::SAVED_DEPTH;
 use cosign::coordinator::answers::{Duty, LastAnswer, Response};
 use policy::tx::refusal::Refusal;
 use primitives::{Key, Weight};
+use replica::Hindrance;
 use vault::{Member, SignerSet, Tier, Vault};
 
 use super::View;
-use crate::elections;
 use crate::error::{HttpError, Result};
+use crate::{elections, timeouts};
 
 /// How many keys below the last seat the tally shows.
 const RUNNERS_UP: usize = 5;
@@ -23,6 +24,25 @@ impl View<'_> {
             message: doubt.to_string(),
             stops_signing: false,
         })
+    }
+
+    /// Seals go on, but seat nobody. The vault then stays at its address, whose deadline draws near.
+    pub(super) fn alarm_about_unseated_winners(&self) -> Option<Alarm> {
+        let (first, elected) = (self.chain.long_unseated()?, self.elected()?);
+        let closed = self.chain.header_at(self.genesis.params.closing_height(first))?;
+        // A node that is catching up passes elections that were dealt with long ago.
+        if !self.is_ready_on_larkspur() || self.age(&closed) < timeouts::SEATING_GRACE {
+            return None;
+        }
+        let (office, last) = (&self.chain.office().signers, elected.epoch());
+        let message = format!(
+            "no election since that of {} has been seated, although that of {last} has closed. The vault stays with the old signers, and \
+             the reduced thresholds apply there from Basalt height {}. A seating needs over half of the winners' weight: `elected` \
+             in a device's /v1/signers shows who is missing",
+            office.epoch(),
+            office.deadline().0,
+        );
+        Some(Alarm { name: "election_unseated".into(), message, stops_signing: false })
     }
 
     /// Call it before an answer that would deny a change of office.
@@ -69,31 +89,45 @@ impl View<'_> {
         let office = &self.chain.office().signers;
         let holder =
             self.custody.addresses().home().map(Vault::signers).filter(|it| it.epoch() < office.epoch());
-        Signers { baton_holder: holder.map(|it| self.signers_of(it).into()), ..self.signers_of(office) }
+        let of = |set| self.signers_of(set).into();
+        Signers { baton_holder: holder.map(of), elected: self.elected().map(of), ..self.signers_of(office) }
+    }
+
+    /// The newest election's winners, unless they are in office.
+    pub(super) fn elected(&self) -> Option<&SignerSet> {
+        self.chain.newest_election(self.chain.tip()).filter(|it| it.epoch() > self.chain.office().epoch())
+    }
+
+    /// Why each signer of `set` that cannot sign now cannot.
+    pub(super) fn hindrances(&self, set: &SignerSet) -> BTreeMap<Key, Hindrance> {
+        self.replica.signers().hindrances(set, self.now)
     }
 
     fn signers_of(&self, set: &SignerSet) -> Signers {
         let hears_all = self.replica.is_device();
-        // The only member that any other node hears is itself, and saying so would give it away.
-        let may_show = |key: &Key| hears_all || set.devices().contains(key);
-        let ready =
-            BTreeSet::from_iter(self.live.iter().copied().filter(may_show).chain(self.recent_sealers()));
-        let connected =
-            BTreeSet::from_iter(self.replica.peers().filter(|_| hears_all).flat_map(|peer| peer.keys));
-        let all_wait = set.devices().iter().filter(|key| ready.contains(key)).count()
-            < set.devices_needed(self.lowest_tier(set));
+        let (hindrances, sealers) = (self.hindrances(set), BTreeSet::from_iter(self.recent_sealers()));
+        let hindrance_of = |key: Key| {
+            // The only member that any other node hears is itself, and saying so would give it away.
+            let may_show = hears_all || set.devices().contains(&key);
+            let known = if may_show { hindrances.get(&key).copied() } else { Some(Hindrance::Unheard) };
+            known.filter(|&it| it != Hindrance::Unheard || !sealers.contains(&key))
+        };
+        let ready = set.devices().iter().filter(|key| self.live.contains(key) || sealers.contains(key));
+        let all_wait = ready.count() < set.devices_needed(self.lowest_tier(set));
         let answers = self.answers_of(set);
         let signer = |key, weight| {
-            let (is_ready, answer) = (ready.contains(&key), answers.iter().find(|it| it.key == key));
-            let waiting = !is_ready && connected.contains(&key);
+            let (hindrance, answer) = (hindrance_of(key), answers.iter().find(|it| it.key == key));
+            let is_heard = hindrance != Some(Hindrance::Unheard);
             let (asked, signed) = self.custody.coordination().share_signed(&key);
             Signer {
                 key,
                 name: None,
                 weight,
-                live: is_ready || (waiting && all_wait),
-                waiting,
-                withholding: is_ready && answer.is_some_and(|it| it.withholds),
+                live: hindrance
+                    .is_none_or(|it| all_wait && matches!(it, Hindrance::NotReady | Hindrance::Cold)),
+                waiting: hindrance.is_some() && is_heard,
+                hindrance: hindrance.filter(|_| hears_all || is_heard).map(explain),
+                withholding: hindrance.is_none() && answer.is_some_and(|it| it.withholds),
                 last_answer: answer.map(describe),
                 asked,
                 signed,
@@ -111,6 +145,7 @@ impl View<'_> {
             members: layer(members.collect(), |tier| set.weight_needed(tier)),
             fewest_members: set.fewest_members(Tier::Normal),
             baton_holder: None,
+            elected: None,
         }
     }
 
@@ -165,6 +200,28 @@ fn layer(signers: Vec<Signer>, needed: impl Fn(Tier) -> Weight) -> Layer {
         total: weight(|_| true),
         signers,
     }
+}
+
+fn explain(hindrance: Hindrance) -> api::Hindrance {
+    let (cause, message) = match hindrance {
+        Hindrance::Unheard => ("unheard", "it is down, or this node cannot reach it"),
+        Hindrance::NotReady => ("not_ready", "it is catching up, or hears too few peers"),
+        Hindrance::Cold => ("cold", "it has rebooted, and waits to learn what it has signed"),
+        Hindrance::Halted => ("halted", "an alarm has halted it"),
+        Hindrance::NoBasalt => ("no_basalt", "its Basalt server is down or behind"),
+        Hindrance::Paused => ("paused", "its operator has paused it"),
+        Hindrance::NotVoting => {
+            ("not_voting", "it takes no part in seals, and gives no reason; it may be paused, or lack Basalt")
+        }
+    };
+    api::Hindrance { cause: cause.into(), message: message.into() }
+}
+
+/// Such as `3 paused, 1 no_basalt`.
+pub(super) fn tally(hindrances: impl Iterator<Item = Hindrance>) -> String {
+    let mut counts = BTreeMap::<_, usize>::new();
+    hindrances.for_each(|it| *counts.entry(it).or_default() += 1);
+    Vec::from_iter(counts.into_iter().map(|(it, count)| format!("{count} {}", explain(it).cause))).join(", ")
 }
 
 fn describe(last: &LastAnswer) -> api::LastAnswer {

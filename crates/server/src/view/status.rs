@@ -25,7 +25,7 @@ impl View<'_> {
         self.replica.check_sync(Scope::BothChains, self.now).err()
     }
 
-    fn is_ready_on_larkspur(&self) -> bool {
+    pub(super) fn is_ready_on_larkspur(&self) -> bool {
         self.replica.check_sync(Scope::Larkspur, self.now).is_ok()
     }
 
@@ -222,8 +222,8 @@ alarm("key_in_use_elsewhere", message, false)
         })
     }
 
-    fn alarms_about_finality(&self) -> [Option<Alarm>; 2] {
-        [self.unconfirmed_settlement(), self.alarm_about_a_seating()]
+    fn alarms_about_finality(&self) -> [Option<Alarm>; 3] {
+        [self.unconfirmed_settlement(), self.alarm_about_a_seating(), self.alarm_about_unseated_winners()]
     }
 
     fn alarms_about_this_build(&self) -> [Option<Alarm>; 2] {

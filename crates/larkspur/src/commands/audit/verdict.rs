@@ -53,6 +53,35 @@ pub(super) fn fail(
     Ok(ExitCode::from(code))
 }
 
+fn warnings(report: &Report, vaults: &[Vault]) -> Vec<String> {
+    let mut warnings = Vec::from_iter(unseated(report, vaults));
+    if let Some(first) = report.other_prices.first() {
+        let count = report.other_prices.len();
+        let warning = format!(
+            "{count} Larkspur blocks, from {first} on, have a price that Basalt does not show. Only a Basalt reorg of six or more blocks explains that."
+        );
+        warnings.push(warning);
+    }
+    if report.undone_credits > 0 {
+        let warning = format!(
+            "Larkspur has undone {} credits, which only a Basalt reorg of six or more blocks explains. Of those, {} was never deposited again, and the reserve has covered it.",
+            report.undone_credits,
+            Amount(report.loss)
+        );
+        warnings.push(warning);
+    }
+    warnings
+}
+
+fn unseated(report: &Report, vaults: &[Vault]) -> Option<String> {
+    let (last, office) = (report.unseated_elections.last()?, vaults.last()?.signers());
+    Some(format!(
+        "No election since that of {} has been seated, although that of {last} has closed. The vault stays with the old signers, and the reduced thresholds apply there from Basalt height {}.",
+        office.epoch(),
+        office.deadline().0
+    ))
+}
+
 pub(super) fn show(
     output: Output,
     genesis: &Genesis,
@@ -89,21 +118,7 @@ pub(super) fn show(
         }),
     );
     rows.extend(report.amendments.iter().map(|&it| ("in force", amendment::summary(it.into()))));
-    if let Some(first) = report.other_prices.first() {
-        let count = report.other_prices.len();
-        let warning = format!(
-            "{count} Larkspur blocks, from {first} on, have a price that Basalt does not show. Only a Basalt reorg of six or more blocks explains that."
-        );
-        rows.push(("warning", warning));
-    }
-    if report.undone_credits > 0 {
-        let warning = format!(
-            "Larkspur has undone {} credits, which only a Basalt reorg of six or more blocks explains. Of those, {} was never deposited again, and the reserve has covered it.",
-            report.undone_credits,
-            Amount(report.loss)
-        );
-        rows.push(("warning", warning));
-    }
+    rows.extend(warnings(report, vaults).into_iter().map(|it| ("warning", it)));
     rows.extend(signed.iter().flat_map(WhoSigned::rows));
     rows.extend([
         ("deposits", format!("{} credits", report.deposits)),
