@@ -49,8 +49,6 @@ pub struct Deposit {
     pub is_final: bool,
     /// Whether other nodes may not know all of it yet: it is unconfirmed, or it was paid or stolen at a deposit address and no sealed block
     /// says so yet. Such an entry is never final, and its null fields may still be filled in.
-    // The lab measures release 0.1.0 too, whose deposits lack it.
-    #[serde(default)]
     pub provisional: bool,
     /// How deep on Basalt the transaction is that led to this state: the payment, its forward, its sweep or its reclaim.
     /// It is 0 while the deposit waits for a sweep.

@@ -13,9 +13,6 @@ pub struct Version {
     /// The release, as `larkspurd --version` prints it.
     pub release: String,
     /// The first twelve digits of the commit that it was built from, or `unknown` if it was not built in a clone.
-    // The lab measures release 0.1.0 too, which names none.
-    #[serde(default)]
-    #[schema(required = true)]
     pub commit: String,
     /// The version of the peer-to-peer protocol.
     pub protocol: u16,

@@ -134,6 +134,6 @@ impl Feed {
 }
 
 /// Has all sealed blocks read again. That adds rows, and moves none.
-pub(super) fn start_over(store: &dyn Store) {
+pub fn start_over(store: &dyn Store) {
     READ.remove(store, &());
 }

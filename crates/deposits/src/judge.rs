@@ -1,5 +1,5 @@
 //! Reading Basalt's blocks again, one at a time: for sealed sightings, for [hearsay](super::hearsay), to [look back](super::look_back),
-//! for [traces](super::traces), for [old thefts](super::old_thefts), and for those of payments that were [learnt of late](super::learnt_late).
+//! for [traces](super::traces), and for the thefts of payments that were [learnt of late](super::learnt_late).
 //!
 //! They take turns, so none can starve another. Only a block refutes a sighting. A read that fails is made again.
 
@@ -17,7 +17,6 @@ use store::SharedStore;
 use super::evidence::{Evidence, Fact};
 use super::hearsay::{Hearsay, MAX_FROM_BLOCKS, Teller};
 use super::look_back::LookBack;
-use super::old_thefts::OldThefts;
 use super::records::{Payment, Source};
 use super::sets::Sets;
 use super::traces::Traces;
@@ -36,7 +35,6 @@ enum Purpose {
     Hearsay(Teller, Vec<Sighting>),
     LookBack,
     Traces,
-    OldThefts(Source),
     MissedThefts,
 }
 
@@ -44,7 +42,6 @@ pub struct Judge {
     pub sets: Sets,
     pub hearsay: Hearsay,
     pub traces: Traces,
-    pub old_thefts: OldThefts,
     pub(super) look_back: LookBack,
     /// Sealed sightings are judged from this height downwards, and then from the top again. It is `None` once none is left.
     next_height: Option<BasaltHeight>,
@@ -63,7 +60,6 @@ impl Judge {
         let (hearsay, refuted, at_hand, asked, turn, retry, hearsay_pause) = Default::default();
         let (sets, look_back) = (Sets::new(store.clone()), LookBack::open(store.clone()));
         Self {
-            old_thefts: OldThefts::open(store.clone()),
             traces: Traces::new(store),
             sets,
             hearsay,
@@ -115,28 +111,20 @@ impl Judge {
         if self.asked.is_some() || self.retry.is_running(now) {
             return None;
         }
-        for _ in 0..6 {
-            self.turn = (self.turn + 1) % 6;
+        for _ in 0..5 {
+            self.turn = (self.turn + 1) % 5;
             let next = match self.turn {
                 0 => self.next_sealed(books, tracker),
                 1 => self.next_hearsay(books, tracker, now),
                 2 => self.traces.step(books, tracker, &mut self.sets).map(|it| (it, Purpose::Traces)),
-                4 => self
-                    .old_thefts
-                    .wanted(books, &tracker.records)
-                    .map(|it| (it.height, Purpose::OldThefts(it))),
-                5 => tracker.next_to_search(books).map(|it| (it, Purpose::MissedThefts)),
+                4 => tracker.next_to_search(books).map(|it| (it, Purpose::MissedThefts)),
                 _ => self
                     .look_back
                     .step(&tracker.watchlist.sealed, books.height())
                     .map(|it| (it, Purpose::LookBack)),
             };
             let Some((height, purpose)) = next else { continue };
-            let source = match purpose {
-                // The records lack the block of genesis.
-                Purpose::OldThefts(source) => source,
-                _ => tracker.records.source_at(books, height)?,
-            };
+            let source = tracker.records.source_at(books, height)?;
             let Some(block) = self.at_hand.clone().filter(|it| it.hash == source.block) else {
                 self.asked = Some((source, purpose));
                 return Some(Request::OldBlock(source.block));
@@ -201,10 +189,7 @@ impl Judge {
             }
             return self.retry.start(now, BLOCK_RETRY_AFTER);
         };
-        // That search checks its own blocks, which include the one of genesis.
-        let checks_itself = matches!(purpose, Purpose::OldThefts(_));
-        if let Some(books) = books.filter(|it| checks_itself || tracker.records.is_on_best_chain(it, source))
-        {
+        if let Some(books) = books.filter(|it| tracker.records.is_on_best_chain(it, source)) {
             self.read(&block, source, purpose, books, tracker, now);
             self.at_hand = Some(block);
         }
@@ -253,7 +238,6 @@ impl Judge {
                 self.traces.add_hearsay(&undone, tracker);
             }
             Purpose::Traces => self.traces.search(block, source, &tracker.records),
-            Purpose::OldThefts(_) => self.old_thefts.read(block, books, &tracker.records),
             Purpose::MissedThefts => {
                 for (outpoint, spending) in tracker.learnt_late.search(block, source) {
                     tracker.learn(books, outpoint, &Fact::Spent(spending));

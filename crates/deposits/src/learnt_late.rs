@@ -37,7 +37,7 @@ pub(crate) struct LearntLate {
 }
 
 /// Earlier releases never asked.
-pub(super) fn doubt_unspent(store: &dyn Store) {
+pub fn doubt_unspent(store: &dyn Store) {
     (next_number(store)..)
         .zip(records::unspent_payments(store))
         .for_each(|(number, it)| put(store, number, &it));

@@ -14,7 +14,6 @@ use super::judge::Judge;
 use super::sightings::{self, Subject};
 use super::tracker::Tracker;
 use super::unsealed_blocks::UnsealedBlocks;
-use super::vouching::Vouching;
 use super::{coverage, kept};
 
 /// The last sealed block whose watches and sightings have been taken in.
@@ -37,7 +36,6 @@ pub struct DepositLog {
     awaited: Option<(Epoch, Vec<Watch>)>,
     pub judge: Judge,
     pub feed: Feed,
-    pub vouching: Vouching,
     pub fresh: FreshBlocks,
 }
 
@@ -49,7 +47,6 @@ impl DepositLog {
             unsealed: UnsealedBlocks::default(),
             awaited: None,
             feed: Feed::open(store.clone()),
-            vouching: Vouching::default(),
             fresh: FreshBlocks::default(),
             judge: Judge::open(store.clone()),
             store,

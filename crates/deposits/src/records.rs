@@ -27,7 +27,7 @@ use super::shares::{Recent, Shares};
 const HASHES: Table<u64, [u8; 32]> = Table::new("deposits/hashes");
 /// The transactions whose deposits each block changed.
 const CHANGED: Table<u64, Vec<[u8; 32]>> = Table::new("deposits/changed");
-pub(super) const PAYMENTS: Table<OutputKey, Payment> = Table::new("deposits/payments");
+pub const PAYMENTS: Table<OutputKey, Payment> = Table::new("deposits/payments");
 /// By output, account and the transaction that brought it to the vault. After a reorg, another forward may have done that again.
 const ARRIVALS: Table<ArrivalKey, Arrival> = Table::new("deposits/arrivals");
 /// The number of the credit of each vault output and account.
@@ -91,14 +91,14 @@ pub struct Payment {
 
 impl Payment {
     /// The sighting of its being paid.
-    pub(crate) fn sighting(&self) -> Sighting {
+    pub fn sighting(&self) -> Sighting {
         let Announcement { epoch, deposit: Deposit { outpoint, amount, account, max_fee, customer } } =
             self.announcement;
         let (height, event) = (self.mined.height, Sighted::Paid);
         Sighting { height, event, outpoint, amount, epoch, account, max_fee, customer }
     }
 
-    pub(crate) fn sighting_of(&self, spending: Spending) -> Sighting {
+    pub fn sighting_of(&self, spending: Spending) -> Sighting {
         Sighting { height: spending.mined.height, event: Sighted::Spent, ..self.sighting() }
     }
 }
@@ -285,7 +285,7 @@ impl Records {
     }
 
     /// Records the deposits that a block's thefts have taken before their sweeps.
-    pub(super) fn add_lost(&self, mined: Source, entries: &Entries) {
+    fn add_lost(&self, mined: Source, entries: &Entries) {
         for &(by, Claim { deposit: output, account, .. }) in &entries.lost {
             let key = ((output_key(output), account.0), mined.block.to_byte_array());
             LOST.put(&*self.store, &key, &Spending { by, mined });
@@ -456,7 +456,7 @@ pub fn has_no_deposit_since(
 }
 
 /// Whether `spending` has brought `payment` to the vault.
-pub(super) fn is_forward(store: &dyn Store, payment: &Payment, spending: Spending) -> bool {
+pub fn is_forward(store: &dyn Store, payment: &Payment, spending: Spending) -> bool {
     let Deposit { outpoint, account, .. } = payment.announcement.deposit;
     ARRIVALS.get(store, &(output_key(outpoint), (account.0, spending.by.to_byte_array()))).is_some()
 }
@@ -493,7 +493,7 @@ fn note_share(store: &dyn Store, arrival: &Arrival, may_be_credited: bool) {
 }
 
 /// Release 0.1.0 kept no shares.
-pub(super) fn note_all_shares(store: &dyn Store) {
+pub fn note_all_shares(store: &dyn Store) {
     let rows = |table| store::rows_from(store, table, Vec::new()).map(|(_, row)| row);
     rows(ARRIVALS.name())
         .flat_map(|row| borsh::from_slice(&row))

@@ -94,12 +94,6 @@ impl<'a> Shares<'a> {
         store::rows_under(self.0, SHARES.name(), part).filter_map(output_at_end)
     }
 
-    /// The [uncredited](Self::uncredited) deposits of every account.
-    pub(super) fn all_uncredited(&self) -> impl Iterator<Item = (Key, OutPoint)> + use<'a> {
-        let rows = store::rows_from(self.0, UNCREDITED.name(), Vec::new());
-        rows.filter_map(|row| Some((Key(*row.0.first_chunk()?), output_at_end(row)?)))
-    }
-
     /// An account's deposits that had no sealed credit when they were noted, starting with `from`. After a deep reorg, one may have had it.
     pub(crate) fn uncredited(
         &self,

@@ -45,7 +45,7 @@ pub(crate) struct Reclaim {
 }
 
 /// Release 0.1.0 knew no reclaim from a numbered address, and went on reading Basalt after the other nodes were upgraded.
-pub(super) fn doubt_reclaims(store: &dyn Store) {
+pub fn doubt_reclaims(store: &dyn Store) {
     MISREAD.put(store, &(), &());
 }
 

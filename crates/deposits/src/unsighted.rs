@@ -27,7 +27,7 @@ pub(super) fn len(store: &dyn Store) -> u64 {
 }
 
 /// One that `can_wait` goes behind all that cannot.
-pub(super) fn add(store: &dyn Store, sighting: &Sighting, can_wait: bool) {
+pub fn add(store: &dyn Store, sighting: &Sighting, can_wait: bool) {
     if place_of(store, sighting).is_none() {
         QUEUE.put(store, &places(sighting)[usize::from(can_wait)], sighting);
         LENGTH.put(store, &(), &(len(store) + 1));

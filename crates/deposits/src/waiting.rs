@@ -30,7 +30,7 @@ pub(super) struct Waiting {
 }
 
 /// Earlier releases closed every aged payment. Those whose sets have stopped forwarding are soon closed again.
-pub(super) fn reopen_unspent(store: &dyn Store) {
+pub fn reopen_unspent(store: &dyn Store) {
     for Payment { announcement, .. } in records::unspent_payments(store) {
         OPEN.put(store, &output_key(announcement.deposit.outpoint), &announcement);
     }

@@ -45,7 +45,7 @@ struct Running {
 }
 
 /// Release 0.2.0 dropped an epoch if it and the newer ones together had enough addresses. So only the last that it dropped can be needed.
-pub(super) fn bring_back_an_epoch(store: &dyn Store) {
+pub fn bring_back_an_epoch(store: &dyn Store) {
     let progress = PROGRESS.get(store, &()).unwrap_or_default();
     if let Some(oldest) = progress.oldest.0.checked_sub(1).map(Epoch) {
         PROGRESS.put(store, &(), &Progress { oldest, ..progress });

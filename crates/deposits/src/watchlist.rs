@@ -18,7 +18,7 @@ use super::watches::SealedWatches;
 /// How many addresses of its own a node keeps. They take about 100 MB of disk.
 const MAX_OWN: u64 = 500_000;
 
-pub(super) const OWN: Table<[u8; 32], Watched> = Table::new("deposits/watched");
+pub const OWN: Table<[u8; 32], Watched> = Table::new("deposits/watched");
 /// The same in the order in which they are offered: the newest epoch first, and then by place.
 const QUEUE: Table<(Epoch, u64), Queued> = Table::new("deposits/unsealed-watches");
 const COUNTS: Table<(), Counts> = Table::new("deposits/unsealed-watch-counts");
@@ -86,7 +86,7 @@ impl Counts {
 }
 
 /// Has an address that release 0.1.0 stored offered.
-pub(super) fn inherit(store: &dyn Store, address: Address, watched: Watched) {
+pub fn inherit(store: &dyn Store, address: Address, watched: Watched) {
     COUNTS.get(store, &()).unwrap_or_default().enqueue(store, INHERITED, address, watched);
 }
 

@@ -29,9 +29,9 @@ pub use directory::{DataDir, DataDirError};
 pub use folder::is_damage;
 pub use live::DiskStore;
 pub use released::{ReleasedStore, is_in_database};
-pub use schema::STORE_VERSION;
 #[cfg(feature = "faults")]
 pub use shared::share;
+pub use upgrade::STORE_VERSION;
 pub use version::FILES_VERSION;
 
 #[cfg(test)]

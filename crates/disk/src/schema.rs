@@ -3,22 +3,16 @@
 use primitives::GenesisHash;
 use store::{MemoryStore, Store, StoreError, Table};
 use tracing::info;
+use upgrade::{OLDEST_STORE_VERSION, STORE_VERSION};
 
 use super::released::ReleasedStore;
 
-/// It covers every table's name, and the encoding of every key and value. A release that changes one of these raises it, and adds
-/// a migration. The `golden` crate records the names and the encodings.
-pub const STORE_VERSION: u32 = 6;
-
-/// The version of release 0.1.0, whose row holds the hash alone.
-const UNNUMBERED: u32 = 4;
-
 const SCHEMA: Table<(), (GenesisHash, u32)> = Table::new("node/genesis");
 
-/// The store's network and version, unless it is new.
+/// The store's network and version, unless it is new. The oldest version's row holds the hash alone.
 pub(super) fn read(store: &dyn Store) -> Result<Option<(GenesisHash, u32)>, StoreError> {
     let schema = match store.get(SCHEMA.name(), &[]).map(<[u8; 32]>::try_from) {
-        Some(Ok(hash)) => Some((GenesisHash(hash), UNNUMBERED)),
+        Some(Ok(hash)) => Some((GenesisHash(hash), OLDEST_STORE_VERSION)),
         _ => SCHEMA.get(store, &()),
     };
     store.health().map(|()| schema)
@@ -33,7 +27,7 @@ pub(super) fn read_released(released: &ReleasedStore) -> Result<Option<(GenesisH
 
 /// Whether this build can read or migrate a store of that version.
 pub(super) fn is_known(version: u32) -> bool {
-    (UNNUMBERED..=STORE_VERSION).contains(&version)
+    (OLDEST_STORE_VERSION..=STORE_VERSION).contains(&version)
 }
 
 /// Brings a store of version `from`, or a new one, to this build's version.
@@ -42,10 +36,7 @@ pub(super) fn is_known(version: u32) -> bool {
 pub(super) fn raise(store: &dyn Store, genesis: GenesisHash, from: Option<u32>) -> Result<(), StoreError> {
     if let Some(from) = from.filter(|&it| it < STORE_VERSION) {
         info!(from, to = STORE_VERSION, "migrating the store, which older builds will then refuse");
-        if from == UNNUMBERED {
-            replica::migrate(store);
-        }
-        replica::migrate_from_0_2_0(store);
+        upgrade::migrate(store, from);
     }
     if from != Some(STORE_VERSION) {
         SCHEMA.put(store, &(), &(genesis, STORE_VERSION));

@@ -27,13 +27,7 @@ pub struct Settings {
     // journal/search-index.md.
     pub index: bool,
     /// The most that `keys.sponsor` spends in a day of chain time.
-    #[serde(skip_serializing_if = "is_default_allowance")]
     pub sponsor_sats_per_day: u64,
-}
-
-/// The lab writes settings for release 0.1.0 too, which refuses any that it does not know.
-fn is_default_allowance(sats: &u64) -> bool {
-    *sats == Settings::default().sponsor_sats_per_day
 }
 
 impl Default for Settings {

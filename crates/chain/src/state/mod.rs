@@ -15,5 +15,5 @@ pub(crate) use references::UsedReferences;
 pub(crate) use seal_log::SealLog;
 pub use snapshot::Candidacy;
 pub(crate) use snapshot::{Change, Delta, ExtensionDelta, State};
-pub use tables::{complete_request_index, migrate};
+pub use tables::complete_request_index;
 pub(crate) use tree::{BlockTree, TreeNode};

@@ -1,6 +1,6 @@
 //! How deposits become known: from clients, from peers, and from the watches and sightings in blocks. None is taken on trust.
 
-use bitcoin::{BlockHash, OutPoint, Transaction, Txid};
+use bitcoin::{BlockHash, OutPoint, Transaction};
 use books::coins::{Address, FORWARDING_SETS};
 use chain::{Chain, Extension, Peg, Watch};
 use cosign::protocol::context::{Action, Context};
@@ -11,7 +11,7 @@ use deposits::records::Payment;
 use deposits::status::deposits::forwards;
 use policy::priority::Priority;
 use policy::view::announcement::Announcement;
-use primitives::{Epoch, Key, Sender};
+use primitives::{Epoch, Sender};
 use vault::{AddressTerms, SignerSet, Vault};
 
 use super::Custody;
@@ -66,26 +66,6 @@ impl Custody {
         self.tracker.undone.handle_transaction(tx, &self.tracker.records);
     }
 
-    /// Notes that no peer has a wanted transaction. Returns whether the devices should be asked for its payments instead.
-    pub fn do_without_transaction(&mut self, chain: &Chain, txid: Txid) -> bool {
-        self.log.vouching.ask(txid, chain, &self.tracker.records)
-    }
-
-    /// The payments that this node knows `txid` to have made, on any branch.
-    pub fn vouch_for(&self, txid: Txid) -> Vec<Announcement> {
-        self.tracker.records.payments_of(txid).map(|it| it.announcement).collect()
-    }
-
-    /// Takes what a `device` [vouches for](Self::vouch_for).
-    pub fn hear_vouching(&mut self, chain: &Chain, device: Key, payments: Vec<Announcement>) {
-        let Some(books) = self.follower.books() else { return };
-        for payment in payments.into_iter().filter_map(|it| self.log.vouching.hear(device, it, chain)) {
-            if self.tracker.records.payment(payment.announcement.deposit.outpoint).is_none() {
-                self.tracker.track(books, payment);
-            }
-        }
-    }
-
     /// The free watches and the true sightings that this node would have the next block record.
     pub fn offer(&mut self, chain: &Chain) -> Extension {
         let basalt = self.follower.books().zip(self.follower.buried());
@@ -126,7 +106,6 @@ impl Custody {
         log.follow(cx.chain, books, tracker);
         tracker.offer_undone_payments();
         tracker.spenders.end_doubts(cx.chain, books, &tracker.records);
-        log.judge.old_thefts.step(&self.genesis, follower, &tracker.records);
         vaults.iter().for_each(|vault| log.judge.sets.add(vault));
         if follower.current(cx.now).is_none() {
             return;

@@ -131,7 +131,7 @@ fn the_upgrade_takes_up_the_payments_that_release_0_2_0_gave_up_on() {
         for (table, key, value) in old.rows().into_iter().filter(|it| it.0 != "deposits/open") {
             disk.put(table, key, Some(value));
         }
-        deposits::migration::migrate_from_0_2_0(&*disk);
+        upgrade::from_0_2_0::migrate(&*disk);
         disk
     });
 

@@ -486,7 +486,7 @@ fn the_migration_mends_a_feed_of_the_last_release_and_keeps_its_cursors() {
         }
     }
 
-    deposits::migration::migrate_from_0_2_0(&*disk);
+    upgrade::from_0_2_0::migrate(&*disk);
     bench.restart(device(7), disk);
     let rest =
         |bench: &Bench| bench.witness().deposits().feed(&bench.chain, account(1).key(), early[0].next, 9);

@@ -446,34 +446,8 @@ pub(crate) fn upgrade_the_shop(bench: &mut Bench, lacking: &[&str]) {
     {
         disk.put(table, key, Some(value));
     }
-    deposits::migration::migrate_from_0_2_0(&*disk);
+    upgrade::from_0_2_0::migrate(&*disk);
     bench.restart(producer(3), disk);
-}
-
-#[test]
-fn the_upgrade_finds_a_theft_before_a_sweep_that_release_0_2_0_had_read() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    bench.hand_over();
-    finish(&mut bench);
-    bench.unsweepable = Some(Epoch(0));
-    let [stolen, waiting] = [1, 2].map(|owner| bench.deposit(0, &account(owner), 400_000));
-    bench.mine(1);
-    let loot = TxOut { value: Sats(300_000).into(), script_pubkey: open_script(0).to_p2wsh() };
-    let by = bench.ledger.submit(spend_as_old_signers(&bench, &[stolen], vec![loot])).unwrap();
-    bench.mine(BURIED_DEPTH);
-    let said = |bench: &Bench| {
-        [stolen, waiting]
-            .map(|it| bench.nodes[&shop()].deposits().of_transaction(&bench.chain, it.txid).remove(0))
-    };
-    let right = said(&bench);
-    assert!(matches!(right[0].state, DepositState::Stolen { by: thief, .. } if thief == by));
-
-    upgrade_the_shop(&mut bench, &["deposits/lost"]);
-    let at_first = said(&bench);
-    bench.run(Millis(5_000));
-
-    assert_eq!(said(&bench), right);
-    assert!(at_first[0].is_unsure);
 }
 
 /// Release 0.1.0 found no reclaim in such a witness, and noted the block as read.
@@ -517,59 +491,11 @@ fn an_upgraded_node_reads_again_the_blocks_that_could_hold_a_reclaim_from_a_numb
     };
     assert_eq!(run(&mut open(), &bitcoin::Witness::new()), None);
 
-    deposits::migration::migrate_from_0_2_0(&*disk);
+    upgrade::from_0_2_0::migrate(&*disk);
     let mut node = open();
 
     assert!(!node.deposits().has_read_reclaims());
     assert!(matches!(run(&mut node, &witness), Some(DepositState::Reclaimed { by, .. }) if by == spend.txid));
-}
-
-/// That release kept the forward, but not the payment, which alone shows whose the deposit was.
-#[test]
-fn a_new_node_has_a_feed_although_no_server_has_a_payment_that_was_undone_under_release_0_2_0() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    let (fork, deposit) = (bench.ledger.height(), pay_as(&mut bench, 7, 400_000));
-    let rival = rival_of(&bench, deposit.outpoint);
-    mine(&mut bench, 2 + BURIED_DEPTH);
-    seal_offers(&mut bench, shop());
-    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
-    bench.ledger.mine_privately([rival]);
-    bench.mine(1);
-    bench.save(&[]);
-    bench.keeps_stale_blocks = false;
-    let txid = bitcoin::consensus::serialize(&deposit.outpoint.txid);
-    bench.stores[&shop()].put("deposits/undone-transactions", txid, None);
-    upgrade_the_shop(&mut bench, &[]);
-    bench.restart(device(7), MemoryStore::shared());
-    bench.run(Millis(5_000));
-    let (feed, is_whole) = feed_so_far(&bench, shop());
-    assert!(is_whole && !feed.is_empty());
-
-    send_undone_transactions(&mut bench, shop(), peer());
-    let truth = bench.nodes[&shop()].vouch_for(deposit.outpoint.txid);
-    let lie = vec![policy::view::announcement::Announcement {
-        deposit: Deposit { customer: Some(666), ..deposit },
-        ..truth[0]
-    }];
-    let say = |bench: &mut Bench, keys: std::collections::BTreeSet<Key>, word: &Vec<_>| {
-        for key in keys {
-            bench.nodes.get_mut(&peer()).unwrap().hear_vouching(&bench.chain, key, word.clone());
-        }
-        bench.run(Millis(1_000));
-    };
-    // Nobody is believed while the transaction may still come.
-    say(&mut bench, devices(8..15), &lie);
-    assert!(
-        bench.nodes.get_mut(&peer()).unwrap().do_without_transaction(&bench.chain, deposit.outpoint.txid)
-    );
-    for _ in 0..2 {
-        say(&mut bench, &devices(11..15) | &members(0..4), &lie);
-        say(&mut bench, devices(0..4), &truth);
-        assert_eq!(feed_so_far(&bench, peer()), (vec![], false));
-    }
-    say(&mut bench, devices([4]), &truth);
-
-    assert_eq!(whole_feed(&mut bench, peer()), feed);
 }
 
 /// The payment's sighting is sealed. Its theft is in no block, and all who saw that have lost their disks.

@@ -41,7 +41,7 @@ fn each_deposit_is_listed_once_however_reorgs_move_them_between_the_pages() {
             let (page, next) = node.of_account(&bench.chain, account(1).key(), from, 2);
             listed.extend(page.iter().map(|it| it.outpoint));
             let Some(next) = next else { break };
-            assert!(from.replace(next).is_none_or(|from| next < from), "release 0.2.0 would stop here");
+            assert_ne!(from.replace(next), Some(next), "a client stops at a page that leads to itself");
             if rng.random() {
                 while lower.height() <= bench.ledger.height() {
                     lower.mine_privately([]);
@@ -78,7 +78,7 @@ fn rest_of_list(bench: &Bench, node: Key, mut from: u64) -> Vec<OutPoint> {
         let (page, next) = node.of_account(&bench.chain, account(1).key(), Some(from), 1);
         listed.extend(page.iter().map(|it| it.outpoint));
         let Some(next) = next else { return listed };
-        assert!(next < std::mem::replace(&mut from, next), "release 0.2.0 would stop here");
+        assert_ne!(std::mem::replace(&mut from, next), next, "a client stops at a page that leads to itself");
     }
 }
 

@@ -437,9 +437,7 @@ impl Reader<'_> {
             reclaimed_from: None,
             sighted_in: None,
             is_provisional: awaits_sighting,
-            is_unsure: arrival.lacks_paid()
-                || (theft.is_none()
-                    && waits_for.is_some_and(|it| self.log.judge.old_thefts.may_include(output, it))),
+            is_unsure: arrival.lacks_paid(),
             state: credited.map_or_else(DepositState::Uncredited, arrived),
         }
     }

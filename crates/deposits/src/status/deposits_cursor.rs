@@ -1,11 +1,8 @@
 //! The cursor of an account's deposits, which is a position in Basalt's chain.
 //!
 //! A reorg can move a deposit up past the reader. So near the tip, the cursor also names the highest block that the reader has yet to
-//! finish, and so the branch whose order the list keeps. It all fits a JavaScript number: from the highest bit, a flag, the laps that are left,
+//! finish, and so the branch whose order the list keeps. It all fits a JavaScript number: from the highest bit, a flag,
 //! the end of the block's height, a place in it, and part of its hash.
-//!
-//! **Each cursor is below the one before it.** The client of 0.2.0 takes any other for the list's end. So a list uses up a lap
-//! when it starts over, or the end of the height wraps around. Without laps it goes on by position alone, and so it always ends.
 
 use primitives::{BasaltHeight, Digest};
 
@@ -15,7 +12,7 @@ const HEIGHT_BITS: u32 = 8;
 const POSITION_BITS: u32 = HEIGHT_BITS + ORDER_BITS;
 const HASH_BITS: u32 = 14;
 const NAMES_A_BLOCK: u64 = 1 << 52;
-const LAP: u64 = 1 << (POSITION_BITS + HASH_BITS);
+const ABRIDGED_BITS: u32 = POSITION_BITS + HASH_BITS;
 
 /// How far below the tip a cursor names its block.
 const NEAR_THE_TIP: u32 = 128;
@@ -27,19 +24,17 @@ pub(crate) struct Cursors<F> {
 }
 
 impl<F: Fn(BasaltHeight) -> Digest> Cursors<F> {
-    /// The cursor of the page that starts at `position`, and follows the one that `previous` led to.
-    pub(crate) fn after(&self, previous: Option<u64>, position: u64) -> u64 {
+    /// The cursor of the page that starts at `position`.
+    pub(crate) fn at(&self, position: u64) -> u64 {
         if height_of(position).plus(NEAR_THE_TIP) < self.tip {
             return position;
         }
-        let cursor = NAMES_A_BLOCK | self.abridge(position);
-        let mut laps = (0..NAMES_A_BLOCK / LAP).rev().map(|left| cursor + left * LAP);
-        laps.find(|&it| previous.is_none_or(|previous| it < previous)).unwrap_or(position)
+        NAMES_A_BLOCK | self.abridge(position)
     }
 
     /// Whether `cursor` stands for `position` on this branch.
     pub(crate) fn leads_to(&self, cursor: u64, position: u64) -> bool {
-        cursor % LAP == self.abridge(position)
+        cursor % (1 << ABRIDGED_BITS) == self.abridge(position)
     }
 
     fn abridge(&self, position: u64) -> u64 {
@@ -76,24 +71,10 @@ mod tests {
     }
 
     #[test]
-    fn a_list_that_keeps_starting_over_descends_and_then_goes_by_position() {
-        let (position, mut previous) = (1_000 << ORDER_BITS, u64::MAX);
-        for branch in 0..100 {
-            let cursor = on(branch, 1_000).after(Some(previous), position);
-            assert!(cursor < std::mem::replace(&mut previous, cursor));
-            if cursor == position {
-                return assert!(branch >= 4);
-            }
-        }
-        panic!("the list never ends");
-    }
-
-    #[test]
-    fn each_cursor_of_a_list_is_below_the_one_before() {
-        let (cursors, mut previous) = (on(0, 1_060), None);
+    fn a_cursor_names_its_block_only_near_the_tip() {
+        let cursors = on(0, 1_060);
         for position in (900..=1_060).rev().flat_map(|height| [9, 8].map(|it| (height << ORDER_BITS) + it)) {
-            let cursor = cursors.after(previous, position);
-            assert!(previous.replace(cursor).is_none_or(|it| cursor < it));
+            let cursor = cursors.at(position);
             assert!(finds(&cursors, cursor, position));
             assert_eq!(cursor >= NAMES_A_BLOCK, position >> ORDER_BITS >= 932);
         }
@@ -103,7 +84,7 @@ mod tests {
     fn a_cursor_lasts_while_its_branch_grows_and_fits_a_javascript_number() {
         let position = (900_000 << ORDER_BITS) + 77;
         for tip in [900_000, 900_128, 900_129] {
-            let cursor = on(0, tip).after(None, position);
+            let cursor = on(0, tip).at(position);
             assert!(cursor < 1 << 53);
             assert!(finds(&on(0, tip + 5_000), cursor, position));
             assert_eq!(finds(&on(1, tip + 1), cursor, position), tip > 900_128);

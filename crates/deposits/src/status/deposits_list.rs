@@ -30,7 +30,7 @@ impl Reader<'_> {
         };
         let (page, next) =
             self.page(account, self.tracker.records.of_account(account, position), limit, counts);
-        (page, next.map(|next| self.cursors(undone).after(from, next)))
+        (page, next.map(|next| self.cursors(undone).at(next)))
     }
 
     fn place_of(&self, account: Key, cursor: u64) -> Option<Place> {

@@ -54,6 +54,11 @@ async fn every_withdrawal_from_release_0_2_0_is_paid_once_and_in_order() {
     expect_every_withdrawal_to_be_paid(Released::of("0.2.0").await).await;
 }
 
+#[tokio::test]
+async fn every_withdrawal_from_release_0_3_0_is_paid_once_and_in_order() {
+    expect_every_withdrawal_to_be_paid(Released::of("0.3.0").await).await;
+}
+
 async fn expect_every_withdrawal_to_be_paid(mut network: Released) {
     network.upgrade().await;
 
@@ -95,6 +100,11 @@ async fn a_deposit_to_an_address_from_before_is_credited_and_no_earlier_payment_
 #[tokio::test]
 async fn the_addresses_the_deposits_and_the_feed_of_release_0_2_0_are_kept() {
     expect_deposits_to_go_on(Released::of("0.2.0").await).await;
+}
+
+#[tokio::test]
+async fn the_addresses_the_deposits_and_the_feed_of_release_0_3_0_are_kept() {
+    expect_deposits_to_go_on(Released::of("0.3.0").await).await;
 }
 
 async fn expect_deposits_to_go_on(mut network: Released) {

@@ -1,13 +1,12 @@
-//! The rows about deposits that earlier releases stored.
+//! The rows of release 0.1.0.
 //!
-//! All the addresses of release 0.1.0 were plain, so its rows have no place for a customer number. No block holds its addresses or payments, so each is
+//! None of its blocks has the extension. All its addresses were plain, so its rows have no place for a customer number. No block holds its addresses or payments, so each is
 //! queued to be offered.
 
 use books::coins::Address;
+use deposits::records::{self, PAYMENTS, Payment};
+use deposits::{unsighted, watchlist};
 use store::{Store, rewrite_table};
-
-use super::records::{self, PAYMENTS, Payment};
-use super::{feed, learnt_late, old_thefts, spenders, unsighted, waiting, watches, watchlist};
 
 /// An address's epoch, account and fee limit.
 const WATCHED_BYTES: usize = 4 + 32 + 8;
@@ -24,10 +23,11 @@ const DROPPED: [&str; 5] = [
 ];
 
 /// How `None` is encoded.
-const NO_CUSTOMER: u8 = 0;
+const NONE: u8 = 0;
 
-/// Brings the rows of release 0.1.0 to the format of release 0.2.0.
+/// Brings them to the format of release 0.2.0.
 pub fn migrate(store: &dyn Store) {
+    rewrite_table(store, "chain/deltas", |_, delta| Some([&delta[..], &[NONE]].concat()));
     rewrite_table(store, watchlist::OWN.name(), |key, row| {
         let row = with_no_customer(row, WATCHED_BYTES);
         if let (Ok(address), Ok(watched)) = (key.try_into(), borsh::from_slice(&row)) {
@@ -45,20 +45,8 @@ pub fn migrate(store: &dyn Store) {
     DROPPED.into_iter().for_each(|table| rewrite_table(store, table, |_, _| None));
 }
 
-/// Release 0.2.0 kept no claims, and after a deep reorg its feed could lack rows. Both follow from the sealed blocks.
-/// It also kept what release 0.1.0 had made of reclaims, and gave up on aged payments and, too early, on expired epochs.
-/// It did not record whose deposits a theft had taken before their sweep, and missed the theft of a payment that it learnt of later.
-pub fn migrate_from_0_2_0(store: &dyn Store) {
-    feed::start_over(store);
-    spenders::doubt_reclaims(store);
-    waiting::reopen_unspent(store);
-    learnt_late::doubt_unspent(store);
-    old_thefts::look_for_them(store);
-    watches::bring_back_an_epoch(store);
-}
-
 fn with_no_customer(mut row: Vec<u8>, after_limit: usize) -> Vec<u8> {
-    row.insert(after_limit.min(row.len()), NO_CUSTOMER);
+    row.insert(after_limit.min(row.len()), NONE);
     row
 }
 
