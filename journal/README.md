@@ -62,6 +62,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [references](references.md): each reference once, by a rule of the chain.
 - [upgrade](upgrade.md): changing the rules of a network that is running.
 - [amendments](amendments.md): both layers change the fee settings and the rules, and stragglers stop.
+- [rolling-upgrades](rolling-upgrades.md): one value for the rules, an envelope that old builds skip, and amendments that wait for every quorum.
 - [supply](supply.md): a check, apart from the executor, that no block mints.
 - [lottery](lottery.md): what stands in for proof of work.
 - [storage](storage.md): the chain's state, in memory and on disk.

@@ -13,11 +13,9 @@ use primitives::{BasaltHeight, Epoch, Key, Millis, Sats};
 use store::{MemoryStore, Store};
 use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
 
-use crate::attribution::{feed_so_far, rival_of, send_undone_transactions, whole_feed};
-use crate::bench::{Bench, COIN, EPOCH_BLOCKS, devices, members, open_script};
+use crate::bench::{Bench, COIN, EPOCH_BLOCKS, open_script};
 use crate::deposit_log::{of_sightings, paid, seal_offers, tell_of};
 use crate::deposits::{sign_as_old_signers, spend_as_old_signers};
-use crate::feed::pay_as;
 use crate::forgetting::outlast_forwarding;
 use crate::forwarding::{LIMIT, mine, pay, reclaim, shop, state};
 use crate::recycling::finish;

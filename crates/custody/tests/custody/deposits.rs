@@ -372,12 +372,16 @@ fn nothing_is_signed_on_a_sealed_chain_with_a_credit_that_basalt_does_not_show()
 
 /// Both layers amend the rules, and a seal brings that into force. No payout has posted it yet.
 pub(crate) fn amend_to_the_second_rules(bench: &mut Bench) {
+    amend_the_rules(bench, chain::Rules::SECOND);
+}
+
+pub(crate) fn amend_the_rules(bench: &mut Bench, rules: chain::Rules) {
     let amendment = chain::Amendment {
         number: 1,
         last_height: primitives::Height::MAX,
         devices: 11,
         weight_percent: 50,
-        change: chain::Amended::Rules(2),
+        change: chain::Amended::Rules(rules.version()),
     };
     // It then comes into force well after a handover, which would post it on its way.
     bench.grow(5);

@@ -44,6 +44,7 @@ mod passing_over;
 mod paying;
 mod pins;
 mod pledging;
+mod postings;
 mod prices;
 mod queue_first;
 mod recovery;

@@ -156,3 +156,31 @@ async fn the_addresses_and_payments_from_before_enter_the_sealed_log() {
         network.basalt().faucet(vec![TxOut { value: Amount::ONE_BTC, script_pubkey }], None).await.unwrap();
     network.until("follower", &format!("deposits/{txid}"), |it| it[0]["state"] == "unconfirmed").await;
 }
+
+#[tokio::test]
+async fn a_device_shows_how_much_of_each_layer_is_ready_for_the_new_rules_and_a_follower_only_the_devices() {
+    let mut network = Released::of("0.3.0").await;
+    network.upgrade().await;
+    let newest = |all: &Value| {
+        all["readiness"]["sets"].as_array().and_then(|it| it.last()).cloned().unwrap_or_default()
+    };
+    let is_whole = |layer: &Value| layer["total"].is_u64() && layer["ready"] == layer["total"];
+
+    let all = network
+        .until("device-1", "amendments", |all| {
+            is_whole(&newest(all)["devices"]) && is_whole(&newest(all)["members"])
+        })
+        .await;
+
+    assert_eq!(
+        (&all["rules"], &all["readiness"]["rules"], &newest(&all)["holds_up"]),
+        (&json!(2), &json!(3), &json!(false))
+    );
+    let seen = network.until("follower", "amendments", |all| is_whole(&newest(all)["devices"])).await;
+    assert!(newest(&seen)["members"].is_null());
+    let metrics = network.metrics("device-1").await;
+    assert!(
+        metrics.contains("larkspur_rules 2") && metrics.contains("larkspur_rules_ready_ratio{"),
+        "{metrics}"
+    );
+}

@@ -152,6 +152,18 @@ impl Released {
         until(&format!("{node} has the answer to {path}"), async || ask().await.filter(&holds)).await
     }
 
+    pub(crate) async fn metrics(&self, node: &str) -> String {
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        client
+            .get(format!("{}/metrics", self.url(node, OPERATOR_PORT)))
+            .send()
+            .await
+            .unwrap()
+            .text()
+            .await
+            .unwrap()
+    }
+
     pub(crate) fn client(&self, node: &str) -> api::Client {
         api::Client::new(self.url(node, OPERATOR_PORT))
     }

@@ -1,14 +1,13 @@
-#!/usr/bin/env python3
 """Upgrades a network from the last release node by node under load, amends its rules, and judges the run.
 
 The nodes upgrade in a random order across a recycle, while others crash. Some devices and pools stay on the release until the new rules
-have halted them, and then upgrade too. No operator confirms or overrides anything. scripts/upgrade builds the two programs and runs this.
+have halted them, and then upgrade too. No operator confirms or overrides anything, and the probe questions every node throughout.
+scripts/upgrade builds the two programs and runs this.
 """
 
 import argparse
 import json
 import random
-import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -16,7 +15,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).resolve().parent.parent
+from campaign import mishaps, play
+
+CHECKER = Path(__file__).resolve().parent
 NEWEST_RULES, BLOCK_SECONDS = 3, 30
 Event = dict[str, Any]
 
@@ -34,7 +35,28 @@ class Size:
     peak_per_hour: int
 
 
-POOLS = [0.28, 0.18, 0.12, 0.10, 0.055, 0.045, 0.035, 0.03, 0.022, 0.018, 0.015, 0.012, 0.01, 0.009, 0.008, 0.007, 0.006, 0.005, 0.004, 0.004]
+POOLS = [
+    0.28,
+    0.18,
+    0.12,
+    0.10,
+    0.055,
+    0.045,
+    0.035,
+    0.03,
+    0.022,
+    0.018,
+    0.015,
+    0.012,
+    0.01,
+    0.009,
+    0.008,
+    0.007,
+    0.006,
+    0.005,
+    0.004,
+    0.004,
+]
 FULL = Size(15, 11, POOLS, ["device:0", "device:9", "producer:5", "producer:10", "producer:17"], 480, 50, 4_000, 10_000)
 SMALL = Size(7, 5, [0.45, 0.3, 0.22, 0.03], ["device:1", "producer:3"], 200, 100, 200, 600)
 
@@ -107,6 +129,7 @@ def flaws(size: Size, out: Path, is_timed: bool) -> Iterator[str]:
         yield f"the run ended under version {figures['rules']} of the rules"
     if is_timed and figures["wait_blocks"]["p99"] > figures["ideal_wait_blocks"]["p99"] + 1:
         yield "the p99 wait is over a block longer than the ideal payer's"
+    yield from mishaps(out)
     logs = {log: log.read_text(errors="replace") for log in (out / "cluster").glob("*/*log")}
     yield from (f"{log} shows a ban" for log, text in logs.items() if "dropped a peer" in text)
     halted = {log.parent.name.replace("-", ":") for log, text in logs.items() if f"follows version {NEWEST_RULES} of the rules" in text}
@@ -118,7 +141,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", required=True, help="this build's `larkspur`")
     parser.add_argument("--released", required=True, help="the last release's")
-    parser.add_argument("--out", type=Path, default=ROOT / "out/rolling-upgrade")
+    parser.add_argument("--out", type=Path, default=Path("out/rolling-upgrade"))
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--small", action="store_true", help="seven devices, four pools and a light load, whose waits are not judged")
     parser.add_argument("--separate-signers", action="store_true")
@@ -129,16 +152,12 @@ def main() -> int:
     size.epoch_blocks, size.speed = args.epoch_blocks or size.epoch_blocks, args.speed or size.speed
 
     file, out = args.out / "scenario.json", args.out / "run"
-    shutil.rmtree(out, ignore_errors=True)
     args.out.mkdir(parents=True, exist_ok=True)
     file.write_text(json.dumps(scenario(size, args.seed, args.separate_signers)))
-    options = [f"--nodes={len(size.pools)}", f"--speed={size.speed}", f"--seed={args.seed}", f"--release-binary={args.released}"]
-    for command in (
-        [args.binary, "scenario", file, "--out", out, *options],
-        [ROOT / ".venv/bin/python", ROOT / "testing/checker/check.py", out],
-    ):
-        if status := subprocess.run(command, check=False).returncode:
-            return status
+    status = play(args.binary, file, out, size.speed, args.seed, released=args.released)
+    if status or subprocess.run([sys.executable, CHECKER / "check.py", out], check=False).returncode:
+        print(*(out / "lab.log").read_text().splitlines()[-30:], f"The run in {out} failed.", sep="\n")
+        return 1
     found = list(flaws(size, out, is_timed=not args.small))
     print("\n".join(found) or "The rolling upgrade passed.")
     return 1 if found else 0
