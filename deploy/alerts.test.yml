@@ -147,7 +147,7 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: { severity: page, instance: a }
-            exp_annotations: { summary: "a is cold; if its disk has not been restored or replaced since it was last warm, run `larkspur device confirm-disk`" }
+            exp_annotations: { summary: "a needs its operator; `larkspur device status` says why, and names the command that ends its wait" }
 
   - name: the old books of a node that has lost Basalt raise nothing
     interval: 1m

@@ -21,7 +21,7 @@ groups:
         expr: larkspur_device_needs_confirmation == 1
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} is cold; if its disk has not been restored or replaced since it was last warm, run `larkspur device confirm-disk`" }
+        annotations: { summary: "{{ $labels.instance }} needs its operator; `larkspur device status` says why, and names the command that ends its wait" }
 
       # The best-connected host's view, so that one host's bad link pages nobody.
       - alert: LarkspurQuorumLost

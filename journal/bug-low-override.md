@@ -43,3 +43,7 @@ With the fix taken out, the tests of the fault failed. The run that first showed
 - **An override with `discard_record` that was refused during its wait had already erased the record.** The record is now discarded only when the override takes effect.
 
 `a_confirmation_that_comes_before_basalt_is_read_is_checked_and_a_refused_override_discards_nothing` covers both, and failed with the first fix taken out. Both of the attack's runs now pass.
+
+## Later
+
+The override now names a block, and waits for every device. [override-names-a-block](override-names-a-block.md) has why we changed our mind about the devices that cannot be asked.

@@ -4,6 +4,8 @@ use primitives::SealNumber;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::BlockRef;
+
 /// Whom a device waits for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rejoining {
@@ -26,17 +28,26 @@ pub struct Rejoining {
     pub new_disks: Vec<u8>,
 }
 
-/// An operator's word in place of that of the missing devices.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// An operator's word in place of that of the missing devices. It has either `block` or `newest_seal`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Vouch {
-    /// The greatest `seal_number` of any node, running or not.
-    #[schema(value_type = u64)]
-    pub newest_seal: SealNumber,
+    /// The highest `sealed` block of any node, running or not. The device votes for no rival of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub block: Option<BlockRef>,
+    /// The greatest `seal_number` of any node instead. A number is easily mistyped, so it allows neither `absent` nor `force`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub newest_seal: Option<SealNumber>,
+    /// The seats of the devices whose answers it does not wait for. If one of them holds a later block as final, saved withdrawals can be lost.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<u32>)]
+    pub absent: Vec<u8>,
     /// Whether the device first forgets its votes, its pledges and its marks. That is only for a record which names something that no node has.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub discard_record: bool,
-    /// Whether it goes on although its peers or Basalt contradict the number. That is only for a seal that no node has any more, or a peer that lies.
+    /// Whether it goes on whoever is silent, and although its peers or Basalt show a later block. That is only for a block that no node has
+    /// any more, or a peer that lies.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
 }

@@ -13,7 +13,7 @@
 //! | `votes`, `word` | What devices sign for each other and for roll calls. |
 //! | `sign_state`, `pledges`, `marks`, `frontier`, `pause`, `record` | What a device must not forget. |
 //! | `storage` | The record's two copies, on the disk and in the anchor, and which of them counts. |
-//! | `testimony`, `rounds`, `recovery` | How a device that has no anchor comes to be trusted again. |
+//! | `testimony`, `rounds`, `newest`, `recovery` | How a device that has no anchor comes to be trusted again. |
 //! | `permit` | What a device may sign meanwhile. |
 //! | `signer` | The handle. |
 //! | `voting`, `spending`, `requests`, `rejoining`, `founding`, `sworn`, `origin`, `pausing`, `released` | The requests that it takes. |
@@ -24,6 +24,7 @@ mod hot_key;
 mod keys;
 mod marks;
 mod meter;
+mod newest;
 mod nonces;
 mod origin;
 mod pause;
@@ -53,13 +54,14 @@ pub use frontier::Frontier;
 pub use hot_key::{Certificate, Start};
 pub use marks::Marks;
 pub use meter::{Hardware, Purpose};
+pub use newest::Newest;
 pub use nonces::{MAX_SESSION_INPUTS, Nonces, NoncesId, PartialSignatures, SecretNonces, SpareNonce};
 pub use origin::Origin;
 pub use pause::{BelievedTime, Expiry};
 pub use permit::{Act, Wait};
 pub use record::MAX_RECORD_BYTES;
 pub use recovery::{Basalt, LEASE};
-pub use rejoining::{Absence, CONFIRM_COMMAND, Lost, Standing, Unconfirmable};
+pub use rejoining::{Absence, CONFIRM_COMMAND, Lost, OVERRIDE_COMMAND, Standing, Unconfirmable};
 pub use requests::presence_digest;
 pub use rounds::Awaited;
 pub use sign_state::{Decision, SignState};

@@ -3,7 +3,7 @@
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
 use chain::Chain;
-use primitives::{Key, SealNumber};
+use primitives::{BlockId, Key, SealNumber};
 
 use crate::marks::Marks;
 use crate::recovery::{Recovery, State, meets_every_seal};
@@ -51,6 +51,12 @@ pub enum Wait {
         "is cold after a deadline, and waits for a seal or a buried payout that is younger than its start"
     )]
     BuriedPayout,
+    /// It has been overridden with a block that is not final here.
+    #[error(
+        "votes only along {0}, which its operator has named, and is cold until that is sealed; if this lasts, give more devices the same \
+         override, and check that the producers build on that block"
+    )]
+    Floor(BlockId),
     /// It may have voted in this round, or given a word that still counts, before it lost its record.
     #[error("votes nil until the rounds and roll calls that it may have taken part in have ended")]
     Rounds,
@@ -87,6 +93,7 @@ impl State {
                 require(!self.awaits_its_handover(chain, own), Wait::Handover)
             }
             (Recovery::Informed { .. }, _) => Err(self.why_cold(chain, own)),
+            (Recovery::Bound { floor }, _) => Err(Wait::Floor(floor)),
             (Recovery::Warm, Act::Pledge(_)) => {
                 require(self.agreed_height >= chain.office().signers.deadline(), Wait::Deadline)
             }
@@ -95,7 +102,7 @@ impl State {
     }
 
     fn is_beyond_its_frontier(&self, number: SealNumber, round: u32) -> bool {
-        let frontier = self.record.frontier.filter(|_| self.is_warm());
+        let frontier = self.record.frontier.filter(|_| self.is_warm() || self.floor().is_some());
         let in_open_seal = self
             .rounds
             .passed_in_open_seal

@@ -8,20 +8,23 @@
 //!                           eight witnesses and the end of its rounds, and after a deadline a final stamp;
 //!       five witnesses      or else a buried payout that relies on its stamp
 //! Cold ───────────────▶ Informed ───────────────▶ Warm
-//!   └───────────────────────┴──────────────────────▲
-//!       the founding mark, or its operator's word
+//!   ├───────────────────────┴──────────────────────▲
+//!   │   the founding mark, or its operator's word  │ a seal at or above that block
+//!   └───────────────────▶ Bound ───────────────────┘
+//!       an override that names an unsealed block
 //! ```
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use chain::{Chain, Office, RequestStatus};
-use primitives::{BasaltHeight, BlockId, Digest, Epoch, Key, Millis, RequestId, SealNumber, StatementId};
+use chain::{Chain, Office, Relation, RequestStatus};
+use primitives::{BasaltHeight, BlockId, Digest, Epoch, Key, Millis, RequestId, StatementId};
 use vault::Federation;
 
 use crate::frontier::Frontier;
 use crate::hot_key::Start;
 use crate::marks::Marks;
+use crate::newest::Newest;
 use crate::pause::Timer;
 use crate::record::{Identity, Record};
 use crate::rounds::{Abstentions, Rounds};
@@ -34,7 +37,7 @@ pub const LEASE: Millis = Millis(8_000);
 /// By then every roll call that holds a word from before this start has ended, even by a clock that is 1% slow.
 const OLD_WORDS_EXPIRE_AFTER: Millis = Millis(LEASE.0 + LEASE.0 / 100);
 
-/// How far a device can trust its record. Within one process it only moves down this list, unless the operator discards the record.
+/// How far a device can trust its record. Within one process it only moves down this list, unless it is overridden.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Recovery {
     /// The record may lack anything, and the anchor holds none of it. The device has cast no vote and signed no payout since it started.
@@ -44,6 +47,12 @@ pub(crate) enum Recovery {
     Informed {
         /// The last stamp that it has signed.
         stamp: Option<RequestId>,
+    },
+    /// The record may lack anything, but every block that was final at the start is `floor` or one of its ancestors. The device votes
+    /// only along that block, so what it seals again undoes nothing. The anchor holds none of it, so a restart leaves the device cold.
+    Bound {
+        /// It is not final here.
+        floor: BlockId,
     },
     /// The record holds every pledge that could still be called in, and marks as high as any that the device has stated. If it has a
     /// frontier, it holds the device's lock and its votes beyond that. The anchor gets each change before a signature leaves.
@@ -89,8 +98,8 @@ pub(crate) struct State {
     pub(crate) was_unused: bool,
     /// Whether a vote of its own has since shown that mark to be [false](crate::founding).
     pub(crate) had_a_false_mark: bool,
-    /// The newest seal that any node holds, if the operator has vouched for that.
-    pub(crate) vouched: Option<SealNumber>,
+    /// What the operator has vouched for, until the chain holds it.
+    pub(crate) vouched: Option<Newest>,
     /// Secret, and different at every start.
     pub(crate) entropy: [u8; 32],
     started_at: Millis,
@@ -157,6 +166,11 @@ impl State {
 
     pub(crate) fn is_warm(&self) -> bool {
         self.recovery == Recovery::Warm
+    }
+
+    pub(crate) fn floor(&self) -> Option<BlockId> {
+        let Recovery::Bound { floor } = self.recovery else { return None };
+        Some(floor)
     }
 
     /// Whether it has anything left to learn from the other devices.
@@ -235,12 +249,12 @@ impl State {
         let progress =
             |it: &Self| (it.recovery, it.record.frontier, it.rounds.passed_in_open_seal, it.rounds.passed);
         let before = progress(self);
-        if self.vouched.take_if(|newest| *newest <= chain.last_seal_number()).is_some() {
-            self.record_mut().frontier.get_or_insert(Frontier::START);
-            if self.is_past_a_deadline(chain) {
-                self.note_emergency(chain);
-            }
-            self.become_warm(own, "its operator has vouched for the newest seal");
+        let vouched = self.vouched.and_then(|newest| newest.floor(chain));
+        if vouched.is_some() {
+            self.vouched = None;
+        }
+        if let Some(floor) = vouched.or(self.floor()) {
+            self.keep_to(floor, chain, own);
         } else if self.is_warm() || !self.is_key_in_use(own) {
             let witnesses = Vec::from_iter(self.witnesses(chain, own).map(|it| it.testimony.clone()));
             self.rounds.hear(&witnesses, meets_every_seal(chain.federation()), chain.last_seal_number());
@@ -255,6 +269,30 @@ impl State {
         }
         let has_moved = before != progress(self);
         self.heard(chain, own).filter(|_| has_moved).filter_map(|(_, it)| it.testimony.lock.clone()).collect()
+    }
+
+    /// Takes it as given that no block beside or above `floor` was final at the start. **Saved withdrawals can be lost if one was.**
+    fn keep_to(&mut self, floor: BlockId, chain: &Chain, own: Key) {
+        if chain.relation(floor, chain.sealed()) == Relation::Conflicting {
+            tracing::warn!(
+                "the other devices have made a rival of {floor} final, so this one rejoins them instead"
+            );
+            self.recovery = Recovery::Cold;
+            return;
+        }
+        if self.record.frontier.is_none() {
+            self.record_mut().frontier = Some(Frontier::START);
+        }
+        if floor.height > chain.sealed().height {
+            // The anchor of a device that was warm must not bring it back without the floor.
+            self.is_dirty |= self.is_warm();
+            self.recovery = Recovery::Bound { floor };
+            return;
+        }
+        if self.is_past_a_deadline(chain) {
+            self.note_emergency(chain);
+        }
+        self.become_warm(own, "the block that its operator has named is final");
     }
 
     fn take_frontier(&mut self) {
@@ -386,6 +424,10 @@ impl State {
         let others = chain.federation().devices().iter().filter(move |&&device| device != own);
         let answers = others.filter_map(|device| Some((device, self.answers.of(device)?)));
         answers.filter(|(_, answer)| answer.is_reached(chain, self.position(chain)))
+    }
+
+    pub(crate) fn is_unheard(&self, chain: &Chain, own: Key, device: &Key) -> bool {
+        *device != own && self.heard(chain, own).all(|(heard, _)| heard != device)
     }
 
     /// A new device is no witness until its handover is buried, because it knows nothing of the payouts from the address before it.

@@ -3,11 +3,12 @@
 use std::fmt;
 
 use chain::{Action, BURIED_DEPTH, Chain, Request, Seal};
-use primitives::{BlockId, Digest, Key, Millis, SealNumber};
+use primitives::{BlockId, Digest, Key, Millis};
 
 use crate::frontier::Frontier;
 use crate::marks::Marks;
 use crate::meter::Purpose;
+use crate::newest::Newest;
 use crate::permit::{Act, Wait};
 use crate::record::Record;
 use crate::recovery::{Basalt, LEASE, Recovery, State, meets_every_seal};
@@ -18,6 +19,9 @@ use crate::testimony::Testimony;
 
 /// What an operator runs to confirm a disk.
 pub const CONFIRM_COMMAND: &str = "larkspur device confirm-disk";
+
+/// What an operator runs to override a device.
+pub const OVERRIDE_COMMAND: &str = "larkspur device override";
 
 /// A device that is still cold by then may stay so for good: its round may lack a quorum, or its witnesses may lie.
 const LONGEST_WAIT: Millis = Millis(60_000);
@@ -79,17 +83,19 @@ impl fmt::Display for Absence {
         }
         match (self.needs_operator, self.has_record) {
             (false, _) => {}
-            (true, _) if !self.is_cold => {
-                f.write_str("if this lasts, too few devices know those rounds, and it needs the override; ")?
-            }
+            (true, _) if !self.is_cold => write!(
+                f,
+                "if this lasts, too few devices know those rounds, so run `{OVERRIDE_COMMAND} --block HEIGHT:HASH`; "
+            )?,
             (true, true) => write!(
                 f,
-                "if its disk has not been restored or replaced since it was last warm, run `{CONFIRM_COMMAND}`; "
+                "if its disk has not been restored or replaced since it was last warm, run `{CONFIRM_COMMAND}`; if it has, and too few other \
+                 disks can be confirmed, run `{OVERRIDE_COMMAND} --block HEIGHT:HASH`; "
             )?,
             (true, false) => write!(
                 f,
-                "its disk has no record, so other operators must run `{CONFIRM_COMMAND}`, or else it needs the override; if the network really is new, post \
-                 {{\"newest_seal\": 0}} to /v1/operator/rejoining; "
+                "its disk has no record, so other operators must run `{CONFIRM_COMMAND}`, or if too few can, run \
+                 `{OVERRIDE_COMMAND} --block HEIGHT:HASH`; if the network really is new, run `{OVERRIDE_COMMAND} --new-network`; "
             )?,
         }
         f.write_str("see \"Devices that wait to rejoin\" in the runbook")
@@ -120,6 +126,11 @@ impl Signer {
     /// Whether a device with this record has anything left to learn from the others.
     pub fn is_asking(&self) -> bool {
         self.lock().state.is_asking()
+    }
+
+    /// A block that may be final at another node, and is not here. **The device must propose and vote for no rival of it.**
+    pub fn floor(&self) -> Option<BlockId> {
+        self.lock().state.floor()
     }
 
     /// What this device answers when another asks.
@@ -216,6 +227,19 @@ impl Signer {
         locks.map(|lock| lock.candidate.statement.block).collect()
     }
 
+    /// The seats of the devices that may hold a seal or a lock which this one lacks, for all that their answers show.
+    ///
+    /// There are none if five witnesses have answered, since one of those has signed every seal. Short of that, any one device may be the
+    /// last with an intact disk.
+    pub fn unaccounted_for(&self, chain: &Chain) -> Vec<u8> {
+        let (Some(own), state) = (self.device_key(chain), &self.lock().state) else { return Vec::new() };
+        if state.witnesses(chain, own).count() >= meets_every_seal(chain.federation()) {
+            return Vec::new();
+        }
+        let seats = (0..).zip(chain.federation().devices());
+        seats.filter(|(_, device)| state.is_unheard(chain, own, device)).map(|(seat, _)| seat).collect()
+    }
+
     /// What the record has and `chain` lacks, because its store is old or new.
     pub fn lost(&self, chain: &Chain) -> Lost {
         let state = &self.lock().state;
@@ -279,7 +303,7 @@ impl Signer {
             stamped.is_some_and(|it| state.basalt.height >= it.basalt_height.plus(4 * BURIED_DEPTH))
         };
         let needs_operator_at = match wait {
-            Wait::KeyInUse | Wait::Founders => Millis::MAX,
+            Wait::KeyInUse | Wait::Founders | Wait::Floor(_) => Millis::MAX,
             // It has become warm without a frontier, which matters only once there is a quorum again.
             Wait::Rounds
                 if !is_cold && state.heard(chain, own).count() + 1 >= chain.federation().threshold() =>
@@ -298,9 +322,7 @@ impl Signer {
             is_cold,
             has_record,
             needs_operator: now >= needs_operator_at,
-            unheard: seats_where(&|device| {
-                *device != own && state.heard(chain, own).all(|(heard, _)| heard != device)
-            }),
+            unheard: seats_where(&|device| state.is_unheard(chain, own, device)),
             new_disks: seats_where(&|device| {
                 if *device == own {
                     !has_record
@@ -338,11 +360,11 @@ impl Signer {
         confirmable(state).map(|_| !state.is_warm())
     }
 
-    /// The override. The device becomes warm as soon as it holds the seal `newest`, whatever it may have forgotten. It then counts as a
-    /// liar until a younger block is final.
-    pub fn vouch_for_seal(&self, newest: SealNumber) {
+    /// The override. Once the device holds `newest`, it votes only along that block, whatever it may have forgotten, and is warm as soon as
+    /// the block is final. It then counts as a liar until a younger block is.
+    pub fn vouch_for(&self, newest: impl Into<Newest>) {
         let state = &mut self.lock().state;
-        state.vouched = state.is_asking().then_some(newest);
+        state.vouched = state.is_asking().then_some(newest.into());
     }
 
     /// Forgets the votes, the lock, the pledges and the marks, for when they name something that no node has. The device is then cold.

@@ -82,7 +82,10 @@ impl Signer {
             let permits = |act| state.permits(chain, secret.key(), act).is_ok();
             let assurance = if permits(Act::GiveWord) {
                 Assurance::Full
-            } else if permits(Act::TakePart) && state.unreached_marks(chain).is_none() {
+            } else if permits(Act::TakePart)
+                && state.unreached_marks(chain).is_none()
+                && state.floor().is_none()
+            {
                 Assurance::Seals
             } else {
                 let is_of_use = state.basalt.height >= chain.office().signers.deadline();

@@ -39,7 +39,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         let lock =
             Lock { polka: Polka { round: 0, prevotes: Default::default() }, candidate: candidate.clone() };
         let steps: [&dyn Fn(); 5] = [
-            &|| signer.vouch_for_seal(SealNumber::ZERO.next()),
+            &|| signer.vouch_for(SealNumber::ZERO.next()),
             &|| assert!(signer.propose(chain, 0, candidate.clone(), None).is_some()),
             &|| assert!(signer.vote(chain, 0, Choice::Prevote(id)).is_some()),
             &|| assert!(signer.vote(chain, 0, Choice::Precommit(Arc::new(lock.clone()))).is_some()),

@@ -65,7 +65,7 @@ impl MarkPromise {
             signer.commit(chain).expect("the disk is sound");
         };
         let (mut height, mut others, mut now) = (false_tip, [below; 4], Millis::ZERO);
-        signer.vouch_for_seal(SealNumber::ZERO);
+        signer.vouch_for(SealNumber::ZERO);
         step(height, now);
 
         let (witness, mut question, mut is_counted) = (signer.testify(chain), None, false);

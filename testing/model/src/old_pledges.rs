@@ -93,7 +93,7 @@ impl PledgePromise {
                 }
                 Event::Wipe => ((signer, disk), seals) = (boot(MemoryStore::shared()), witnessed),
                 Event::BuriedPayout => {
-                    signer.vouch_for_seal(SealNumber::ZERO);
+                    signer.vouch_for(SealNumber::ZERO);
                     has_pledged = false;
                 }
             }

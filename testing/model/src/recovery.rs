@@ -185,7 +185,7 @@ impl Search {
                     other.word(chain, challenge, None, Assurance::Full)
                 };
                 let signer = Self::cold_signer(chain, 0);
-                signer.vouch_for_seal(SealNumber::ZERO);
+                signer.vouch_for(SealNumber::ZERO);
                 Self::follow(&signer, chain, true);
                 signer.hear_words(chain, challenge, &Vec::from_iter((0..stated_deadline).filter_map(word)));
                 signer.permits(chain, Act::Pledge(Txid::from_byte_array(PAYOUT))).is_ok()

@@ -77,7 +77,7 @@ impl Search {
         let mut height = BasaltHeight(first.office().signers.deadline().0 - 1);
         assert_eq!(height.plus(3), second.office().signers.deadline());
         let (mut counted, mut has_seen_one) = (None, false);
-        signer.vouch_for_seal(SealNumber::ZERO);
+        signer.vouch_for(SealNumber::ZERO);
         for event in [Event::Word].iter().chain(history) {
             match event {
                 Event::BasaltBlock => height = height.plus(1),

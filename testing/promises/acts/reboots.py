@@ -75,11 +75,12 @@ def restored_quorum(stage: Stage) -> None:
     time.sleep(8)
     come_back(cluster, restored, "old_disk", laggards + restored, rebooted=True)
     cluster.split([])
-    newest = max(status.get("seal_number", 0) for status in stage.statuses(stage.up()))
+    newest = max(filter(None, stage.statuses(stage.up())), key=lambda status: status["seal_number"])
     chosen = signers[: WARM_ENOUGH - len(laggards)]
     cluster.log("fault", do="override", nodes=[device.name for device in chosen])
     for device in chosen:
-        device.operate("/v1/operator/rejoining", {"newest_seal": newest})
+        named = {"newest_seal": newest["seal_number"]} if device in cluster.on_release else {"block": newest["sealed"]}
+        device.operate("/v1/operator/rejoining", named)
     expect_payments(stage, devices)
 
 

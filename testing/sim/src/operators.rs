@@ -3,7 +3,7 @@
 use chain::BURIED_DEPTH;
 use custody::Awaits;
 use primitives::{Millis, Sats};
-use replica::{Absence, Override, Wait};
+use replica::{Absence, Order, Override, Wait};
 use vault::Federation;
 
 use crate::{Cluster, HostId, Users};
@@ -27,15 +27,26 @@ pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId, refusers: 
     // A restored disk asks for its operator at once, who gives the payout its time.
     let is_early =
         absence.wait == Wait::BuriedPayout && absence.has_record && cluster.time_up(host) < GIVEN_UP_AFTER;
-    if !is_early && has_no_other_way(cluster, replica.chain().federation(), &absence, refusers) {
-        let newest = cluster.newest_seal();
+    // They have asked every node, running or not, and first get the device the newest seal.
+    let chain = replica.chain();
+    if !is_early
+        && chain.last_seal_number() >= cluster.newest_seal()
+        && has_no_other_way(cluster, chain.federation(), &absence, refusers)
+    {
         tracing::info!(at = cluster.now().0, host = host.0, ?absence, "override");
-        // They have asked every node, so a contradiction means that the seal is lost or that a peer lies.
-        cluster.call(host, |replica, _| match replica.signers().overriding() {
-            Override::Refused(_) => replica.operator().vouch_for_seal(newest),
-            Override::Waiting { newest: named, .. } if named == newest => {}
-            _ => _ = replica.operator().order_override(newest, false),
-        });
+        let order = Order { absent: absence.unheard.into_iter().collect(), ..Order::naming(chain.sealed()) };
+        let order = match replica.signers().overriding() {
+            // So a contradiction means that the seal is lost or that a peer lies.
+            Override::Refused(_) => Order { is_forced: true, ..order },
+            Override::Waiting { order: given, .. }
+                if given.is_forced
+                    || (given.newest == order.newest && given.absent.is_superset(&order.absent)) =>
+            {
+                return;
+            }
+            _ => order,
+        };
+        cluster.call(host, |replica, _| _ = replica.operator().order_override(order));
     }
 }
 

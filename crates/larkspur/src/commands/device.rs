@@ -1,4 +1,4 @@
-//! `larkspur device`: proposing, inspecting and approving the replacement of a device, and confirming a device's disk.
+//! `larkspur device`: proposing, inspecting and approving the replacement of a device, and ending a cold device's wait.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -10,6 +10,7 @@ use chain::{DeviceChange, DeviceProposal};
 use primitives::{Bech32Key, Key, Millis};
 use serde_json::json;
 
+use super::rejoining;
 use wallet::output::{Output, advise};
 
 type Rows = Vec<(&'static str, String)>;
@@ -55,6 +56,18 @@ enum Command {
         #[command(flatten)]
         cookie: Cookie,
     },
+    /// Show whether your device waits to rejoin, why, and which command ends that.
+    Status {
+        #[command(flatten)]
+        cookie: Cookie,
+    },
+    /// Have your cold device go on from the newest final block, when too few disks can be confirmed.
+    Override {
+        #[command(flatten)]
+        order: rejoining::Order,
+        #[command(flatten)]
+        cookie: Cookie,
+    },
     /// Tell your cold device that its disk has not been restored or replaced since it was last warm. If that is false, saved withdrawals can be lost.
     ConfirmDisk {
         #[command(flatten)]
@@ -85,17 +98,11 @@ pub(crate) async fn run(Args { command, node, output }: Args) -> anyhow::Result<
         Command::Inspect { proposal: None } => list(&node, output).await,
         Command::Approve { proposal, cookie } => approve(&node, Some(proposal), &cookie, output).await,
         Command::Retract { cookie } => approve(&node, None, &cookie, output).await,
-        Command::ConfirmDisk { cookie } => confirm_disk(&node, &cookie, output).await,
+        Command::ConfirmDisk { cookie } => rejoining::confirm_disk(&node, &cookie, output).await,
+        Command::Status { cookie } => rejoining::status(&node, &cookie, output).await,
+        Command::Override { order, cookie } => order.run(&node, &cookie, output).await,
     };
     output.finish(outcome.map(|()| ExitCode::SUCCESS))
-}
-
-async fn confirm_disk(node: &Client, cookie: &Cookie, output: Output) -> anyhow::Result<()> {
-    let rejoining = cookie.operator(node)?.confirm_disk().await?;
-    let outcome = if rejoining.cold { "becomes warm once it has read Basalt" } else { "is warm" };
-    let mut rows = vec![("", format!("The disk is confirmed, and this device {outcome}."))];
-    rows.extend(rejoining.reason.clone().map(|reason| ("still waits", reason)));
-    output.show(&rejoining, &rows)
 }
 
 async fn propose(node: &Client, seat: u8, key: &Path, output: Output) -> anyhow::Result<()> {

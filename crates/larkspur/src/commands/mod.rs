@@ -19,6 +19,7 @@ mod genesis;
 mod history;
 mod keygen;
 mod recover;
+mod rejoining;
 #[cfg(feature = "lab")]
 mod scenario;
 #[cfg(feature = "lab")]

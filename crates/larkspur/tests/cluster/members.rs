@@ -72,8 +72,7 @@ async fn two_live_copies_of_a_key_do_no_harm_and_the_new_machine_carries_on_alon
     let is_kept_out =
         |status: &api::Status| status.reason.as_ref().is_some_and(|it| it.contains("holds its key"));
     stage.until_at(twins[1], "the twin is kept out", is_kept_out).await;
-    let vouch =
-        api::Vouch { newest_seal: stage.status().await.seal_number, discard_record: false, force: false };
+    let vouch = api::Vouch { block: Some(stage.status().await.sealed), force: true, ..api::Vouch::default() };
     stage.cluster().operator(twins[1]).unwrap().vouch(vouch).await.unwrap();
     stage.until_all("the twins have caught up", |status| status.sync_state == SyncState::Ready).await;
     stage.pays(20).await;

@@ -61,17 +61,29 @@ async fn devices_found_a_network_only_once_and_after_that_say_what_their_operato
     devices.iter().for_each(|node| std::fs::remove_dir_all(network.path(node)).unwrap());
     devices.iter().for_each(|node| network.start(node));
     for node in devices {
-        let says_why =
-            |status: &api::Status| status.reason.iter().any(|it| it.contains(r#"post {"newest_seal": 0}"#));
+        let says_why = |status: &api::Status| {
+            status.reason.iter().any(|it| it.contains("device override --new-network"))
+        };
         network.until(node, "why it waits", says_why).await;
     }
 
-    for node in &devices[..3] {
-        let operator = api::Client::new(network.operator_url(node)).as_operator(&network.path(node)).unwrap();
-        operator
-            .vouch(api::Vouch { discard_record: false, force: false, newest_seal: primitives::SealNumber(0) })
-            .await
-            .unwrap();
+    let order = async |node: &str, how: &[&str]| {
+        let url = network.operator_url(node);
+        network.run(&[&["device", "override", "--node", &url, "--data-dir", node], how].concat()).await
+    };
+    let typo = format!("0:{}", "ab".repeat(32));
+    let refusal = order(devices[0], &["--block", &typo, "--force"]).await.unwrap_err();
+    assert!(refusal.message.contains("not on one chain"), "{refusal}");
+    let refusal = order(devices[0], &["--new-network", "--absent", "4"]).await.unwrap_err();
+    assert!(refusal.message.contains("there is no device 4"), "{refusal}");
+
+    let operator =
+        api::Client::new(network.operator_url(devices[0])).as_operator(&network.path(devices[0])).unwrap();
+    let by_number = api::Vouch { newest_seal: Some(primitives::SealNumber(0)), ..api::Vouch::default() };
+    assert!(operator.vouch(api::Vouch { force: true, ..by_number.clone() }).await.is_err());
+    operator.vouch(by_number).await.unwrap();
+    for node in &devices[1..3] {
+        order(node, &["--new-network"]).await.unwrap();
     }
     for node in devices {
         network.until(node, "it is ready again", |status| status.sync_state == SyncState::Ready).await;

@@ -116,7 +116,7 @@ mod tests {
         };
         let anchor = MemoryStore::shared();
         let signer = start(anchor.clone()).unwrap();
-        signer.vouch_for_seal(SealNumber::ZERO);
+        signer.vouch_for(SealNumber::ZERO);
         signer.follow(&chain, Basalt::default(), true, Millis::ZERO);
         signer.pause(&chain);
         signer.commit(&chain).unwrap();

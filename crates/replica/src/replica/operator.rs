@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use chain::{Amendment, DeviceProposal, RequestError};
-use primitives::{Key, Now, Sats, SealNumber};
-use signer::Unconfirmable;
+use primitives::{Key, Now, Sats};
+use signer::{Newest, Unconfirmable};
 
 use super::Replica;
-use crate::{Contradiction, Override, PeerId, Unapprovable};
+use crate::{Contradiction, Order, Override, PeerId, Unapprovable};
 
 /// The operator's controls over this node's signers.
 pub struct Operator<'a> {
@@ -45,12 +45,12 @@ impl Operator<'_> {
         self.replica.cx.keys.signer.confirm_disk()
     }
 
-    /// Has the device [vouch](Self::vouch_for_seal) for `newest` once it has looked at its peers and at Basalt, unless they contradict that.
-    /// [`Signers::overriding`](super::Signers::overriding) shows what becomes of it. A refusal leaves the record as it was.
-    pub fn order_override(self, newest: SealNumber, discards_record: bool) -> Result<(), Contradiction> {
+    /// Has the device [vouch](Self::vouch_for) for what `order` names once it has heard the other devices and read Basalt, unless they
+    /// contradict that. [`Signers::overriding`](super::Signers::overriding) shows what becomes of it. A refusal leaves the record as it was.
+    pub fn order_override(self, order: Order) -> Result<(), Contradiction> {
         let Replica { cx, rejoining, stepped_at, .. } = self.replica;
-        rejoining.overriding = match discards_record || cx.keys.signer.is_asking() {
-            true => Override::order(cx, newest, discards_record, *stepped_at),
+        rejoining.overriding = match order.discards_record || cx.keys.signer.is_asking() {
+            true => Override::of(cx, order, *stepped_at),
             false => Override::None,
         };
         if let Override::Refused(contradiction) = rejoining.overriding { Err(contradiction) } else { Ok(()) }
@@ -64,10 +64,10 @@ impl Operator<'_> {
         Ok(())
     }
 
-    /// See [`signer::Signer::vouch_for_seal`]. Nothing is checked, and if any node holds a later seal, that seal may be undone.
-    pub fn vouch_for_seal(self, newest: SealNumber) {
+    /// See [`signer::Signer::vouch_for`]. Nothing is checked, and if any node holds a later seal, that seal may be undone.
+    pub fn vouch_for(self, newest: impl Into<Newest>) {
         self.replica.rejoining.overriding = Override::None;
-        self.replica.cx.keys.signer.vouch_for_seal(newest);
+        self.replica.cx.keys.signer.vouch_for(newest);
     }
 
     /// See [`signer::Signer::discard_record`].

@@ -50,9 +50,14 @@ impl<'a> Signers<'a> {
         self.replica.rejoining.standing.is_cold
     }
 
+    /// The seats of the devices whose answers the operator's override waits for.
+    pub fn awaited_by_override(self) -> Vec<u8> {
+        self.replica.rejoining.overriding.order().map_or(Vec::new(), |order| order.awaited(&self.replica.cx))
+    }
+
     /// How the operator's last override stands.
     pub fn overriding(self) -> Override {
-        self.replica.rejoining.overriding
+        self.replica.rejoining.overriding.clone()
     }
 
     /// The seats of the other devices that have told this one nothing, and so may hold any seal.

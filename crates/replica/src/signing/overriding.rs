@@ -1,18 +1,33 @@
-//! The operator's override, which takes effect only once nothing that the device can see contradicts it.
+//! The operator's override, which takes effect only once the device has heard all that could contradict it.
 //!
-//! Saved withdrawals can be lost if the operator names too low a seal. The device cannot prove the number right, since the node with a
-//! later seal may be down. But its peers state their seals, and a payout on Basalt shows that the block on which it relies was sealed.
+//! Saved withdrawals can be lost if the device goes on below a block that is final somewhere. So the operator's name for the newest such
+//! block is never the evidence: it only adds a floor. The evidence is that every other device has answered and holds nothing later, and
+//! that no payout on Basalt relies on more. Only an operator who spells out whom or what to do without can get past that.
 
 use std::collections::BTreeSet;
 
 use books::baton::Baton;
-use primitives::{Height, Millis, Now, SealNumber};
-use signer::{Act, Wait};
+use chain::Relation;
+use primitives::{BlockId, Height, Millis, Now, SealNumber};
+use signer::{Act, Newest, Wait};
 
 use super::sealing::Sealing;
 use crate::SyncState;
 use crate::context::Context;
 use crate::timeouts::OVERRIDE_WAIT;
+
+/// An operator's override.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// The newest block that is final at any node, running or not.
+    pub newest: Newest,
+    /// The seats of the devices to do without. The operator vouches that none of them holds a later block as final.
+    pub absent: BTreeSet<u8>,
+    /// Whether the record is to be discarded.
+    pub discards_record: bool,
+    /// Whether to go on whatever the peers and Basalt show, and whoever is silent.
+    pub is_forced: bool,
+}
 
 /// What shows that an operator is wrong about its device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,6 +35,12 @@ pub enum Contradiction {
     /// The operator has missed a seal, and may have missed more.
     #[error("this node or one of its peers holds the later seal {}", .0.0)]
     Seal(SealNumber),
+    /// The same, of an operator who has named a block.
+    #[error("this node or one of its peers holds the later {} as final", Newest::Block(*.0))]
+    Final(BlockId),
+    /// The name is mistyped, or is that of a block which has lost.
+    #[error("the named block is not on one chain with {}, which is final here", Newest::Block(*.0))]
+    Rival(BlockId),
     /// Whoever signed that payout had more than this device and its peers have.
     #[error("a payout in Basalt's blocks or mempool relies on Larkspur block {}, for which this device has neither a seal nor a lock", .0.0)]
     Payout(Height),
@@ -29,20 +50,18 @@ pub enum Contradiction {
 }
 
 /// How the last override, or confirmation of the disk, stands.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Override {
     /// There was none, or it has taken effect.
     #[default]
     None,
-    /// The device has yet to get that seal, or to look at its peers and at Basalt.
+    /// The device has yet to get what is named, to hear the other devices, or to read Basalt.
     Waiting {
-        /// The seal that the operator has named.
-        newest: SealNumber,
-        /// Whether the record is then to be discarded.
-        discards_record: bool,
+        /// What the operator has ordered.
+        order: Order,
         /// Whether the device could use its record when the order came.
         was_record_in_use: bool,
-        /// The steady time at which it stops waiting for the devices that have not answered.
+        /// The steady time at which it stops waiting for the devices that it may do without.
         patient_until: Millis,
     },
     /// The disk is confirmed, and the device has yet to look at Basalt.
@@ -54,16 +73,73 @@ pub enum Override {
     Refused(Contradiction),
 }
 
+impl Order {
+    /// The override that does without nothing.
+    pub fn naming(newest: impl Into<Newest>) -> Self {
+        Self { newest: newest.into(), absent: BTreeSet::new(), discards_record: false, is_forced: false }
+    }
+
+    pub(crate) fn block(&self) -> Option<BlockId> {
+        let Newest::Block(block) = self.newest else { return None };
+        Some(block)
+    }
+
+    /// The seats of the devices whose answers it waits for.
+    pub(crate) fn awaited(&self, cx: &Context) -> Vec<u8> {
+        let seats = cx.keys.signer.unaccounted_for(&cx.chain).into_iter();
+        seats.filter(|seat| !self.is_forced && !self.absent.contains(seat)).collect()
+    }
+
+    /// What shows that some node holds more as final than it names.
+    fn contradiction(&self, cx: &Context) -> Option<Contradiction> {
+        let sealed = cx.chain.sealed();
+        if self.block().is_some_and(|block| cx.chain.relation(block, sealed) == Relation::Conflicting) {
+            return Some(Contradiction::Rival(sealed));
+        }
+        if self.is_forced || are_enough_at_work(cx) {
+            return None;
+        }
+        match (self.newest, newest_shown(cx)) {
+            (Newest::Seal(named), (shown, _)) if shown > named => Some(Contradiction::Seal(shown)),
+            (Newest::Block(named), (_, shown)) if shown.height > named.height => {
+                Some(Contradiction::Final(shown))
+            }
+            // Until the device holds what is named, that may be the payout's block.
+            _ => unsealed_payout(cx, self.newest.floor(&cx.chain)?),
+        }
+    }
+
+    /// Whether the device has all that it needs to obey, and has seen all that could contradict it.
+    fn is_due(&self, cx: &Context, is_patient: bool) -> bool {
+        let Some(floor) = self.newest.floor(&cx.chain) else { return false };
+        let is_below_marks =
+            matches!(cx.keys.signer.permits(&cx.chain, Act::GiveWord), Err(Wait::BelowMarks(_)));
+        let has_looked_around = || {
+            has_cleared_basalt(cx, floor)
+                && self.awaited(cx).is_empty()
+                && (!is_patient || unasked(cx).is_empty())
+        };
+        (self.discards_record || !is_below_marks) && (self.is_forced || has_looked_around())
+    }
+}
+
 impl Override {
     /// Refuses at once what is contradicted already.
-    pub(crate) fn order(cx: &Context, newest: SealNumber, discards_record: bool, now: Now) -> Self {
-        let waiting = Self::Waiting {
-            newest,
-            discards_record,
+    pub(crate) fn of(cx: &Context, order: Order, now: Now) -> Self {
+        if let Some(contradiction) = order.contradiction(cx) {
+            return Self::Refused(contradiction);
+        }
+        Self::Waiting {
+            order,
             was_record_in_use: is_record_in_use(cx),
             patient_until: now.steady + OVERRIDE_WAIT,
-        };
-        contradiction(cx, newest).map_or(waiting, Self::Refused)
+        }
+    }
+
+    /// The override that waits, if any.
+    pub fn order(&self) -> Option<&Order> {
+        let Self::Waiting { order, .. } = self else { return None };
+        Some(order)
     }
 
     pub(crate) fn confirmation(now: Now) -> Self {
@@ -72,58 +148,59 @@ impl Override {
 
     /// Passes the order on to the signer, or drops it, once the device has seen all that it can.
     pub(crate) fn step(&mut self, cx: &Context, sealing: &mut Sealing, is_caught_up: bool, now: Now) {
+        if let Some(contradiction) = self.contradiction(cx, is_caught_up, now) {
+            tracing::warn!("the operator's word is refused, because {contradiction}");
+            *self = Self::Refused(contradiction);
+        }
         let signer = &cx.keys.signer;
-        let has_cleared_basalt =
-            || cx.custody.payouts().newest_baton().is_some() && unsealed_payout(cx).is_none();
-        let found = match *self {
-            // The order would otherwise strike at any later time, and take votes and pledges that its operator never saw.
-            Self::Waiting { discards_record: true, was_record_in_use, patient_until, .. }
-                if is_record_in_use(cx)
-                    && (!was_record_in_use || now.steady >= patient_until + OVERRIDE_WAIT) =>
-            {
-                Some(Contradiction::RecordInUse)
-            }
-            Self::Waiting { newest, .. } => contradiction(cx, newest),
-            // A true disk may only be behind its peers.
-            Self::Confirming { patient_until } => unsealed_payout(cx).filter(|_| {
-                is_caught_up || now.steady >= patient_until && newest_shown(cx) == cx.chain.last_seal_number()
-            }),
-            Self::None | Self::Refused(_) => return,
-        };
-        match (*self, found) {
-            (_, Some(contradiction)) => {
-                tracing::warn!("the operator's word is refused, because {contradiction}");
-                *self = Self::Refused(contradiction);
-            }
-            (Self::Confirming { .. }, _) if has_cleared_basalt() => {
+        match &*self {
+            Self::Confirming { .. } if has_cleared_basalt(cx, cx.chain.sealed()) => {
                 if let Err(error) = signer.confirm_disk() {
                     tracing::warn!("the disk is not confirmed, because {error}");
                 }
                 *self = Self::None;
             }
-            (Self::Waiting { newest, discards_record, patient_until, .. }, _)
-                if is_caught_up
-                    && newest <= cx.chain.last_seal_number()
-                    && has_cleared_basalt()
-                    && (discards_record
-                        || !matches!(signer.permits(&cx.chain, Act::GiveWord), Err(Wait::BelowMarks(_))))
-                    && (now.steady >= patient_until || unasked(cx).is_empty()) =>
+            Self::Waiting { order, patient_until, .. }
+                if is_caught_up && order.is_due(cx, now.steady < *patient_until) =>
             {
-                tracing::warn!(%newest, seats_not_asked = ?unasked(cx), "nothing that this device can see contradicts the override");
-                if discards_record {
+                tracing::warn!(seats_not_asked = ?unasked(cx), "the override with {} takes effect", order.newest);
+                if order.discards_record {
                     signer.discard_record();
                     sealing.reload();
                 }
-                signer.vouch_for_seal(newest);
+                signer.vouch_for(order.newest);
                 *self = Self::None;
             }
             _ => {}
         }
     }
 
+    fn contradiction(&self, cx: &Context, is_caught_up: bool, now: Now) -> Option<Contradiction> {
+        match self {
+            // The order would otherwise strike at any later time, and take votes and pledges that its operator never saw.
+            Self::Waiting { order, was_record_in_use, patient_until }
+                if order.discards_record
+                    && is_record_in_use(cx)
+                    && (!was_record_in_use || now.steady >= *patient_until + OVERRIDE_WAIT) =>
+            {
+                Some(Contradiction::RecordInUse)
+            }
+            Self::Waiting { order, .. } => order.contradiction(cx),
+            // A true disk may only be behind its peers.
+            Self::Confirming { patient_until } => unsealed_payout(cx, cx.chain.sealed()).filter(|_| {
+                is_caught_up
+                    || now.steady >= *patient_until && newest_shown(cx).0 == cx.chain.last_seal_number()
+            }),
+            Self::None | Self::Refused(_) => None,
+        }
+    }
+
     /// Drops an order that a device with nothing left to learn no longer needs.
     pub(crate) fn drop_if_needless(&mut self) {
-        if matches!(self, Self::Confirming { .. } | Self::Waiting { discards_record: false, .. }) {
+        if matches!(
+            self,
+            Self::Confirming { .. } | Self::Waiting { order: Order { discards_record: false, .. }, .. }
+        ) {
             *self = Self::None;
         }
     }
@@ -134,40 +211,38 @@ fn is_record_in_use(cx: &Context) -> bool {
     matches!(cx.keys.signer.permits(&cx.chain, Act::GiveWord), Ok(()) | Err(Wait::CatchingUp))
 }
 
-/// What shows that some node holds a later seal than `newest`.
-fn contradiction(cx: &Context, newest: SealNumber) -> Option<Contradiction> {
-    let (own, federation) = (cx.chain.last_seal_number(), cx.chain.federation());
-    // With so many devices at work, every number is soon out of date, and one of them has signed every seal.
+/// With five devices at work every name is soon out of date, and their answers stand in for it.
+fn are_enough_at_work(cx: &Context) -> bool {
     let at_work =
         cx.peers.values().filter(|peer| peer.sync_state() == SyncState::Ready).filter_map(|peer| peer.device);
-    if BTreeSet::from_iter(at_work).len() > federation.devices().len() - federation.threshold() {
-        return None;
-    }
-    let shown = newest_shown(cx);
-    if shown > newest {
-        return Some(Contradiction::Seal(shown));
-    }
-    // The seal that it still lacks may be that payout's.
-    unsealed_payout(cx).filter(|_| own == newest)
+    BTreeSet::from_iter(at_work).len() >= cx.devices_that_meet_every_seal()
 }
 
-/// A stranger's claim counts only once its seal has been downloaded, or anyone could block the override.
-fn newest_shown(cx: &Context) -> SealNumber {
+/// The newest seal and the newest final block. A stranger's claim counts only once its seal has been downloaded, or anyone could block
+/// the override.
+fn newest_shown(cx: &Context) -> (SealNumber, BlockId) {
     let known = cx.peers.values().filter(|peer| peer.device.is_some() || peer.is_listed);
-    known.filter_map(|peer| peer.status).map(|status| status.seal).fold(cx.chain.last_seal_number(), Ord::max)
+    let own = (cx.chain.last_seal_number(), cx.chain.sealed());
+    known
+        .filter_map(|peer| peer.status)
+        .fold(own, |(seal, block), it| (seal.max(it.seal), block.max(it.sealed)))
 }
 
-/// The newest payout whose block this device might help to undo.
+fn has_cleared_basalt(cx: &Context, floor: BlockId) -> bool {
+    cx.custody.payouts().newest_baton().is_some() && unsealed_payout(cx, floor).is_none()
+}
+
+/// The newest payout whose block this device might help to undo, although it votes only along `floor`.
 ///
 /// A lock will do for a seal, since a power cut can take the newest seal from every disk, and the devices then decide it again.
-fn unsealed_payout(cx: &Context) -> Option<Contradiction> {
+fn unsealed_payout(cx: &Context, floor: BlockId) -> Option<Contradiction> {
     let Context { chain, custody, keys, .. } = cx;
     let is_covered = |baton: &Baton| {
         let block = baton.relies_on;
-        let is_locked = |lock| chain.ancestor(lock, block.height) == Some(block);
+        let is_below = |kept| chain.ancestor(kept, block.height) == Some(block);
         block.height <= chain.sealed().height
             || (baton.by_emergency && !cx.lacks(block))
-            || keys.signer.locked_blocks(chain).into_iter().any(is_locked)
+            || keys.signer.locked_blocks(chain).into_iter().chain([floor]).any(is_below)
     };
     let mut batons = custody.payouts().pending_baton().into_iter().chain(custody.basalt().baton().copied());
     batons.find(|baton| !is_covered(baton)).map(|baton| Contradiction::Payout(baton.relies_on.height))

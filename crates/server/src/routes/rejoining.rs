@@ -3,12 +3,14 @@
 use api::{ConfirmDisk, ErrorCode, Rejoining, Vouch};
 use axum::Json;
 use axum::extract::State;
-use replica::{Override, Replica, Unconfirmable};
+use replica::{Newest, Order, Override, Replica, Unconfirmable};
 use tokio::time::Instant;
 
 use crate::App;
 use crate::error::{HttpError, Result};
 use crate::timeouts;
+
+const NAME_THE_BLOCK: &str = "Name the highest `sealed` block of any node, running or not. See \"Devices that wait to rejoin\" in the runbook.";
 
 /// Whom this device waits for before it rejoins the federation after a start.
 #[utoipa::path(get, path = "/operator/rejoining", tag = "operator", responses((status = OK, body = Rejoining)))]
@@ -20,9 +22,16 @@ fn describe(replica: &Replica) -> Rejoining {
     let (signers, cold) = (replica.signers(), replica.signers().is_cold());
     let overriding = match signers.overriding() {
         Override::None => String::new(),
-        Override::Waiting { newest, .. } => {
-            format!("; the override waits for seal {} and for Basalt's mempool", newest.0)
-        }
+        Override::Waiting { order, .. } => match signers.awaited_by_override() {
+            seats if seats.is_empty() => {
+                format!("; the override waits for {} and for Basalt's mempool", order.newest)
+            }
+            seats => format!(
+                "; the override with {} waits for the devices in seats {seats:?}, which may hold a later block as final; start them, or if you \
+                 know that they hold none, name the block again with `--absent` and those seats",
+                order.newest
+            ),
+        },
         Override::Confirming { .. } => {
             "; its disk is confirmed, which takes effect once it has read Basalt".into()
         }
@@ -75,28 +84,17 @@ fn unconfirmable(error: Unconfirmable) -> HttpError {
     HttpError::advise(ErrorCode::InvalidRequest, error, what_to_do)
 }
 
-/// The override: make this device warm as soon as it holds the seal `newest_seal`, whatever it may have forgotten.
+/// The override: have this device vote only along `block`, whatever it may have forgotten, and make it warm once that block is final.
 ///
-/// It is refused if a peer holds a later seal, or a payout in Basalt's blocks or mempool shows that there was one. If that comes to light
-/// after the answer, `reason` says so. `unheard` names the devices that could not be asked. If one of them holds a later seal, the
-/// withdrawals that it saved may be lost. The node forgets the call if it restarts before it is warm. It is safe to repeat the call without
-/// `discard_record`.
+/// It waits until the device holds the block and every other device has answered, apart from the `absent` ones. It is refused if a peer holds
+/// a later block as final, or a payout in Basalt's blocks or mempool relies on one. `reason` says what it waits for, or why it was refused
+/// after the answer. The node forgets the call if it restarts before it is warm. It is safe to repeat the call without `discard_record`.
 #[utoipa::path(post, path = "/operator/rejoining", tag = "operator", request_body = Vouch, responses((status = OK, body = Rejoining)))]
-pub(super) async fn vouch(
-    State(app): State<App>,
-    Json(Vouch { newest_seal, discard_record, force }): Json<Vouch>,
-) -> Result<Json<Rejoining>> {
-    let order = move |replica: &mut Replica, _| {
-        if !force {
-            return replica.operator().order_override(newest_seal, discard_record);
-        }
-        if discard_record {
-            replica.operator().discard_record();
-        }
-        replica.operator().vouch_for_seal(newest_seal);
-        Ok(())
-    };
-    let outcome = app.node.call(order).await?;
+pub(super) async fn vouch(State(app): State<App>, Json(vouch): Json<Vouch>) -> Result<Json<Rejoining>> {
+    let seats = app.node.call(|replica, _| replica.chain().federation().devices().len()).await?;
+    let order = read_order(vouch, seats)?;
+    tracing::warn!(absent = ?order.absent, order.discards_record, order.is_forced, "the operator has ordered an override with {}", order.newest);
+    let outcome = app.node.call(move |replica, _| replica.operator().order_override(order)).await?;
     let overriding = look_around(&app).await?;
     let read =
         |replica: &mut Replica, _| Rejoining { unheard: replica.signers().unasked(), ..describe(replica) };
@@ -105,11 +103,40 @@ pub(super) async fn vouch(
         return Err(HttpError::advise(
             ErrorCode::InvalidRequest,
             format!("{contradiction}; the devices in seats {:?} could not be asked", rejoining.unheard),
-            "Find the node with the newest seal, start it, and name that seal. See \"Devices that wait to rejoin\" in the runbook.",
+            NAME_THE_BLOCK,
         ));
     }
-    tracing::warn!(%newest_seal, discard_record, force, "the operator vouched that no node holds a later seal");
     Ok(Json(rejoining))
+}
+
+fn read_order(
+    Vouch { block, newest_seal, absent, discard_record, force }: Vouch,
+    seats: usize,
+) -> Result<Order> {
+    let refuse = |why: &str| Err(HttpError::advise(ErrorCode::InvalidRequest, why, NAME_THE_BLOCK));
+    let newest = match (block, newest_seal) {
+        (Some(block), None) => Newest::Block(block.into()),
+        (None, Some(number)) if !force && absent.is_empty() => Newest::Seal(number),
+        (None, Some(_)) => {
+            return refuse(
+                "`absent` and `force` need `block`, since a mistyped number could lose saved withdrawals",
+            );
+        }
+        _ => return refuse("an override has either `block` or `newest_seal`"),
+    };
+    if let Some(seat) = absent.iter().find(|&&seat| usize::from(seat) >= seats) {
+        return Err(HttpError::advise(
+            ErrorCode::InvalidRequest,
+            format!("there is no device {seat}"),
+            "Seats are numbered from 0, as `larkspur device inspect` shows them.",
+        ));
+    }
+    Ok(Order {
+        newest,
+        absent: absent.into_iter().collect(),
+        discards_record: discard_record,
+        is_forced: force,
+    })
 }
 
 /// What has become of the last order, once a device that has just started has had a moment to reach its peers and Basalt.

@@ -55,7 +55,7 @@ impl Bench {
 
     pub(crate) fn warm() -> Self {
         let bench = Self::cold();
-        bench.signer.vouch_for_seal(SealNumber::ZERO);
+        bench.signer.vouch_for(SealNumber::ZERO);
         assert!(!bench.step().is_cold);
         bench
     }

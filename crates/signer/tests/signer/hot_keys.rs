@@ -94,7 +94,7 @@ fn an_old_or_empty_disk_never_leaves_a_device_with_a_revoked_key() {
         }
         bench.disk = if is_empty { MemoryStore::shared() } else { backup.after_crash() };
         _ = if reboots { bench.reboot() } else { bench.restart() };
-        bench.signer.vouch_for_seal(SealNumber::ZERO);
+        bench.signer.vouch_for(SealNumber::ZERO);
         assert!(takes(&node, &word(&bench)));
     }
 }

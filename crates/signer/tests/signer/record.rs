@@ -186,14 +186,37 @@ fn the_override_keeps_the_record_unless_it_is_discarded() {
     bench.word();
     bench.chain = bench.network.chain();
     bench.reboot();
-    bench.signer.vouch_for_seal(SealNumber::ZERO);
+    bench.signer.vouch_for(SealNumber::ZERO);
     assert!(bench.step().is_absent);
 
     bench.signer.discard_record();
-    bench.signer.vouch_for_seal(SealNumber(1));
+    bench.signer.vouch_for(SealNumber(1));
     assert!(bench.step().is_cold);
-    bench.signer.vouch_for_seal(SealNumber::ZERO);
+    bench.signer.vouch_for(SealNumber::ZERO);
     assert_eq!(bench.word(), Some(Assurance::Full));
+}
+
+#[test]
+fn a_device_that_is_overridden_with_an_unsealed_block_only_votes_until_that_is_final_and_is_cold_after_a_restart()
+ {
+    let mut bench = Bench::cold();
+    let floor = bench.network.grow(&mut bench.chain, [0; 12])[0].id();
+    let vote = signer::Act::Vote(SealNumber(1), 0);
+    bench.signer.vouch_for(floor);
+    assert!(bench.step().is_cold);
+    assert_eq!((bench.signer.floor(), bench.permits(vote)), (Some(floor), Ok(())));
+    assert_eq!(
+        (bench.word(), bench.permits(crate::bench::pledge())),
+        (None, Err(signer::Wait::Floor(floor)))
+    );
+
+    bench.restart();
+    assert!(bench.permits(vote).is_err());
+
+    bench.signer.vouch_for(floor);
+    bench.step();
+    bench.network.seal_deep(&mut bench.chain);
+    assert_eq!((bench.word(), bench.signer.floor()), (Some(Assurance::Full), None));
 }
 
 /// A store of release 0.1.0 whose device has prevoted in round 3, with one more row.

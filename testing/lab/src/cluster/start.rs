@@ -62,9 +62,8 @@ impl Cluster {
             // No device has signed anything beyond the seals of that past, but none can know that.
             if past.is_some() && matches!(id, NodeId::Device(_)) {
                 let vouch = api::Vouch {
-                    newest_seal: client.status().await?.seal_number,
-                    discard_record: false,
-                    force: false,
+                    newest_seal: Some(client.status().await?.seal_number),
+                    ..api::Vouch::default()
                 };
                 operator_port.as_operator(&service.dir.join(DATA_DIR))?.vouch(vouch).await?;
             }

@@ -17,6 +17,9 @@ use crate::scenario::{Action, Scenario};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
+/// Their override takes only a seal's number. The binaries of release 0.3.0 call themselves 0.2.0.
+const RELEASES_WITHOUT_NAMED_BLOCKS: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+
 #[derive(Default)]
 pub(crate) struct DeviceOperators {
     logbook: Logbook,
@@ -133,12 +136,17 @@ impl Attendant {
         let statuses =
             futures::future::join_all(self.network.endpoints.iter().map(|it| it.api.status())).await;
         let seen_earlier = self.network.view().latest.clone();
-        let newest_seal =
-            statuses.into_iter().flatten().chain(seen_earlier).map(|it| it.seal_number).max()?;
-        operator
-            .vouch(Vouch { newest_seal, discard_record: false, force: false })
-            .await
-            .ok()
-            .map(|_| Intervention::Override)
+        let statuses = Vec::from_iter(statuses.into_iter().flatten().chain(seen_earlier));
+        // They have asked the nodes that are down too, by what those last showed.
+        let by_block = Vouch {
+            block: statuses.iter().map(|it| it.sealed).max_by_key(|it| it.height),
+            absent: rejoining.unheard.clone(),
+            ..Vouch::default()
+        };
+        let by_number =
+            Vouch { newest_seal: statuses.iter().map(|it| it.seal_number).max(), ..Vouch::default() };
+        let release = self.endpoint.api.status().await.ok()?.version.release;
+        let vouch = if RELEASES_WITHOUT_NAMED_BLOCKS.contains(&&*release) { by_number } else { by_block };
+        operator.vouch(vouch).await.ok().map(|_| Intervention::Override)
     }
 }

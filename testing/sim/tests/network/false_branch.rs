@@ -49,7 +49,7 @@ fn a_false_halt_ends_with_the_repair_of_the_server_while_the_others_go_on_sealin
             // It may have stated the false height in a roll call, and only its operator can take that back.
             cluster.call(host, |it, _| {
                 it.operator().discard_record();
-                it.operator().vouch_for_seal(primitives::SealNumber::ZERO);
+                it.operator().vouch_for(primitives::SealNumber::ZERO);
             });
         }
         run_until(cluster, |it| it.is_ready(host));

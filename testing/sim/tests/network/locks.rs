@@ -163,7 +163,7 @@ fn overridden_devices_seal_no_rival_of_a_mined_payout_whose_seal_no_disk_holds()
     cluster.hosts().for_each(|host| show(cluster, host, &blocks));
     show_twins(cluster, block, &[30]);
     let newest = cluster.hosts().map(|host| chain(cluster, host).last_seal_number()).max().unwrap();
-    cluster.devices().for_each(|host| _ = cluster.call(host, |it, _| it.operator().vouch_for_seal(newest)));
+    cluster.devices().for_each(|host| _ = cluster.call(host, |it, _| it.operator().vouch_for(newest)));
     run_until(cluster, |it| chain(it, LOCKED).sealed().height >= relied_on.height);
 
     assert!(chain(cluster, LOCKED).on_best_chain(relied_on), "a rival of the paid block is final");
@@ -492,7 +492,7 @@ fn without_stale_blocks_payments_resume_once_the_locked_devices_discard_their_re
     }
     for host in [LOCKED, WIPED] {
         cluster.start(host);
-        cluster.call(host, |it, _| it.operator().vouch_for_seal(primitives::SealNumber::ZERO));
+        cluster.call(host, |it, _| it.operator().vouch_for(primitives::SealNumber::ZERO));
     }
 
     assert_that_payments_resume(trial);
@@ -529,7 +529,7 @@ fn with_a_polka_that_only_a_liar_has() -> (Trial, BlockId, [HostId; 2]) {
 /// Of four devices, a cold one needs all the others as witnesses. Its operator stands in for the liar, whose lock it has heard by then.
 fn vouch_for(cluster: &mut Cluster, device: HostId) {
     let_them_try(cluster, &[device]);
-    cluster.call(device, |it, _| it.operator().vouch_for_seal(primitives::SealNumber::ZERO));
+    cluster.call(device, |it, _| it.operator().vouch_for(primitives::SealNumber::ZERO));
 }
 
 fn expect_a_seal_once_it_starts(cluster: &mut Cluster, device: HostId, above: BlockId) {

@@ -194,12 +194,12 @@ fn in_an_emergency_one_liar_does_not_make_a_node_deny_a_seal() {
     cluster.heal();
     cluster.cut_off(&[unaware, liar, absent], true);
     [liar, absent].into_iter().for_each(|host| cluster.start(host));
-    cluster.call(liar, |it, _| it.operator().vouch_for_seal(SealNumber::ZERO));
+    cluster.call(liar, |it, _| it.operator().vouch_for(SealNumber::ZERO));
     run_until(cluster, |cluster| is_back(cluster, liar));
     cluster.run_for(seconds(10));
     cluster.call(liar, |it, _| {
         it.operator().discard_record();
-        it.operator().vouch_for_seal(SealNumber::ZERO);
+        it.operator().vouch_for(SealNumber::ZERO);
     });
     cluster.run_for(seconds(5));
     assert!(!answers(cluster, absent) || is_saved_at(cluster, absent, id), "one liar has hidden a seal");
@@ -466,7 +466,7 @@ fn expect_saved_to_survive_liars(loss: Loss, liars: usize) {
     cluster.hosts().for_each(|host| cluster.start(host));
     // A restored machine that is vouched for says what a liar would.
     for host in hosts(4..11).into_iter().take(liars) {
-        cluster.call(host, |replica, _| replica.operator().vouch_for_seal(SealNumber(0)));
+        cluster.call(host, |replica, _| replica.operator().vouch_for(SealNumber(0)));
     }
     cluster.run_for(seconds(12));
 
@@ -511,7 +511,7 @@ fn four_liars_do_not_undo_a_seal_after_the_deadline() {
     cluster.cut_off(&hosts(0..7), true);
     cluster.hosts().for_each(|host| cluster.start(host));
     for host in liars {
-        cluster.call(host, |replica, _| replica.operator().vouch_for_seal(SealNumber(0)));
+        cluster.call(host, |replica, _| replica.operator().vouch_for(SealNumber(0)));
     }
     cluster.run_for(seconds(80));
 
@@ -548,7 +548,7 @@ fn four_replaced_machines_wait_for_one_operator_while_four_other_devices_are_dea
         .filter_map(|host| Some(cluster.replica(host)?.chain().last_seal_number()))
         .max()
         .unwrap();
-    cluster.call(HostId(0), |replica, _| replica.operator().vouch_for_seal(newest));
+    cluster.call(HostId(0), |replica, _| replica.operator().vouch_for(newest));
     run_until(cluster, |cluster| {
         hosts(0..11).into_iter().all(|host| chain(cluster, host).last_seal_number() > newest)
     });
@@ -568,7 +568,7 @@ fn two_liars_and_five_empty_disks_that_come_back_one_by_one_do_not_undo_a_seal()
     cluster.cut_off(&hosts(0..4), true);
     for host in hosts((4..6).chain(11..15)) {
         cluster.start(host);
-        cluster.call(host, |replica, _| replica.operator().vouch_for_seal(SealNumber(0)));
+        cluster.call(host, |replica, _| replica.operator().vouch_for(SealNumber(0)));
     }
     // At its second start a disk is no longer empty, and must still count as new.
     for host in hosts((6..11).chain(6..11)) {
@@ -634,11 +634,11 @@ fn devices_that_are_all_wiped_before_the_first_seal_say_what_their_operators_mus
     let cluster = &mut wiped_before_the_first_seal(Loss::Machine, &hosts(0..4)).cluster;
     cluster.run_for(seconds(10));
     let absence = cluster.replica(HostId(0)).unwrap().signers().absence().unwrap().to_string();
-    assert!(absence.contains(r#"post {"newest_seal": 0}"#), "{absence}");
+    assert!(absence.contains("larkspur device override --new-network"), "{absence}");
 
     hosts(0..3)
         .into_iter()
-        .for_each(|host| _ = cluster.call(host, |it, _| it.operator().vouch_for_seal(SealNumber(0))));
+        .for_each(|host| _ = cluster.call(host, |it, _| it.operator().vouch_for(SealNumber(0))));
     run_until(cluster, |cluster| cluster.hosts().all(|host| chain(cluster, host).last_seal().is_some()));
 }
 
@@ -780,7 +780,7 @@ fn after_a_power_cut_eleven_devices_say_what_they_wait_for_and_go_on_when_eight_
         .into_iter()
         .for_each(|host| cluster.call(host, |it, _| it.operator().confirm_disk().unwrap()).unwrap());
     let vouch = |cluster: &mut Cluster, seal| {
-        cluster.call(HostId(7), |it, _| it.operator().vouch_for_seal(seal));
+        cluster.call(HostId(7), |it, _| it.operator().vouch_for(seal));
         cluster.run_for(seconds(5));
     };
     vouch(cluster, newest.plus(2));
@@ -832,7 +832,7 @@ fn the_empty_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds
 
     cluster.heal();
     let newest = cluster.hosts().map(|host| chain(cluster, host).last_seal_number()).max().unwrap();
-    cluster.devices().for_each(|host| _ = cluster.call(host, |it, _| it.operator().vouch_for_seal(newest)));
+    cluster.devices().for_each(|host| _ = cluster.call(host, |it, _| it.operator().vouch_for(newest)));
     cluster.run_for(seconds(10));
     expect_one_history(trial);
 }
@@ -947,7 +947,7 @@ fn expect_to_go_on_from_one_devices_seal(is_hostile: bool) {
         for host in hosts(1..4) {
             cluster.call(host, |it, _| {
                 it.operator().discard_record();
-                it.operator().vouch_for_seal(SealNumber::ZERO);
+                it.operator().vouch_for(SealNumber::ZERO);
             });
         }
         expect_another_seal(cluster, &hosts(1..4));

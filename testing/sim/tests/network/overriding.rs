@@ -1,10 +1,11 @@
-//! An operator overrides a cold device, and may name too low a seal.
+//! An operator overrides a cold device, and may name too low a block.
 
-use primitives::{RequestId, Sats, SealNumber};
-use replica::{Contradiction, Override};
+use chain::{Relation, RequestStatus};
+use primitives::{BlockHash, BlockId, RequestId, Sats, SealNumber};
+use replica::{Contradiction, Newest, Order, Override, Wait};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 
-use crate::loss::Loss;
+use crate::loss::{Loss, is_back};
 use crate::lost_disks::{expect_another_seal, hosts, is_saved_at, quiet_network};
 use crate::{chain, run_until, seconds};
 
@@ -36,8 +37,20 @@ fn newest_of_the_running(cluster: &Cluster) -> SealNumber {
     cluster.hosts().filter_map(|host| Some(cluster.replica(host)?.chain().last_seal_number())).max().unwrap()
 }
 
-fn order(cluster: &mut Cluster, host: HostId, newest: SealNumber) -> Result<(), Contradiction> {
-    cluster.call(host, |it, _| it.operator().order_override(newest, false)).unwrap()
+fn order(cluster: &mut Cluster, host: HostId, newest: impl Into<Newest>) -> Result<(), Contradiction> {
+    give(cluster, host, Order::naming(newest))
+}
+
+fn give(cluster: &mut Cluster, host: HostId, order: Order) -> Result<(), Contradiction> {
+    cluster.call(host, |it, _| it.operator().order_override(order)).unwrap()
+}
+
+fn discarding(newest: SealNumber) -> Order {
+    Order { discards_record: true, ..Order::naming(newest) }
+}
+
+fn without_the_late_device(block: BlockId) -> Order {
+    Order { absent: [LATE.0].into(), ..Order::naming(block) }
 }
 
 fn standing(cluster: &Cluster, host: HostId) -> (bool, Override) {
@@ -89,7 +102,7 @@ fn a_confirmation_that_comes_before_basalt_is_read_is_checked_and_a_refused_over
     let (cluster, [confirmed, overridden]) = (&mut trial.cluster, [0, 1].map(HostId));
     let named = newest_of_the_running(cluster);
     cluster.call(confirmed, |it, _| it.operator().order_confirmation().unwrap());
-    cluster.call(overridden, |it, _| it.operator().order_override(named, true).unwrap());
+    cluster.call(overridden, |it, _| it.operator().order_override(discarding(named)).unwrap());
     cluster.run_for(seconds(10));
 
     for host in [confirmed, overridden] {
@@ -137,7 +150,7 @@ fn an_order_to_discard_the_record_does_not_stay_armed_at_a_device_that_is_at_wor
             cluster.reboot(LATE);
             cluster.start(LATE);
         }
-        cluster.call(LATE, |it, _| it.operator().order_override(named, true).unwrap());
+        cluster.call(LATE, |it, _| it.operator().order_override(discarding(named)).unwrap());
         expect_to_keep_its_record(cluster, LATE, named);
     }
 }
@@ -151,7 +164,7 @@ fn a_device_that_gets_back_to_its_marks_while_the_order_waits_keeps_its_record()
     cluster.start(LATE);
     cluster.run_for(seconds(3));
     let named = SealNumber(newest_of_the_running(cluster).0 + 30);
-    cluster.call(LATE, |it, _| it.operator().order_override(named, true).unwrap());
+    cluster.call(LATE, |it, _| it.operator().order_override(discarding(named)).unwrap());
     cluster.run_for(seconds(5));
     assert!(matches!(standing(cluster, LATE), (false, Override::Waiting { .. })));
 
@@ -164,23 +177,147 @@ fn an_order_to_discard_the_record_that_waits_for_nothing_takes_effect_at_a_warm_
     let cluster =
         &mut quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() }).cluster;
     let named = newest_of_the_running(cluster);
-    cluster.call(LATE, |it, _| it.operator().order_override(named, true).unwrap());
+    cluster.call(LATE, |it, _| it.operator().order_override(discarding(named)).unwrap());
     cluster.run_for(seconds(5));
     assert_eq!(standing(cluster, LATE), (false, Override::None));
 }
 
 #[test]
-#[should_panic(expected = "they seal a history without it")]
-fn an_override_loses_no_withdrawal_that_only_a_stopped_node_has_saved() {
+fn an_override_loses_no_withdrawal_that_only_a_stopped_device_has_saved() {
     let (mut trial, id, _) = restored_once_saved_and(|_| true);
     let cluster = &mut trial.cluster;
     cluster.run_for(seconds(3));
-    let named = newest_of_the_running(cluster);
-    hosts(0..4).into_iter().for_each(|host| _ = order(cluster, host, named));
+    let (number, block) = (newest_of_the_running(cluster), chain(cluster, HostId(0)).sealed());
+    hosts(0..2).into_iter().for_each(|host| _ = order(cluster, host, number));
+    hosts(2..4).into_iter().for_each(|host| _ = order(cluster, host, block));
+    cluster.run_for(seconds(30));
+    assert_eq!(newest_of_the_running(cluster), number, "they seal a history without it");
+    assert_eq!(cluster.replica(HostId(0)).unwrap().signers().awaited_by_override(), [LATE.0]);
+
+    cluster.start(LATE);
+    cluster.run_for(seconds(5));
+    assert!(matches!(standing(cluster, HostId(0)), (true, Override::Refused(Contradiction::Seal(_)))));
+    let newest = chain(cluster, LATE).sealed();
+    assert_eq!(standing(cluster, HostId(2)), (true, Override::Refused(Contradiction::Final(newest))));
+
+    hosts(0..3).into_iter().for_each(|host| order(cluster, host, newest).unwrap());
+    expect_another_seal(cluster, &hosts(0..5));
+    assert!(is_saved_at(cluster, HostId(0), id));
+}
+
+#[test]
+fn a_mistyped_block_frees_no_device_even_by_force() {
+    let (mut trial, ..) = restored_once_saved_and(|_| true);
+    let cluster = &mut trial.cluster;
+    cluster.run_for(seconds(3));
+    let (sealed, number) = (chain(cluster, HostId(0)).sealed(), newest_of_the_running(cluster));
+    let forced = |block| Order { is_forced: true, ..Order::naming(block) };
+
+    for typo in
+        [BlockId { hash: BlockHash([7; 32]), ..sealed }, BlockId { height: sealed.height.minus(1), ..sealed }]
+    {
+        assert_eq!(give(cluster, HostId(0), forced(typo)), Err(Contradiction::Rival(sealed)));
+    }
+    let too_high = BlockId { height: sealed.height.plus(1_000), ..sealed };
+    hosts(0..4).into_iter().for_each(|host| give(cluster, host, forced(too_high)).unwrap());
+    cluster.run_for(seconds(10));
+    assert!(hosts(0..4).into_iter().all(|host| standing(cluster, host).0));
+    assert_eq!(newest_of_the_running(cluster), number);
+}
+
+/// The others are restored to just before a withdrawal was saved. Only the device that stays down has the seal, and a payout relies on it.
+fn restored_with_the_block_but_not_its_seal() -> (Trial, RequestId, BlockId) {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    let id = users.withdraw(cluster, LATE, 0, Sats(50_000)).unwrap().id();
+    run_until(
+        cluster,
+        |it| matches!(chain(it, LATE).request_status(id), Some(RequestStatus::Recorded { block, .. }) if block.height.plus(7) <= chain(it, LATE).tip().height),
+    );
+    let others = Vec::from_iter(cluster.hosts().filter(|&host| host != LATE));
+    others.iter().for_each(|&host| cluster.call(host, |it, _| it.sync().unwrap()).unwrap());
+    let backups = Vec::from_iter(others.iter().map(|&host| (host, cluster.backup(host))));
+    run_until(cluster, |it| {
+        is_saved_at(it, LATE, id) && it.replica(LATE).unwrap().custody().payouts().pending().is_some()
+    });
+    cluster.call(LATE, |it, _| it.sync().unwrap());
+    let block = chain(cluster, LATE).sealed();
+    cluster.reboot(LATE);
+    backups.iter().for_each(|(host, disk)| Loss::Machine.strike(cluster, *host, disk));
+    backups.iter().for_each(|(host, _)| cluster.start(*host));
+    cluster.run_for(seconds(3));
+    assert!(chain(cluster, HostId(0)).on_best_chain(block) && !is_saved_at(cluster, HostId(0), id));
+    (trial, id, block)
+}
+
+#[test]
+fn devices_seal_a_named_block_again_and_are_cold_until_then() {
+    let (mut trial, id, block) = restored_with_the_block_but_not_its_seal();
+    let cluster = &mut trial.cluster;
+    hosts(0..3).into_iter().for_each(|host| give(cluster, host, without_the_late_device(block)).unwrap());
+    cluster.run_for(seconds(5));
+    let absence = cluster.replica(HostId(0)).unwrap().signers().absence().unwrap();
+    assert_eq!((absence.wait, absence.is_cold), (Wait::Floor(block), true));
+
+    give(cluster, HostId(3), without_the_late_device(block)).unwrap();
+    run_until(cluster, |it| hosts(0..4).into_iter().all(|host| is_back(it, host)));
+    assert!(is_saved_at(cluster, HostId(0), id));
+
+    cluster.start(LATE);
+    run_until(cluster, |it| is_back(it, LATE));
+    expect_another_seal(cluster, &hosts(0..5));
+}
+
+#[test]
+fn devices_seal_no_rival_of_a_named_block() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    let (devices, producers) = (hosts(0..5), Vec::from_iter(cluster.producers()));
+    let (small, fork) = (producers[producers.len() - 1], chain(cluster, LATE).tip().height);
+    cluster.cut_off(&[devices.clone(), vec![small]].concat(), true);
+    run_until(cluster, |it| chain(it, LATE).tip().height > fork.plus(3));
+    let named = chain(cluster, LATE).tip();
+    devices.iter().for_each(|&host| cluster.call(host, |it, _| it.sync().unwrap()).unwrap());
+    devices.iter().for_each(|&host| cluster.reboot(host));
+    devices.iter().for_each(|&host| cluster.start(host));
+    devices.iter().for_each(|&host| order(cluster, host, named).unwrap());
+
+    cluster.heal();
+    run_until(cluster, |it| chain(it, LATE).deep().height > named.height);
+    cluster.run_for(seconds(10));
+    assert!(!chain(cluster, LATE).on_best_chain(named), "the named block has lost");
+    assert_eq!(chain(cluster, LATE).relation(named, chain(cluster, LATE).sealed()), Relation::Compatible);
+    assert_eq!(
+        cluster.replica(LATE).unwrap().signers().absence().map(|it| it.wait),
+        Some(Wait::Floor(named))
+    );
+}
+
+#[test]
+#[should_panic(expected = "they seal a history without it")]
+fn an_override_loses_no_withdrawal_although_all_machines_but_a_stopped_followers_are_restored() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    let holder = cluster.followers().next().unwrap();
+    cluster.hosts().for_each(|host| cluster.call(host, |it, _| it.sync().unwrap()).unwrap());
+    let backups = Vec::from_iter(
+        cluster.hosts().filter(|&host| host != holder).map(|host| (host, cluster.backup(host))),
+    );
+    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    let id = users.withdraw(cluster, holder, 0, Sats(50_000)).unwrap().id();
+    run_until(cluster, |it| is_saved_at(it, holder, id));
+    cluster.crash(holder);
+    cluster.clear_mempool();
+    backups.iter().for_each(|(host, disk)| Loss::Machine.strike(cluster, *host, disk));
+    backups.iter().for_each(|(host, _)| cluster.start(*host));
+    cluster.run_for(seconds(3));
+    let (number, block) = (newest_of_the_running(cluster), chain(cluster, HostId(0)).sealed());
+    hosts(0..5).into_iter().for_each(|host| _ = order(cluster, host, block));
     cluster.run_for(seconds(30));
 
     assert!(
-        newest_of_the_running(cluster) == named || is_saved_at(cluster, HostId(0), id),
+        newest_of_the_running(cluster) == number || is_saved_at(cluster, HostId(0), id),
         "they seal a history without it"
     );
 }

@@ -320,7 +320,7 @@ fn stuck_devices_do_not_decide_again_a_seal_that_only_a_stopped_node_holds() {
     }
     for &host in &stuck {
         cluster.start(host);
-        cluster.call(host, |it, _| it.operator().vouch_for_seal(SealNumber::ZERO));
+        cluster.call(host, |it, _| it.operator().vouch_for(SealNumber::ZERO));
     }
     run_until(cluster, |it| stuck.iter().all(|&host| is_back(it, host)));
     stuck.iter().for_each(|&host| cluster.drop_frontier(host));
@@ -333,6 +333,6 @@ fn stuck_devices_do_not_decide_again_a_seal_that_only_a_stopped_node_holds() {
 fn one_override_frees_a_whole_quorum_of_stuck_devices() {
     let cluster = &mut upgraded_with_stuck_devices(4).cluster;
     let newest = cluster.hosts().map(|host| chain(cluster, host).last_seal_number()).max().unwrap();
-    cluster.call(HostId(0), |it, _| it.operator().order_override(newest, false).unwrap());
+    cluster.call(HostId(0), |it, _| it.operator().order_override(replica::Order::naming(newest)).unwrap());
     expect_another_seal(cluster, &hosts(0..5));
 }

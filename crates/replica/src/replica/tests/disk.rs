@@ -6,7 +6,7 @@ use super::*;
 fn device_with_its_record() -> (Harness, Arc<MemoryStore>) {
     let (mut harness, record) = (Harness::new(vec![]), MemoryStore::shared());
     harness.replica = open_device(&harness, harness.store.clone(), record.clone());
-    harness.replica.operator().vouch_for_seal(SealNumber::ZERO);
+    harness.replica.operator().vouch_for(SealNumber::ZERO);
     harness.step(Event::Connected(PEER));
     harness.meet_devices(1..=5);
     (harness, record)
