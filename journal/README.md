@@ -70,6 +70,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 ### A node
 
 - [anchor](anchor.md): a device that cannot be misled by its disk.
+- [override-names-a-block](override-names-a-block.md): why a hash alone does not make the override safe, and what does.
+- [members-vouch](members-vouch.md): the rule by which rebooted devices will go on with no operator, and the model that refuted its first design.
 - [catching-up](catching-up.md): when a node may vote, sign and answer.
 - [freshness-in-the-replica](freshness-in-the-replica.md): one mechanism decides when a node may answer.
 - [gossip](gossip.md): peers, gossip and direct messages.

@@ -31,6 +31,7 @@
 //! | a fifth, of a founder whose memory is restored | `founding.rs` |
 //! | a sixth, of the pledges on a disk that may be old | `old_pledges.rs` |
 //! | a seventh, of a device that lowers its Basalt mark | `false_marks.rs` |
+//! | three more, of members who vouch for rebooted devices | [`vouching`] |
 
 mod device;
 mod false_marks;
@@ -48,6 +49,7 @@ mod stall;
 mod state;
 mod steps;
 mod upgrade;
+pub mod vouching;
 
 pub use device::SignRequest;
 pub use false_marks::MarkPromise;
