@@ -57,7 +57,7 @@ POOLS = [
     0.004,
     0.004,
 ]
-FULL = Size(15, 11, POOLS, ["device:0", "device:9", "producer:5", "producer:10", "producer:17"], 480, 50, 4_000, 10_000)
+FULL = Size(15, 11, POOLS, ["device:0", "device:9", "producer:5", "producer:10", "producer:17"], 200, 60, 4_000, 10_000)
 SMALL = Size(7, 5, [0.45, 0.3, 0.22, 0.03], ["device:1", "producer:3"], 200, 100, 200, 600)
 
 # When each thing happens, in epochs. The rules come an epoch after their approval, which may have to wait for the next election.
