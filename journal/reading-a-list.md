@@ -37,13 +37,33 @@ We considered letting a list of one row, or one with only subtotals, do without 
 A new reference must survive a spreadsheet, and then no rewritten copy of it can exist. That replaces comparing spellings, and reading the chain for it. The table of months now only refuses.
 It keeps every language, but lacks `pay`, `fee`, `api`, `doc`, `win` and the Roman numerals of one letter, which begin far more references than dates.
 
+We had LibreOffice 7.4 open and save 12,745 generated references in 14 locales, with its detection of special numbers on. The rule accepted 8,856. In ten locales none of those was rewritten.
+The other four showed what we had missed: `R$007` in Brazil, `5em` in Sweden, `x-1` in Czechia and `R-5` in South Africa. We added the first two. The last two stay, since one letter is a common prefix, and it is their copies that are refused.
+`R-5,00` was not refused at first, and so was the only way that we found to pay a row twice.
+
 What earlier releases paid is accepted as it stands. Its rewritten copy is refused, unless that is a plain number. For lost zeros the wallet asks the node. It no longer notices `4917` after `+4917`, or a day's serial number after a date, which the old model did.
 
 ## Speed
 
 All of the 55 s that `prepare` took for 100,000 rows were the rate limit: a hundred calls that each cost 51. To look a reference up is one read, so 250 now cost what 20 did.
 
-A plain number has up to 63 spellings with zeros, which makes six million look-ups for such a list, or five minutes. A route that tried them at the node would only have hidden that work from the rate limit, and on a large store each is a read of the disk.
-Trying only 20 digits would take 75 s and leave a gap. So the wallet tries them all, unless the node's index can list the account's requests in fewer calls.
+A plain number has up to 63 spellings with zeros, which makes six million look-ups for such a list. By the rate limit's arithmetic that is five minutes. A route that tried them at the node would only have hidden that work from the rate limit, and on a large store each is a read of the disk.
+Trying only 20 digits would take 75 s by the same sum, and leave a gap. So the wallet tries them all, unless the node's index can list the account's requests in fewer calls.
+
+| `prepare` of 100,000 new rows, at a node with the index and the default rate limit | Three runs |
+|---|---|
+| Release 0.3.0, a release build, `order-N` | 56.0, 56.3 and 56.7 s |
+| A debug build, `order-N` | 5.6, 5.8 and 6.1 s, of which the rate limit needs 4 |
+| The same with numbers for references, in a new account | 7.2, 7.4 and 7.5 s |
+
+Each network had nine nodes on four cores of a busy machine. The two builds ran one after the other, and not in turns.
 
 A second `prepare` of a list that is paid already still costs 51 calls for every 1,000 rows, since it reads each one's status. A list of transfers costs one call for each recipient. We changed neither.
+
+## What else we tried it on
+
+LibreOffice saved a list with a title, subtotals and a footer in 8 locales, 3 pairs of separator and encoding, and 5 formats of number. Of the 120 files, 89 were read rightly and none wrongly.
+The 24 whose format had rounded the amounts were refused. So were four with no-break spaces in a Windows code page, and three in India's groups of two digits, each with its remedy.
+
+Release 0.3.0 half paid three lists, with `order-1`, `0001` and `JAN-01` for references: three rows were paid, three were in its outbox and lost by the nodes, and three were unsent. After the upgrade each row was paid once.
+The unsent rows of the last two lists needed `--exact-references`.

@@ -10,9 +10,9 @@ use std::sync::LazyLock;
 static MONTHS: LazyLock<BTreeSet<&str>> =
     LazyLock::new(|| include_str!("months.txt").split_whitespace().collect());
 /// The other words that can be part of a date or a sum of money.
-const OF_VALUES: [&str; 21] = [
-    "mon", "tue", "wed", "thu", "fri", "sat", "sun", "am", "pm", "usd", "eur", "gbp", "chf", "jpy", "cad",
-    "aud", "kr", "rs", "rp", "ft", "lei",
+const OF_VALUES: [&str; 23] = [
+    "mon", "tue", "wed", "thu", "fri", "sat", "sun", "am", "pm", "fm", "em", "usd", "eur", "gbp", "chf",
+    "jpy", "cad", "aud", "kr", "rs", "rp", "ft", "lei",
 ];
 /// These are part of a value only after a digit, as in `1e5`, `9p` and `2027-01-05T10:00Z`.
 const AFTER_A_DIGIT: [&str; 5] = ["e", "a", "p", "t", "z"];
@@ -53,7 +53,10 @@ pub(crate) fn could_rewrite(reference: &str) -> bool {
     if is_digits(&text) {
         return text.len() > MAX_DIGITS || text.len() > 1 && text.starts_with('0');
     }
-    if !text.starts_with(|it: char| it.is_ascii_alphanumeric()) || VALUES.contains(&text.as_str()) {
+    if !text.starts_with(|it: char| it.is_ascii_alphanumeric())
+        || VALUES.contains(&text.as_str())
+        || text.contains('$')
+    {
         return true;
     }
     // No value has an underscore, or as many parts as a UUID.
@@ -71,11 +74,11 @@ pub(crate) fn could_rewrite(reference: &str) -> bool {
     words.all(is_of_a_value) || is_like_money(&text)
 }
 
-/// A few letters are a currency's sign somewhere, and `R5` is then saved as `R5.00`.
+/// A few letters are a currency's sign somewhere, and `R-5` is then saved as `R-5,00`. To refuse that copy is enough to pay only once.
 fn is_like_money(text: &str) -> bool {
-    let number = text.trim_matches(|it: char| it.is_ascii_alphabetic() || it == '$');
+    let number = text.trim_matches(|it: char| it.is_ascii_alphabetic() || it == '-');
     let (whole, cents) = number.rsplit_once(['.', ',']).unwrap_or_default();
-    text.len() - number.len() <= 3
+    text.len() - number.len() <= 4
         && is_digits(&whole.replace(['.', ',', '\''], ""))
         && is_digits(cents)
         && cents.len() >= 2
@@ -100,7 +103,7 @@ mod tests {
         let references = "007 00 123456789012 1.23457E+11 12E3 0e123 1.10 1,001 1001.0 .5 +4917 -7 5- (5) $5.50 5$ 5% =1+1 '007 @SUM(A1) \
             JAN-01 Jan/01/2027 01-Jan 01JAN27 SEPT2 Jan5,2027 2027/01/01 2027-1-5 2027-001 1/2 1.2.3 307.506/12 Okt-27 maj-27 \
             TOUKO-15 touko.15.2027 geg.-15-2027 iun-2027 Thg5-27 15-listopad-2027 Mon,Jan5 1:2 1:30pm 9pm 12:28- \
-            2027-01-05T10:00 2027-01-05T00:00:00Z true FALSE WAHR NaN #N/A #REF! #order-1 //order-1 EUR5 R5.00 5,00kr";
+            2027-01-05T10:00 2027-01-05T00:00:00Z true FALSE WAHR NaN #N/A #REF! #order-1 //order-1 EUR5 R5.00 R-5,00 R$007 5em 5,00kr";
         for reference in references.split(' ') {
             assert!(could_rewrite(reference), "{reference}");
         }
