@@ -226,6 +226,9 @@ pub struct VaultAddress {
     pub coins_worth_sweeping: usize,
     /// The Basalt height from which the emergency thresholds can spend them.
     pub deadline: BasaltHeight,
+    /// What holds up their sweeps, as far as this node can see.
+    #[serde(default)]
+    pub sweep_delay: Option<crate::Delay>,
 }
 
 /// What an address is for.

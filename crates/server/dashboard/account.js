@@ -6,7 +6,7 @@ import { btc, count, kindName, minute, sentence, short, stateInBrief } from "./f
 
 export const PAGE = 25;
 // The page asks again every second, and must stay within a client's quota.
-const PENDING_PAGES = 3;
+const FEED_PAGES = 3;
 
 /** `find` gives nothing in place of a final error. With `from`, only the history goes on. */
 export async function accountCards(find, account, from, { sealed }) {
@@ -17,6 +17,7 @@ export async function accountCards(find, account, from, { sealed }) {
     !from && find(`${path}/deposits`),
     !from && pendingDeposits(find, path, sealed.height),
   ]);
+  const entries = await withDeposits(find, path, history?.items ?? [], sealed.height);
   const waiting = (requests?.items ?? []).map(({ status, ...it }) => ({ ...it, account: account.key, request: status }));
   const more = waiting.length === PAGE && `the newest ${PAGE}; larkspur wallet payments lists all`;
   const unsaved = [...(newest?.items ?? []).filter(({ state }) => state !== "saved"), ...(pending?.items ?? [])];
@@ -28,15 +29,36 @@ export async function accountCards(find, account, from, { sealed }) {
     balance(account, !history),
     waiting.length > 0 && card("full", "Payments that are not saved", more, payments(waiting, account.key)),
     (arriving.length > 0 || pending?.hasMore) && depositList("Deposits that are not saved", arriving, others),
-    history?.items.length > 0 && card("full", "History", older(account.key, history), payments(history.items, account.key)),
+    history?.items.length > 0 && card("full", "History", older(account.key, history), payments(entries, account.key)),
   ].filter(Boolean);
+}
+
+// The feed's entries for each sealed block of an account, which never change.
+const feedAt = new Map();
+
+/** Only the feed knows which payments a credit stands for, and what they were charged. */
+async function withDeposits(find, path, entries, sealed) {
+  const heights = entries.filter((it) => it.deposit && it.height <= sealed && !feedAt.has(`${path}/${it.height}`)).map((it) => it.height);
+  const items = [];
+  let page = { cursor: `${Math.min(...heights)}-0-0`, more: heights.length > 0 };
+  const lacks = (height) => page.more && parseInt(page.cursor) <= height;
+  for (let pages = 0; pages < FEED_PAGES && heights.some(lacks); pages++) {
+    const next = await find(`${path}/deposit-feed?cursor=${page.cursor}`);
+    if (!next) break;
+    items.push(...(page = next).items);
+  }
+  for (const height of heights.filter((it) => !lacks(it))) {
+    const found = items.filter((it) => it.height === height);
+    if (found.length && found.every((it) => it.fee !== null)) feedAt.set(`${path}/${height}`, found);
+  }
+  return entries.map((it) => ({ ...it, deposits: feedAt.get(`${path}/${it.height}`)?.filter((paid) => paid.vault_output === it.deposit) }));
 }
 
 /** The feed lists these apart from the saved ones, however old they are. The cursor skips its entries. */
 async function pendingDeposits(find, path, sealed) {
   const items = [];
   let next = null;
-  for (let pages = 0; pages < PENDING_PAGES; pages++) {
+  for (let pages = 0; pages < FEED_PAGES; pages++) {
     const page = await find(`${path}/deposit-feed?cursor=${sealed}-0-0${next ? `&pending_from=${next}` : ""}`);
     items.push(...(page?.pending ?? []));
     next = page?.pending_next;
@@ -79,6 +101,7 @@ export function payments(entries, owner) {
   const parties = (it) => {
     const to = it.deposit ? it.account : (it.to ?? it.request?.withdrawal?.address);
     return [
+      it.deposits?.length > 0 && h("div", "by ", link(it.deposits[0].txid), it.deposits.length > 1 && ` and ${count(it.deposits.length - 1)} more`),
       it.request && !isOwn(it) && h("div", "from ", link(it.account)),
       to && (to !== owner || isOwn(it)) && h("div", "to ", link(to)),
     ];
@@ -88,8 +111,9 @@ export function payments(entries, owner) {
     const sign = isIncoming(it) ? "+" : owner && it.to !== owner ? "−" : "";
     return it.amount > 0 && h(`div.${isIncoming(it) ? "incoming" : ""}`, sign + btc(it.amount, 8, 8));
   };
-  // A deposit's fee was taken before its credit, and an incoming transfer's is its sender's.
+  // An incoming transfer's fee is its sender's.
   const fee = (it) => {
+    if (it.deposit) return it.deposits?.length ? `${count(it.deposits.reduce((sum, { fee }) => sum + fee, 0))} sat, deducted` : "see the deposit";
     const charged = it.fee ?? it.request.withdrawal?.fee;
     if (charged === undefined) return it.max_fee !== null && `≤ ${count(it.max_fee)} sat`;
     return it.request && !isIncoming(it) && `${count(charged)} sat`;

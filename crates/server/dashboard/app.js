@@ -18,6 +18,7 @@ const SYNC_STATES = {
   cut_off: ["bad", "Cut off"],
   halted: ["bad", "Halted"],
   busy: ["warn", "Busy"],
+  returning: ["warn", "Refreshing"],
   unreachable: ["bad", "No answer"],
   broken: ["bad", "Page error"],
 };
@@ -47,7 +48,7 @@ function decoded(text) {
 
 /** Fails with the API's own error, or else with `NO_ANSWER`. */
 async function get(path) {
-  const response = await fetch(`/v1/${path}`, { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => {});
+  const response = await fetch(`v1/${path}`, { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => {});
   const body = await response?.json().catch(() => {});
   if (response?.ok && body !== undefined) return body;
   throw body?.what_to_do ? body : NO_ANSWER;
@@ -145,7 +146,10 @@ function show({ status, content, signers }) {
   document.title = content ? "Larkspur" : `${word} · Larkspur`;
   if (content) shownAt = Date.now();
   if (content || !shownAt) render(page, content ?? [nothingToShow(status), ...(signers ? whoCanSign(signers, status) : [])]);
-  page.classList.toggle("stale", !content && Boolean(shownAt));
+  const isStale = !content && Boolean(shownAt);
+  document.body.classList.toggle("stale", isStale);
+  // Old sums are still of use, but who was online then says nothing of now.
+  if (isStale) page.querySelectorAll(".presence").forEach((card) => card.remove());
 }
 
 // A newer round, begun by a change of address, ends the one before it.
@@ -175,5 +179,9 @@ addEventListener("hashchange", () => {
   scrollTo(0, 0);
   openPage();
 });
-document.addEventListener("visibilitychange", refresh);
+document.addEventListener("visibilitychange", () => {
+  if (document.hidden) return;
+  if (shownAt) show({ status: { sync_state: "returning", reason: "this tab was in the background" } });
+  refresh();
+});
 openPage();

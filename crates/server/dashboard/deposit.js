@@ -145,9 +145,9 @@ const note = ({ state, confirmations }, step) =>
 
 function details(deposit) {
   const { txid, vout, account, state, paid, amount, max_fee, epoch, basalt_height, spent_by, reclaim_from } = deposit;
-  const address = `${location.origin}/#/deposit/${txid}/${vout}`;
+  const address = `${location.origin}${location.pathname}#/deposit/${txid}/${vout}`;
   const rows = [
-    ["Basalt transaction", copyable("transaction id", h("a", { href: `/v1/deposits/${txid}` }, h("code", txid)))],
+    ["Basalt transaction", copyable("transaction id", h("a", { href: `v1/deposits/${txid}` }, h("code", txid)))],
     ["Output", String(vout)],
     basalt_height !== null && ["Basalt block", count(basalt_height)],
     account && ["Account", copyable("account", searchLink(account))],

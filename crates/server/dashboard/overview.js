@@ -14,6 +14,8 @@ const BLOCKS_FOR_A_RATE = 30;
 const SLOWED = 3 / 4;
 // Of the time from an election to its deadline. It is the week's warning of `LarkspurDeadlineNear`.
 const NEAR_DEADLINE = 1 / 4;
+// Signers post a rate near their own estimates, so a smaller gap means nothing.
+const PRICE_GAP = 3 / 2;
 const ROLES = { current: ["good", "Current"], incoming: ["accent", "Incoming"], retired: ["plain", "Retired"] };
 
 export async function overview({ get, history, status, genesis }) {
@@ -119,19 +121,21 @@ export function payments({ withdrawals: { recorded, saved, accepted, paid }, del
   );
 }
 
-function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, transfer_fee, account_fee }, fees }, vault) {
+export function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, transfer_fee, account_fee }, fees }, vault) {
   const perVbyte = (perThousand) => `${count(+(perThousand / 1000).toFixed(2))} sat/vB`;
   const left = (sats) => `${btc(sats, 4)} of ${btc(fees.daily_fee_limit / 2, 4)}`;
-  const why =
-    rate > base_rate
-      ? `a backlog of ${count(backlog)} has raised the price from ${perVbyte(base_rate)}`
-      : vault.market_rate === null
-        ? "this node cannot tell whether the price is still the market's"
-        : "the price follows Basalt's market fee rate";
+  const market = vault.market_rate;
+  const isApart = market > PRICE_GAP * base_rate || base_rate > PRICE_GAP * market;
+  const why = [
+    rate > base_rate && `a backlog of ${count(backlog)} has raised the price from ${perVbyte(base_rate)}`,
+    market === null
+      ? "this node cannot tell whether the price is still the market's"
+      : isApart && `the market is now ${market > base_rate ? "above" : "below"} the price, which only a payout with six confirmations changes`,
+  ].filter(Boolean);
   return card(
     "full",
     "What does it cost?",
-    why,
+    why.join("; ") || "the price follows Basalt's market fee rate",
     figures(
       ["Price", perVbyte(rate)],
       ["Market fee rate", vault.market_rate === null ? "no estimate" : perVbyte(vault.market_rate)],
@@ -310,22 +314,26 @@ function addresses(vault, status, { params, speed }) {
   );
 }
 
-function recycle({ addresses, recycle: progress }) {
+export function recycle({ addresses, recycle: progress }) {
   const retired = addresses.filter(({ role }) => role === "retired");
   const left = retired.reduce((sum, address) => sum + address.coins_worth_sweeping, 0);
   const incoming = addresses.find(({ role }) => role === "incoming");
   const box = (title, text, fraction) =>
     h("div.recycle", h("div.row", h("h3", title), h("span.muted", text)), fraction !== undefined && meter(fraction));
   if (incoming) return box("Handing over", `the baton is on its way to epoch ${incoming.epoch}`, 0);
-  const rest = left
-    ? `${plural(left, "more coin")} came late or became worth sweeping`
-    : retired.length
-      ? "only dust is left at old addresses"
-      : "every coin is at the current address";
-  if (!progress) return box("No recycle under way", rest);
-  const { coins, swept, done_at } = progress;
-  if (done_at === null) return box("Recycling", `${count(swept)} of ${plural(coins, "coin")} swept`, swept / coins);
-  return box("Recycle done", `${plural(swept, "coin")} swept by Basalt block ${count(done_at)}; ${rest}`, 1);
+  if (left) {
+    const value = retired.reduce((sum, address) => sum + address.value, 0);
+    const swept = progress?.swept ?? 0;
+    const delay = retired.find((address) => address.sweep_delay)?.sweep_delay;
+    const why = delay
+      ? `Sweeps are held up: ${delay.message}.`
+      : progress?.done_at > 0 && "These coins came late, or became worth sweeping, after the rest had moved.";
+    const text = `${count(swept)} of ${plural(swept + left, "coin")} swept; ${btc(value)} is still at old addresses`;
+    return [box("Recycling", text, swept / (swept + left)), why && h("p.caption", why)];
+  }
+  const dust = retired.reduce((sum, address) => sum + address.value, 0);
+  const rest = dust ? `${btc(dust)} stays at old addresses, in coins that are not worth sweeping now` : "every coin is at the current address";
+  return progress ? box("Recycle done", `${plural(progress.swept, "coin")} swept; ${rest}`, dust ? undefined : 1) : box("No recycle under way", rest);
 }
 
 function newest(requests) {

@@ -25,7 +25,7 @@ function signerSet({ epoch, emergency, hears_all, devices, members, fewest_membe
   const online = ({ signers }) => (signers.some((signer) => signer.waiting) ? "can sign" : "online");
   const heads = members.signers.filter((signer) => signer.live || signer.waiting).length;
   return card(
-    "",
+    "presence",
     "Who can sign",
     emergency ? pill("warn", "Emergency thresholds") : `epoch ${epoch} ${role}`,
     row("Federation", devices, `${devices.live} of ${devices.total} devices ${online(devices)}`, needed(devices)),
@@ -111,5 +111,5 @@ export function memberList({ epoch, hears_all, members }) {
   const note = hears_all
     ? "These are the answers to this device's latest proposals. It usually asks only as many members as it needs."
     : "Only a device asks members to sign, so look at a device's dashboard for their answers.";
-  return card("full", "Members", `epoch ${epoch}`, table(columns.filter(Boolean), members.signers), h("p.caption", note));
+  return card("full.presence", "Members", `epoch ${epoch}`, table(columns.filter(Boolean), members.signers), h("p.caption", note));
 }

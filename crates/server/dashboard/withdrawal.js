@@ -108,12 +108,12 @@ function note({ height, depth, withdrawal }, step, reached) {
 }
 
 function details({ id, state, withdrawal }, terms, [recorded, deep], { now_ms }) {
-  const link = (path, text) => h("a", { href: `/v1/${path}` }, text);
+  const link = (path, text) => h("a", { href: `v1/${path}` }, text);
   const when = ({ height, time_ms }) => [
     `${moment(time_ms)}, ${duration(Math.max(0, now_ms - time_ms) / 1000)} ago, in `,
     link(blockPath(height), `block ${count(height)}`),
   ];
-  const address = `${location.origin}/#/${withdrawal ? "withdrawal" : "request"}/${id}`;
+  const address = `${location.origin}${location.pathname}#/${withdrawal ? "withdrawal" : "request"}/${id}`;
   const payment = withdrawal?.payment;
   const rows = [
     ["Request id", copyable("request id", link(`requests/${id}`, h("code", id)))],

@@ -61,6 +61,9 @@ impl View<'_> {
             value: status.value,
             coins_worth_sweeping: status.worth_sweeping,
             deadline: vault.signers().deadline(),
+            sweep_delay: Address::of(vault.script_pubkey())
+                .filter(|_| status.epoch < home && status.worth_sweeping > 0)
+                .and_then(|it| self.sweep_obstacle(it)),
         };
         let in_use = vaults.zip(self.custody.addresses().statuses());
         let in_use =

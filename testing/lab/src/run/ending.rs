@@ -351,6 +351,7 @@ mod tests {
             value: Sats(sats),
             coins_worth_sweeping: 0,
             deadline: BasaltHeight::ZERO,
+            sweep_delay: None,
         };
         assert_eq!([330, 331].map(|sats| dust(&[holding(sats)])), [0, 1]);
     }
