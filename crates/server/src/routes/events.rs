@@ -8,8 +8,8 @@ use api::{ErrorCode, Event};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Query, State};
-use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::{HeaderMap, HeaderName};
 use axum::response::IntoResponse;
 use p2p::connection_limiter::Connection;
 use primitives::{BasaltHeight, Bech32Key};
@@ -21,6 +21,13 @@ use crate::deposit_feed::DepositFeed;
 use crate::error::{HttpError, Result};
 use crate::limits::ClientQuota;
 use crate::subscriber::{Subscriber, Topics};
+
+/// Without the last, nginx holds events back until its buffer is full.
+pub(super) const STREAM_HEADERS: [(HeaderName, &str); 3] = [
+    (CONTENT_TYPE, "text/event-stream"),
+    (CACHE_CONTROL, "no-cache"),
+    (HeaderName::from_static("x-accel-buffering"), "no"),
+];
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -63,6 +70,5 @@ pub(super) async fn events(
     let events = futures::stream::unfold(Box::new(subscriber), async |mut it| {
         Some((Ok::<_, Infallible>(it.next().await?), it))
     });
-    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")];
-    Ok((headers, slot.map(Extension), Body::from_stream(events)))
+    Ok((STREAM_HEADERS, slot.map(Extension), Body::from_stream(events)))
 }

@@ -13,6 +13,7 @@ use p2p::connection_limiter::{Charge, Connection};
 use primitives::{Bech32Key, Key};
 use tokio::sync::watch;
 
+use super::events::STREAM_HEADERS;
 use crate::App;
 use crate::error::{HttpError, Result};
 use crate::limits::ClientQuota;
@@ -69,7 +70,7 @@ pub(super) async fn deposit_feed_stream(
         charge,
     };
     let stream = futures::stream::unfold(reader, async |mut reader| Some((reader.next().await?, reader)));
-    Ok(Sse::new(stream).keep_alive(KeepAlive::default()))
+    Ok((STREAM_HEADERS, Sse::new(stream).keep_alive(KeepAlive::default())))
 }
 
 async fn read(app: &App, account: Key, query: FeedQuery) -> Result<FeedPage> {
