@@ -111,6 +111,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 
 ### The API and the wallet
 
+- [cursors](cursors.md): an event's id names its branch of Basalt by a locator of payouts.
 - [api](api.md): answers that stay true.
 - [final-answers](final-answers.md): when a request is dead, and signing again is safe.
 - [client-mistakes](client-mistakes.md): ways in which a careful client still paid twice, never, or to the vault.

@@ -61,7 +61,7 @@ impl FromStr for Cursor {
 pub struct EventId {
     /// How far the reader has come.
     pub cursor: Cursor,
-    /// The payouts that it was told of and that are not confirmed, oldest first. Counts alone would not show that a reorg has replaced one.
+    /// Some of the payouts up to there, oldest first, which name the branch of Basalt. Counts alone would not show that a reorg has replaced one.
     pub payouts: Vec<ToldPayout>,
 }
 

@@ -32,8 +32,7 @@ pub(crate) fn page(
 ) -> Page {
     let queue = view.queue();
     let end = stream_position::end(queue.counts);
-    let undone = view.undone_payouts(position.next_undone);
-    position.rewind_after_reorg(end, view.status.basalt_height, |seq| queue.payment(seq), &undone);
+    position.rewind_after_reorg(end, view.status.basalt_height, |seq| queue.mined_payout(seq));
 
     let (mut events, mut has_more, mut rows) = (Vec::new(), false, 0);
     let mut read = |seqs: Range<u64>, event: fn(RequestStatus) -> Event| {
@@ -53,7 +52,7 @@ pub(crate) fn page(
         has_more |= reached < seqs.end;
         reached
     };
-    let cursor = position.cursor();
+    let cursor = position.id().cursor;
     let saved = read(cursor.saved..end.saved, Event::Saved);
     let paid = read(cursor.paid..end.paid.min(saved), Event::Paid);
     let confirmed =

@@ -56,14 +56,17 @@ impl Subscriber {
         after: Option<EventId>,
         topics: Topics,
     ) -> Result<Self> {
-        let present =
-            app.look(|it| (stream_position::end(it.status.withdrawals), it.sealed(), it.undone_count()));
-        let (now, sealed, undone) = present.await?;
+        let present = app.look(|view| {
+            let queue = view.queue();
+            let now = stream_position::end(queue.counts);
+            // A reader that begins now has heard of no undone payout.
+            let (id, has_past) = after.map_or((now.into(), false), |id| (id, true));
+            let undone = || if has_past { view.undone_payouts() } else { Vec::new() };
+            (StreamPosition::resume(id, now, |seq| queue.mined_payout(seq), undone), view.sealed())
+        });
+        let (position, sealed) = present.await?;
         let mut statuses = app.monitor.subscribe();
         statuses.mark_changed();
-        let next_undone = if after.is_some() { 0 } else { undone };
-        let mut position = StreamPosition::new(after.unwrap_or(now.into()), now);
-        position.next_undone = next_undone;
         let (unsent, page_end, unsent_status) = Default::default();
         Ok(Self {
             app,

@@ -9,6 +9,8 @@ from reader.blocks import format_errors
 
 # How long a node may take to hear of a Basalt reorg.
 REORG_SECONDS = 2
+# An id names every one of this many payouts. After a reorg that undoes them all, a payment that stands may come again.
+PAYOUTS_NAMED = 7
 
 
 def refusals_true(record):
@@ -137,11 +139,15 @@ def balances(record):
 
 def events(record):
     queue, expected, told = record.ledger.queue, Counter(), {}
+    payouts = {event.txid for event in record.lines["event"] if event.event == "paid"}
     for event in record.lines["event"]:
         stream = (event.client, event.event)
         earlier, told[stream, event.seq] = told.get((stream, event.seq)), event
-        undone = earlier and any(earlier.t - REORG_SECONDS < time < event.t for time in record.unmined[earlier.txid])
-        in_turn = event.seq == expected[stream] or (event.seq < expected[stream] and undone)
+        in_turn = event.seq == expected[stream]
+        if earlier and event.seq < expected[stream]:
+            since = earlier.t - REORG_SECONDS
+            undone = {txid for txid in payouts | {earlier.txid} if any(since < time < event.t for time in record.unmined[txid])}
+            in_turn = earlier.txid in undone or (event.event != "saved" and len(undone) >= PAYOUTS_NAMED)
         ok = in_turn and event.seq < len(queue) and queue[event.seq].id == event.id
         yield (
             ok,

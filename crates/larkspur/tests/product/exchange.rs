@@ -44,7 +44,7 @@ async fn a_payment_is_confirmed_at_six_confirmations_and_not_at_five() {
         let Event::Confirmed(confirmed) = next(&mut stream).await else { panic!("it was not confirmed") };
         assert_eq!(confirmed.id, request.id());
         assert_eq!(confirmed.withdrawal.unwrap().payment.unwrap().confirmations, 6);
-        assert_eq!(stream.cursor().unwrap().to_string(), "1-1-1");
+        assert_eq!(stream.cursor().unwrap().cursor.to_string(), "1-1-1");
     }
 }
 

@@ -333,12 +333,12 @@ async fn an_event_stream_that_is_resumed_just_after_a_payment_does_not_tell_it_a
     for nonce in 0..5 {
         answer(async || node.submit(&sign(nonce, recipient(), 1_000)).await).await.unwrap();
         network.until("device-1", "it is paid", |status| status.withdrawals.paid > nonce).await;
-        let cursor = Some(Cursor { saved: nonce + 1, paid: nonce + 1, confirmed: None }.into());
-        let mut stream = answer(async || node.events(cursor.clone()).await).await.unwrap();
+        let cursor = Cursor { saved: nonce + 1, paid: nonce + 1, confirmed: None };
+        let mut stream = answer(async || node.events(Some(cursor.into())).await).await.unwrap();
         for _ in 0..3 {
             let event = stream.next().await.unwrap().unwrap();
             assert!(matches!(event, Event::Status(_)), "told again: {event:?}");
-            assert_eq!(stream.cursor(), cursor);
+            assert_eq!(stream.cursor().unwrap().cursor, cursor);
         }
     }
 }
@@ -426,6 +426,67 @@ async fn a_payment_that_basalt_mines_again_while_its_stream_is_closed_is_told_ag
             }
         };
         assert!(matches!(first, Event::Paid(_)), "the client of {cursor:?} keeps the first block");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_never_read_the_undone_blocks_corrects_a_confirmed_payment_and_only_once() {
+    let mut network = Network::running().await;
+    let (node, basalt) = (network.client("device-1"), network.basalt());
+    let request = signer(&network).await(0, recipient(), 1_000);
+    let next = async |stream: &mut EventStream| loop {
+        match tokio::time::timeout(crate::network::TIMEOUT, stream.next()).await.unwrap().unwrap().unwrap() {
+            Event::Status(status) if status.sync_state != SyncState::Ready => {}
+            event => break event,
+        }
+    };
+    let until_confirmed = async |stream: &mut EventStream| {
+        while !matches!(next(stream).await, Event::Confirmed(_)) {}
+        stream.cursor()
+    };
+    let mut stream = answer(async || node.events(None).await).await.unwrap();
+    basalt.pause().await.unwrap();
+    answer(async || node.submit(&request).await).await.unwrap();
+    network.until("device-1", "it is pending", |status| status.withdrawals.accepted == 1).await;
+    network.kill("producer-3");
+    basalt.mine(chain::BURIED_DEPTH).await.unwrap();
+    let stale = until_confirmed(&mut stream).await;
+
+    basalt.reorg(chain::BURIED_DEPTH).await.unwrap();
+    basalt.resume().await.unwrap();
+    network.start("producer-3");
+    network.until("producer-3", "it is confirmed again", |status| status.withdrawals.confirmed == 1).await;
+
+    let elsewhere = network.client("producer-3");
+    let mut stream = answer(async || elsewhere.events(stale.clone()).await).await.unwrap();
+    assert!(matches!(next(&mut stream).await, Event::Paid(_)), "the client keeps the undone block");
+    let corrected = until_confirmed(&mut stream).await;
+    let mut stream = answer(async || node.events(corrected.clone()).await).await.unwrap();
+    assert!(
+        matches!(next(&mut stream).await, Event::Status(_)),
+        "the node that saw the reorg tells it again"
+    );
+}
+
+#[tokio::test]
+async fn every_stream_tells_a_proxy_not_to_buffer_it() {
+    let network = Network::running().await;
+    let (http, account) = (
+        reqwest::Client::builder().no_proxy().build().unwrap(),
+        primitives::Bech32Key(network.key("wallet")),
+    );
+    for path in [
+        "events".into(),
+        format!("events?account={account}"),
+        format!("accounts/{account}/deposit-feed/stream"),
+    ] {
+        let url = format!("{}/v1/{path}", network.url("device-1"));
+        let open = async || http.get(&url).send().await.ok()?.error_for_status().ok();
+        assert_eq!(
+            crate::network::until("it opens", open).await.headers()["x-accel-buffering"],
+            "no",
+            "{path}"
+        );
     }
 }
 

@@ -176,12 +176,14 @@ impl<'a> Queue<'a> {
         reached.into_iter().find(|&(count, _)| seq < count).map_or(State::Recorded, |(_, state)| state)
     }
 
-    pub(crate) fn payment(&self, seq: Seq) -> Option<Payment> {
+    /// The mined payout that pays `seq`.
+    pub(crate) fn mined_payout(&self, seq: Seq) -> Option<PayoutRecord> {
+        PayoutRecord::mined(self.chain.store(), self.progress.mined, seq)
+    }
+
+    fn payment(&self, seq: Seq) -> Option<Payment> {
         let mut last = self.last_payout.borrow_mut();
-        *last = last
-            .take()
-            .filter(|it| it.payment(seq).is_some())
-            .or_else(|| PayoutRecord::mined(self.chain.store(), self.progress.mined, seq));
+        *last = last.take().filter(|it| it.payment(seq).is_some()).or_else(|| self.mined_payout(seq));
         let payout = last.as_ref().or(self.progress.pending.as_ref())?;
         let (output, tip) = (payout.payment(seq)?, self.progress.basalt_height?);
         let confirmations = payout.mined_at.map_or(0, |height| tip.plus(1).0.saturating_sub(height.0));

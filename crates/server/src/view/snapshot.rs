@@ -89,12 +89,8 @@ impl Snapshot {
             && deposits::records::has_no_deposit_since(self.chain.store(), account, height, block)
     }
 
-    pub(crate) fn undone_payouts(&self, from: u64) -> Vec<UndonePayouts> {
-        UndonePayouts::since(self.chain.store(), from)
-    }
-
-    pub(crate) fn undone_count(&self) -> u64 {
-        UndonePayouts::count(self.chain.store())
+    pub(crate) fn undone_payouts(&self) -> Vec<UndonePayouts> {
+        UndonePayouts::since(self.chain.store(), 0)
     }
 
     pub(crate) fn ending(&self, id: RequestId) -> Option<Ending> {
