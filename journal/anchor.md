@@ -113,3 +113,11 @@ Where a test waited for a restored device to be back, and the rules now forbid t
 | `in_an_emergency_a_wiped_device_answers_but_…` | It answered, and failed `/readyz`. | A replaced machine fails `/readyz`. |
 | The suite `upgrade` | | Three operators confirm their disks. |
 | The simulation's last check | No disk counted as lost. | No device is cold. |
+
+## Later: the founding mark lasts 30 days
+
+The mark had the anchor's lifetime of an hour. In a trial of founding across organisations, all 15 marks had expired by the start, and eight operators had to post an override. Nobody can make keys, agree on a genesis file and start within an hour.
+
+The hour guards against a key that has run elsewhere meanwhile. For an anchor that would be a forgotten vote at any time. A false mark makes a device warm only while ten others and Basalt show no seal and no payout, and otherwise spares it only the wait of 8 s for its old words. So it now lasts 30 days, and the threat model counts a false one as a liar.
+
+We did not put the mark on the disk, where a backup brings it back, nor found without one once all 15 have met, which is the same as a restore of all of them. A machine that reboots before its first start, or a service that runs as another user, still needs `larkspur device override --new-network`. That order waits for the other devices, so it too can be given days apart.

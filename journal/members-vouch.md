@@ -160,7 +160,7 @@ All five messages are new top-level kinds of `Direct`, which 0.3.0 skips.
 
 ### What is stored
 
-The floor is one `Option<BlockId>`, and a member's part is two fields and at most 16 tips. Both fit in `MAX_RECORD_BYTES`, which must not change: a member has no votes, and a device's record has 2 KiB to spare. Write version 3 of the record only while it has one of them, so that a signer can otherwise go back to 0.3.0. A member's part goes to the anchor alone.
+The floor is one `Option<BlockId>`, and a member's part is two fields and at most 16 tips. Both fit in `MAX_RECORD_BYTES`, which must not change: a member has no votes, and the floor adds 41 bytes to a device's. Write version 3 of the record only while it has one of them, so that a signer can otherwise go back to 0.3.0. A member's part goes to the anchor alone.
 
 ### When operators are still needed
 

@@ -18,7 +18,7 @@ mod worker_pool;
 pub use config::Config;
 pub use error::Error;
 pub use p2p::{Host, Identity, InvalidPeerAddress, PeerAddress};
-pub use record::Memory;
+pub use record::{Memory, StoppedSigner};
 pub use run::{run, run_signer};
 pub use split::check_trusted;
 #[cfg(feature = "faults")]

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use api::{Client, Pause};
+use node::StoppedSigner;
+use serde_json::json;
 
 use wallet::output::{Output, advise};
 
@@ -23,7 +25,7 @@ pub(crate) struct Args {
 
 #[derive(Clone, Copy, clap::Subcommand)]
 enum Command {
-    /// Stop attesting, voting and signing payouts, at once and for three days. Run it again to renew the pause.
+    /// Stop attesting, voting and signing payouts, at once and for three days. Run it again to renew the pause. A signer that is stopped begins it at its next start.
     Pause,
     /// End the pause.
     Resume,
@@ -33,7 +35,27 @@ enum Command {
 
 #[tokio::main(flavor = "current_thread")]
 pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    args.output.finish(call(&args).await)
+    let outcome = match call(&args).await {
+        // Looking takes the directory's lock for a moment, which must not get in the way of a signer that works.
+        Err(error) => match StoppedSigner::at(&args.data_dir) {
+            Ok(Some(signer)) => order_stopped(&signer, &args),
+            Ok(None) | Err(_) => Err(error),
+        },
+        done => done,
+    };
+    args.output.finish(outcome)
+}
+
+fn order_stopped(signer: &StoppedSigner, Args { command, output, .. }: &Args) -> anyhow::Result<ExitCode> {
+    if let Command::Pause = command {
+        signer.pause()?;
+    }
+    if matches!(command, Command::Resume) || !signer.will_pause()? {
+        let advice = "Start it, and run this again. `larkspur signer pause` works while it is stopped.";
+        return Err(advise("the signer is not running", advice).into());
+    }
+    let sentence = "The signer is not running. It will be paused for three days from its next start, before it signs anything.";
+    output.show(&json!({"pauses_at_start": true}), &[("", sentence.into())]).map(|()| ExitCode::SUCCESS)
 }
 
 async fn call(Args { command, data_dir, node, output }: &Args) -> anyhow::Result<ExitCode> {

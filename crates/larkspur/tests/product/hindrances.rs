@@ -123,3 +123,27 @@ async fn winners_that_run_no_signer_raise_an_alarm_and_the_audit_warns_of_them()
     network.start("producer-1");
     network.until("device-1", "the alarm ends", |it| it.office > office && !is_raised(it)).await;
 }
+
+#[tokio::test]
+async fn a_signer_that_is_paused_while_it_is_stopped_starts_paused_and_only_once() {
+    let mut network = Network::founded().await;
+    let at = network.operator_url("device-1");
+    let ask = async |network: &Network, verb| {
+        network.run(&["signer", verb, "--node", &at, "--data-dir", "device-1"]).await
+    };
+    let is_paused_after_a_start = async |network: &mut Network| {
+        network.start("device-1");
+        network.until("device-1", "it runs", |_| true).await;
+        !ask(network, "status").await.unwrap()["until_ms"].is_null()
+    };
+    assert!(!is_paused_after_a_start(&mut network).await);
+
+    network.kill("device-1");
+    assert!(ask(&network, "status").await.unwrap_err().message.contains("not running"));
+    assert_eq!(ask(&network, "pause").await.unwrap()["pauses_at_start"], true);
+    assert!(is_paused_after_a_start(&mut network).await);
+
+    order(&network, "device-1", "resume").await;
+    network.kill("device-1");
+    assert!(!is_paused_after_a_start(&mut network).await);
+}

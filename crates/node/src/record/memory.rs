@@ -20,8 +20,12 @@ use crate::{Config, Error};
 /// left behind for the other.
 const DIRECTORY: &str = "/dev/shm";
 
-/// A file that no process has held for this long no longer counts, since its key may have been used elsewhere meanwhile.
-const LIFETIME_SECONDS: i64 = 3_600;
+/// An anchor that no process has held for this long no longer counts, since its key may have been used elsewhere meanwhile.
+const ANCHOR_SECONDS: i64 = 3_600;
+
+/// Founders make their keys, agree on a genesis file and start, which takes them days. A false mark does far less harm than a false anchor,
+/// since it makes a device warm only while it can find no seal and no payout.
+const MARK_SECONDS: i64 = 30 * 24 * 3_600;
 
 /// Where a machine keeps its anchors and its founding marks.
 #[derive(Clone, Debug, Default)]
@@ -58,13 +62,14 @@ impl Memory {
                 it.starts_with("larkspur-")
                     && [".founding", ".anchor"].iter().any(|ending| it.ends_with(ending))
             });
+            let is_anchor = entry.path().extension().is_some_and(|it| it == "anchor");
             // An empty one is being made, and a locked one is a running node's, whatever time it shows.
             if has_our_name
                 && let Ok(file) = self.open(&entry.path(), false)
                 && file.metadata().is_ok_and(|it| it.len() > 0)
-                && !is_fresh(&file)
+                && !was_held_within(&file, if is_anchor { ANCHOR_SECONDS } else { MARK_SECONDS })
                 && file.try_lock().is_ok()
-                && !(entry.path().extension().is_some_and(|it| it == "anchor") && holds_a_pause(&file))
+                && !(is_anchor && holds_a_pause(&file))
             {
                 _ = fs::remove_file(entry.path());
             }
@@ -72,9 +77,9 @@ impl Memory {
         Ok(())
     }
 
-    /// Whether the key has a mark that this user has made within the last hour.
+    /// Whether the key has a mark that this user has made in this boot, within the last 30 days.
     fn is_unused(&self, key: Key) -> bool {
-        self.open(&self.mark_of(key), false).is_ok_and(|file| is_fresh(&file))
+        self.open(&self.mark_of(key), false).is_ok_and(|file| was_held_within(&file, MARK_SECONDS))
     }
 
     pub(super) fn anchor_of(&self, key: Key, network: primitives::GenesisHash) -> PathBuf {
@@ -179,15 +184,20 @@ pub(super) fn touch(file: &File) -> io::Result<()> {
     file.write_all_at(&borsh::to_vec(&boot())?, 0)
 }
 
-/// Whether it was last held in this boot, and not too long ago.
-pub(super) fn is_fresh(file: &File) -> bool {
+/// Whether this anchor still counts.
+pub(super) fn is_fresh(anchor: &File) -> bool {
+    was_held_within(anchor, ANCHOR_SECONDS)
+}
+
+/// Whether it was last held in this boot, and at most `seconds` ago.
+fn was_held_within(file: &File, seconds: i64) -> bool {
     let mut bytes = [0; 40];
     let held = file
         .read_exact_at(&mut bytes, 0)
         .and_then(|()| borsh::from_slice::<(primitives::Digest, i64)>(&bytes));
     // The clock is read last, or a file that was touched meanwhile would seem to come from the future.
     let (this_boot, now) = boot();
-    held.is_ok_and(|(boot, at)| boot == this_boot && (now - LIFETIME_SECONDS..=now).contains(&at))
+    held.is_ok_and(|(boot, at)| boot == this_boot && (now - seconds..=now).contains(&at))
 }
 
 /// Makes the file look as if it had been let go `seconds` ago.
@@ -202,7 +212,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_founding_mark_counts_for_its_own_key_until_it_is_deleted_or_an_hour_old() {
+    fn a_founding_mark_counts_for_its_own_key_until_it_is_deleted_or_thirty_days_old() {
         let directory = tempfile::tempdir().unwrap();
         let (memory, key) = (Memory::simulated(Some(directory.path().into())), Key([1; 32]));
         memory.mark_unused(key).unwrap();
@@ -211,7 +221,10 @@ mod tests {
         assert!(!memory.is_unused(key));
 
         memory.mark_unused(key).unwrap();
-        backdate(&memory.mark_of(key), 3_601);
+        backdate(&memory.mark_of(key), 29 * 24 * 3_600);
+        memory.mark_unused(Key([3; 32])).unwrap();
+        assert!(memory.is_unused(key));
+        backdate(&memory.mark_of(key), 30 * 24 * 3_600 + 1);
         assert!(!memory.is_unused(key));
     }
 

@@ -4,6 +4,7 @@ mod anchor;
 mod claim;
 mod memory;
 mod slots;
+mod stopped;
 
 use std::fs::{self, File};
 use std::io;
@@ -18,6 +19,8 @@ use self::anchor::{Anchor, AnchorError, NoAnchor};
 pub(crate) use self::memory::FoundingMarks;
 pub use self::memory::Memory;
 use self::slots::{Remains, Slots};
+pub use self::stopped::StoppedSigner;
+pub(crate) use self::stopped::{delete_pause_order, is_pause_ordered};
 use crate::{Config, Error};
 use disk::{is_damage, sync};
 
