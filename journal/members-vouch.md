@@ -69,6 +69,8 @@ Each row is a test that breaks a promise without the condition. Block 1 is the p
 
 Our first script of the calm recovered only if some device was cold, locked or had a floor. The model then found warm devices that hold one block under two numbers, and can neither sync nor vote together. So what starts a recovery is the lack of a quorum at one's own seal, and not a cold device.
 
+The model checks going on only where the rule claims it: before a deadline, with a quorum of this build running, enough members to vouch, and no open rival. [The other cases](#when-operators-are-still-needed) need operators although everyone is honest.
+
 ## How much weight, and how many liars
 
 Of a total weight W, a seal has ⌊W/2⌋ + 1. If the device needs V, and liars have M, then a vouch is true exactly while
@@ -116,6 +118,24 @@ The gain is small too. Two majorities can share one pool, and the model breaks t
 | Three and an election | 473,824 |
 | Three and a deadline | 164,470 |
 | Four, of which two run 0.3.0 (safety alone) | 166,500 |
+
+Those tests take 27 s on four cores. `cargo run -p model --example vouch` checks the larger ones, which we ran once, in about eight minutes.
+
+| Configuration | States |
+|---|---|
+| Three members, two cold starts | 8,314,831 |
+| Two sets of two | 630,512 |
+| Four, with a liar, one on 0.3.0 and a cold start | 230,602 |
+| Three, a lagging server and a cold start | 1,372,992 |
+| Twelve, of which eight vouch and two lie. Three break it. | 1,394,538 |
+| Five devices | 5,194,252 |
+| Four and an election | 14,885,180 |
+| Four and a deadline | 2,402,927 |
+| Four, of which one runs 0.3.0 | 524,456 |
+| Four and four blocks | 22,483,433 |
+| Five and hostile members, with L + R = 2 (one history alone). Three break it. | 2,608 to 138,780 |
+
+Four devices and an election failed at first, on going on. A lost seating and a recovery seal had both seated the second set. A device that takes the older one refuses the other, whose sitting set has left office. So it cannot be shown that a rival floor has lost, and with one device dead the rest are stuck. That needs a fork 12 deep below a floor. We found no safe way to take such a seal, so we widened the case that is left to operators: a rival counts as lost only if every survivor can be shown that. The other rows were run before that change, which only excuses more.
 
 ## The rule
 

@@ -4,7 +4,7 @@
 //! end with a new usual seal that every survivor holds, warm. A seal that no survivor holds stays hidden.
 //!
 //! Operators are left three cases, in which no calm is tried: the deadline has passed, a rival of the winning fork has enough attestations
-//! and no survivor can show that it has lost, or so many devices are dead that no seal could be made anyway.
+//! and some survivor cannot be shown that it has lost, or so many devices are dead that no seal could be made anyway.
 
 use super::device::{Device, Seal, Trust};
 use super::devices::{Devices, World};
@@ -27,18 +27,18 @@ impl Devices {
             (0..=everyone).map(survivors).filter(|it| it.iter().filter(counts).count() >= self.quorum());
         world.is_late
             || groups.all(|devices| {
-                let held = devices.iter().map(|it| it.sealed).collect();
-                let mut winners =
-                    self.tree.leaves().filter(|&leaf| self.tree.covers(leaf, world.attested, held));
                 let mut calm = world.clone();
                 calm.devices = devices;
+                self.catch_up(&mut calm);
+                let held = calm.devices.iter().map(|it| it.sealed).min().into_iter().collect();
+                let mut winners =
+                    self.tree.leaves().filter(|&leaf| self.tree.covers(leaf, world.attested, held));
                 winners.all(|leaf| self.seals_again(calm.clone(), leaf))
             })
     }
 
     /// Mines a few blocks on `leaf`. The devices seal each as usual if they can, and otherwise recover.
     fn seals_again(mut self, mut world: World, leaf: Block) -> bool {
-        self.catch_up(&mut world);
         let mut block = leaf;
         (0..BLOCKS).any(|_| {
             block = self.tree.mine(block);
