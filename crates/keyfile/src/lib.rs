@@ -3,9 +3,11 @@
 //! No error from here quotes a file's contents, so a secret cannot reach a log by way of a typing mistake.
 //! The text is zeroed once it has been read or written.
 
-use std::fs::{File, OpenOptions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+pub mod whole;
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use primitives::{Bech32Key, KeyTextError, SecretKey, text};
@@ -58,17 +60,14 @@ pub fn generate() -> SecretKey {
 
 /// Writes a new key file. It refuses to replace one, since that could destroy the only copy of a key.
 pub fn write(path: &Path, keys: &[SecretKey]) -> Result<(), KeyFileError> {
-    let create = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        for key in keys {
-            let comment = format!(" # public key {}\n", Bech32Key(key.key()));
-            file.write_all(Zeroizing::new([key.to_bech32().as_str(), &comment].concat()).as_bytes())?;
-        }
-        file.sync_all()?;
-        // Money may be sent to the key from now on, so a power cut must not lose the file's name either.
-        File::open(path.with_file_name("."))?.sync_all()
+    let line = |key: &SecretKey| {
+        let comment = format!(" # public key {}\n", Bech32Key(key.key()));
+        Zeroizing::new([key.to_bech32().as_str(), &comment].concat())
     };
-    create().map_err(|error| KeyFileError { path: path.into(), problem: error.into() })
+    let lines = Vec::from_iter(keys.iter().map(line));
+    let text = Zeroizing::new(Vec::from_iter(lines.iter().map(|it| it.as_str())).concat());
+    whole::create(path, text.as_bytes(), whole::Readers::Owner)
+        .map_err(|error| KeyFileError { path: path.into(), problem: error.into() })
 }
 
 /// Reads every key in a file.

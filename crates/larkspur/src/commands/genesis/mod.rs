@@ -4,14 +4,14 @@
 
 mod units;
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{OutPoint, TxOut};
 use chain::{BasaltStart, Genesis, Hashrate, Params, Rig};
+use keyfile::whole;
 use primitives::{BasaltHeight, Bech32Key, Key, Millis, Sats, Weight};
 use serde::Deserialize;
 use serde_json::json;
@@ -199,6 +199,6 @@ impl Plan {
 
 /// A network's genesis is never replaced: nodes that ran from the old one could not start again.
 fn write_new(path: &Path, text: &str) -> anyhow::Result<()> {
-    let written = File::create_new(path).and_then(|mut file| writeln!(file, "{text}"));
+    let written = whole::create(path, format!("{text}\n").as_bytes(), whole::Readers::Usual);
     written.with_context(|| format!("writing {}", path.display()))
 }
