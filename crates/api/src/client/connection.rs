@@ -2,15 +2,15 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use reqwest::header::{AUTHORIZATION, HeaderValue};
-use reqwest::{RequestBuilder, Response};
+use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 
 use super::error::{ClientError, Result, invalid_response};
 use crate::seen_so_far::SeenSoFar;
-use crate::{BehindQuery, OPERATOR_SOCKET, SEEN_HEADER, SocketPath};
+use crate::{BehindQuery, Error, ErrorCode, OPERATOR_SOCKET, SEEN_HEADER, SocketPath};
 
 /// The file in a node's data directory that holds its operator's credential. Each start of the node replaces it.
 pub const COOKIE_FILE: &str = "cookie";
@@ -18,6 +18,8 @@ pub const COOKIE_FILE: &str = "cookie";
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// This is half of the node's own timeout, so that no call is sent on a connection that the node is just closing.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node's rate limit refills in a second, so a longer pause would leave it unused.
+const RATE_LIMIT_PAUSE: Duration = Duration::from_millis(250);
 const MAX_ANSWER_BYTES: usize = 64 << 20;
 
 /// Talks to one node. Clones share their connections.
@@ -26,6 +28,8 @@ pub struct Client {
     pub(super) http: reqwest::Client,
     pub(super) url: String,
     pub(super) timeout: Duration,
+    /// For how long a call is repeated while a rate limit refuses it.
+    patience: Duration,
     /// The heights that the answers so far have reached, if this client asks for monotonic reads.
     pub(super) seen: Option<SeenSoFar>,
     pub(super) behind: BehindQuery,
@@ -43,6 +47,7 @@ impl Client {
             http,
             url: base_url(&url.into()),
             timeout: DEFAULT_TIMEOUT,
+            patience: Duration::ZERO,
             seen: None,
             authorization: None,
             socket: None,
@@ -110,6 +115,11 @@ impl Client {
         Self { timeout, ..self }
     }
 
+    /// The same client, which repeats a call for up to `patience` while the rate limit of the node, or of a proxy before it, refuses that.
+    pub fn waiting_out_rate_limits(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
     /// Where the node is.
     pub fn url(&self) -> &str {
         &self.url
@@ -124,7 +134,20 @@ impl Client {
         serde_json::from_slice(&body(self.send(call).await?).await?).map_err(invalid_response)
     }
 
-    pub(super) async fn send(&self, mut call: RequestBuilder) -> Result<Response> {
+    pub(super) async fn send(&self, call: RequestBuilder) -> Result<Response> {
+        let started = Instant::now();
+        while let Some(copy) = call.try_clone().filter(|_| started.elapsed() < self.patience) {
+            match self.send_once(copy).await {
+                Err(error) if error.code() == Some(ErrorCode::RateLimited) => {
+                    tokio::time::sleep(RATE_LIMIT_PAUSE).await
+                }
+                answer => return answer,
+            }
+        }
+        self.send_once(call).await
+    }
+
+    async fn send_once(&self, mut call: RequestBuilder) -> Result<Response> {
         if let Some(seen) = &self.seen {
             call = call.header(SEEN_HEADER, seen.get().to_string());
         }
@@ -136,15 +159,22 @@ impl Client {
         let status = response.status();
         // A node that refuses for being behind has told nothing that a later answer could take back.
         if let (Some(seen), Some(shown)) = (&self.seen, shown)
-            && (status != reqwest::StatusCode::SERVICE_UNAVAILABLE || crate::Seen::covers(shown, seen.get()))
+            && (status != StatusCode::SERVICE_UNAVAILABLE || crate::Seen::covers(shown, seen.get()))
         {
             seen.advance(shown);
         }
         if status.is_success() {
             return Ok(response);
         }
-        Err(serde_json::from_slice(&body(response).await?)
-            .map_or_else(|_| invalid_response(status), ClientError::Api))
+        Err(match (serde_json::from_slice(&body(response).await?), status) {
+            (Ok(error), _) => ClientError::Api(error),
+            // A proxy answers with a page of its own. That of nginx's rate limit has the status 503 unless it is told otherwise.
+            (Err(_), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => {
+                Error::new(ErrorCode::RateLimited, format!("a proxy before the node has answered {status}"))
+                    .into()
+            }
+            (Err(_), _) => invalid_response(status),
+        })
     }
 
     pub(super) fn get(&self, path: &str) -> RequestBuilder {

@@ -36,3 +36,20 @@ async fn a_list_is_read_to_its_end_although_it_has_more_pages_than_the_rate_limi
     assert_eq!(client.committees().await.unwrap(), []);
     assert_eq!(client.account_deposits(SecretKey::from_seed(b"alice").key(), 10).await.unwrap(), []);
 }
+
+#[tokio::test]
+async fn a_patient_client_waits_out_the_rate_limit_of_a_proxy() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = Client::new(listener.local_addr().unwrap().to_string());
+    let answers = [(429, "<html>"), (429, "<html>"), (503, "<html>"), (200, "[]")];
+    std::thread::spawn(move || {
+        for (mut socket, (status, body)) in listener.incoming().flatten().zip(answers) {
+            BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
+            write!(socket, "HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}").unwrap();
+        }
+    });
+    let txid = "77".repeat(32).parse().unwrap();
+
+    assert_eq!(client.deposits(txid).await.unwrap_err().code(), Some(ErrorCode::RateLimited));
+    assert_eq!(client.waiting_out_rate_limits(std::time::Duration::MAX).deposits(txid).await.unwrap(), []);
+}
