@@ -24,7 +24,7 @@ pub(super) struct Args {
     /// The first Larkspur height, day in UTC (2027-01-01) or time (2027-01-01T09:00+01:00). The default is genesis.
     #[arg(long, value_name = "WHEN")]
     from: Option<End>,
-    /// The last one, which is included. The default is the newest saved block.
+    /// The last one. All of that block, day, minute or second is included. The default is the newest saved block.
     #[arg(long, value_name = "WHEN")]
     to: Option<End>,
     /// Print CSV, for a spreadsheet.
