@@ -44,7 +44,9 @@ impl Wallet {
         let Some(mut file) = files::if_there(File::options().read(true).write(true).open(path))? else {
             return Ok(());
         };
-        let ((kept, raised), shown) = (read(&mut file)?, self.node.seen());
+        // A gateway may drop the header that carries the heights, so they are read from the status too.
+        let stated = Seen { sealed: status.sealed.height, basalt: status.basalt_height.unwrap_or_default() };
+        let ((kept, raised), shown) = (read(&mut file)?, self.node.seen().and(stated));
         // Basalt's heights have no times here. A node that follows the seals can lack its blocks that are not buried.
         let is_ahead = kept.sealed > shown.sealed || kept.basalt > shown.basalt.plus(BURIED_DEPTH);
         if !is_ahead || status.sync_state != SyncState::Ready {
