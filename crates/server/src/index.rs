@@ -127,8 +127,13 @@ impl Index {
         self.add_payouts(custody) && has_all_blocks
     }
 
+    /// The last block that is indexed.
+    pub(crate) fn height(&self) -> Option<Height> {
+        HEIGHT.get(&*self.store, &LAYOUT)
+    }
+
     fn add_blocks(&self, chain: &Chain) -> bool {
-        let mut height = HEIGHT.get(&*self.store, &LAYOUT).unwrap_or_else(|| {
+        let mut height = self.height().unwrap_or_else(|| {
             charges::begin(&*self.store, chain.genesis());
             HEIGHT.put(&*self.store, &LAYOUT, &Height::ZERO);
             Height::ZERO

@@ -13,6 +13,9 @@ use crate::index::{Index, last_position, recipient_term, reference_term};
 use crate::limits::ClientQuota;
 use crate::view::View;
 
+/// A page of a history is read from a snapshot, so it delays no signing, and counts as this many times shorter. See journal/long-statements.md.
+const HISTORY_DISCOUNT: usize = 10;
+
 /// Everything that has changed an account's saved balance, newest first.
 ///
 /// It needs `api.index`. To page, pass an answer's `next` as `from`.
@@ -24,9 +27,15 @@ pub(super) async fn account_history(
     Query(EntriesQuery { last_height }): Query<EntriesQuery>,
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Entry>>> {
-    quota.spend_on(page.length())?;
-    let from = page.from.into_iter().chain(last_height.map(last_position)).min();
-    read(&app, move |view, index| view.history(index, key, PageQuery { from, ..page })).await
+    let page = PageQuery { from: page.from.into_iter().chain(last_height.map(last_position)).min(), ..page };
+    quota.spend_on(page.length().div_ceil(HISTORY_DISCOUNT))?;
+    if app.index.is_some()
+        && let Some(found) = app.look(|it| it.history(key, page)).await?
+    {
+        return Ok(Json(found));
+    }
+    quota.owe_for(page.length());
+    read(&app, move |view, index| view.history(index, key, page)).await
 }
 
 /// An account's own requests: those that wait in this node's mempool, and then the recorded ones, newest first.
@@ -87,7 +96,7 @@ pub(super) async fn search(
             return Err(HttpError::new(ErrorCode::Malformed, message));
         }
     };
-    read(&app, move |view, index| view.matches(index, term, page, None)).await
+    read(&app, move |view, index| view.matches(index, term, page)).await
 }
 
 /// Completes the index in the same step as the read, so that an answer never lacks what the node has called saved.

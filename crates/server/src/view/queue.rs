@@ -32,7 +32,7 @@ pub(super) struct Progress {
 
 /// What the answers about many requests have in common.
 pub(crate) struct Queue<'a> {
-    chain: &'a Chain,
+    pub(super) chain: &'a Chain,
     pub(crate) counts: Counts,
     progress: Cow<'a, Progress>,
     /// Neighbours in the queue mostly share their payout.

@@ -12,6 +12,13 @@ use crate::error::{HttpError, Result};
 use crate::index::{self, Index, Item, Term};
 
 impl Snapshot {
+    /// `None` unless the index had reached every block that the page may show.
+    pub(crate) fn history(&self, key: Key, query: PageQuery) -> Option<Page<Entry>> {
+        let index = Index::new(self.chain.store().snapshot());
+        let newest = index::height_of(query.from.unwrap_or(u64::MAX)).min(self.chain.sealed().height);
+        (index.height() >= Some(newest)).then(|| self.queue().history(&index, key, query))
+    }
+
     /// It reads the chain's own tables, so it needs no index.
     pub(crate) fn signed_request(&self, key: Key, query: RequestQuery) -> Result<Option<Request>> {
         match (query.reference, query.id, query.like, query.last_nonce) {
@@ -34,18 +41,38 @@ impl View<'_> {
         index.step(self.chain, self.custody)
     }
 
+    pub(crate) fn matches(&self, index: &Index, term: Term, page: PageQuery) -> Page<Entry> {
+        self.queue().matches(index, term, page, None)
+    }
+
+    pub(crate) fn history(&self, index: &Index, key: Key, query: PageQuery) -> Page<Entry> {
+        self.queue().history(index, key, query)
+    }
+
+    /// The withdrawals that a payout pays, or else the deposits that the transaction made.
+    pub(crate) fn transaction(&self, index: &Index, txid: Txid, page: PageQuery) -> Page<Entry> {
+        let Some(payout) = index.payout(self.custody, txid) else {
+            return self.matches(index, index::deposit_term(txid), page);
+        };
+        let queue = self.queue();
+        let end =
+            payout.end.0.min(queue.counts.accepted).min(page.from.unwrap_or(u64::MAX).saturating_add(1));
+        let start = end.saturating_sub(page.length() as u64).max(payout.first.0);
+        let paid = queue.withdrawals(Seq(start), end.saturating_sub(start) as usize);
+        Page {
+            items: queue.with_times(paid.into_iter().rev().filter_map(withdrawal_entry).collect()),
+            next: (start > payout.first.0).then(|| start - 1),
+        }
+    }
+}
+
+impl Queue<'_> {
     /// With an `owner`, each entry also has that account's balance.
-    pub(crate) fn matches(
-        &self,
-        index: &Index,
-        term: Term,
-        page: PageQuery,
-        owner: Option<Key>,
-    ) -> Page<Entry> {
-        let (queue, mut positions) = (self.queue(), index.positions(term, page.from.unwrap_or(u64::MAX)));
+    fn matches(&self, index: &Index, term: Term, page: PageQuery, owner: Option<Key>) -> Page<Entry> {
+        let mut positions = index.positions(term, page.from.unwrap_or(u64::MAX));
         let items = positions.by_ref().take(page.length()).filter_map(|position| index.item(position));
         let describe = |(height, item, charge): (_, _, Charge)| {
-            let entry = entry(&queue, height, item, charge.amount);
+            let entry = entry(self, height, item, charge.amount);
             let as_recipient = charge.recipients_balance.filter(|_| entry.to.map(|to| to.0) == owner);
             Entry { balance: owner.map(|_| as_recipient.unwrap_or(charge.balance)), ..entry }
         };
@@ -55,23 +82,24 @@ impl View<'_> {
     fn with_times(&self, mut entries: Vec<Entry>) -> Vec<Entry> {
         for of_one_block in entries.chunk_by_mut(|a, b| a.height == b.height) {
             let header = of_one_block.first().and_then(|it| self.chain.header_at(it.height));
-            let time_ms = self.genesis.start_of(header.map(|it| it.slot).unwrap_or_default());
+            let time_ms = self.chain.genesis().start_of(header.map(|it| it.slot).unwrap_or_default());
             of_one_block.iter_mut().for_each(|it| it.time_ms = time_ms);
         }
         entries
     }
 
     /// An account's entries. An opening balance comes last, at position 0, which no block uses.
-    pub(crate) fn history(&self, index: &Index, key: Key, query: PageQuery) -> Page<Entry> {
+    fn history(&self, index: &Index, key: Key, query: PageQuery) -> Page<Entry> {
         let mut page = self.matches(index, index::account_term(key), query, Some(key));
         if page.next.is_none()
-            && let Some(&(_, amount)) = self.genesis.accounts.iter().find(|(account, _)| *account == key)
+            && let Some(&(_, amount)) =
+                self.chain.genesis().accounts.iter().find(|(account, _)| *account == key)
         {
             if page.items.len() < query.length() {
                 let opening = plain(EntryKind::Opening, Height::ZERO, key, amount);
                 page.items.push(Entry {
                     to: Some(Bech32Key(key)),
-                    time_ms: self.genesis.start_ms,
+                    time_ms: self.chain.genesis().start_ms,
                     balance: Some(amount),
                     ..opening
                 });
@@ -80,22 +108,6 @@ impl View<'_> {
             }
         }
         page
-    }
-
-    /// The withdrawals that a payout pays, or else the deposits that the transaction made.
-    pub(crate) fn transaction(&self, index: &Index, txid: Txid, page: PageQuery) -> Page<Entry> {
-        let Some(payout) = index.payout(self.custody, txid) else {
-            return self.matches(index, index::deposit_term(txid), page, None);
-        };
-        let queue = self.queue();
-        let end =
-            payout.end.0.min(queue.counts.accepted).min(page.from.unwrap_or(u64::MAX).saturating_add(1));
-        let start = end.saturating_sub(page.length() as u64).max(payout.first.0);
-        let paid = queue.withdrawals(Seq(start), end.saturating_sub(start) as usize);
-        Page {
-            items: self.with_times(paid.into_iter().rev().filter_map(withdrawal_entry).collect()),
-            next: (start > payout.first.0).then(|| start - 1),
-        }
     }
 }
 
