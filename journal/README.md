@@ -118,7 +118,9 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [search-index](search-index.md): an optional index that never has to undo anything.
 - [paying-by-name](paying-by-name.md): which of the clients' guards the rule on references replaced.
 - [one-place-for-a-payments-fate](one-place-for-a-payments-fate.md): what became of a payment, from the outbox and the node together.
+- [one-way-to-pay-once](one-way-to-pay-once.md): every payment has a reference, and the outbox is one file under one lock.
 - [paying-a-list](paying-a-list.md): lists, cold keys and statements.
+- [long-statements](long-statements.md): a history is read from a snapshot, and so may cost less.
 - [reading-a-list](reading-a-list.md): a control total and a rule for references, in place of guesses.
 - [finding-rewritten-references](finding-rewritten-references.md): how release 0.3.0 found a row that a spreadsheet had respelled.
 - [openapi](openapi.md): a document that generators and validators can use.

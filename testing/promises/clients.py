@@ -409,7 +409,7 @@ class WalletUser(Client):
             time.sleep(0.2)
 
     def run(self, machine, *options, patience=None):
-        """Runs the command once, and says whether it reported success. A restored machine has nothing but the key."""
+        """Runs the command once, and says whether it reported success. A restored machine has nothing but the key, and is never told that the payment is new."""
         folder = self.cluster.out / "wallets" / f"{self.key.hex[:16]}-{machine}"
         if machine == "restored":
             shutil.rmtree(folder, ignore_errors=True)
@@ -417,7 +417,8 @@ class WalletUser(Client):
             folder.mkdir(parents=True)
             self.key.save(folder / "wallet.key")
         node, patience = self.pick(), patience or self.rng.choice([0.01, 0.03, 0.1, 1, 4, 15])
-        command = ["wallet", "withdraw", *self.terms, *options, "--wait", "--key", folder / "wallet.key", "--node", node.url]
+        name = [] if "--reference" in options or machine == "restored" else ["--new"]
+        command = ["wallet", "withdraw", *self.terms, *options, *name, "--wait", "--key", folder / "wallet.key", "--node", node.url]
         code, said = self.cluster.cli(*command, timeout=patience)
         self.cluster.log(
             "wallet_run", script=self.script, machine=machine, options=options, node=node.name, code=code, said=str(said)[:300]
@@ -440,17 +441,19 @@ class ReferenceUser(WalletUser):
 
 
 class RestoredUser(WalletUser):
-    """Gives no reference, and runs its command again on restored wallets, until one succeeds or names a request that is saved."""
+    """Has the wallet make a reference up. It runs its command again on restored wallets too, with that reference once it was shown one."""
 
     account = 2
 
     def withdraw(self):
-        while self.crowd.running and not self.run(self.rng.choice(["home", "restored"]), "--max-fee", "200000sat"):
+        fee, reference = ["--max-fee", "200000sat"], []
+        while self.crowd.running:
+            machine = self.rng.choice(["home", "restored"])
+            if self.run(machine, *fee, *(reference if machine == "restored" else [])):
+                return
             time.sleep(0.2)
-            if named := re.search("[0-9a-f]{64}", self.said):
-                status = (self.get("/requests/lookup", {"ids": [named[0]]}) or [None])[0]
-                if is_saved(status) and status["withdrawal"]["script"] == self.script:
-                    return
+            if shown := re.search(r"its reference is (\S+)\n", self.said):
+                reference = ["--reference", shown[1]]
 
 
 class Listener(Client):

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use api::{Client, ClientError, ErrorCode};
+use api::{Client, ClientError};
 use primitives::{Height, Millis};
 
 use super::Wallet;
@@ -12,12 +12,11 @@ use super::progress::Progress;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// A node's rate limit refills in a second, so a longer pause would leave it unused.
-const RATE_LIMIT_PAUSE: Duration = Duration::from_millis(250);
 
 pub(super) fn connect(url: String, ca_cert: Option<&Path>) -> anyhow::Result<Client> {
     let node = Client::new(primitives::text::trim(&url))
         .with_monotonic_reads()
+        .waiting_out_rate_limits(PATIENCE)
         .with_tls(ca_cert)
         .context("reading --ca-cert")?;
     if node.is_exposed() {
@@ -40,42 +39,21 @@ impl Wallet {
     }
 }
 
-/// Waits out a node that is not ready, or whose rate limit the command has used up.
+/// Waits out a node that is not ready.
 pub(super) async fn with_retries<T>(
     call: impl AsyncFn() -> Result<T, ClientError>,
 ) -> Result<T, ClientError> {
-    let (mut progress, mut waited) = (None, Duration::ZERO);
-    while waited < PATIENCE {
-        let pause = match call().await {
-            Err(error) if error.code() == Some(ErrorCode::RateLimited) && waited < RETRY_AFTER => {
-                RATE_LIMIT_PAUSE
-            }
-            Err(ClientError::Api(error)) if error.is_transient() => {
+    let (mut progress, started) = (None, Instant::now());
+    loop {
+        match call().await {
+            Err(ClientError::Api(error)) if error.is_transient() && started.elapsed() < PATIENCE => {
                 progress
                     .get_or_insert_with(Progress::new)
                     .show((), format!("still trying: {}", error.message));
-                RETRY_AFTER
-            }
-            answer => return answer,
-        };
-        tokio::time::sleep(pause).await;
-        waited += pause;
-    }
-    call().await
-}
-
-/// Waits out only the rate limit, for a call that should fail at once if the node is not ready.
-pub(super) async fn at_the_nodes_rate<T>(
-    call: impl AsyncFn() -> Result<T, ClientError>,
-) -> Result<T, ClientError> {
-    let started = Instant::now();
-    loop {
-        match call().await {
-            Err(error) if error.code() == Some(ErrorCode::RateLimited) && started.elapsed() < PATIENCE => {
-                tokio::time::sleep(RATE_LIMIT_PAUSE).await
             }
             answer => return answer,
         }
+        tokio::time::sleep(RETRY_AFTER).await;
     }
 }
 

@@ -1,19 +1,18 @@
 //! The addresses of an account's customers, and buying a watch for them. They are derived here, so no node has a say in whose they are.
 
-use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 
 use api::{AddressBatch, AddressBatchQuery, CustomerAddress, WatchPrice, WatchPriceQuery};
-use books::coins::FORWARDING_SETS;
-use chain::{Action, Request, Watch};
+use chain::{Action, Watch};
 use primitives::{Bech32Key, Epoch, Key, Sats};
 use rayon::prelude::*;
 use vault::CUSTOMER_FEE_LIMIT;
 
 use super::address_book::{AddressBook, Entry};
 use super::deposit::{not_genuine, usual_limit};
-use super::fate::{Fate, Use, terms_of};
+use super::fate::Use;
 use super::order::{Options, Order};
+use super::outbox::Shown;
 use super::span::{MAX_ADDRESSES, Span};
 use super::{Wallet, names, with_retries};
 use crate::amount::Amount;
@@ -50,7 +49,7 @@ pub(super) struct WatchArgs {
     #[arg(long = "for", value_name = "ACCOUNT", value_parser = names::account)]
     owner: Option<Bech32Key>,
     #[command(flatten)]
-    pub(super) options: Options,
+    options: Options,
 }
 
 #[derive(clap::Args)]
@@ -67,15 +66,17 @@ pub(super) struct AddressesArgs {
 impl Wallet {
     pub(super) async fn watch(&self, WatchArgs { of, owner, options }: WatchArgs) -> anyhow::Result<()> {
         let (account, max_fee) = (owner.map_or(self.secret()?.key(), |it| it.0), of.max_fee()?);
-        let query = WatchPriceQuery { addresses: of.numbers.count(), epoch: of.epoch.map(Epoch) };
-        let WatchPrice { epoch, mut fee, .. } =
-            with_retries(async || self.node.watch_price(query).await).await?;
-        let mut watch = Watch { epoch, account, max_fee, customers: Some(of.numbers.numbers().into()) };
-        if of.epoch.is_none()
-            && let Some(earlier) = self.watch_before_the_handover(watch, &options).await?
-        {
-            (watch, fee) = earlier;
-        }
+        let customers = Some(of.numbers.numbers().into());
+        let epoch = match of.epoch {
+            Some(epoch) => Some(Epoch(epoch)),
+            None => {
+                self.epoch_of_last_run(Watch { epoch: Epoch::ZERO, account, max_fee, customers }, &options)
+                    .await?
+            }
+        };
+        let query = WatchPriceQuery { addresses: of.numbers.count(), epoch };
+        let WatchPrice { epoch, fee, .. } = with_retries(async || self.node.watch_price(query).await).await?;
+        let watch = Watch { epoch: query.epoch.unwrap_or(epoch), account, max_fee, customers };
         eprintln!(
             "  watching the addresses that `larkspur wallet addresses {} --epoch {}` lists",
             of.numbers, watch.epoch.0
@@ -83,82 +84,26 @@ impl Wallet {
         self.send(Order::plain(Action::Watch { watch, fee }, options)).await
     }
 
-    /// The watch and the fee of a run that this one repeats, if the vault has moved since, so that `watch` is of a later set.
-    async fn watch_before_the_handover(
-        &self,
-        watch: Watch,
-        options: &Options,
-    ) -> anyhow::Result<Option<(Watch, Sats)>> {
-        let (outbox, key, mut candidates) = (self.outbox().await?, self.secret()?.key(), Vec::new());
-        if let Some(reference) = &options.reference {
-            if let Use::Made(it) | Use::Open(it) =
-                self.use_of(&self.records().await?, reference, options.nonce).await?
-            {
-                candidates.push(it);
+    /// The epoch of a watch like this one, if the command repeats a run that named it or did not finish. The vault may have moved since.
+    async fn epoch_of_last_run(&self, watch: Watch, options: &Options) -> anyhow::Result<Option<Epoch>> {
+        let records = self.records().await?;
+        let runs = match &options.reference {
+            Some(reference) => match self.use_of(&records, reference).await? {
+                Use::Made(it) | Use::Open(it) => vec![it],
+                Use::Unused | Use::Cancelled(_) => Vec::new(),
+            },
+            None => {
+                let unfinished = records.entries().filter(|it| it.shown == Some(Shown::Nothing));
+                unfinished.map(|it| it.request.clone()).collect()
             }
-        } else {
-            for epoch in (0..watch.epoch.0).rev().map(Epoch) {
-                let action = Action::Watch { watch: Watch { epoch, ..watch }, fee: Sats::ZERO };
-                let command = outbox.command(terms_of(&action, key, false), options.nonce);
-                let Some(it) = command.unfinished()?.or(command.last()?.filter(|_| options.nonce.is_some()))
-                else {
-                    continue;
-                };
-                let is_invalid = outbox.is_given_up(it.id())? && self.fate(&it).await? == Fate::Lost;
-                if (options.nonce.is_some() || !is_invalid && !outbox.was_closed(it.id(), &self.at_start))
-                    && self.fate(&it).await? != Fate::Outbid
-                {
-                    candidates.push(it);
-                }
-            }
-            if candidates.is_empty() {
-                candidates.extend(self.watch_from_elsewhere(watch, options.nonce).await?);
-            }
-        }
-        Ok(candidates.into_iter().find_map(|it| match it.action {
-            Action::Watch { watch: old, fee }
-                if old.epoch < watch.epoch && watch == (Watch { epoch: watch.epoch, ..old }) =>
-            {
-                Some((old, fee))
+        };
+        let epoch = |action: Action| match action {
+            Action::Watch { watch: old, .. } if old == (Watch { epoch: old.epoch, ..watch }) => {
+                Some(old.epoch)
             }
             _ => None,
-        }))
-    }
-
-    /// The watch of the same range that another machine has bought under `nonce`, for an earlier set that still forwards.
-    ///
-    /// Without a nonce, nothing tells a rerun from a purchase for the present set. So it then fails if another machine has bought the
-    /// range last, and this wallet has not shown that as saved.
-    async fn watch_from_elsewhere(
-        &self,
-        watch: Watch,
-        nonce: Option<u64>,
-    ) -> anyhow::Result<Option<Request>> {
-        let (outbox, key) = (self.outbox().await?, self.secret()?.key());
-        let terms =
-            |epoch| terms_of(&Action::Watch { watch: Watch { epoch, ..watch }, fee: Sats::ZERO }, key, false);
-        let sets = with_retries(async || self.node.committees().await).await?;
-        let earlier = BTreeSet::from_iter(sets.iter().map(|it| it.epoch).filter(|it| *it < watch.epoch));
-        for epoch in [watch.epoch].into_iter().chain(earlier.into_iter().rev().take(FORWARDING_SETS)) {
-            let found = self.newest_like(key, terms(epoch), nonce.unwrap_or(u64::MAX)).await?;
-            let Some(found) = found.filter(|it| nonce.is_none() || it.nonce() == nonce) else { continue };
-            let id = found.id();
-            if nonce.is_some() {
-                return Ok(Some(found));
-            }
-            if epoch == watch.epoch || outbox.find(id)?.is_some() || outbox.was_closed(id, &self.at_start) {
-                break;
-            }
-            let problem = format!(
-                "another wallet has bought that watch for {epoch}, as {id}, and the vault has moved since"
-            );
-            let advice = format!(
-                "No new one was bought. See `larkspur wallet status {id}`. To buy it for the present set too, add `--epoch {}`.",
-                watch.epoch.0
-            );
-            return Err(advise(problem, advice).into());
-        }
-        Ok(None)
+        };
+        Ok(runs.into_iter().filter_map(|it| epoch(it.action)).max())
     }
 
     /// Prints one line for each customer: CSV for people, or JSON.

@@ -3,7 +3,6 @@
 use std::io::IsTerminal;
 
 use api::{DepositAddress, DepositAddressQuery};
-use bitcoin::hex::DisplayHex;
 use bitcoin::{Denomination, ScriptBuf, TxOut, Txid};
 use primitives::{Epoch, Key, Sats};
 use qrcode::render::unicode::Dense1x2;
@@ -22,28 +21,21 @@ pub(super) const NOT_GOOD_NOW: &str =
 #[derive(clap::Args)]
 pub(super) struct Args {
     /// What you will pay, such as 0.05btc or 5000000sat. It goes into the link and the QR code.
-    #[arg(group = "how_much")]
     amount: Option<Amount>,
     /// The most that a deposit may be charged. It is rounded down to a power of two, so that the address can be found again from
     /// the 24 words. With --customer, a thousandth of the deposit may be charged if that is more and the market asks for it.
-    #[arg(long, value_name = "AMOUNT", conflicts_with = "memo")]
+    #[arg(long, value_name = "AMOUNT")]
     max_fee: Option<Amount>,
     /// Show the address of your customer with this number, from 1 up. Each deposit then names its customer.
-    #[arg(long, value_name = "N", conflicts_with_all = ["memo", "wait"])]
+    #[arg(long, value_name = "N", conflicts_with = "wait")]
     customer: Option<u32>,
-    /// Then wait for a payment, of at least half the amount if you gave one, and follow it until it is saved.
-    // The comment on `Command` in mod.rs says why every `--wait` is off.
-    #[arg(long)]
+    /// Then wait for a payment of at least half the amount, and follow it until it is saved.
+    // The comment on `Command` in lib.rs says why every `--wait` is off.
+    #[arg(long, requires = "amount")]
     wait: bool,
-    /// Pay the vault directly instead, from a wallet that can add an OP_RETURN. It needs the amount.
-    // It skips the forward and its share of the fee; that gain was not measured. It is off because a payment whose memo is
-    // missing or wrong is lost. Use it only with a wallet that keeps both the memo and the amount. See journal/memo.md and
-    // journal/forwards.md.
-    #[arg(long, requires = "how_much")]
-    memo: bool,
     /// On a test network: have Basalt's faucet pay this much, and follow the payment.
-    #[arg(long, value_name = "AMOUNT", requires = "credential", group = "how_much")]
-    faucet: Option<Amount>,
+    #[arg(long, value_name = "AMOUNT", requires = "credential", conflicts_with = "amount")]
+    pub(super) faucet: Option<Amount>,
     /// The credential of the test controls of --basalt.
     #[arg(long, env = "LARKSPUR_BASALT_CREDENTIAL", hide_env_values = true)]
     credential: Option<String>,
@@ -59,10 +51,8 @@ struct Instructions {
 impl Wallet {
     pub(super) async fn deposit(&self, args: Args) -> anyhow::Result<()> {
         let (account, amount) = (self.owner()?, args.amount.or(args.faucet));
-        let Instructions { outputs, json, rows } = match amount.filter(|_| args.memo) {
-            Some(amount) => self.with_memo(account, amount).await?,
-            None => self.to_own_address(account, amount, args.max_fee, args.customer).await?,
-        };
+        let Instructions { outputs, json, rows } =
+            self.to_own_address(account, amount, args.max_fee, args.customer).await?;
         if let Some((_, credential)) = args.faucet.zip(args.credential) {
             let txid = ask_faucet(&self.basalt, credential, outputs).await?;
             return self.reminding(self.follow_deposits(txid)).await;
@@ -132,7 +122,8 @@ impl Wallet {
             "Other nodes normally watch the address within minutes. If a payment does not show, {announce}."
         );
         rows.extend((to.watched && !to.copied).then_some(("", alone)));
-        let outputs = amount.map(|amount| output(amount.0, &to.script)).into_iter().collect();
+        let outputs =
+            Vec::from_iter(amount.map(|it| TxOut { value: it.0.into(), script_pubkey: to.script.clone() }));
         Ok(Instructions { outputs, json: serde_json::to_value(&to)?, rows })
     }
 
@@ -155,40 +146,6 @@ impl Wallet {
         let vault = sets.into_iter().find(|it| it.epoch == epoch).ok_or_else(not_genuine)?.script;
         self.check_vault(&vault).await.map(|()| vault)
     }
-
-    async fn with_memo(&self, account: Key, amount: Amount) -> anyhow::Result<Instructions> {
-        let to = with_retries(async || self.node.deposit_memo(account, amount.0).await).await?;
-        let is_genuine = (to.account, to.amount) == (account, amount.0)
-            && to.memo == chain::deposit_memo(&[(account, amount.0)])
-            && to.memo_data == api::DepositMemo::data_in(&to.memo)
-            && self.vault_of(to.epoch).await? == to.script
-            && api::address_of(&to.script).as_ref() == Some(&to.address);
-        if !is_genuine {
-            let message = "the node's memo does not name your account and this amount, or its address is not the vault's";
-            return Err(advise(message, "Do not use this node. Name another with --node.").into());
-        }
-        if amount.0 <= to.fee {
-            return Err(advise(format!("the deposit fee is {}", to.fee), "Deposit more than that.").into());
-        }
-        let rows = vec![
-            ("", "Send one Basalt transaction with these two outputs, in any order:\n".into()),
-            ("", format!("  exactly {amount} to {}", to.address)),
-            ("", "  0 sat to an OP_RETURN that names your account and the amount\n".into()),
-            ("", "If your wallet asks for OP_RETURN data, as Bitcoin Core does, enter this as hex and not as text:\n".into()),
-            ("", format!("  {:x}\n", to.memo_data.as_hex())),
-            ("", "Only if it asks for the output's whole script, enter this instead:\n".into()),
-            ("", format!("  {:x}\n", to.memo)),
-            ("", "Before you send it, check that the transaction has exactly that script. Otherwise the payment is lost.".into()),
-            ("", "So is a smaller payment: do not let your wallet take its fee out of the amount.".into()),
-            (
-                "",
-                format!("It is credited after {} confirmations, less a fee of {}.", to.confirmations, to.fee),
-            ),
-            ("", "The address changes every epoch, so ask again before each deposit.".into()),
-        ];
-        let outputs = vec![output(to.amount, &to.script), output(Sats::ZERO, &to.memo)];
-        Ok(Instructions { outputs, json: serde_json::to_value(&to)?, rows })
-    }
 }
 
 #[cfg(feature = "lab")]
@@ -204,10 +161,6 @@ async fn ask_faucet(url: &str, credential: String, outputs: Vec<TxOut>) -> anyho
 #[cfg(not(feature = "lab"))]
 async fn ask_faucet(_: &str, _: String, _: Vec<TxOut>) -> anyhow::Result<Txid> {
     anyhow::bail!("this wallet was built without the feature `lab`, so it has no faucet")
-}
-
-fn output(value: Sats, script: &ScriptBuf) -> TxOut {
-    TxOut { value: value.into(), script_pubkey: script.clone() }
 }
 
 pub(super) fn not_genuine() -> api::Error {

@@ -1,12 +1,14 @@
 //! Asking the disk for the wallet's files. Only "not found" means that one is absent: a wallet that took any other error
 //! for that would forget a request that it has signed or cancelled, and pay again.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use chain::Genesis;
+use keyfile::whole::{self, Readers};
 use primitives::text;
 use serde::Serialize;
 
@@ -26,16 +28,21 @@ pub(super) fn exists(file: &Path) -> anyhow::Result<bool> {
     file.try_exists().with_context(|| format!("looking for {}", file.display()))
 }
 
-/// Another command reads either the old contents or the new. After a crash the file may be cut short, which leaves no valid JSON.
-pub(super) fn replace(file: &Path, contents: &impl Serialize) -> io::Result<()> {
-    let (bytes, folder) = (serde_json::to_vec(contents)?, file.parent().unwrap_or(Path::new(".")));
-    let by_renaming = || {
-        let temporary = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;
-        fs::write(&temporary, &bytes)?;
-        temporary.persist(file).map(drop).map_err(io::Error::from)
+pub(super) fn names_in(folder: &Path) -> anyhow::Result<BTreeSet<String>> {
+    let list = || -> io::Result<_> {
+        let files = if_there(fs::read_dir(folder))?.into_iter().flatten();
+        files.map(|file| Ok(file?.file_name().to_string_lossy().into_owned())).collect()
     };
-    // The file may be writable although its folder is not.
-    by_renaming().or_else(|_| fs::write(file, &bytes))
+    list().with_context(|| format!("reading {}", folder.display()))
+}
+
+pub(super) fn replace(file: &Path, contents: &impl Serialize) -> io::Result<()> {
+    let bytes = serde_json::to_vec(contents)?;
+    match whole::replace(file, &bytes, Readers::Usual) {
+        // The file may be writable although its folder is not.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => fs::write(file, &bytes),
+        replaced => replaced,
+    }
 }
 
 pub(super) fn text_if_there(file: &Path) -> anyhow::Result<Option<String>> {
@@ -84,7 +91,6 @@ pub(super) fn refuse_to_replace(file: &Path) -> anyhow::Result<()> {
 
 pub(super) fn write_new(file: &Path, contents: &impl Serialize) -> anyhow::Result<()> {
     let text = serde_json::to_string_pretty(contents)? + "\n";
-    let written =
-        File::create_new(file).and_then(|mut it| it.write_all(text.as_bytes()).and_then(|()| it.sync_all()));
-    written.with_context(|| format!("writing {}", file.display()))
+    whole::create(file, text.as_bytes(), Readers::Usual)
+        .with_context(|| format!("writing {}", file.display()))
 }

@@ -7,8 +7,9 @@ use chain::{Action, Reference, Request, SAVED_DEPTH};
 use primitives::{Bech32Key, Key, RequestId};
 
 use super::Wallet;
-use super::fate::{Use, death_of, taken_by};
+use super::fate::{Use, taken_by};
 use super::names::Name;
+use super::outbox::Shown;
 use super::progress::Progress;
 use super::spend::Payee;
 use crate::amount::Amount;
@@ -17,6 +18,8 @@ use crate::output::{advise, explain, roughly};
 const POLL: Duration = Duration::from_millis(200);
 /// How often one look sends a request to a node that takes it and then does not know it.
 const OFFERS: usize = 3;
+/// What a command says of a request that is not saved.
+const NOT_MADE_YET: &str = "So far it is only submitted, and not made. Until it is saved, a node can lose it or another request can take its place.";
 
 impl Wallet {
     /// `wallet status`.
@@ -25,20 +28,23 @@ impl Wallet {
         match name {
             Name::Id(id)
                 if outcome.is_err()
-                    && let Some(kept) = self.kept(id).await? =>
+                    && let Some(kept) = self.outbox().await?.read()?.remove(&id) =>
             {
-                self.with_twin(outcome, &kept).await
+                self.about(&kept.request, outcome).await
             }
             _ => outcome,
         }
     }
 
     pub(super) async fn report_reference(&self, reference: &Reference, wait: bool) -> anyhow::Result<()> {
-        self.report_name(Name::Id(self.id_of(reference).await?), wait).await
+        match self.id_of(reference).await {
+            Err(error) if explain(&error).is_final => self.note_as_dead(reference).await.and(Err(error)),
+            id => self.report_name(Name::Id(id?), wait).await,
+        }
     }
 
     pub(super) async fn id_of(&self, reference: &Reference) -> anyhow::Result<RequestId> {
-        Ok(match self.use_of(&self.records().await?, reference, None).await? {
+        Ok(match self.use_of(&self.records().await?, reference).await? {
             Use::Made(it) | Use::Open(it) if it.action == Action::Cancel => return Err(taken_by(&it).into()),
             Use::Made(it) | Use::Open(it) => it.id(),
             Use::Cancelled(error) => return Err(error.into()),
@@ -86,21 +92,42 @@ impl Wallet {
         if !is_done(&status) {
             rows.push(("follow it", format!("larkspur wallet status {} --wait", status.id)));
         }
-        self.output.show(&status, &rows)?;
-        if status.is_saved()
-            && let Some(account) = account
-            && self.has_key_of(account)?
-        {
-            // If this fails, the worst that follows is that a second payment like it is refused.
-            _ = self.outbox().await?.close(status.id);
+        if !status.is_saved() {
+            rows.push(("", NOT_MADE_YET.into()));
         }
-        Ok(status)
+        self.forget_saved([&status].into_iter()).await;
+        let shown = match signed {
+            _ if status.is_saved() => Shown::Ended,
+            Some(_) => Shown::Submitted,
+            None => Shown::Nothing,
+        };
+        self.showing(status.id, shown, || self.output.show(&status, &rows)).await.map(|()| status)
     }
 
-    pub(super) async fn until_recorded_or_held(&self, request: &Request) -> anyhow::Result<()> {
-        let look = async |name| self.look(name, Some(request)).await;
-        let has_arrived = |it: &RequestStatus| it.state != State::Submitted || it.waiting.is_some();
-        follow(Name::Id(request.id()), look, has_arrived).await.map(drop)
+    /// Runs `show`, and then notes what the owner knows of a request to which they gave no reference. In the other order, a command
+    /// that was killed in between would have its rerun pay again.
+    pub(super) async fn showing(
+        &self,
+        id: RequestId,
+        shown: Shown,
+        show: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let outbox = self.outbox().await?;
+        let is_news = outbox.read()?.get(&id).and_then(|it| it.shown).is_some_and(|it| it < shown);
+        let lock = if is_news { outbox.lock()? } else { None };
+        show()?;
+        let Some(lock) = lock else { return Ok(()) };
+        outbox.update(&lock, |entries| {
+            _ = entries.entry(id).and_modify(|it| it.shown = it.shown.max(Some(shown)))
+        })
+    }
+
+    /// The owner is about to be told that nothing with this reference will be paid.
+    pub(super) async fn note_as_dead(&self, reference: &Reference) -> anyhow::Result<()> {
+        for entry in self.records().await?.with_reference(reference) {
+            self.showing(entry.request.id(), Shown::Ended, || Ok(())).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn look(&self, name: Name, signed: Option<&Request>) -> anyhow::Result<RequestStatus> {
@@ -114,17 +141,25 @@ impl Wallet {
         if let Some(status) = found.filter(|status| status.waiting.is_none() || signed.is_none()) {
             return own_if_numbered(status, name, self.account()?);
         }
-        // The chain never saw a dead request, but the wallet knows its nonce or its reference.
         if let Name::Id(id) = name
             && is_absent
-            && let Some(kept) = self.kept(id).await?
-            && let Some(death) = death_of(&kept, &self.fate(&kept).await?)
+            && self.account()?.is_some()
         {
-            return Err(death.into());
+            // The chain never saw a dead request, but the wallet knows its reference or its nonce.
+            let records = self.records().await?;
+            if let Some(kept) = signed.or(records.entry(id).map(|it| &it.request))
+                && let Some(death) = self.fate(&records, kept).await?.death_of(kept)
+            {
+                return Err(death.into());
+            }
+            if let Some(request) = signed {
+                self.rule_out_rivals(&records, request).await?;
+            }
         }
+        let request = signed.ok_or_else(unknown)?;
         // A rival can displace it between the two calls. The node then says so when it is offered the request again.
         for _ in 0..OFFERS {
-            self.offer(signed.ok_or_else(unknown)?).await?;
+            self.node.relay(request).await?;
             if let Some(status) = find().await? {
                 return Ok(status);
             }

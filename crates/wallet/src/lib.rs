@@ -8,35 +8,36 @@ mod calls;
 mod customers;
 mod deposit;
 mod deposit_status;
-mod earlier;
+mod deposit_wait;
 mod fate;
 mod files;
+mod flags;
 mod follow;
 #[cfg(feature = "lab")]
 pub mod fuzzing;
-#[cfg(test)]
-mod golden_files;
 mod heights;
-mod leeway;
 mod list;
 mod names;
+mod old_outbox;
 mod order;
 mod outbox;
+#[cfg(test)]
+mod outbox_tests;
 pub mod output;
 mod pages;
 mod payments;
 mod progress;
 mod receipt;
 mod reclaim;
-mod references;
+mod records;
 mod reminders;
-mod rivals;
 mod send;
 mod span;
 mod spend;
 mod statement;
 mod walk;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -49,7 +50,7 @@ use tokio::sync::OnceCell;
 
 use self::calls::{RETRY_AFTER, connect, with_retries};
 pub use self::files::read_genesis;
-use self::outbox::{Listing, Outbox};
+use self::outbox::Outbox;
 use self::spend::Consent;
 use crate::amount::Amount;
 use crate::output::{Output, advise, roughly};
@@ -57,6 +58,9 @@ use crate::output::{Output, advise, roughly};
 /// Deposit, withdraw, and look a withdrawal up.
 #[derive(clap::Args)]
 pub struct Args {
+    // It comes first, since reading a flag takes it out of the matches.
+    #[command(flatten)]
+    typed: flags::Typed,
     /// The API of a node that you trust. Use https:// unless it is on this machine.
     #[arg(
         long,
@@ -114,14 +118,7 @@ enum Command {
     /// List the deposit addresses of a range of your customers.
     Addresses(customers::AddressesArgs),
     /// Show where your 20 newest deposits are.
-    Deposits {
-        /// Only those of this Basalt transaction, which need not be mined yet.
-        #[arg(value_parser = names::txid)]
-        txid: Option<Txid>,
-        /// Follow it until it is saved. Without a transaction, follow your next deposit.
-        #[arg(long)]
-        wait: bool,
-    },
+    Deposits(deposit_status::Args),
     /// Tell the node of a payment to your deposit address, if the node that gave you the address is gone.
     Announce {
         /// The Basalt transaction, or one of its outputs as TXID:VOUT.
@@ -159,9 +156,7 @@ enum Command {
     },
     /// Be paid on Basalt. If it fails, is interrupted or waits, run it again: that never makes a second withdrawal.
     ///
-    /// With a --reference, the command pays once however often it is run, on any machine, and waits for no other payment.
-    /// Without one, it means a new withdrawal once this wallet has shown the last one as saved. Where it cannot tell, it fails
-    /// and names that one. It then also waits until the account's earlier nonces are saved.
+    /// It needs a --reference, and then pays once however often it is run, on any machine. With --new, the wallet makes one up.
     Withdraw {
         /// What the recipient gets, such as 0.05btc or 5000000sat. The fee comes on top. With `all`, the recipient gets
         /// whatever the account holds at the time, less the present fee or --max-fee.
@@ -173,7 +168,7 @@ enum Command {
         #[arg(long, value_name = "AMOUNT")]
         max_fee: Option<Amount>,
         #[command(flatten)]
-        options: order::Options,
+        options: order::PaymentOptions,
     },
     /// Pay another Larkspur account. There is a small fee, and a larger one if the account is new.
     Transfer {
@@ -183,7 +178,7 @@ enum Command {
         #[arg(value_parser = names::account)]
         account: Bech32Key,
         #[command(flatten)]
-        options: order::Options,
+        options: order::PaymentOptions,
     },
     /// Pay a list. It checks every row first. Run it again after any failure, on any machine: each row is paid once.
     Pay(list::PayArgs),
@@ -292,8 +287,8 @@ struct Wallet {
     first_status: OnceCell<api::Status>,
     /// It is opened once the node has said which network it is on.
     outbox: OnceCell<Outbox>,
-    /// Its owner cannot have known, when starting this command, what another one has shown since.
-    at_start: Listing,
+    /// The requests that had been shown as saved or dead when a command with `--new` began.
+    ended_at_start: BTreeSet<RequestId>,
 }
 
 /// Runs one command.
@@ -303,17 +298,13 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 async fn dispatch(args: Args) -> anyhow::Result<()> {
-    let Args { node, ca_cert, key, watched, basalt, genesis, output, command } = args;
-    let at_start = match &command {
-        Command::Withdraw { options, .. }
-        | Command::Transfer { options, .. }
-        | Command::Watch(customers::WatchArgs { options, .. })
-        | Command::Advertise { options, .. }
-            if options.reference.is_none() =>
-        {
-            Listing::of(&key)?
+    let Args { typed, node, ca_cert, key, watched, basalt, genesis, output, command } = args;
+    typed.check(&command)?;
+    let ended_at_start = match &command {
+        Command::Withdraw { options, .. } | Command::Transfer { options, .. } if options.new => {
+            Outbox::shown_as_ended(&key)?
         }
-        _ => Listing::default(),
+        _ => BTreeSet::new(),
     };
     let node = connect(node, ca_cert.as_deref())?;
     let (first_status, outbox, walk) = Default::default();
@@ -328,7 +319,7 @@ async fn dispatch(args: Args) -> anyhow::Result<()> {
         output,
         first_status,
         outbox,
-        at_start,
+        ended_at_start,
     };
     if !command.is_timeless() {
         wallet.recall_seen().await?;
@@ -344,8 +335,11 @@ async fn perform(wallet: Wallet, command: Command) -> anyhow::Result<()> {
         Command::Deposit(args) => wallet.deposit(args).await,
         Command::Watch(args) => wallet.watch(args).await,
         Command::Addresses(args) => wallet.addresses(args).await,
-        Command::Deposits { txid, wait } => wallet.deposits(txid, wait).await,
+        Command::Deposits(args) => wallet.deposits(args).await,
         Command::Announce { txid: (txid, pasted), vout, max_fee, customer, wait } => {
+            if vout.zip(pasted).is_some_and(|(one, other)| one != other) {
+                return Err(advise("TXID:VOUT and --vout name different outputs", "Give only one.").into());
+            }
             wallet.announce(txid, vout.or(pasted), max_fee, customer, wait).await
         }
         Command::Reclaim(args) => wallet.reclaim(args).await,
@@ -353,9 +347,11 @@ async fn perform(wallet: Wallet, command: Command) -> anyhow::Result<()> {
         Command::Balance { account } => wallet.balance(account).await,
         Command::Quote { amount, address } => wallet.quote(amount, address).await,
         Command::Withdraw { amount, address, max_fee, options } => {
-            wallet.withdraw(amount, &address, max_fee, options).await
+            wallet.withdraw(amount, &address, max_fee, options.checked()?).await
         }
-        Command::Transfer { amount, account, options } => wallet.transfer(amount, account.0, options).await,
+        Command::Transfer { amount, account, options } => {
+            wallet.transfer(amount, account.0, options.checked()?).await
+        }
         Command::Pay(args) => wallet.pay(args).await,
         Command::CancelList(args) => wallet.cancel_list(args).await,
         Command::Prepare(args) => wallet.prepare(args).await,
@@ -459,6 +455,9 @@ impl Wallet {
                     Amount(account.saved.balance)
                 ),
             ));
+        }
+        if self.genesis.is_some() {
+            eprintln!("warning: a balance is your node's word. The genesis file cannot check it.");
         }
         self.output.show(&account, &rows)
     }

@@ -29,8 +29,12 @@ impl<Stage: Copy + PartialEq> Progress<Stage> {
 
     pub(super) fn show(&mut self, stage: Stage, line: String) {
         if self.announced.replace(stage) != Some(stage) {
-            self.live.suspend(|| eprintln!("  {line}"));
+            self.say(line.clone());
         }
         self.live.set_message(line);
+    }
+
+    pub(super) fn say(&self, line: String) {
+        self.live.suspend(|| eprintln!("  {line}"));
     }
 }

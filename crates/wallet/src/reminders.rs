@@ -10,7 +10,6 @@ use api::DepositAddressQuery;
 
 use super::Wallet;
 use super::address_book::{AddressBook, Entry};
-use super::calls::at_the_nodes_rate;
 
 /// How many of the newest addresses are asked for.
 const NEWEST: usize = 20;
@@ -46,14 +45,14 @@ impl Wallet {
         if addresses.is_empty() {
             return;
         }
-        let sets = at_the_nodes_rate(async || self.node.committees().await).await;
+        let sets = self.node.committees().await;
         let (Ok(account), Ok(sets)) = (self.owner(), sets) else { return };
         let epochs = BTreeMap::from_iter(sets.into_iter().map(|it| (it.script, it.epoch)));
         for entry in std::mem::take(addresses) {
             let Some(&epoch) = entry.vault().and_then(|it| epochs.get(&it)) else { continue };
             let customer = entry.customers.map(|it| it.first);
             let query = DepositAddressQuery { epoch: Some(epoch), max_fee: Some(entry.max_fee), customer };
-            let answer = at_the_nodes_rate(async || self.node.deposit_address(account, query).await).await;
+            let answer = self.node.deposit_address(account, query).await;
             if answer.map_or_else(|error| error.is_retryable(), |it| !it.copied) {
                 addresses.push(entry);
             }

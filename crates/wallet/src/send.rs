@@ -3,23 +3,20 @@
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use api::{ClientError, ErrorCode, QuoteQuery, RequestStatus};
+use api::{ErrorCode, QuoteQuery, RequestStatus};
 use bitcoin::Script;
 use chain::{Action, Request};
 use primitives::{Key, Sats};
 
-use super::fate::Fate;
+use super::fate::asks_for;
 use super::names::Name;
 use super::order::{Options, Order};
+use super::outbox::{self, Entries, Shown};
+use super::records::Records;
 use super::spend::{Consent, Payee, Spend, check_link};
 use super::{Wallet, with_retries};
 use crate::amount::Amount;
-use crate::output::explain;
-
-pub(super) const GOING_ON: &str = "An earlier run of this command has made a request already. Going on with that one; no new one is made. To make a second payment like it, give a new --reference.";
-
-/// Under one block in a hundred takes this many times as long as usual.
-const PATIENCE_BLOCKS: u64 = 5;
+use crate::output::{advise, explain};
 
 /// The amount of a withdrawal.
 #[derive(Clone, Copy)]
@@ -91,9 +88,45 @@ impl Wallet {
     }
 
     pub(super) async fn send(&self, order: Order) -> anyhow::Result<()> {
-        match &order.options.reference {
-            Some(reference) => self.send_with_reference(&order, reference).await,
-            None => self.send_without_reference(&order).await,
+        let mut dead = None;
+        loop {
+            let records = self.records_for_signing().await?;
+            let is_made_up = order.options.reference.is_none();
+            if is_made_up && order.action.is_payment() && !records.can_keep() {
+                let problem =
+                    "the wallet cannot store a reference beside its key, since that folder is read-only";
+                return Err(advise(problem, "Nothing was signed. Give the payment a --reference.").into());
+            }
+            let stored = self.stored_run(&order, &records).await?;
+            let reference = order.reference(records.account.key, stored)?;
+            let request = match self.sign_order(&order, &records, &reference, stored).await {
+                Err(error) if explain(&error).is_final => {
+                    drop(records);
+                    return self.note_as_dead(&reference).await.and(Err(error));
+                }
+                signed => signed?,
+            };
+            // An expired `withdraw all` and an outbid watch come back with another id.
+            let is_superseded = |it: &Request| {
+                it.id() != request.id()
+                    && (!reference.is_empty() && it.reference == reference
+                        || !it.action.is_payment() && asks_for(it, &request.action))
+            };
+            let keep = |entries: &mut Entries| {
+                entries.values_mut().filter(|it| is_superseded(&it.request)).for_each(|it| it.shown = None);
+                let entry = outbox::add(entries, &request);
+                entry.shown = entry.shown.or(is_made_up.then_some(Shown::Nothing));
+            };
+            self.update(&records, keep).await?;
+            // Whoever took it to another machine before it was stored would pay twice.
+            if is_made_up && !reference.is_empty() {
+                eprintln!("  its reference is {reference}");
+            }
+            let Err(error) = self.deliver(records, &request, order.options.wait).await else { return Ok(()) };
+            // The request that has won its reference may be this very payment, which the next turn then shows.
+            if !explain(&error).is_final || dead.replace(request.id()) == Some(request.id()) {
+                return Err(self.failure_of(&error, &request).await?.into());
+            }
         }
     }
 
@@ -147,79 +180,45 @@ impl Wallet {
         })
     }
 
-    pub(super) async fn deliver(&self, request: &Request, wait: bool) -> anyhow::Result<RequestStatus> {
-        match self.offer(request).await {
-            // A seal will decide between the two, which is worth waiting for.
-            Err(error)
-                if wait
-                    && matches!(
-                        explain(&error).code,
-                        ErrorCode::NonceContested | ErrorCode::ReferenceContested
-                    ) => {}
-            offered => offered?,
+    /// Sends a stored request, lets other commands go on, and shows where it is.
+    pub(super) async fn deliver(
+        &self,
+        records: Records,
+        request: &Request,
+        wait: bool,
+    ) -> anyhow::Result<RequestStatus> {
+        use ErrorCode::{
+            Dust, InvalidRequest, NonStandardRecipient, NonceContested, NonceTooFar, RecipientIsVault,
+            ReferenceContested,
+        };
+
+        if let Err(error) = self.node.relay(request).await {
+            match error.code() {
+                // A seal will decide between the two, which is worth waiting for.
+                Some(NonceContested | ReferenceContested) if wait => {}
+                // The owner has to correct it, and the corrected one needs its reference.
+                Some(InvalidRequest | Dust | NonStandardRecipient | RecipientIsVault | NonceTooFar) => {
+                    let end = |entries: &mut Entries| {
+                        _ = entries.entry(request.id()).and_modify(|it| it.has_ended = true)
+                    };
+                    return self.update(&records, end).await.and(Err(error.into()));
+                }
+                _ => return Err(error.into()),
+            }
         }
+        drop(records);
         self.report(Name::Id(request.id()), Some(request), wait).await
     }
 
-    /// The same without `--wait`, for a payment whose nonce the wallet has chosen. Another machine may have chosen it at the same moment
-    /// at another node, and only a block shows which of the two is made. So this waits for one, unless blocks have stopped.
-    pub(super) async fn deliver_to_a_block(&self, request: &Request) -> anyhow::Result<RequestStatus> {
-        let genesis = with_retries(async || self.node.genesis().await).await?;
-        let patience = genesis.real_time(genesis.params.block_seconds.saturating_mul(PATIENCE_BLOCKS));
-        self.offer(request).await?;
-        if let Ok(outcome) = tokio::time::timeout(patience.into(), self.until_recorded_or_held(request)).await
-        {
-            outcome?;
-        }
-        self.report(Name::Id(request.id()), Some(request), false).await
-    }
-
-    /// Sends a request. Its open cancellations go first, or a node that has lost them would let it through.
-    pub(super) async fn offer(&self, request: &Request) -> anyhow::Result<()> {
-        use ErrorCode::{
-            Dust, InsufficientBalance, InvalidRequest, NonStandardRecipient, NonceTooFar, RecipientIsVault,
-        };
-
-        let (outbox, cancellations) = (self.outbox().await?, self.own_cancellations_of(request).await?);
-        outbox.set_unwanted(request.id(), !cancellations.is_empty())?;
-        // A cancellation of a nonce names no request, and another payment may have taken that nonce since it was lost.
-        let of_a_nonce = |it: &&Request| it.action == Action::Cancel && it.nonce().is_some();
-        for cancellation in cancellations.iter().chain([request]).filter(of_a_nonce) {
-            if self.account()? == Some(request.account) && self.fate(cancellation).await? == Fate::Lost {
-                self.spare_bystanders(&self.records().await?, cancellation, cancellation.nonce()).await?;
-            }
-        }
-        for cancellation in cancellations {
-            match self.node.relay(&cancellation).await {
-                Err(ClientError::Api(refusal)) if !refusal.is_transient() => {}
-                sent => _ = sent?,
-            }
-        }
-        let Err(error) = self.node.relay(request).await else { return Ok(()) };
-        // The owner has to correct it, and the corrected one needs its nonce or its reference.
-        let needs_correction = match error.code() {
-            Some(InvalidRequest | Dust | NonStandardRecipient | RecipientIsVault | NonceTooFar) => true,
-            Some(InsufficientBalance) => matches!(request.action, Action::Advertise { .. }),
-            _ => false,
-        };
-        if needs_correction {
-            outbox.give_up(request.id())?;
-        }
-        Err(error.into())
-    }
-
     /// Says what the owner should do after the command that made `request` has failed with `error`.
-    pub(super) async fn failure_of(
-        &self,
-        error: &anyhow::Error,
-        request: &Request,
-    ) -> anyhow::Result<api::Error> {
+    async fn failure_of(&self, error: &anyhow::Error, request: &Request) -> anyhow::Result<api::Error> {
         if let Some(doubt) = self.despite(error, request).await? {
             return Ok(api::Error { is_final: false, cancelled: false, ..doubt });
         }
         let (error, id) = (explain(error), request.id());
         let what_to_do = if error.is_final {
-            "It was not made and never will be. Run the command again to make a new one.".into()
+            self.showing(id, Shown::Ended, || Ok(())).await?;
+            "It was not made and never will be. To pay it after all, give a new --reference.".into()
         } else {
             format!(
                 "This is not final: the request may still go through. Run the same command again, with any node; that cannot make a second one. To take it back, run `larkspur wallet cancel {id}`."
@@ -229,13 +228,15 @@ impl Wallet {
     }
 
     /// The same for a command that was given the request's id, whose `outcome` is about that request alone.
-    pub(super) async fn with_twin<T>(
-        &self,
-        outcome: anyhow::Result<T>,
-        request: &Request,
-    ) -> anyhow::Result<T> {
+    pub(super) async fn about(&self, request: &Request, outcome: anyhow::Result<()>) -> anyhow::Result<()> {
         let Err(error) = outcome else { return outcome };
-        Err(self.despite(&error, request).await?.map_or(error, Into::into))
+        if let Some(doubt) = self.despite(&error, request).await? {
+            return Err(doubt.into());
+        }
+        if explain(&error).is_final {
+            self.showing(request.id(), Shown::Ended, || Ok(())).await?;
+        }
+        Err(error)
     }
 }
 

@@ -23,10 +23,10 @@ def wallet(stage: Stage, check: str, key: Key, *args: object, **facts: object) -
     cluster = stage.cluster
     machine = Path(tempfile.mkdtemp(prefix="machine-", dir=cluster.out))
     key.save(machine / "wallet.key")
-    servers = ["--node", cluster.followers[0].url, "--basalt", f"127.0.0.1:{cluster.basalt.api}"]
+    servers = ["--node", cluster.followers[0].url, *(["--basalt", f"127.0.0.1:{cluster.basalt.api}"] if args[0] == "reclaim" else [])]
     cluster.command(check, "wallet", *args, "--key", machine / "wallet.key", *servers, timeout=120, insists=True, account=key.hex, **facts)
-    for file in machine.glob("wallet.key.outbox/request-*") if args[0] == "cancel" else []:
-        body = json.loads(file.read_text())
+    files = machine.glob("wallet.key.outbox/signed-*") if args[0] == "cancel" else []
+    for body in [entry["request"] for file in files for entry in json.loads(file.read_text())["entries"]]:
         if body["action"] == "cancel":
             nonce, reference, account = body.get("nonce"), body.get("reference"), unhex(key.hex)
             id = named_id(account, CANCEL, reference) if nonce is None else request_id(account, nonce, CANCEL, reference)
@@ -70,7 +70,7 @@ def awaited_deposit(stage: Stage) -> None:
     key, shop = stage.unused_guests.pop(), stage.cluster.followers[1]
     offers = until(30, lambda: give_out(stage, shop, [key]))
     with ThreadPoolExecutor(1) as pool:
-        waiting = pool.submit(wallet, stage, "wait_sees_the_payment", key, "deposits", "--wait")
+        waiting = pool.submit(wallet, stage, "wait_sees_the_payment", key, "deposits", "--wait", "--amount", "1000000sat")
         time.sleep(1)
         pay(stage, shop, offers, 10**6)
         stage.mine_until(130, waiting.done)

@@ -1,22 +1,24 @@
 """Acts in which a user loses the wallet's files."""
 
+import json
+
 from clients import WalletUser
 from encoding import BTC
 from stage import until
 
 
 def restored_wallet(stage):
-    """A withdrawal with no reference is interrupted, its account is used again, and a restored wallet runs the command once more."""
+    """A new withdrawal is interrupted, and its account is used again. A restored wallet runs the command without a reference and with its own."""
     crowd, user = stage.crowd, WalletUser(stage.crowd, 101)
     emptied, busy, payer = (stage.unused_guests.pop() for _ in range(3))
 
-    interrupt(stage, user, emptied, amount=None)
+    reference = interrupt(stage, user, emptied, amount=None)
     save(stage, [crowd.sign(payer, 0, to=emptied, amount=BTC // 2)])
-    user.run("restored", patience=10)
+    rerun(user, reference)
 
-    interrupt(stage, user, busy, amount=77_000)
-    save(stage, [crowd.sign(busy, nonce, to=payer, amount=1000) for nonce in range(1, 1001)])
-    user.run("restored", patience=10)
+    reference = interrupt(stage, user, busy, amount=77_000)
+    save(stage, [crowd.sign(busy, nonce, to=payer, amount=1000) for nonce in range(1000)])
+    rerun(user, reference)
 
 
 def account(stage, key):
@@ -24,9 +26,22 @@ def account(stage, key):
 
 
 def interrupt(stage, user, key, amount):
-    """Kills the command once it has sent its request, and before that can be saved."""
+    """Kills the command once it has sent its request, and before that can be saved. Returns the reference that the wallet made up."""
     user.order(key, amount)
-    until(60, lambda: user.run("home", patience=1.5) or account(stage, key)["next_nonce"])
+    path = f"/accounts/{key.text}/request?reference="
+
+    def has_sent():
+        has_succeeded = user.run("home", patience=1.5)
+        stored = (stage.cluster.out / "wallets" / f"{key.hex[:16]}-home").glob("wallet.key.outbox/signed-*")
+        references = [entry["request"]["reference"] for file in stored for entry in json.loads(file.read_text())["entries"]]
+        return next((each for each in references if has_succeeded or stage.cluster.get(stage.cluster.followers[0], path + each)), None)
+
+    return until(60, has_sent)
+
+
+def rerun(user, reference):
+    user.run("restored", patience=10)
+    user.run("restored", "--reference", reference, patience=10)
 
 
 def save(stage, requests):

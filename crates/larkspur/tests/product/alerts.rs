@@ -154,7 +154,7 @@ async fn the_outflow_is_watched_while_the_chains_time_lags_by_years() {
     NODES.into_iter().for_each(|node| network.start(node));
     network.until("device-1", "it is ready", |status| status.sync_state == SyncState::Ready).await;
 
-    network.run(&["wallet", "withdraw", "5btc", RECIPIENT]).await.unwrap();
+    network.run(&["wallet", "withdraw", "5btc", RECIPIENT, "--new"]).await.unwrap();
 
     until_firing(&network, &["OutflowHigh"]).await;
 }
@@ -162,7 +162,7 @@ async fn the_outflow_is_watched_while_the_chains_time_lags_by_years() {
 #[tokio::test]
 async fn the_deadline_and_the_outflow_are_still_watched_once_the_devices_are_gone() {
     let mut network = quiet_network().await;
-    network.run(&["wallet", "withdraw", "5btc", RECIPIENT]).await.unwrap();
+    network.run(&["wallet", "withdraw", "5btc", RECIPIENT, "--new"]).await.unwrap();
     network.kill("device-4");
     until_firing(&network, &["DeviceMissing", "QuorumMarginThin", "OutflowHigh"]).await;
 
@@ -218,7 +218,7 @@ async fn members_that_refuse_are_noticed_and_so_is_the_queue_behind_them() {
     let mut network = quiet_network().await;
     let devices = Vec::from_iter(NODES[..4].iter().map(|device| Bech32Key(network.key(device))));
     restart_producers(&mut network, |config| config.refuse_coordinators.clone_from(&devices));
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new"]).await.unwrap();
     let is_refused = |it: &Status| it.delay.iter().any(|it| it.cause == DelayCause::SignersRefuse);
     network.until("device-1", "that signers refuse", is_refused).await;
 

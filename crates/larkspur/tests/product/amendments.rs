@@ -28,7 +28,7 @@ async fn operators_raise_the_fee_limits_and_an_outsider_sees_it() {
     let fees = until("it is in force", is_sealed).await.fees.unwrap();
     assert_eq!((fees.fee_cap.sat_per_kvb(), fees.daily_fee_limit.0), (2_000_000, 800_000_000));
 
-    network.run(&["wallet", "withdraw", "0.01btc", RECIPIENT, "--wait"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "0.01btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
     let is_posted = async || {
         network.client("device-1").vault().await.ok().filter(|it| it.limit_left_for_payouts.0 > 250_000_000)
     };

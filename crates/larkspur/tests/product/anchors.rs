@@ -39,7 +39,7 @@ async fn configure_a_copy(network: &Network) -> String {
 #[tokio::test]
 async fn after_a_power_cut_the_status_the_log_and_a_metric_name_the_command_that_resumes_payments() {
     let (mut network, devices) = (Network::running().await, &NODES[..4]);
-    network.run(&["wallet", "withdraw", "0.01btc", RECIPIENT, "--wait"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "0.01btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
     devices.iter().for_each(|device| network.kill(device));
     network.clear_memory();
     std::fs::remove_dir_all(network.path("device-4")).unwrap();
@@ -59,7 +59,7 @@ async fn after_a_power_cut_the_status_the_log_and_a_metric_name_the_command_that
         network.until(device, "it is ready", |status| status.sync_state == SyncState::Ready).await;
         until_metric_is(&network, device, 0).await;
     }
-    network.run(&["wallet", "withdraw", "0.02btc", RECIPIENT, "--wait"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "0.02btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
 }
 
 #[tokio::test]
@@ -83,7 +83,7 @@ async fn a_second_node_with_a_devices_key_does_not_start_on_its_machine_and_stay
     assert!(confirm(&network, &url, "copy").await.is_err());
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     assert_eq!(http.get(format!("{url}/readyz")).send().await.unwrap().status(), 503);
-    network.run(&["wallet", "withdraw", "0.01btc", RECIPIENT, "--wait"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "0.01btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
 }
 
 #[tokio::test]

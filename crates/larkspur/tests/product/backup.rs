@@ -32,6 +32,6 @@ async fn the_words_bring_back_a_lost_key_and_wrong_words_bring_back_nothing() {
 
     assert!(restore(&network, "wallet.key", backup["words"].as_str().unwrap()).await.0);
     assert!(restore(&network, "wallet.key", &vector).await.1.contains("already exists"));
-    let paid = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+    let paid = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
     assert_eq!(paid["state"], "paid");
 }

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, SystemTime};
 
 use api::{DepositState, Event, RequestStatus};
-use primitives::{Sats, SecretKey};
+use primitives::Sats;
 use serde_json::{from_value, json};
 
 use crate::deposits::{address, pay, reaches, with_basalt_paused};
@@ -19,7 +19,7 @@ async fn a_wallet_that_was_told_saved_hears_nothing_older_from_a_node_that_has_j
     let network = Network::running().await;
     answer(async || network.client("device-1").vault().await).await.unwrap();
     network.basalt().pause().await.unwrap();
-    let mut withdraw = network.command(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]);
+    let mut withdraw = network.command(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"]);
     let first_run = Process::start(&mut withdraw, &network.path("wallet.log"));
     until("it says so", async || network.read("wallet.log").contains("pending on Basalt").then_some(()))
         .await;
@@ -101,31 +101,6 @@ async fn a_node_cannot_burn_a_reclaim_by_overstating_the_market_fee_rate() {
 }
 
 #[tokio::test]
-async fn the_wallet_refuses_a_memo_for_another_account_or_amount_and_an_address_that_is_not_the_vaults() {
-    let network = Network::running().await;
-    let memo = |account, sats| json!(chain::deposit_memo(&[(account, Sats(sats))]));
-    for (field, forged) in [
-        ("memo", memo(SecretKey::from_seed(b"thief").key(), 100_000_000)),
-        ("memo", memo(network.key("wallet"), 1_000_000)),
-        ("memo_data", json!("00")),
-        ("amount", json!(200_000_000)),
-        ("address", json!(RECIPIENT)),
-        ("script", json!(recipient())),
-    ] {
-        let forge = move |path: &str, _, answer: &mut serde_json::Value| {
-            if path.contains("deposit-memo") {
-                answer[field] = forged.clone();
-            }
-        };
-        let liar = proxy::start(network.operator_url("device-1"), forge).await;
-
-        let shown = network.run(&["wallet", "deposit", "--memo", "1btc", "--node", &liar]).await;
-
-        assert!(shown.expect_err(field).what_to_do.contains("Do not use this node"));
-    }
-}
-
-#[tokio::test]
 async fn a_list_that_comes_back_to_an_earlier_page_fails_the_command() {
     let mut network = Network::running().await;
     crate::exchange::restart_with_index(&mut network, "device-1", true);
@@ -137,9 +112,13 @@ async fn a_list_that_comes_back_to_an_earlier_page_fails_the_command() {
     };
     let cache = proxy::start(network.operator_url("device-1"), repeat).await;
 
-    for command in
-        [&["statement"][..], &["payments"], &["deposits"], &["deposits", "--wait"], &["reclaim", RECIPIENT]]
-    {
+    for command in [
+        &["statement"][..],
+        &["payments"],
+        &["deposits"],
+        &["deposits", "--wait", "--amount", "1000000sat"],
+        &["reclaim", RECIPIENT],
+    ] {
         let refusal = network.run(&[&["wallet", "--node", &cache], command].concat()).await.unwrap_err();
         assert!(refusal.message.contains("the same page"), "{command:?}: {refusal:?}");
     }
@@ -155,7 +134,7 @@ fn overstate_for_a_day(network: &Network, file: &str, heights: &str) {
 #[tokio::test]
 async fn a_wallet_whose_heights_were_overstated_works_again_once_their_file_is_deleted() {
     let network = Network::running().await;
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
     let seen =
         format!("wallet.key.outbox/seen-{}", network.client("device-1").status().await.unwrap().genesis);
     overstate_for_a_day(&network, &seen, "1000000-1000000");
@@ -226,14 +205,30 @@ async fn a_list_of_deposits_that_starts_over_shows_each_once() {
 async fn the_wallet_makes_a_request_at_a_node_that_has_lost_basalt() {
     let mut network = Network::running().await;
     let (node, account) = (network.client("device-1"), network.key("wallet"));
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
-    let before = answer(async || node.account(account).await).await.unwrap().latest.nonce;
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
+    let before = answer(async || node.account(account).await).await.unwrap().latest.balance;
     network.kill("basalt");
     until("it misses Basalt", async || node.vault().await.err()).await;
 
-    let mut command = network.command(&["wallet", "withdraw", "2btc", RECIPIENT]);
+    let mut command = network.command(&["wallet", "withdraw", "2btc", RECIPIENT, "--new"]);
     let _wallet = Process::start(&mut command, &network.path("withdraw.log"));
 
-    let is_recorded = async || node.account(account).await.ok().filter(|it| it.latest.nonce > before);
+    let is_recorded = async || node.account(account).await.ok().filter(|it| it.latest.balance < before);
     until("a block records it", is_recorded).await;
+}
+
+/// The proxy plays a gateway that passes on only the headers that it knows.
+#[tokio::test]
+async fn a_gateway_that_drops_the_heights_does_not_make_the_wallet_accuse_its_node() {
+    let network = Network::running().await;
+    network.until("device-1", "a block is saved", |it| it.sealed.height.0 > 0).await;
+    network.run(&["wallet", "balance"]).await.unwrap();
+    let tip = network.until("device-1", "it answers", |_| true).await.tip.height;
+    network.until("device-1", "a younger block is saved", |it| it.sealed.height > tip.plus(5)).await;
+    let gateway =
+        proxy::start_lossy(network.operator_url("device-1"), |_| proxy::Loss::Heights, |_, _, _| ()).await;
+
+    let (succeeded, said) = network.output(network.command(&["wallet", "balance", "--node", &gateway])).await;
+
+    assert!(succeeded && !said.contains("heights"), "{said}");
 }

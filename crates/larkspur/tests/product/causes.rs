@@ -104,7 +104,7 @@ async fn a_withdrawal_waits_while_there_is_no_estimate_and_is_then_paid_through_
     for node in NODES {
         network.until(node, "it has no estimate", |it| it.basalt_problem.is_some()).await;
     }
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new"]).await.unwrap();
 
     let status = network.until("device-1", "why", |it| blames(&it.delay, DelayCause::NoEstimate)).await;
     assert_eq!(status.withdrawals.accepted, 0);
@@ -124,7 +124,7 @@ async fn signers_are_not_blamed_for_what_basalt_rejects() {
     let address = deposits::address(&network.client("device-1"), network.key("wallet"), None).await;
     deposits::pay(&network, &[(&address.script, Sats(150_000_000))]).await;
     network.basalt().mine(1).await.unwrap();
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new"]).await.unwrap();
 
     let both_wait = |it: &Status| {
         [&it.delay, &it.deposit_delay].iter().all(|it| blames(it, DelayCause::RejectedByBasalt))
@@ -157,7 +157,7 @@ async fn members_that_refuse_are_named_everywhere_and_are_no_quorum() {
     let address = deposits::address(&node, network.key("wallet"), None).await;
     let txid = deposits::pay(&network, &[(&address.script, Sats(150_000_000))]).await;
     network.basalt().mine(1).await.unwrap();
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new"]).await.unwrap();
 
     let both_wait =
         |it: &Status| [&it.delay, &it.deposit_delay].iter().all(|it| blames(it, DelayCause::SignersRefuse));

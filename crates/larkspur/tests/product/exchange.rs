@@ -52,8 +52,8 @@ async fn a_payment_is_confirmed_at_six_confirmations_and_not_at_five() {
 async fn a_cancelled_withdrawal_says_so_and_one_that_lost_to_another_payment_does_not() {
     let mut network = Network::running().await;
     let (node, sign) = (network.client("device-1"), signer(&network).await);
-    let waiting = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
-    let id = waiting["id"].as_str().unwrap();
+    let waiting = crate::old_wallets::held(&network, 0, "", 1).await;
+    let id = waiting.as_str();
     network.run(&["wallet", "cancel", id, "--wait"]).await.unwrap();
     answer(async || node.submit(&sign(1, recipient(), 1_000)).await).await.unwrap();
     network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;

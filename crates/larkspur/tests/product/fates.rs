@@ -3,24 +3,63 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use api::{ErrorCode, SyncState};
-use chain::{Action, Request};
-use primitives::{Height, Sats};
+use chain::Request;
+use primitives::Height;
 use serde_json::Value;
 
-use crate::http::{answer, recipient};
-use crate::network::{NODES, Network, RECIPIENT, until};
+use crate::http::answer;
+use crate::network::{NODES, Network, Process, RECIPIENT, until};
 use crate::proxy::{self, Loss};
-use crate::reruns::{MINERS, id_of, restore_elsewhere, use_nonce, withdrawals_made};
+use crate::reruns::{MINERS, id_of, restore_elsewhere, withdrawals_made};
 
-const HELD: [&str; 2] = ["--max-fee", "1sat"];
-const ELSEWHERE: [&str; 2] = ["--key", "restored.key"];
+pub(crate) const HELD: [&str; 2] = ["--max-fee", "1sat"];
+pub(crate) const ELSEWHERE: [&str; 2] = ["--key", "restored.key"];
 
-async fn wallet(network: &Network, words: &[&[&str]]) -> Result<Value, api::Error> {
+pub(crate) async fn wallet(network: &Network, words: &[&[&str]]) -> Result<Value, api::Error> {
     network.run(&[&["wallet"], &words.concat()[..]].concat()).await
 }
 
-async fn withdraw(network: &Network, amount: &str, how: &[&[&str]]) -> Result<Value, api::Error> {
-    wallet(network, &[&["withdraw", amount, RECIPIENT], &how.concat()]).await
+/// It is a new payment, unless `how` has a reference.
+pub(crate) async fn withdraw(network: &Network, amount: &str, how: &[&[&str]]) -> Result<Value, api::Error> {
+    let new: &[&str] = if how.concat().contains(&"--reference") { &[] } else { &["--new"] };
+    wallet(network, &[&["withdraw", amount, RECIPIENT], new, &how.concat()]).await
+}
+
+/// The file of signed requests beside a key file.
+fn outbox_file(network: &Network, key: &str) -> Option<std::path::PathBuf> {
+    let files = std::fs::read_dir(network.path(&format!("{key}.outbox"))).into_iter().flatten();
+    files
+        .map(Result::unwrap)
+        .find(|it| it.file_name().to_str().unwrap().starts_with("signed-"))
+        .map(|it| it.path())
+}
+
+pub(crate) fn outbox(network: &Network, key: &str) -> Vec<Request> {
+    let Some(file) = outbox_file(network, key) else { return Vec::new() };
+    let contents: Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+    let entries = contents["entries"].as_array().unwrap().iter();
+    entries.map(|it| serde_json::from_value(it["request"].clone()).unwrap()).collect()
+}
+
+/// A day passes for every request in the outbox, which gets a signature that has ended.
+async fn expire_all(network: &Network) {
+    let genesis = network.until("device-1", "a block is saved", |it| it.sealed.height.0 > 1).await.genesis;
+    let (secret, file) = (
+        keyfile::read_one(&network.path("wallet.key")).unwrap(),
+        outbox_file(network, "wallet.key").unwrap(),
+    );
+    let mut contents: Value = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
+    for (index, Request { reference, action, .. }) in outbox(network, "wallet.key").into_iter().enumerate() {
+        let expired = Request::named(genesis, &secret, reference, action, Height(1));
+        contents["entries"][index]["request"] = serde_json::to_value(expired).unwrap();
+    }
+    std::fs::write(file, contents.to_string()).unwrap();
+}
+
+/// The URL of a node that never gets a request.
+pub(crate) async fn losing_requests(network: &Network) -> String {
+    let loss = |path: &str| if path == "/v1/requests" { Loss::Call } else { Loss::Nothing };
+    proxy::start_lossy(network.operator_url("device-1"), loss, |_, _, _| ()).await
 }
 
 /// Every node forgets the requests that wait.
@@ -31,9 +70,8 @@ pub(crate) async fn restart_all(network: &mut Network) {
 }
 
 /// Runs a command whose request never reaches the node. Returns the id that its error names.
-async fn lose(network: &Network, command: &[&str]) -> String {
-    let loss = |path: &str| if path == "/v1/requests" { Loss::Call } else { Loss::Nothing };
-    let lossy = proxy::start_lossy(network.operator_url("device-1"), loss, |_, _, _| ()).await;
+pub(crate) async fn lose(network: &Network, command: &[&str]) -> String {
+    let lossy = losing_requests(network).await;
     until("it signs", async || {
         let (_, said) =
             network.output(network.command(&[&["wallet", "--node", &lossy], command].concat())).await;
@@ -43,32 +81,29 @@ async fn lose(network: &Network, command: &[&str]) -> String {
 }
 
 /// Writes a list of one row, and a signed file for it.
-async fn sign_rent(network: &Network) {
+pub(crate) async fn sign_rent(network: &Network) {
     network.write("list.csv", &format!("reference,address,amount\nrent,{RECIPIENT},1btc\nTotal,,1btc\n"));
     wallet(network, &[&["prepare", "list.csv", "--out", "unsigned.json"]]).await.unwrap();
     wallet(network, &[&["sign", "unsigned.json", "--out", "signed.json", "--yes"]]).await.unwrap();
 }
 
 #[track_caller]
-fn assert_names(outcome: Result<Value, api::Error>, id: &str) -> api::Error {
+pub(crate) fn assert_names(outcome: Result<Value, api::Error>, id: &str) -> api::Error {
     let refusal = outcome.expect_err("the command succeeded");
     assert!(refusal.message.contains(id), "{refusal:?}");
     refusal
 }
 
 #[tokio::test]
-async fn a_request_that_every_node_has_forgotten_keeps_its_nonce() {
+async fn a_new_payment_that_every_node_has_forgotten_is_made_once_and_holds_up_no_other() {
     let mut network = Network::running().await;
     let held = withdraw(&network, "1btc", &[&HELD]).await.unwrap();
     restart_all(&mut network).await;
 
-    for how in [&[][..], &["--wait"], &["--nonce", "0"], &["--nonce", "0", "--reference", "rent"]] {
-        assert_names(withdraw(&network, "2btc", &[how]).await, id_of(&held));
-    }
-    assert_names(wallet(&network, &[&["watch", "1-5"]]).await, id_of(&held));
+    withdraw(&network, "2btc", &[&["--wait"]]).await.unwrap();
 
     assert_eq!(withdraw(&network, "1btc", &[&["--wait"]]).await.unwrap()["id"], held["id"]);
-    withdraw(&network, "2btc", &[&["--wait"]]).await.unwrap();
+    assert_eq!(withdrawals_made(&network).await, 2);
 }
 
 #[tokio::test]
@@ -104,8 +139,7 @@ async fn a_request_that_is_held_up_or_forgotten_keeps_its_money() {
         for command in [
             &["pay", "list.csv", "--yes"][..],
             &["submit", "signed.json"],
-            &["withdraw", "5btc", RECIPIENT],
-            &["withdraw", "5btc", RECIPIENT, "--nonce", "0"],
+            &["withdraw", "5btc", RECIPIENT, "--new"],
             &["withdraw", "5btc", RECIPIENT, "--reference", "second"],
         ] {
             let refusal = wallet(network, &[command, key]).await.expect_err("it spent that money");
@@ -130,85 +164,43 @@ async fn a_cancellation_that_every_node_has_forgotten_still_stops_its_request() 
     let held =
         [withdraw(&network, "1btc", &[&HELD]).await, withdraw(&network, "2btc", &[&HELD, &named]).await];
     MINERS.into_iter().for_each(|miner| network.kill(miner));
+    let mut cancellations = Vec::new();
     for request in held {
-        wallet(&network, &[&["cancel", id_of(&request.unwrap())]]).await.unwrap();
+        cancellations.push(wallet(&network, &[&["cancel", id_of(&request.unwrap())]]).await.unwrap());
     }
     NODES[..4].iter().for_each(|device| network.kill(device));
     NODES.into_iter().for_each(|node| network.start(node));
 
-    assert!(withdraw(&network, "1btc", &[&["--wait"]]).await.unwrap_err().cancelled);
-    withdraw(&network, "2btc", &[&named]).await.expect_err("it undid the cancellation");
+    for ((amount, how), cancellation) in
+        [("1btc", &["--wait"][..]), ("2btc", &named)].into_iter().zip(cancellations)
+    {
+        assert_names(withdraw(&network, amount, &[how]).await, id_of(&cancellation));
+        wallet(&network, &[&["resend", id_of(&cancellation), "--wait"]]).await.unwrap();
+        assert!(withdraw(&network, amount, &[how]).await.unwrap_err().cancelled);
+    }
     assert_eq!(withdrawals_made(&network).await, 0);
 }
 
 #[tokio::test]
 async fn a_request_that_never_arrived_is_neither_cancelled_nor_sent_at_the_cost_of_another_machines() {
-    let network = Network::running().await;
+    let (network, rent) = (Network::running().await, ["--reference", "rent"]);
     restore_elsewhere(&network).await;
-    for reference in [&[][..], &["--reference", "rent"]] {
-        let lost = lose(&network, &[&["withdraw", "1btc", RECIPIENT], reference].concat()).await;
-        let other = withdraw(&network, "2btc", &[&HELD, reference, &ELSEWHERE]).await.unwrap();
+    let lost = lose(&network, &[&["withdraw", "1btc", RECIPIENT][..], &rent].concat()).await;
+    let other = withdraw(&network, "2btc", &[&HELD, &rent, &ELSEWHERE]).await.unwrap();
 
-        assert_names(withdraw(&network, "1btc", &[reference]).await, id_of(&other));
-        for command in ["resend", "reprice", "cancel"] {
-            assert_names(wallet(&network, &[&[command, &lost]]).await, id_of(&other));
-        }
-
-        wallet(&network, &[&["reprice", id_of(&other), "--wait"], &ELSEWHERE]).await.unwrap();
+    assert_names(withdraw(&network, "1btc", &[&rent]).await, id_of(&other));
+    for command in ["resend", "reprice", "cancel"] {
+        assert_names(wallet(&network, &[&[command, &lost]]).await, id_of(&other));
     }
-}
-
-#[tokio::test]
-async fn a_request_whose_cancellation_was_refused_keeps_its_nonce_and_can_be_cancelled_with_its_rival() {
-    let mut network = Network::running().await;
-    restore_elsewhere(&network).await;
-    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT]).await;
-    let other = withdraw(&network, "2btc", &[&HELD, &ELSEWHERE]).await.unwrap();
-    assert_names(wallet(&network, &[&["cancel", &lost]]).await, id_of(&other));
-    restart_all(&mut network).await;
-
-    assert_names(withdraw(&network, "3btc", &[]).await, &lost);
-
-    wallet(&network, &[&["resend", id_of(&other)], &ELSEWHERE]).await.unwrap();
-    wallet(&network, &[&["cancel", id_of(&other), "--wait"]]).await.unwrap();
-    assert!(wallet(&network, &[&["status", &lost]]).await.unwrap_err().cancelled);
-}
-
-#[tokio::test]
-async fn paying_or_cancelling_a_reference_spares_another_payment_that_has_taken_its_nonce() {
-    let network = Network::running().await;
-    restore_elsewhere(&network).await;
-    sign_rent(&network).await;
-    lose(&network, &["withdraw", "1btc", RECIPIENT, "--reference", "rent", "--nonce", "0"]).await;
-    let other = withdraw(&network, "2btc", &[&HELD, &ELSEWHERE]).await.unwrap();
-
-    assert_names(wallet(&network, &[&["pay", "list.csv", "--yes"]]).await, id_of(&other));
-    assert_names(wallet(&network, &[&["submit", "signed.json"]]).await, id_of(&other));
-    wallet(&network, &[&["cancel", "--reference", "rent", "--wait"]]).await.unwrap();
 
     wallet(&network, &[&["reprice", id_of(&other), "--wait"], &ELSEWHERE]).await.unwrap();
 }
 
 #[tokio::test]
-async fn a_reference_that_was_cancelled_by_its_requests_id_is_paid_on_no_machine() {
+async fn withdrawing_all_shows_what_another_machine_made_of_it_under_the_same_reference() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
-    let rent = ["--reference", "rent"];
-    let held = withdraw(&network, "1btc", &[&HELD, &rent, &["--nonce", "0"]]).await.unwrap();
-
-    wallet(&network, &[&["cancel", id_of(&held), "--wait"]]).await.unwrap();
-
-    for how in [&ELSEWHERE[..], &["--nonce", "1"]] {
-        assert!(withdraw(&network, "1btc", &[&rent, how]).await.expect_err("it was paid").cancelled);
-    }
-    withdraw(&network, "2btc", &[&["--wait"]]).await.unwrap();
-}
-
-#[tokio::test]
-async fn withdrawing_all_shows_what_another_machine_made_of_it_under_the_same_nonce() {
-    let network = Network::running().await;
-    restore_elsewhere(&network).await;
-    let all = ["withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--nonce", "0"];
+    let all = ["withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--reference", "close"];
     lose(&network, &all).await;
     wallet(&network, &[&["deposit", "--faucet", "1btc"]]).await.unwrap();
     let made = wallet(&network, &[&all, &["--wait"], &ELSEWHERE]).await.unwrap();
@@ -217,52 +209,47 @@ async fn withdrawing_all_shows_what_another_machine_made_of_it_under_the_same_no
 }
 
 #[tokio::test]
-async fn a_payment_whose_nonce_went_to_another_is_not_called_unmade_if_another_machine_has_made_it() {
+async fn a_second_payment_is_made_once_the_first_has_been_shown_as_saved_or_dead() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
-    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT]).await;
-    use_nonce(&network, 0, Action::Withdraw { script: recipient(), amount: Sats(9_000), max_fee: Sats::MAX })
-        .await;
-    let made = withdraw(&network, "1btc", &[&["--wait"], &ELSEWHERE]).await.unwrap();
+    let mut ids = std::collections::BTreeSet::new();
 
-    for command in ["status", "resend", "reprice", "cancel"] {
-        assert_names(wallet(&network, &[&[command, &lost]]).await, id_of(&made));
+    // Another machine ends each one, so only `status` shows that here.
+    for (command, is_saved) in [("reprice", true), ("cancel", false), ("reprice", true)] {
+        let held = withdraw(&network, "1btc", &[&HELD]).await.unwrap();
+        assert!(ids.insert(id_of(&held).to_owned()), "it went on with a payment that it has shown as ended");
+        wallet(&network, &[&[command, id_of(&held), "--wait"], &ELSEWHERE]).await.unwrap();
+        assert_eq!(wallet(&network, &[&["status", id_of(&held)]]).await.is_ok(), is_saved);
     }
-    for _ in 0..2 {
-        assert!(!assert_names(withdraw(&network, "1btc", &[]).await, id_of(&made)).is_final);
-    }
-}
-
-#[tokio::test]
-async fn a_second_payment_is_made_once_the_first_which_was_held_up_has_been_shown_as_saved() {
-    let network = Network::running().await;
-    let first = withdraw(&network, "1btc", &[&HELD]).await.unwrap();
-    use_nonce(
-        &network,
-        0,
-        Action::Withdraw { script: recipient(), amount: Sats(100_000_000), max_fee: Sats::MAX },
-    )
-    .await;
-    let account = primitives::Bech32Key(network.key("wallet")).to_string();
-    wallet(&network, &[&["status", id_of(&first), "--account", &account]]).await.unwrap();
-
-    assert_ne!(withdraw(&network, "1btc", &[]).await.unwrap()["id"], first["id"]);
 }
 
 #[tokio::test]
 async fn a_run_that_may_be_a_retry_or_a_second_payment_fails_and_names_the_first() {
-    let network = Network::running().await;
-    let first = lose(&network, &["withdraw", "1btc", RECIPIENT]).await;
-    wallet(&network, &[&["resend", &first, "--wait"]]).await.unwrap();
+    let mut network = Network::running().await;
+    MINERS.into_iter().for_each(|miner| network.kill(miner));
+    let first = lose(&network, &["withdraw", "1btc", RECIPIENT, "--new"]).await;
+    assert_eq!(withdraw(&network, "1btc", &[]).await.expect("it can only be a retry")["id"], first);
 
+    assert_names(withdraw(&network, "1btc", &[]).await, &first);
+    MINERS.into_iter().for_each(|miner| network.start(miner));
+    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
     for _ in 0..2 {
-        let refusal = assert_names(withdraw(&network, "1btc", &[]).await, &first);
-        assert!(refusal.what_to_do.contains("--nonce 1"), "{refusal:?}");
+        assert_names(withdraw(&network, "1btc", &[]).await, &first);
     }
 
-    withdraw(&network, "1btc", &[&["--nonce", "1", "--wait"]]).await.unwrap();
+    assert_eq!(withdraw(&network, "1btc", &[&["--wait"]]).await.unwrap()["id"], first);
     withdraw(&network, "1btc", &[&["--wait"]]).await.unwrap();
-    assert_eq!(withdrawals_made(&network).await, 3);
+    assert_eq!(withdrawals_made(&network).await, 2);
+}
+
+#[tokio::test]
+async fn a_new_payment_whose_signature_has_expired_is_renewed_under_its_reference() {
+    let network = Network::running().await;
+    let first = lose(&network, &["withdraw", "1btc", RECIPIENT, "--new"]).await;
+    expire_all(&network).await;
+    withdraw(&network, "2btc", &[]).await.unwrap();
+
+    assert_eq!(withdraw(&network, "1btc", &[&["--wait"]]).await.unwrap()["id"], first);
 }
 
 /// The proxy stands for the rise in price that a large purchase causes.
@@ -279,14 +266,13 @@ async fn a_watch_that_is_run_again_at_a_higher_price_is_bought_once_on_any_machi
     let (node, key) = (network.client("device-1"), network.key("wallet"));
     let watch = ["watch", "1-50", "--epoch", "7"];
     let first = lose(&network, &watch).await;
-    let file = std::fs::read_dir(network.path("wallet.key.outbox")).unwrap().map(|it| it.unwrap().path());
-    let signed =
-        file.filter_map(|it| serde_json::from_slice(&std::fs::read(it).unwrap()).ok()).next().unwrap();
+    let signed = outbox(&network, "wallet.key").remove(0);
     answer(async || node.submit(&signed).await).await.unwrap();
     until("it is recorded", async || node.account(key).await.ok().filter(|it| it.latest.nonce == 1)).await;
 
     assert_eq!(wallet(&network, &[&watch, &["--wait", "--node", &dearer]]).await.unwrap()["id"], first);
-    assert_names(wallet(&network, &[&watch, &["--node", &dearer], &ELSEWHERE]).await, &first);
+    assert_eq!(wallet(&network, &[&watch, &["--node", &dearer], &ELSEWHERE]).await.unwrap()["id"], first);
+    assert_eq!(answer(async || node.account(key).await).await.unwrap().next_nonce, 1);
 }
 
 /// The proxy plays the handover.
@@ -313,64 +299,35 @@ async fn a_watch_that_is_run_again_after_a_handover_is_bought_once() {
 }
 
 #[tokio::test]
-async fn a_watch_that_another_machine_runs_again_after_a_handover_is_bought_once() {
+async fn after_a_handover_a_finished_watch_is_bought_for_the_new_set_unless_it_has_the_same_reference() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
     let later = after_a_handover(&network).await;
-    let first = wallet(&network, &[&["watch", "1-5", "--wait"]]).await.unwrap();
 
-    let again = wallet(&network, &[&["watch", "1-5", "--node", &later], &ELSEWHERE]).await;
-
-    assert!(again.ok().is_none_or(|it| it["id"] == first["id"]), "the watch is bought twice");
-    let numbered = wallet(&network, &[&["watch", "1-5", "--nonce", "0", "--node", &later], &ELSEWHERE]).await;
-    assert_eq!(numbered.unwrap()["id"], first["id"]);
-    let next = wallet(&network, &[&["watch", "1-5", "--node", &later], &ELSEWHERE]).await;
-    assert_ne!(next.expect("it has shown the first as saved")["id"], first["id"]);
+    for (watch, is_bought_again) in
+        [(&["watch", "1-5"][..], true), (&["watch", "6-9", "--reference", "march"], false)]
+    {
+        let first = wallet(&network, &[watch, &["--wait"]]).await.unwrap();
+        let again = wallet(&network, &[watch, &["--wait", "--node", &later], &ELSEWHERE]).await.unwrap();
+        assert_eq!(again["id"] != first["id"], is_bought_again);
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "the other machine has taken its nonce")]
 async fn a_lost_payment_can_still_be_made_after_another_machine_has_made_one() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
-    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT]).await;
+    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT, "--new"]).await;
     withdraw(&network, "2btc", &[&ELSEWHERE, &["--wait"]]).await.unwrap();
 
-    wallet(&network, &[&["resend", &lost]]).await.expect("the other machine has taken its nonce");
-}
-
-/// The proxy plays slow blocks, and hides that the request is held. So it seems to wait for a block, while a rival can still be recorded.
-#[tokio::test]
-async fn a_payment_fails_if_the_next_block_gives_its_nonce_to_another_machines() {
-    let network = Network::running().await;
-    let (shown, mut was_shown) = tokio::sync::watch::channel(());
-    let slow = proxy::start(network.operator_url("device-1"), move |path, _, answer| {
-        if path == "/v1/genesis" {
-            answer["speed"] = 1.into();
-        } else if path.starts_with("/v1/requests/") && answer["waiting"].is_object() {
-            answer["waiting"] = Value::Null;
-            shown.send_replace(());
-        }
-    })
-    .await;
-    let rival = async {
-        was_shown.changed().await.unwrap();
-        use_nonce(&network, 0, Action::Transfer { to: network.key("wallet"), amount: Sats(5_000) }).await;
-    };
-
-    let how = [&HELD[..], &["--node", &slow]];
-    let (outcome, ()) = tokio::join!(withdraw(&network, "1btc", &how), rival);
-
-    let code = outcome.expect_err("the payment is not made").code;
-    assert!([ErrorCode::NonceContested, ErrorCode::NonceUsed].contains(&code), "{code:?}");
+    wallet(&network, &[&["resend", &lost, "--wait"]]).await.unwrap();
 }
 
 #[tokio::test]
 async fn no_command_succeeds_for_a_payment_whose_reference_another_machine_has_used() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
-    // The gap before its nonce keeps it waiting.
-    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT, "--nonce", "1", "--reference", "rent"]).await;
+    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT, "--reference", "rent"]).await;
     withdraw(&network, "2btc", &[&ELSEWHERE, &["--reference", "rent", "--wait"]]).await.unwrap();
 
     for command in ["resend", "reprice"] {
@@ -380,15 +337,17 @@ async fn no_command_succeeds_for_a_payment_whose_reference_another_machine_has_u
 }
 
 #[tokio::test]
-#[should_panic(expected = "both commands have succeeded")]
-async fn two_machines_do_not_both_succeed_with_one_reference_although_every_node_has_forgotten_the_first() {
-    let mut network = Network::running().await;
+async fn two_machines_do_not_both_call_a_reference_paid_although_every_node_has_forgotten_the_first() {
+    let (mut network, rent) = (Network::running().await, ["--reference", "rent"]);
     restore_elsewhere(&network).await;
-    let first = withdraw(&network, "1btc", &[&HELD, &["--reference", "rent"]]).await;
+    let submit = [&["wallet", "withdraw", "1btc", RECIPIENT][..], &rent, &HELD].concat();
+    let (_, said) = network.output(network.command(&submit)).await;
+    assert!(said.contains("only submitted, and not made"), "{said}");
     restart_all(&mut network).await;
-    let second = withdraw(&network, "2btc", &[&ELSEWHERE, &["--reference", "rent", "--wait"]]).await;
 
-    assert!(first.is_err() || second.is_err(), "both commands have succeeded");
+    let second = withdraw(&network, "2btc", &[&ELSEWHERE, &rent, &["--wait"]]).await.unwrap();
+
+    assert_names(withdraw(&network, "1btc", &[&rent, &["--wait"]]).await, id_of(&second));
 }
 
 /// Returns the watch's id. The proxy plays a price that then rises, and a node that drops the watch.
@@ -423,9 +382,12 @@ async fn a_watch_that_was_outbid_and_dropped_holds_up_no_payment() {
 async fn an_outbid_watch_is_not_bought_again_at_the_cost_of_the_payment_that_has_its_nonce() {
     let (network, watch) = (Network::running().await, ["watch", "1-5", "--epoch", "7"]);
     buy_too_cheaply(&network, &watch, 0).await;
-    let held = withdraw(&network, "1btc", &[&HELD]).await.unwrap();
+    let held = crate::old_wallets::held(&network, 0, "", 1).await;
 
-    assert_names(wallet(&network, &[&watch]).await, id_of(&held));
+    let again = wallet(&network, &[&watch]).await.unwrap();
+
+    wallet(&network, &[&["reprice", &held, "--wait"]]).await.unwrap();
+    wallet(&network, &[&["status", id_of(&again), "--wait"]]).await.unwrap();
 }
 
 #[tokio::test]
@@ -451,25 +413,14 @@ async fn a_watch_that_was_bought_again_can_be_cancelled_without_the_outbid_one()
 }
 
 #[tokio::test]
-async fn cancelling_an_outbid_watch_does_not_call_the_new_one_spared() {
+async fn cancelling_an_outbid_watch_stops_the_new_one_too() {
     let (network, watch) = (Network::running().await, ["watch", "1-5", "--epoch", "7"]);
     let (old, new) = (buy_too_cheaply(&network, &watch, 0).await, lose(&network, &watch).await);
 
-    let (_, said) = network.output(network.command(&["wallet", "cancel", &old])).await;
-
-    assert!(said.contains(&format!("{new} is like this one, and has its nonce")), "{said}");
     wallet(&network, &[&["cancel", &old, "--wait"]]).await.unwrap();
+
     assert!(wallet(&network, &[&["status", &new]]).await.unwrap_err().cancelled);
-}
-
-#[tokio::test]
-async fn a_payment_with_a_mistyped_nonce_does_not_keep_its_money_for_ever() {
-    let network = Network::running().await;
-    withdraw(&network, "9btc", &[&["--nonce", "20270109"]]).await.unwrap_err();
-    let behind_a_gap = withdraw(&network, "8btc", &[&["--nonce", "50"]]).await.unwrap();
-    wallet(&network, &[&["cancel", id_of(&behind_a_gap)]]).await.unwrap();
-
-    withdraw(&network, "all", &[&["--reference", "close"]]).await.unwrap();
+    wallet(&network, &[&watch, &["--reference", "after-all", "--wait"]]).await.unwrap();
 }
 
 #[tokio::test]
@@ -480,38 +431,6 @@ async fn a_refused_advertisement_does_not_block_a_key_that_cannot_pay_to_cancel_
     wallet(&network, &[&["advertise"], &key]).await.unwrap_err();
 
     wallet(&network, &[&["advertise", "--replaces", "producer-1.key"], &key, &node]).await.unwrap();
-}
-
-#[tokio::test]
-async fn a_lost_cancellation_is_not_sent_against_another_payment_with_its_nonce() {
-    let network = Network::running().await;
-    restore_elsewhere(&network).await;
-    let lost = lose(&network, &["withdraw", "1btc", RECIPIENT]).await;
-    let (sender, calls) = std::sync::mpsc::channel();
-    let loss = move |path: &str| {
-        if path == "/v1/requests" && sender.send(()).is_ok() { Loss::Call } else { Loss::Nothing }
-    };
-    let lossy = proxy::start_lossy(network.operator_url("device-1"), loss, |_, _, _| ()).await;
-    until("the cancellation is lost", async || {
-        network.output(network.command(&["wallet", "cancel", &lost, "--node", &lossy])).await;
-        calls.try_recv().ok()
-    })
-    .await;
-    let other = withdraw(&network, "2btc", &[&HELD, &ELSEWHERE]).await.unwrap();
-
-    let cancellation = Action::Cancel.id(network.key("wallet"), 0).to_string();
-    for command in [&["resend", &cancellation][..], &["resend", &lost], &["withdraw", "1btc", RECIPIENT]] {
-        assert_names(wallet(&network, &[command]).await, id_of(&other));
-    }
-    // The node would refuse the lost payment in place of one that is ready for a block, but not its cancellation.
-    let no_obstacles = proxy::start(network.operator_url("device-1"), |_, _, answer| {
-        for item in answer.get_mut("items").and_then(|it| it.as_array_mut()).into_iter().flatten() {
-            item["status"]["waiting"] = serde_json::Value::Null;
-        }
-    })
-    .await;
-    assert_names(wallet(&network, &[&["resend", &lost, "--node", &no_obstacles]]).await, id_of(&other));
-    assert_eq!(wallet(&network, &[&["reprice", id_of(&other), "--wait"]]).await.unwrap()["state"], "paid");
 }
 
 #[tokio::test]
@@ -535,15 +454,6 @@ async fn a_signed_file_is_refused_if_only_its_fees_would_take_a_held_payments_mo
 }
 
 #[tokio::test]
-async fn a_signed_file_that_cannot_raise_the_fee_of_its_held_row_says_so() {
-    let network = Network::running().await;
-    sign_rent(&network).await;
-    let held = withdraw(&network, "1btc", &[&HELD, &["--reference", "rent", "--nonce", "0"]]).await.unwrap();
-
-    assert_names(wallet(&network, &[&["submit", "signed.json"]]).await, id_of(&held));
-}
-
-#[tokio::test]
 async fn a_request_that_was_filed_but_not_yet_sent_when_the_balance_was_read_keeps_its_money() {
     let network = Network::running().await;
     withdraw(&network, "4btc", &[&HELD, &["--reference", "held"]]).await.unwrap();
@@ -564,52 +474,56 @@ async fn a_request_that_was_filed_but_not_yet_sent_when_the_balance_was_read_kee
     assert_eq!(second.expect_err("it spent that money").code, ErrorCode::InsufficientBalance);
 }
 
-#[tokio::test]
-async fn a_dead_request_is_shown_with_its_twin_although_only_the_outbox_has_that() {
-    let network = Network::running().await;
-    let rent = ["withdraw", "1btc", RECIPIENT, "--reference", "rent"];
-    let dead = lose(&network, &[&rent[..], &["--nonce", "0"]].concat()).await;
-    use_nonce(&network, 0, Action::Withdraw { script: recipient(), amount: Sats(9_000), max_fee: Sats::MAX })
-        .await;
-    let twin = lose(&network, &rent).await;
-
-    assert_names(wallet(&network, &[&["status", &dead]]).await, &twin);
+/// Runs `first`, and starts `second` once that has read the account's waiting requests. Returns whether each succeeds.
+///
+/// The proxy holds that answer back until `second` has ended or says that it waits, and so needs a thread of its own.
+async fn overtake(network: &Network, first: &[&str], second: &[&str]) -> (bool, bool) {
+    let ((asked, mut has_asked), (release, is_released)) =
+        (tokio::sync::watch::channel(()), std::sync::mpsc::channel::<()>());
+    let hold = move |path: &str, _, _: &mut Value| {
+        if path.contains("/requests?") {
+            asked.send_replace(());
+            _ = tokio::task::block_in_place(|| is_released.recv());
+        }
+    };
+    let (slow, direct) =
+        (proxy::start(network.operator_url("device-1"), hold).await, network.operator_url("device-1"));
+    let start = |words: &[&str], node: &str, log: &str| {
+        network.write(log, "");
+        Process::start(
+            &mut network.command(&[&["wallet", "--node", node], words].concat()),
+            &network.path(log),
+        )
+    };
+    let mut first = start(first, &slow, "first.log");
+    has_asked.changed().await.unwrap();
+    let mut second = start(second, &direct, "second.log");
+    let waits = || network.read("second.log").contains("waiting for another command");
+    until("it ends or waits", async || (second.has_ended() || waits()).then_some(())).await;
+    drop(release);
+    (first.succeeds().await, second.succeeds().await)
 }
 
-/// The proxy runs the other command just before the first one has done its last check, and so needs a thread of its own.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_command_does_not_take_the_money_or_the_reference_of_one_that_has_overtaken_it() {
+async fn two_commands_at_once_do_not_take_the_same_money_or_the_same_reference() {
     let network = Network::running().await;
-    let list = ["pay", "list.csv", "--yes"];
+    let list = ["pay", "list.csv", "--yes", "--max-fee", "1sat"];
     for (round, (command, amount, other)) in [
-        (&["withdraw", "6btc", RECIPIENT, "--reference", "late"][..], "6btc", "first"),
+        (&["withdraw", "6btc", RECIPIENT, "--reference", "row-0", "--max-fee", "1sat"][..], "6btc", "first"),
         (&list, "6btc", "second"),
         (&list, "1btc", "row-2"),
     ]
     .into_iter()
     .enumerate()
     {
-        network.write(
-            "list.csv",
-            &format!("reference,address,amount\nrow-{round},{RECIPIENT},6btc\nTotal,,6btc\n"),
-        );
-        let (sender, overtaker) = std::sync::mpsc::channel();
-        let held = [&["wallet", "withdraw", amount, RECIPIENT, "--reference", other][..], &HELD].concat();
-        let mut held = network.command(&held);
-        held.env("LARKSPUR_NODE", network.operator_url("device-1"));
-        sender.send(held).unwrap();
-        let overtake = move |path: &str, _, _: &mut Value| {
-            if path.contains("/requests?")
-                && let Ok(mut command) = overtaker.try_recv()
-            {
-                tokio::task::block_in_place(|| assert!(command.output().unwrap().status.success()));
-            }
-        };
-        let slow = proxy::start(network.operator_url("device-1"), overtake).await;
+        let row = format!("row-{round}");
+        network
+            .write("list.csv", &format!("reference,address,amount\n{row},{RECIPIENT},6btc\nTotal,,6btc\n"));
+        let second = [&["withdraw", amount, RECIPIENT, "--reference", other][..], &HELD].concat();
 
-        wallet(&network, &[command, &["--node", &slow]]).await.expect_err(other);
+        assert_eq!(overtake(&network, command, &second).await, (true, false), "{other}");
 
-        wallet(&network, &[&["cancel", "--reference", other, "--wait"]]).await.unwrap();
+        wallet(&network, &[&["cancel", "--reference", &row, "--wait"]]).await.unwrap();
     }
 }
 
@@ -633,9 +547,8 @@ async fn a_higher_fee_does_not_take_the_money_of_another_payment_that_is_held_up
     assert!(again["waiting"].is_object(), "it offers more: {again}");
 }
 
-/// The balance allows one of the two higher fees. The proxy runs the other command once the first has read its funds.
+/// The balance allows one of the two higher fees.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "both fees are raised")]
 async fn two_commands_at_once_do_not_raise_two_fees_with_the_same_money() {
     let network = Network::running().await;
     let node = network.client("device-1");
@@ -643,51 +556,18 @@ async fn two_commands_at_once_do_not_raise_two_fees_with_the_same_money() {
     let half = format!("{}sat", balance.0 / 2 - 30);
     let rent = withdraw(&network, &half, &[&HELD, &["--reference", "rent"]]).await.unwrap();
     let wage = withdraw(&network, &half, &[&HELD, &["--reference", "wage"]]).await.unwrap();
-    let reprice = |request, node: &str| {
-        network.command(&["wallet", "reprice", id_of(request), "--max-fee", "50sat", "--node", node])
-    };
-    let (sender, overtaker) = std::sync::mpsc::channel();
-    sender.send(reprice(&wage, &network.operator_url("device-1"))).unwrap();
-    let has_read_its_funds = AtomicBool::new(false);
-    let overtake = move |path: &str, _, _: &mut Value| {
-        if path == "/v1/status" || path.contains("/requests?") {
-            has_read_its_funds.store(path != "/v1/status", Ordering::Relaxed);
-        } else if path.contains("quote")
-            && has_read_its_funds.load(Ordering::Relaxed)
-            && let Ok(mut command) = overtaker.try_recv()
-        {
-            tokio::task::block_in_place(|| {
-                assert!((0..100).any(|_| command.output().unwrap().status.success()))
-            });
-        }
-    };
-    let slow = proxy::start(network.operator_url("device-1"), overtake).await;
+    let reprice = |request| ["reprice", id_of(request), "--max-fee", "50sat"];
 
-    let said = until("it approves the fee or refuses it", async || {
-        let (_, said) = network.output(reprice(&rent, &slow)).await;
-        (said.contains("  paying") || said.contains("stays valid")).then_some(said)
-    })
-    .await;
+    assert_eq!(overtake(&network, &reprice(&rent), &reprice(&wage)).await, (true, false));
 
-    let lower = wallet(&network, &[&["reprice", id_of(&wage), "--max-fee", "2sat"]]).await.unwrap_err();
-    assert!(lower.message.contains("already offers 50"), "{lower:?}");
-    assert!(said.contains("stays valid"), "both fees are raised");
+    assert!(network.read("second.log").contains("stays valid"), "{}", network.read("second.log"));
 }
 
-/// A day passes for the first request when the outbox gets a signature that has ended.
 #[tokio::test]
 async fn a_request_that_has_expired_is_not_repriced_with_the_money_of_a_later_one() {
     let network = Network::running().await;
     let rent = lose(&network, &["withdraw", "6btc", RECIPIENT, "--reference", "rent"]).await;
-    let genesis = network.until("device-1", "a block is saved", |it| it.sealed.height.0 > 1).await.genesis;
-    let secret = keyfile::read_one(&network.path("wallet.key")).unwrap();
-    for file in std::fs::read_dir(network.path("wallet.key.outbox")).unwrap().map(|it| it.unwrap().path()) {
-        if let Ok(Request { reference, action, .. }) = serde_json::from_slice(&std::fs::read(&file).unwrap())
-        {
-            let expired = Request::named(genesis, &secret, reference, action, Height(1));
-            std::fs::write(file, serde_json::to_vec(&expired).unwrap()).unwrap();
-        }
-    }
+    expire_all(&network).await;
     withdraw(&network, "6btc", &[&HELD, &["--reference", "wage"]]).await.unwrap();
 
     let refusal = wallet(&network, &[&["reprice", &rent]]).await.expect_err("it spent that money");

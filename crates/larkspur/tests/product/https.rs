@@ -62,7 +62,7 @@ async fn the_wallet_withdraws_over_https_and_refuses_every_bad_certificate() {
     network.write("ca.pem", &authority.0.pem());
     let good = authority.proxy(&network, "127.0.0.1", 4000).await;
     let withdraw = async |options: &[&str]| {
-        network.run(&[&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"], options].concat()).await
+        network.run(&[&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"], options].concat()).await
     };
 
     let forged = Authority::new().proxy(&network, "127.0.0.1", 4000).await;
@@ -124,7 +124,7 @@ async fn nodes_whose_first_server_has_stalled_pay_through_the_one_whose_certific
 
     network.until("device-1", "it is ready", |it| it.why_not_ready().is_none()).await;
     assert_eq!(
-        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap()["state"],
+        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"]).await.unwrap()["state"],
         "paid"
     );
     for words in ["certificate is not trusted", "moved to another Basalt server", "without witnesses"] {

@@ -69,8 +69,8 @@ async fn each_row_is_paid_once_although_the_command_and_every_node_are_killed_an
 async fn a_list_pays_nothing_if_one_row_is_wrong_or_its_owner_does_not_agree_and_skips_what_is_paid_or_cancelled()
  {
     let network = Network::running().await;
-    let numbered = wallet(&network, "withdraw 10000sat @ --reference order-0 --nonce 0").await.unwrap();
-    wallet(&network, "withdraw 10001sat @ --reference order-1 --nonce 1 --max-fee 1sat").await.unwrap();
+    let numbered = crate::old_wallets::send(&network, 0, "order-0", 10_000, 9_000).await;
+    crate::old_wallets::send(&network, 1, "order-1", 10_001, 1).await;
     wallet(&network, "withdraw 77000sat @ --reference rent").await.unwrap();
     wallet(&network, "cancel --reference order-1 --wait").await.unwrap();
     wallet(&network, "cancel --reference order-2 --wait").await.unwrap();
@@ -101,7 +101,7 @@ async fn a_list_pays_nothing_if_one_row_is_wrong_or_its_owner_does_not_agree_and
         (succeeded, column(&rows, "state")),
         (false, json!(["paid", "cancelled", "cancelled", "paid"]))
     );
-    assert_eq!((&rows[0]["id"], withdrawals_made(&network).await), (&numbered["id"], 3));
+    assert_eq!((&rows[0]["id"], withdrawals_made(&network).await), (&json!(numbered), 3));
 }
 
 #[tokio::test]
@@ -286,9 +286,9 @@ async fn a_statement_adds_up_to_the_balance_and_each_range_opens_where_the_one_b
     let [own, friend] = ["wallet", "friend"].map(|name| Bech32Key(network.key(name)));
     for command in [
         "deposit --faucet 1btc".into(),
-        format!("transfer 2btc {friend} --wait"),
+        format!("transfer 2btc {friend} --new --wait"),
         format!("transfer 1btc {own} --key friend.key --reference =1+1 --wait"),
-        format!("transfer 3btc {own} --wait"),
+        format!("transfer 3btc {own} --new --wait"),
         "cancel --reference rent --wait".into(),
         "withdraw 4btc @ --reference order-1 --wait".into(),
     ] {

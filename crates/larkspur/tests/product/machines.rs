@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, from_value, json};
 
-use crate::fates::restart_all;
+use crate::fates::{outbox, restart_all};
 use crate::http::answer;
 use crate::network::{Network, RECIPIENT, until};
 use crate::proxy::{self, Loss};
@@ -26,8 +26,10 @@ const RESTART_EVERY: usize = 7;
 struct Order {
     amount: u64,
     reference: Option<String>,
-    /// The machines that have shown it as saved. Without a reference, the same command means a second payment there.
-    shown_on: BTreeSet<&'static str>,
+    /// Without a reference, only the machine that was told that it is new may run it again.
+    home: &'static str,
+    /// Whether that one has shown it as saved, so that the same command means a second payment.
+    is_shown: bool,
     /// The requests for it with which a command has succeeded.
     accepted: Vec<RequestId>,
     has_asked_to_cancel: bool,
@@ -75,12 +77,7 @@ impl Story {
 
     /// The requests in a machine's outbox.
     fn signed_on(&self, machine: &str) -> Vec<Request> {
-        let files = fs::read_dir(self.network.path(&format!("{machine}.outbox"))).into_iter().flatten();
-        let read = |text: Vec<u8>| {
-            serde_json::from_slice(&text).or_else(|_| serde_json::from_slice(&text).map(|it| vec![it]))
-        };
-        let mut requests: Vec<Request> =
-            files.flat_map(|it| read(fs::read(it.unwrap().path()).unwrap()).unwrap_or_default()).collect();
+        let mut requests = outbox(&self.network, machine);
         requests.sort_by_key(|it| (it.action.amount(), it.nonce()));
         requests
     }
@@ -91,7 +88,7 @@ impl Story {
     }
 
     async fn step(&mut self) {
-        let machine = MACHINES[[0, 0, 0, 0, 1, 2][self.rng.random_range(0..6)]];
+        let mut machine = MACHINES[[0, 0, 0, 0, 1, 2][self.rng.random_range(0..6)]];
         let choice = self.rng.random_range(0..10);
         let mut own = self.signed_on(machine);
         own.retain(|it| it.action.is_payment());
@@ -100,6 +97,9 @@ impl Story {
             Some(request) if choice < 2 => self.amend(machine, request).await,
             _ if choice < 5 && !self.orders.is_empty() => {
                 let index = self.rng.random_range(self.orders.len().saturating_sub(5)..self.orders.len());
+                if self.orders[index].reference.is_none() {
+                    machine = self.orders[index].home;
+                }
                 self.pay(machine, index).await;
             }
             _ => {
@@ -110,7 +110,12 @@ impl Story {
                     .choose(&mut self.rng)
                     .unwrap()
                     .clone();
-                self.orders.push(Order { amount: 100_000 + number as u64, reference, ..Order::default() });
+                self.orders.push(Order {
+                    amount: 100_000 + number as u64,
+                    reference,
+                    home: machine,
+                    ..Order::default()
+                });
                 self.pay(machine, number).await;
             }
         }
@@ -120,12 +125,14 @@ impl Story {
     }
 
     async fn pay(&mut self, machine: &'static str, index: usize) {
-        let Order { amount, reference, shown_on, .. } = &self.orders[index];
+        let Order { amount, reference, is_shown, .. } = &self.orders[index];
         let (amount, text) = (*amount, format!("{amount}sat"));
         let max_fee = ["--max-fee", if self.rng.random_ratio(2, 3) { "1sat" } else { "9000sat" }];
         let outcome = match reference {
-            None if shown_on.contains(machine) => return,
-            None => self.run(machine, &[&["withdraw", &text, RECIPIENT][..], &max_fee].concat()).await,
+            None if *is_shown => return,
+            None => {
+                self.run(machine, &[&["withdraw", &text, RECIPIENT, "--new"][..], &max_fee].concat()).await
+            }
             Some(reference) if self.rng.random_ratio(1, 3) => {
                 self.network.write(
                     "list.csv",
@@ -165,11 +172,14 @@ impl Story {
             assert!(shown.to_string().contains(&id.to_string()), "{shown}");
             return self.orders[index].accepted.push(id);
         };
-        let mut signed = MACHINES.into_iter().flat_map(|it| self.signed_on(it));
-        let (request, order) = (signed.find(|it| it.id() == status.id).unwrap(), &mut self.orders[index]);
-        assert_eq!(request.action.amount(), Sats(order.amount), "it succeeded with another payment");
+        let mut signed = MACHINES.map(|it| self.signed_on(it)).into_iter().flatten();
+        // A request that is saved leaves the outbox.
+        let amount = status.withdrawal.as_ref().map(|it| it.amount);
+        let amount = amount.or_else(|| signed.find(|it| it.id() == status.id).map(|it| it.action.amount()));
+        let order = &mut self.orders[index];
+        assert_eq!(amount, Some(Sats(order.amount)), "it succeeded with another payment");
         order.accepted.push(status.id);
-        order.shown_on.extend(status.is_saved().then_some(machine));
+        order.is_shown |= status.is_saved() && machine == order.home;
     }
 
     async fn amend(&mut self, machine: &'static str, request: &Request) {
@@ -252,8 +262,11 @@ impl Story {
         let sealed = node.status().await.unwrap().sealed.height;
         let accepted = BTreeSet::from_iter(self.orders.iter().flat_map(|it| &it.accepted));
         for order in &self.orders {
-            for (request, machine) in
-                order.accepted.iter().map(|id| &self.signed[id]).filter(|(it, _)| !it.ends_by(sealed))
+            for (request, machine) in order
+                .accepted
+                .iter()
+                .filter_map(|id| self.signed.get(id))
+                .filter(|(it, _)| !it.ends_by(sealed))
             {
                 let rivals = self.signed.values().filter(|(it, on)| {
                     on == machine

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::network::{NODES, Network, RECIPIENT, repository};
+use crate::network::{Network, RECIPIENT, repository};
 use crate::reruns::{MINERS, id_of, restore_elsewhere, withdrawals_made};
 
 async fn withdraw(network: &Network, reference: &str, how: &[&str]) -> Result<Value, api::Error> {
@@ -12,7 +12,7 @@ async fn withdraw(network: &Network, reference: &str, how: &[&str]) -> Result<Va
 #[tokio::test]
 async fn a_payment_waits_neither_for_those_that_are_unsaved_nor_for_those_that_are_held_up() {
     let mut network = Network::running().await;
-    network.run(&["wallet", "withdraw", "2btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "2btc", RECIPIENT, "--new", "--max-fee", "1sat"]).await.unwrap();
     withdraw(&network, "held", &["--max-fee", "1sat"]).await.unwrap();
     MINERS.into_iter().for_each(|miner| network.kill(miner));
 
@@ -27,24 +27,6 @@ async fn a_payment_waits_neither_for_those_that_are_unsaved_nor_for_those_that_a
 }
 
 #[tokio::test]
-async fn a_reference_that_waited_behind_a_gap_which_every_node_forgot_is_paid_once() {
-    let mut network = Network::running().await;
-    restore_elsewhere(&network).await;
-    let forgotten = withdraw(&network, "rent", &["--nonce", "1"]).await.unwrap();
-    assert_eq!(forgotten["waiting"]["cause"], "earlier_request");
-    NODES.into_iter().for_each(|node| network.kill(node));
-    NODES.into_iter().for_each(|node| network.start(node));
-
-    let paid = withdraw(&network, "rent", &["--key", "restored.key", "--wait"]).await.unwrap();
-    network.run(&["wallet", "resend", id_of(&forgotten)]).await.unwrap_err();
-    withdraw(&network, "gap", &["--nonce", "0"]).await.unwrap();
-    withdraw(&network, "last", &["--nonce", "2", "--wait"]).await.unwrap();
-
-    assert_eq!(withdrawals_made(&network).await, 3);
-    assert_eq!(withdraw(&network, "rent", &["--nonce", "1"]).await.unwrap()["id"], paid["id"]);
-}
-
-#[tokio::test]
 async fn a_cancelled_reference_stays_cancelled_on_every_machine_even_if_no_node_had_its_request() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
@@ -56,41 +38,13 @@ async fn a_cancelled_reference_stays_cancelled_on_every_machine_even_if_no_node_
     network.run(&["wallet", "cancel", id_of(&held), "--wait"]).await.unwrap();
 
     for reference in ["held", "unseen"] {
-        for how in [&[][..], &["--nonce", "0"], &["--key", "restored.key"]] {
+        for how in [&[][..], &["--key", "restored.key"]] {
             assert!(withdraw(&network, reference, how).await.unwrap_err().cancelled, "{reference} {how:?}");
         }
         assert!(network.run(&["wallet", "status", "--reference", reference]).await.unwrap_err().cancelled);
     }
     assert!(network.run(&["wallet", "status", id_of(&held)]).await.unwrap_err().cancelled);
     assert_eq!(withdrawals_made(&network).await, 0);
-}
-
-#[tokio::test]
-async fn cancelling_a_reference_stops_every_signature_although_the_node_has_one_with_a_nonce() {
-    let network = Network::running().await;
-    restore_elsewhere(&network).await;
-    withdraw(&network, "rent", &["--nonce", "0", "--max-fee", "1sat"]).await.unwrap();
-    let cancel = ["wallet", "cancel", "--reference", "rent", "--wait"];
-    network.run(&cancel).await.unwrap();
-
-    assert!(withdraw(&network, "rent", &["--key", "restored.key"]).await.unwrap_err().cancelled);
-    network.run(&cancel).await.expect("it can be repeated");
-    withdraw(&network, "next", &["--nonce", "1", "--wait"]).await.unwrap();
-    assert_eq!(withdrawals_made(&network).await, 1);
-}
-
-#[tokio::test]
-async fn cancelling_a_nonce_is_no_success_if_another_signature_has_paid_its_reference() {
-    let mut network = Network::running().await;
-    restore_elsewhere(&network).await;
-    let forgotten = withdraw(&network, "rent", &["--nonce", "0", "--max-fee", "1sat"]).await.unwrap();
-    NODES.into_iter().for_each(|node| network.kill(node));
-    NODES.into_iter().for_each(|node| network.start(node));
-    let paid = withdraw(&network, "rent", &["--key", "restored.key", "--wait"]).await.unwrap();
-
-    let refusal = network.run(&["wallet", "cancel", id_of(&forgotten), "--wait"]).await.unwrap_err();
-    assert!(refusal.message.contains(id_of(&paid)), "{refusal}");
-    withdraw(&network, "next", &["--nonce", "1", "--wait"]).await.unwrap();
 }
 
 async fn run_python(network: &Network, case: &str) {

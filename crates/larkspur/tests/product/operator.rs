@@ -165,7 +165,7 @@ async fn after_a_recycle_an_outsider_arrives_at_the_figures_of_the_node() {
     let network = Network::running().await;
     let node = network.client("device-1");
     let deposited = network.run(&["wallet", "deposit", "--faucet", "2btc"]).await.unwrap();
-    let paid = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+    let paid = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
     let moved_on = async || node.vault().await.ok().filter(|it| it.addresses[0].epoch > Epoch(0));
     let vault = until("the first address is empty", moved_on).await;
 
@@ -328,7 +328,7 @@ async fn operators_cover_a_deposit_that_a_deep_reorg_took_back_and_the_audit_pas
     // This is more than the account had before the deposit.
     until("it is credited", async || node.account(account).await.ok().filter(|it| it.saved.balance > amount))
         .await;
-    network.run(&["wallet", "withdraw", "15btc", RECIPIENT, "--wait"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "15btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
     let before = answer(async || node.account(account).await).await.unwrap().saved;
 
     basalt.pause().await.unwrap();
@@ -365,7 +365,7 @@ async fn operators_cover_a_deposit_that_a_deep_reorg_took_back_and_the_audit_pas
 
     let after = answer(async || node.account(account).await).await.unwrap();
     assert_eq!((after.saved, after.advance), (before, short.loss));
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
     let figures = network.run(&["audit", "--genesis", "genesis.json"]).await.unwrap()["figures"].take();
     assert_eq!(
         [&figures["paid"], &figures["undone_credits"], &figures["loss"]],

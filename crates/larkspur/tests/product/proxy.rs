@@ -16,6 +16,8 @@ pub(crate) enum Loss {
     Nothing,
     Call,
     Answer,
+    /// Only the answer's `Larkspur-Seen`.
+    Heights,
 }
 
 /// The same, but it drops the connection when `loss`, which is given the path, says so.
@@ -42,7 +44,11 @@ pub(crate) async fn start_lossy(
                 continue;
             }
             let mut status = answer.status().as_u16();
-            let shown = answer.headers().get(SEEN_HEADER).map(|it| it.to_str().unwrap());
+            let shown = answer
+                .headers()
+                .get(SEEN_HEADER)
+                .filter(|_| loss != Loss::Heights)
+                .map(|it| it.to_str().unwrap());
             let shown = shown.map(|it| format!("{SEEN_HEADER}: {it}\r\n")).unwrap_or_default();
             let mut body = serde_json::from_str(&answer.text().await.unwrap()).unwrap();
             if status == 200 {

@@ -72,7 +72,7 @@ fn steal(path: &str, answer: &mut Value) {
 async fn given_genesis_the_wallet_takes_the_vaults_addresses_and_no_thiefs_whatever_the_node_says() {
     let network = after_a_handover().await;
     let thief = proxy::start(network.operator_url("device-1"), |path, _, answer| steal(path, answer)).await;
-    for command in ["deposit", "deposit --memo 1btc", "addresses 1-2"] {
+    for command in ["deposit", "addresses 1-2"] {
         wallet(&network, &format!("{command} --genesis genesis.json")).await.unwrap();
         wallet(&network, command).await.unwrap();
         let forgetful = wallet(&network, &format!("{command} --node {thief}")).await;

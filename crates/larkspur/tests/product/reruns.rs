@@ -1,7 +1,6 @@
 //! Someone who runs a wallet command again: later, on another machine, with another key or on another network.
 
 use std::fs;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use api::{Client, ErrorCode, RequestStatus, State, WaitingCause};
 use chain::{Action, Request};
@@ -51,29 +50,24 @@ pub(crate) async fn use_nonce(network: &Network, nonce: u64, action: Action) {
     until("it is saved", async || node.request(id).await.ok()?.filter(RequestStatus::is_saved)).await;
 }
 
-/// It counts only those with nonces.
-async fn requests_made(network: &Network) -> u64 {
-    network.run(&["wallet", "balance"]).await.unwrap()["next_nonce"].as_u64().unwrap()
-}
-
 #[tokio::test]
 async fn a_withdrawal_that_came_to_wait_and_is_run_again_with_a_higher_maximum_fee_is_paid_once() {
     let mut network = Network::running().await;
     let (node, basalt) = (network.client("device-1"), network.basalt());
     let withdraw = async |network: &Network, max_fee: Sats| {
         let max_fee = format!("{}sat", max_fee.0);
-        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", &max_fee]).await.unwrap()
+        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--max-fee", &max_fee]).await.unwrap()
     };
 
     // A payout posts a higher price, which the next Larkspur block brings in.
-    network.run(&["wallet", "withdraw", "0.1btc", RECIPIENT, "--wait"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "0.1btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
     basalt.pause().await.unwrap();
     basalt.set_market_rate(basalt::Rate::from_sat_per_vb(50)).await.unwrap();
     until("it sees the market", async || {
         node.vault().await.ok().filter(|it| it.market_rate.is_some_and(|it| it.sat_per_kvb() > 40_000))
     })
     .await;
-    network.run(&["wallet", "withdraw", "0.2btc", RECIPIENT]).await.unwrap();
+    network.run(&["wallet", "withdraw", "0.2btc", RECIPIENT, "--new"]).await.unwrap();
     network.until("device-1", "it is pending", |status| status.withdrawals.accepted == 2).await;
     MINERS.into_iter().for_each(|miner| network.kill(miner));
     basalt.mine(chain::BURIED_DEPTH).await.unwrap();
@@ -108,7 +102,7 @@ async fn a_withdrawal_that_came_to_wait_and_is_run_again_with_a_higher_maximum_f
 #[tokio::test]
 async fn withdrawing_all_is_one_withdrawal_although_it_is_interrupted_and_a_deposit_arrives() {
     let network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--wait"];
+    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--new", "--max-fee", "50000sat", "--wait"];
     answer(async || network.client("device-1").vault().await).await.unwrap();
     network.basalt().pause().await.unwrap();
     let first_run = Process::start(&mut network.command(&withdraw), &network.path("first-run.log"));
@@ -123,61 +117,44 @@ async fn withdrawing_all_is_one_withdrawal_although_it_is_interrupted_and_a_depo
 }
 
 #[tokio::test]
-async fn withdrawing_all_is_one_withdrawal_although_a_deposit_arrives_and_a_restored_wallet_runs_it_again() {
+async fn a_payment_with_no_reference_signs_nothing_and_one_that_is_new_shows_the_reference_for_other_machines()
+ {
     let network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat"];
     restore_elsewhere(&network).await;
-    network.run(&withdraw).await.unwrap();
-    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
-    network.run(&["wallet", "deposit", "--faucet", "1btc"]).await.unwrap();
+    let payee = primitives::Bech32Key(network.key("producer-1")).to_string();
+    for pay in [["wallet", "withdraw", "1btc", RECIPIENT], ["wallet", "transfer", "1btc", &payee]] {
+        let refusal = network.run(&pay).await.expect_err("it guessed that the payment is new");
+        assert!(refusal.what_to_do.contains("--reference") && refusal.what_to_do.contains("--new"));
 
-    _ = network.run(&[&withdraw[..], &["--key", "restored.key"]].concat()).await;
+        let (_, said) = network.output(network.command(&[&pay[..], &["--new"]].concat())).await;
+        let reference = said.split_once("its reference is ").expect(&said).1.lines().next().unwrap();
+        let again =
+            network.run(&[&pay[..], &["--reference", reference, "--key", "restored.key"]].concat()).await;
 
-    assert_eq!(requests_made(&network).await, 1, "the restored wallet made a second withdrawal");
-}
-
-#[tokio::test]
-async fn withdrawing_all_under_one_nonce_is_reported_as_made_by_a_restored_wallet_after_a_deposit() {
-    let network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--nonce", "0"];
-    restore_elsewhere(&network).await;
-    let first = network.run(&withdraw).await.unwrap();
-    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
-    network.run(&["wallet", "deposit", "--faucet", "1btc"]).await.unwrap();
-
-    let again = network.run(&[&withdraw[..], &["--key", "restored.key"]].concat()).await.unwrap();
-
-    assert_eq!(again["id"], first["id"]);
-}
-
-#[tokio::test]
-async fn but_another_wallets_withdrawal_of_a_named_amount_under_that_nonce_is_not() {
-    let network = Network::running().await;
-    let withdraw =
-        |amount| ["wallet", "withdraw", amount, RECIPIENT, "--max-fee", "50000sat", "--nonce", "0"];
-    restore_elsewhere(&network).await;
-    network.run(&withdraw("0.1btc")).await.unwrap();
-    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
-
-    let all = network.run(&[&withdraw("all")[..], &["--key", "restored.key"]].concat()).await;
-
-    assert!(all.is_err(), "it passed for the whole balance");
+        assert!(said.contains(id_of(&again.unwrap())), "{said}");
+    }
+    assert_eq!(
+        crate::fates::outbox(&network, "wallet.key").iter().filter(|it| it.nonce().is_some()).count(),
+        0
+    );
 }
 
 /// Signed anew, the whole balance would make the very same request.
 #[tokio::test]
-async fn nor_is_it_if_the_account_holds_just_that_much_again() {
-    let network = Network::running().await;
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--nonce", "0"]).await.unwrap();
+async fn a_withdrawal_of_a_named_amount_does_not_pass_for_all_although_the_account_holds_just_that_much_again()
+ {
+    let (network, rent) = (Network::running().await, ["--reference", "rent"]);
+    network.run(&[&["wallet", "withdraw", "1btc", RECIPIENT][..], &rent].concat()).await.unwrap();
     network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
     let (node, account) = (network.client("device-1"), network.key("wallet"));
     let balance = answer(async || node.account(account).await).await.unwrap().saved.balance;
-    let max_fee = format!("{}sat", balance.0 - 100_000_000);
+    let max_fee = format!("{}sat", balance.0 - COIN.0);
 
-    let all =
-        network.run(&["wallet", "withdraw", "all", RECIPIENT, "--max-fee", &max_fee, "--nonce", "0"]).await;
+    let all = network
+        .run(&[&["wallet", "withdraw", "all", RECIPIENT, "--max-fee", &max_fee][..], &rent].concat())
+        .await;
 
-    assert!(all.is_err(), "it passed for the whole balance");
+    assert!(all.expect_err("it passed for the whole balance").message.contains("already names"));
 }
 
 #[tokio::test]
@@ -195,9 +172,9 @@ async fn withdrawing_all_under_one_reference_is_reported_as_made_by_a_restored_w
 }
 
 #[tokio::test]
-async fn withdrawing_all_under_one_nonce_is_reported_as_made_although_it_was_repriced() {
+async fn withdrawing_all_under_one_reference_is_reported_as_made_although_it_was_repriced() {
     let mut network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--nonce", "0"];
+    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--reference", "close"];
     restore_elsewhere(&network).await;
     MINERS.into_iter().for_each(|miner| network.kill(miner));
     let first = network.run(&withdraw).await.unwrap();
@@ -212,119 +189,12 @@ async fn withdrawing_all_under_one_nonce_is_reported_as_made_although_it_was_rep
 }
 
 #[tokio::test]
-async fn withdrawing_all_names_another_wallets_withdrawal_behind_its_own_and_goes_ahead_once_that_is_shown() {
-    let network = Network::running().await;
-    let restored = async |arguments: &[&str]| {
-        network.run(&[&["wallet", "--key", "restored.key"], arguments].concat()).await
-    };
-    restore_elsewhere(&network).await;
-    let first = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
-    restored(&["withdraw", "2btc", RECIPIENT]).await.unwrap();
-    network.until("device-1", "both are saved", |status| status.withdrawals.saved == 2).await;
-
-    let refusal = restored(&["withdraw", "all", RECIPIENT]).await.expect_err("it made a second withdrawal");
-
-    assert!(refusal.message.contains(id_of(&first)), "{refusal:?}");
-    restored(&["status", id_of(&first)]).await.unwrap();
-    restored(&["withdraw", "all", RECIPIENT]).await.unwrap();
-}
-
-#[tokio::test]
-async fn a_restored_wallet_recognizes_a_withdrawal_that_a_thousand_requests_have_followed() {
-    let network = Network::running().await;
-    let (node, secret) =
-        (network.client("device-1"), keyfile::read_one(&network.path("wallet.key")).unwrap());
-    let withdraw = async |key| network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--key", key]).await;
-    restore_elsewhere(&network).await;
-    let first = withdraw("wallet.key").await.unwrap();
-    let genesis = node.status().await.unwrap().genesis;
-    let others =
-        Vec::from_iter((1..=1_000).map(|nonce| Request::sign(genesis, &secret, nonce, Action::Cancel)));
-    until("they are saved", async || {
-        let saved = node.account(secret.key()).await.ok()?;
-        let unsent = others.get(saved.next_nonce.saturating_sub(1) as usize..)?;
-        if !unsent.is_empty() {
-            _ = node.submit_batch(unsent).await;
-        }
-        (saved.saved.nonce == 1_001).then_some(())
-    })
-    .await;
-
-    let refusal = withdraw("restored.key").await.expect_err("it made a second withdrawal");
-
-    assert!(refusal.message.contains(id_of(&first)), "{refusal:?}");
-}
-
-/// Has `wallet.key` sign a withdrawal under `nonce` that no node holds, as if the node that took it were cut off.
-async fn unseen_withdrawal(network: &Network, nonce: u64) -> Request {
-    let genesis = network.client("device-1").status().await.unwrap().genesis;
-    let secret = keyfile::read_one(&network.path("wallet.key")).unwrap();
-    Request::withdraw(genesis, &secret, nonce, recipient(), COIN)
-}
-
-/// The first run has nonce 0, for which this node holds a rival. A second run under nonce 1 would be paid as well.
-#[tokio::test]
-async fn a_restored_wallet_does_not_sign_behind_a_nonce_that_an_unseen_run_may_have() {
-    let network = Network::running().await;
-    restore_elsewhere(&network).await;
-    let unseen = unseen_withdrawal(&network, 0).await;
-    network.run(&["wallet", "withdraw", "2btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
-    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--key", "restored.key"];
-
-    let refusal = network.run(&withdraw).await.expect_err("it signed behind an open nonce");
-
-    assert!(refusal.message.contains("not saved yet"), "{refusal:?}");
-    answer(async || network.client("device-1").submit(&unseen).await).await.unwrap();
-    let refusal = network.run(&withdraw).await.expect_err("it made a second withdrawal");
-    assert!(refusal.message.contains(&unseen.id().to_string()), "{refusal:?}");
-}
-
-/// The first machine runs it while another request of its own is unsaved, and the second machine's node has seen neither.
-#[tokio::test]
-async fn a_restored_wallet_does_not_repeat_an_unseen_withdrawal_that_was_queued_behind_another() {
-    let mut network = Network::running().await;
-    restore_elsewhere(&network).await;
-    network.run(&["wallet", "withdraw", "2btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
-    _ = network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await;
-    NODES.into_iter().for_each(|node| network.kill(node));
-    NODES.into_iter().for_each(|node| network.start(node));
-    let node = network.client("device-1");
-    answer(async || node.vault().await).await.unwrap();
-
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--key", "restored.key", "--wait"]).await.unwrap();
-    for file in fs::read_dir(network.path("wallet.key.outbox")).unwrap() {
-        if let Ok(unseen) = serde_json::from_slice::<Request>(&fs::read(file.unwrap().path()).unwrap()) {
-            _ = answer(async || node.submit(&unseen).await).await;
-        }
-    }
-
-    assert!(requests_made(&network).await < 2, "the restored wallet made a second withdrawal");
-}
-
-#[tokio::test]
-async fn a_payment_says_that_it_waits_for_the_one_before_it_and_is_made_once_that_is_saved() {
-    let mut network = Network::running().await;
-    MINERS.into_iter().for_each(|miner| network.kill(miner));
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap();
-
-    let mut command = network.command(&["wallet", "withdraw", "2btc", RECIPIENT]);
-    let mut second = Process::start(&mut command, &network.path("second.log"));
-
-    until("it says why", async || network.read("second.log").contains("0 is not saved yet").then_some(()))
-        .await;
-    assert_eq!(requests_made(&network).await, 1);
-    MINERS.into_iter().for_each(|miner| network.start(miner));
-    assert!(second.succeeds().await, "{}", network.read("second.log"));
-    assert_eq!(requests_made(&network).await, 2);
-}
-
-#[tokio::test]
 async fn a_payment_waits_for_a_node_that_is_not_ready_to_show_the_account() {
     let mut network = Network::founded().await;
     network.start(NODES[0]);
     network.until(NODES[0], "anything", |_| true).await;
     let payee = network.run(&["wallet", "new", "--key", "payee.key"]).await.unwrap()["account"].take();
-    let mut command = network.command(&["wallet", "transfer", "1btc", payee.as_str().unwrap()]);
+    let mut command = network.command(&["wallet", "transfer", "1btc", payee.as_str().unwrap(), "--new"]);
     let _transfer = Process::start(&mut command, &network.path("transfer.log"));
 
     until("it says something", async || network.read("transfer.log").contains('\n').then_some(())).await;
@@ -352,27 +222,6 @@ async fn a_waiting_withdrawal_that_is_run_again_by_a_restored_wallet_is_paid_onc
 }
 
 #[tokio::test]
-async fn a_withdrawal_whose_end_the_wallet_has_not_shown_is_not_made_again_on_any_machine() {
-    let network = Network::running().await;
-    let node = network.client("device-1");
-    let withdraw = async |key| network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--key", key]).await;
-    restore_elsewhere(&network).await;
-    let first = withdraw("wallet.key").await.unwrap();
-    let was_shown_saved = from_value::<RequestStatus>(first.clone()).unwrap().is_saved();
-    until("it is saved", async || request(&node, &first["id"]).await.filter(RequestStatus::is_saved)).await;
-
-    for key in ["restored.key", "restored.key"].into_iter().chain((!was_shown_saved).then_some("wallet.key"))
-    {
-        let refusal = withdraw(key).await.expect_err("it made a second withdrawal");
-        assert!(refusal.message.contains(id_of(&first)), "{refusal:?}");
-    }
-    assert_eq!(requests_made(&network).await, 1);
-
-    network.run(&["wallet", "status", id_of(&first)]).await.unwrap();
-    assert_ne!(withdraw("wallet.key").await.unwrap()["id"], first["id"]);
-}
-
-#[tokio::test]
 async fn a_reference_is_paid_once_on_any_machine_and_at_a_node_without_the_index() {
     let network = Network::running().await;
     let withdraw = async |key, amount| {
@@ -393,27 +242,11 @@ async fn a_reference_is_paid_once_on_any_machine_and_at_a_node_without_the_index
 }
 
 #[tokio::test]
-async fn a_reference_whose_nonce_was_cancelled_is_paid_only_if_the_owner_names_a_later_nonce() {
-    let network = Network::running().await;
-    let withdraw = async |how: &[&str]| {
-        network.run(&[&["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "rent"], how].concat()).await
-    };
-    withdraw(&["--max-fee", "1sat", "--nonce", "0"]).await.unwrap();
-    send_with_nonce(&network, 0, Action::Cancel).await;
-
-    let refusal = withdraw(&["--wait"]).await.expect_err("it paid what was cancelled");
-
-    assert!(refusal.cancelled && refusal.what_to_do.contains("--nonce 1"), "{refusal:?}");
-    let paid = withdraw(&["--nonce", "1", "--wait"]).await.unwrap();
-    assert_eq!(withdraw(&[]).await.unwrap()["id"], paid["id"]);
-    assert_eq!(requests_made(&network).await, 2);
-}
-
-#[tokio::test]
 async fn a_restored_wallet_can_run_its_cancellation_again() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
-    let waiting = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    let waiting =
+        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--max-fee", "1sat"]).await.unwrap();
     let cancel = ["wallet", "cancel", id_of(&waiting), "--wait", "--key", "restored.key"];
     let first = network.run(&cancel).await.unwrap();
 
@@ -426,7 +259,8 @@ async fn a_restored_wallet_can_run_its_cancellation_again() {
 async fn a_restored_wallet_reprices_a_waiting_withdrawal() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
-    let waiting = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    let waiting =
+        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--max-fee", "1sat"]).await.unwrap();
 
     let paid = network.run(&["wallet", "reprice", id_of(&waiting), "--wait", "--key", "restored.key"]).await;
 
@@ -437,7 +271,8 @@ async fn a_restored_wallet_reprices_a_waiting_withdrawal() {
 async fn waiting_withdrawal_of_a_key_that_was_moved(network: &Network) -> Value {
     network.run(&["wallet", "new", "--key", "second.key"]).await.unwrap();
     network.run(&["wallet", "deposit", "--faucet", "2btc", "--key", "second.key"]).await.unwrap();
-    let waiting = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    let waiting =
+        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--max-fee", "1sat"]).await.unwrap();
     fs::copy(network.path("wallet.key"), network.path("first.key")).unwrap();
     fs::rename(network.path("second.key"), network.path("wallet.key")).unwrap();
     waiting
@@ -447,7 +282,11 @@ async fn waiting_withdrawal_of_a_key_that_was_moved(network: &Network) -> Value 
 async fn let_it_through(network: &Network) {
     let (node, secret) = (network.client("device-1"), keyfile::read_one(&network.path("first.key")));
     let genesis = node.status().await.unwrap().genesis;
-    let same = Request::withdraw(genesis, &secret.unwrap(), 0, recipient(), COIN);
+    let secret = secret.unwrap();
+    let waiting =
+        crate::fates::outbox(network, "wallet.key").into_iter().find(|it| it.account == secret.key());
+    let enough = Action::Withdraw { script: recipient(), amount: COIN, max_fee: Sats::MAX };
+    let same = waiting.unwrap().signed_again(genesis, &secret, enough);
     answer(async || node.submit(&same).await).await.unwrap();
     until("it is paid", async || node.request(same.id()).await.ok()?.filter(|it| it.state == State::Paid))
         .await;
@@ -483,15 +322,17 @@ async fn a_wallet_that_was_used_on_another_network_can_withdraw_on_this_one() {
     let on_new = async |arguments: &[&str]| {
         new.run(&[&["wallet", "--key", key.to_str().unwrap()], arguments].concat()).await
     };
-    let there =
-        old.run(&["wallet", "withdraw", "0.05btc", RECIPIENT, "--max-fee", "90000sat"]).await.unwrap();
+    let there = old
+        .run(&["wallet", "withdraw", "0.05btc", RECIPIENT, "--new", "--max-fee", "90000sat"])
+        .await
+        .unwrap();
     on_new(&["deposit", "--faucet", "1btc"]).await.unwrap();
 
-    let refusal = on_new(&["withdraw", "0.05btc", RECIPIENT]).await.err();
+    let refusal = on_new(&["withdraw", "0.05btc", RECIPIENT, "--new"]).await.err();
 
     assert_eq!(refusal.map(|it| it.code), None, "it sent the other network's signature");
     let only_there =
-        old.run(&["wallet", "withdraw", "0.07btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+        old.run(&["wallet", "withdraw", "0.07btc", RECIPIENT, "--new", "--max-fee", "1sat"]).await.unwrap();
     let repriced = on_new(&["reprice", id_of(&only_there)]).await;
     assert_eq!(repriced.map_err(|it| it.code), Err(ErrorCode::Other), "it signed it for this network");
     assert_eq!(old.run(&["wallet", "resend", id_of(&there)]).await.unwrap()["id"], there["id"]);
@@ -535,119 +376,33 @@ async fn overtake(network: &Network, command: &[&str], meanwhile: impl Future<Ou
 #[tokio::test]
 async fn a_run_that_is_overtaken_by_another_does_not_pay_again() {
     let network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--wait"];
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"];
 
     let has_succeeded =
         overtake(&network, &withdraw, async { _ = network.run(&withdraw).await.unwrap() }).await;
 
-    assert_eq!(requests_made(&network).await, 1, "the slow run made a second withdrawal");
+    assert_eq!(withdrawals_made(&network).await, 1, "the slow run made a second withdrawal");
     assert!(has_succeeded, "{}", network.read("slow.log"));
 }
 
-/// No node can tell the slow run of the first request, since the cancellation of a nonce does not name the reference.
 #[tokio::test]
-async fn nor_does_it_pay_a_reference_that_was_cancelled_meanwhile() {
+async fn a_run_that_is_overtaken_does_not_make_a_payment_that_was_cancelled_meanwhile() {
     let network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1"];
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--new"];
     let cancel_another_run = async {
-        network.run(&[&withdraw[..], &["--max-fee", "1sat", "--nonce", "0"]].concat()).await.unwrap();
-        use_nonce(&network, 0, Action::Cancel).await;
+        let held = network.run(&[&withdraw[..], &["--max-fee", "1sat"]].concat()).await.unwrap();
+        network.run(&["wallet", "cancel", id_of(&held), "--wait"]).await.unwrap();
     };
 
     let has_succeeded = overtake(&network, &withdraw, cancel_another_run).await;
 
-    assert!(!has_succeeded && requests_made(&network).await == 1, "the slow run paid what was cancelled");
     let log = network.read("slow.log");
-    assert!(log.contains("was cancelled"), "it failed for another reason: {log}");
-    assert!(network.run(&withdraw).await.expect_err("a later run paid it").cancelled);
-}
-
-#[tokio::test]
-async fn a_run_that_waits_does_not_call_a_reference_cancelled_that_was_paid_meanwhile() {
-    let network = Network::running().await;
-    restore_elsewhere(&network).await;
-    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1", "--wait"];
-    network.run(&[&withdraw[..6], &["--max-fee", "1sat", "--nonce", "0"]].concat()).await.unwrap();
-    let mut command = network.command(&[&withdraw[..], &["--max-fee", "1sat"]].concat());
-    let mut waiting = Process::start(&mut command, &network.path("waiting.log"));
-    until("it waits", async || network.read("waiting.log").contains("but waiting").then_some(())).await;
-
-    waiting.signal("STOP");
-    use_nonce(&network, 0, Action::Cancel).await;
-    let by_hand = [&withdraw[..], &["--nonce", "1", "--key", "restored.key"]].concat();
-    let paid = network.run(&by_hand).await.unwrap();
-    waiting.signal("CONT");
-
-    let (has_succeeded, shown) = (waiting.succeeds().await, network.read("waiting.log"));
-    assert!(has_succeeded && shown.contains(id_of(&paid)), "{shown}");
-    assert_eq!(requests_made(&network).await, 2);
-}
-
-/// The proxy makes it seem that the payment arrives just before the wallet asks about the cancellation.
-#[tokio::test]
-async fn nor_does_a_run_that_starts_just_before_it_is_paid() {
-    let network = Network::running().await;
-    restore_elsewhere(&network).await;
-    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1"];
-    network.run(&[&withdraw[..], &["--max-fee", "1sat", "--nonce", "0"]].concat()).await.unwrap();
-    use_nonce(&network, 0, Action::Cancel).await;
-    let by_hand = [&withdraw[..], &["--nonce", "1", "--key", "restored.key"]].concat();
-    let paid = network.run(&by_hand).await.unwrap();
-    let has_arrived = AtomicBool::new(false);
-    let hide = move |path: &str, _, answer: &mut Value| {
-        if !has_arrived.fetch_or(path.contains("/requests/"), Ordering::Relaxed)
-            && path.contains("reference=")
-        {
-            *answer = Value::Null;
-        }
-    };
-    let url = crate::proxy::start(network.url("device-1"), hide).await;
-
-    let again = network.run(&[&withdraw[..], &["--node", &url]].concat()).await;
-
-    assert_eq!(again.unwrap()["id"], paid["id"]);
-}
-
-#[tokio::test]
-async fn a_run_whose_nonce_was_lost_does_not_pay_a_reference_whose_next_request_it_saw_before_that_was_cancelled()
- {
-    let network = Network::running().await;
-    restore_elsewhere(&network).await;
-    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1", "--max-fee", "1sat"];
-    network.run(&[&withdraw[..], &["--nonce", "0"]].concat()).await.unwrap();
-    let (cancellation, when_seen) = std::sync::mpsc::channel::<std::process::Command>();
-    let cancel = move |path: &str, _, answer: &mut Value| {
-        if path.contains("reference=")
-            && answer["last_height"].is_u64()
-            && let Ok(mut command) = when_seen.try_recv()
-        {
-            command.output().unwrap();
-        }
-    };
-    let url = crate::proxy::start(network.url("device-1"), cancel).await;
-    let mut command = network.command(&[&withdraw[..], &["--wait", "--node", &url]].concat());
-    let mut waiting = Process::start(&mut command, &network.path("waiting.log"));
-    until("it waits", async || network.read("waiting.log").contains("but waiting").then_some(())).await;
-
-    waiting.signal("STOP");
-    let elsewhere =
-        async |command: &[&str]| network.run(&[command, &["--key", "restored.key"]].concat()).await.unwrap();
-    let other = Action::Withdraw { script: recipient(), amount: Sats(50_000_000), max_fee: Sats::MAX };
-    use_nonce(&network, 0, other).await;
-    let next = elsewhere(&withdraw).await;
-    cancellation
-        .send(network.command(&["wallet", "cancel", id_of(&next), "--wait", "--key", "restored.key"]))
-        .unwrap();
-    waiting.signal("CONT");
-
-    assert!(!waiting.succeeds().await);
-    assert!(network.read("waiting.log").contains("was cancelled"), "{}", network.read("waiting.log"));
-    assert_eq!((requests_made(&network).await, withdrawals_made(&network).await), (1, 1));
+    assert!(!has_succeeded && log.contains("was cancelled"), "{log}");
 }
 
 /// The other machine's maximum fee is higher, so its amount is lower.
 #[tokio::test]
-async fn withdrawing_all_under_a_reference_succeeds_if_another_machine_has_done_so_under_the_same_nonce() {
+async fn withdrawing_all_under_a_reference_succeeds_if_another_machine_has_done_so_meanwhile() {
     let network = Network::running().await;
     let node = network.client("device-1");
     let withdraw =
@@ -660,7 +415,8 @@ async fn withdrawing_all_under_a_reference_succeeds_if_another_machine_has_done_
     let balance = answer(async || node.account(secret.key()).await).await.unwrap().latest.balance;
     let max_fee = Sats(100_000);
     let action = Action::Withdraw { script: recipient(), amount: balance.saturating_sub(max_fee), max_fee };
-    let other = Request::sign_with_reference(genesis, &secret, 0, action, "order-1".parse().unwrap());
+    let other =
+        Request::named(genesis, &secret, "order-1".parse().unwrap(), action, primitives::Height(1_000_000));
     let other = other.marked_as_all(genesis, &secret);
     answer(async || node.submit(&other).await).await.unwrap();
 

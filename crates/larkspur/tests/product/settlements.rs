@@ -24,7 +24,7 @@ async fn with_an_undone_settlement() -> Network {
     DOWN.into_iter().for_each(|node| network.kill(node));
     basalt.mine(EMERGENCY_DELAY).await.unwrap();
     let before = height().await;
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new"]).await.unwrap();
     for node in SURVIVORS.into_iter().chain(["producer-1", "producer-2", WIPED]) {
         network.until(node, "it is saved", is_saved).await;
     }

@@ -4,9 +4,8 @@ use std::fs;
 use std::sync::mpsc;
 
 use api::{DepositState, ErrorCode};
-use bitcoin::ScriptBuf;
 use primitives::{Bech32Key, Sats};
-use serde_json::{Value, from_value};
+use serde_json::Value;
 
 use crate::deposits::{address, alice, pay, reaches};
 use crate::network::{Network, Process, RECIPIENT, until};
@@ -23,21 +22,21 @@ async fn a_slip_is_refused_before_anything_is_signed_and_a_payment_shows_what_it
     let network = Network::running().await;
     let (account, link) = (Bech32Key(alice()).to_string(), format!(" bitcoin:{RECIPIENT}?amount=0.05\r"));
     for (slip, cause) in [
-        (&["withdraw", "50btc", RECIPIENT][..], "the account has 10 BTC"),
+        (&["withdraw", "50btc", RECIPIENT, "--new"][..], "the account has 10 BTC"),
         (&["withdraw", "10btc", RECIPIENT, "--reference", "rent"], "the account has 10 BTC"),
-        (&["withdraw", "50btc", RECIPIENT, "--nonce", "3"], "the account has 10 BTC"),
-        (&["transfer", "999999500sat", &account], "the account has 10 BTC"),
-        (&["withdraw", "1btc", RECIPIENT, "--max-fee", "400btc"], "allows a fee of 400 BTC"),
-        (&["withdraw", "0.5btc", &link], "the link asks for 0.05 BTC"),
-        (&["withdraw", "all", &link], "the link asks for 0.05 BTC"),
-        (&["withdraw", "1btc", &account], "a Larkspur account"),
+        (&["transfer", "999999500sat", &account, "--new"], "the account has 10 BTC"),
+        (&["withdraw", "1btc", RECIPIENT, "--new", "--max-fee", "400btc"], "allows a fee of 400 BTC"),
+        (&["withdraw", "0.5btc", &link, "--new"], "the link asks for 0.05 BTC"),
+        (&["withdraw", "all", &link, "--new"], "the link asks for 0.05 BTC"),
+        (&["withdraw", "1btc", &account, "--new"], "a Larkspur account"),
     ] {
         let refusal = network.run(&[&["wallet"], slip].concat()).await.expect_err(cause);
         assert!(refusal.message.contains(cause), "{slip:?}: {refusal:?}");
         assert_eq!(outbox(&network, ""), outbox(&network, "seen"), "{slip:?} was signed");
     }
 
-    let (_, said) = network.output(network.command(&["wallet", "withdraw", "5,000,000 sat", &link])).await;
+    let (_, said) =
+        network.output(network.command(&["wallet", "withdraw", "5,000,000 sat", &link, "--new"])).await;
     assert!(said.contains(&format!("paying 0.05 BTC (5000000 sat) to {RECIPIENT}, for a fee of")), "{said}");
     assert!(said.lines().any(|it| it.starts_with("amount") && it.ends_with("(5000000 sat)")), "{said}");
 }
@@ -46,7 +45,7 @@ async fn a_slip_is_refused_before_anything_is_signed_and_a_payment_shows_what_it
 #[tokio::test]
 async fn a_file_that_cannot_be_read_is_not_taken_for_one_that_is_missing() {
     let network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", "1sat"];
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--max-fee", "1sat"];
     let first = network.run(&withdraw).await.unwrap();
 
     for file in
@@ -64,24 +63,12 @@ async fn a_file_that_cannot_be_read_is_not_taken_for_one_that_is_missing() {
 }
 
 #[tokio::test]
-async fn a_deposit_is_credited_if_its_senders_wallet_wraps_the_memos_data_in_its_own_op_return() {
-    let network = Network::running().await;
-    let to = network.run(&["wallet", "deposit", "--memo", "0.01btc"]).await.unwrap();
-    let data = to["memo_data"].as_str().unwrap();
-    let wrapped = ScriptBuf::from_hex(&format!("6a{:02x}{data}", data.len() / 2)).unwrap();
-
-    let vault = from_value(to["script"].clone()).unwrap();
-    let txid = pay(&network, &[(&vault, Sats(1_000_000)), (&wrapped, Sats::ZERO)]).await;
-
-    network.run(&["wallet", "deposits", &txid.to_string(), "--wait"]).await.unwrap();
-}
-
-#[tokio::test]
 async fn a_strangers_request_is_never_shown_as_the_users() {
     let network = Network::running().await;
     let other = network.run(&["wallet", "new", "--key", "other.key"]).await.unwrap();
-    let transfer = network.run(&["wallet", "transfer", "1btc", other["account"].as_str().unwrap()]).await;
-    let withdrawal = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await;
+    let transfer =
+        network.run(&["wallet", "transfer", "1btc", other["account"].as_str().unwrap(), "--new"]).await;
+    let withdrawal = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"]).await;
 
     let refusal = network.run(&["wallet", "status", "0", "--key", "other.key"]).await.unwrap_err();
     assert!(refusal.message.contains("another account's"), "{refusal:?}");
@@ -98,7 +85,7 @@ async fn a_strangers_request_is_never_shown_as_the_users() {
 async fn a_number_in_the_queue_does_not_get_a_strangers_receipt() {
     let network = Network::running().await;
     network.run(&["wallet", "new", "--key", "other.key"]).await.unwrap();
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
 
     let receipt =
         network.run(&["wallet", "receipt", "0", "--out", "receipt.json", "--key", "other.key"]).await;
@@ -138,8 +125,10 @@ async fn the_wallet_reports_a_payment_that_was_saved_before_its_first_look_succe
             }
         };
         let url = proxy::start(network.operator_url("device-1"), hold).await;
-        let (wait, log) =
-            (["wallet", "deposits", "--wait", "--node", &url], format!("{has_lost_its_disk}.log"));
+        let (wait, log) = (
+            ["wallet", "deposits", "--wait", "--amount", "0.01btc", "--node", &url],
+            format!("{has_lost_its_disk}.log"),
+        );
         let mut waiting = Process::start(&mut network.command(&wait), &network.path(&log));
         until("it asks for the status", async || is_asked.try_recv().ok()).await;
         release.send(()).unwrap();
@@ -195,4 +184,47 @@ fn the_help_prints_no_password_from_the_environment() {
         let help = String::from_utf8(help.stdout).unwrap();
         assert!(help.contains("LARKSPUR_BASALT") && !help.contains("hunter2"), "{help}");
     }
+}
+
+#[test]
+fn a_flag_that_a_command_would_not_read_is_refused_but_a_variable_is_not() {
+    let (directory, account) = (tempfile::tempdir().unwrap(), Bech32Key(alice()).to_string());
+    let said = |words: &str| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_larkspur"));
+        command.arg("wallet").args(words.replace('@', &account).split(' ')).current_dir(&directory);
+        let variables =
+            [("LARKSPUR_GENESIS", "g"), ("LARKSPUR_BASALT", "b"), ("LARKSPUR_BASALT_CREDENTIAL", "c")];
+        String::from_utf8(command.envs(variables).env("LARKSPUR_NODE", "http://").output().unwrap().stderr)
+            .unwrap()
+    };
+
+    for (words, flag) in [
+        ("balance --genesis g", "--genesis"),
+        ("--genesis g balance", "--genesis"),
+        ("--basalt b statement", "--basalt"),
+        ("addresses 1-2 --without-node --genesis g", "--genesis"),
+        ("balance @ --account @", "--account"),
+        ("new --account @", "--account"),
+        ("deposit --credential c", "--credential"),
+    ] {
+        assert!(said(words).contains(&format!("{flag} does not apply")), "{words}: {}", said(words));
+    }
+    assert!(said("check-receipt r --genesis g --basalt b").contains("genesis file g"));
+    assert_eq!(said("--node localhost --key k new"), "");
+}
+
+/// A limit on the size of files stands in for the disk.
+#[test]
+fn a_full_disk_leaves_no_key_file_that_blocks_the_next_try() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = |limit: &str| {
+        let script = format!("trap '' XFSZ; ulimit -f {limit}; exec \"$0\" wallet new --key wallet.key");
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", &script, env!("CARGO_BIN_EXE_larkspur")]).current_dir(&directory).output().unwrap()
+    };
+
+    assert!(!run("0").status.success());
+
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+    assert!(run("unlimited").status.success());
 }

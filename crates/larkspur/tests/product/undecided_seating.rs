@@ -81,6 +81,6 @@ async fn survivors_of_an_undecided_seating_deny_it_on_no_route_and_still_pay() {
             .await;
     }
 
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
     network.until(SURVIVOR, "it is saved", |it| it.withdrawals.saved == 1).await;
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 
-use api::{DepositAddressQuery, DepositState, ErrorCode};
+use api::{DepositState, ErrorCode};
 use bitcoin::Txid;
 use primitives::Sats;
 use serde_json::{Value, json};
@@ -17,7 +17,8 @@ use crate::proxy;
 const COIN: Sats = Sats(1_000_000);
 
 async fn start_waiting(network: &Network, node: &str) -> Process {
-    let mut command = network.command(&["wallet", "deposits", "--wait", "--node", node]);
+    let mut command =
+        network.command(&["wallet", "deposits", "--wait", "--amount", "1000000sat", "--node", node]);
     let waiting = Process::start(&mut command, &network.path("waiting.log"));
     has_said(network, "waiting for a payment").await;
     waiting
@@ -46,48 +47,9 @@ async fn the_wait_outlasts_a_strangers_dust_that_is_lost_in_the_vault() {
     let dust = pay(&network, &[(&vault, Sats(330)), (&memo, Sats::ZERO)]).await;
     network.basalt().mine(1).await.unwrap();
     reaches(&node, dust, DepositState::Lost).await;
-    has_said(&network, "lost").await;
+    has_said(&network, &format!("passing over {dust}")).await;
 
     assert_it_reports_the_next_payment(&network, waiting).await;
-}
-
-#[tokio::test]
-async fn the_wait_outlasts_a_strangers_payment_that_is_credited() {
-    let network = with_basalt_paused().await;
-    let (node, account) = (network.client("device-1"), network.key("wallet"));
-    let to = address(&node, account, None).await.script;
-    let mut waiting = start_waiting(&network, &network.operator_url("device-1")).await;
-
-    pay(&network, &[(&to, Sats(100_000))]).await;
-    network.basalt().mine(1).await.unwrap();
-    has_said(&network, "received").await;
-    let own = pay(&network, &[(&to, COIN)]).await;
-    network.basalt().resume().await.unwrap();
-
-    assert!(waiting.succeeds().await);
-    assert!(
-        network.read("waiting.log").contains(&format!("{own}, output")),
-        "the stranger's payment has ended the wait"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "the stranger's payment has ended the wait")]
-async fn the_wait_outlasts_a_strangers_payment_that_is_the_larger() {
-    let network = with_basalt_paused().await;
-    let node = network.client("device-1");
-    let to = address(&node, network.key("wallet"), None).await.script;
-    let mut waiting = start_waiting(&network, &network.operator_url("device-1")).await;
-
-    let theirs = pay(&network, &[(&to, COIN + COIN)]).await;
-    network.basalt().mine(1).await.unwrap();
-    has_said(&network, "received").await;
-    let own = pay(&network, &[(&to, COIN)]).await;
-    network.basalt().resume().await.unwrap();
-
-    let (has_succeeded, said) = (waiting.succeeds().await, network.read("waiting.log"));
-    assert!(has_succeeded && said.contains(&format!("{theirs}, output")), "{said}");
-    assert!(said.contains(&format!("{own}, output")), "the stranger's payment has ended the wait");
 }
 
 #[tokio::test]
@@ -111,7 +73,7 @@ async fn a_program_that_waits_once_for_each_deposit_is_told_of_the_smaller_one_f
         network.basalt().resume().await.unwrap();
     };
 
-    let command = ["wallet", "deposits", "--wait", "--node", &watched];
+    let command = ["wallet", "deposits", "--wait", "--amount", "1000000sat", "--node", &watched];
     let (told, ()) = tokio::join!(network.run(&command), pay_more);
 
     assert_eq!(told.unwrap()["txid"], json!(first));
@@ -140,27 +102,31 @@ async fn a_strangers_smaller_payment_that_is_late_does_not_prolong_the_wait() {
 
     let (has_succeeded, said) = (waiting.succeeds().await, network.read("waiting.log"));
     assert!(has_succeeded && said.contains(&format!("{own}, output")), "{said}");
-    assert!(said.contains(&format!("{theirs}, is received")), "{said}");
+    assert!(said.contains(&format!("passing over {theirs}")), "{said}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the stranger's payment has ended the wait")]
-async fn the_wait_outlasts_a_strangers_payment_that_is_saved_first() {
-    let network = with_basalt_paused().await;
-    let to = address(&network.client("device-1"), network.key("wallet"), None).await.script;
-    let mut waiting = start_waiting(&network, &network.operator_url("device-1")).await;
+async fn a_wait_that_names_neither_a_transaction_nor_an_amount_is_refused() {
+    let network = Network::founded().await;
+    for (command, remedy) in [("deposits", "--amount"), ("deposit", "AMOUNT")] {
+        let (has_succeeded, said) = network.output(network.command(&["wallet", command, "--wait"])).await;
+        assert!(!has_succeeded && said.contains("required") && said.contains(remedy), "{said}");
+    }
+}
 
+#[tokio::test]
+async fn the_wait_for_a_transaction_outlasts_a_strangers_larger_payment_that_is_saved_first() {
+    let network = with_basalt_paused().await;
+    let node = network.client("device-1");
+    let to = address(&node, network.key("wallet"), None).await.script;
     let theirs = pay(&network, &[(&to, COIN + COIN)]).await;
     network.basalt().resume().await.unwrap();
+    reaches(&node, theirs, DepositState::Credited).await;
 
-    has_said(&network, &format!("{theirs}, output")).await;
     let own = pay(&network, &[(&to, COIN)]).await;
 
-    assert!(waiting.succeeds().await);
-    assert!(
-        network.read("waiting.log").contains(&format!("{own}, output")),
-        "the stranger's payment has ended the wait"
-    );
+    let told = network.run(&["wallet", "deposits", &own.to_string(), "--wait"]).await.unwrap();
+    assert_eq!((&told["txid"], &told["deposits"][0]["state"]), (&json!(own), &json!("saved")));
 }
 
 #[tokio::test]
@@ -189,7 +155,7 @@ async fn a_payment_to_an_address_that_only_the_wallet_remembers_is_credited_once
     let txid = pay(&network, &[(&unwatched(&known), COIN)]).await;
     network.basalt().mine(1).await.unwrap();
 
-    let mut command = network.command(&["wallet", "deposits", "--wait"]);
+    let mut command = network.command(&["wallet", "deposits", "--wait", "--amount", "1000000sat"]);
     let mut waiting = Process::start(&mut command, &network.path("waiting.log"));
     has_said(&network, "received").await;
     network.basalt().resume().await.unwrap();
@@ -197,32 +163,32 @@ async fn a_payment_to_an_address_that_only_the_wallet_remembers_is_credited_once
     assert!(waiting.succeeds().await && network.read("waiting.log").contains(&format!("{txid}, output")));
 }
 
-/// The proxy plays the expiry of the address, which would take seven elections.
+/// The proxy plays a payment that is late, and that its signers then forward after all.
 #[tokio::test]
-async fn the_wait_outlasts_dust_at_an_expired_address_but_ends_with_a_larger_payment_there() {
+async fn the_wait_goes_on_through_not_forwarded() {
     let network = with_basalt_paused().await;
-    let (node, account) = (network.client("device-1"), network.key("wallet"));
-    let query = DepositAddressQuery { customer: Some(7), ..DepositAddressQuery::default() };
-    let expired = answer(async || node.deposit_address(account, query).await).await.unwrap().script;
+    let to = address(&network.client("device-1"), network.key("wallet"), None).await.script;
     let expire = |_: &str, _, answer: &mut Value| {
         let deposits = if answer.get("items").is_some() { &mut answer["items"] } else { answer };
-        for it in deposits.as_array_mut().into_iter().flatten().filter(|it| it["customer"] == 7) {
+        for it in deposits.as_array_mut().into_iter().flatten().filter(|it| it["state"] != "saved") {
             it["problem"] =
                 json!({"cause": "set_retired", "message": "its set is retired", "what_to_do": ""});
             (it["state"], it["expected_seconds"]) = ("not_forwarded".into(), Value::Null);
         }
     };
     let url = proxy::start(network.operator_url("device-1"), expire).await;
-    let mut waiting = start_waiting(&network, &url).await;
-
-    pay(&network, &[(&expired, Sats(330))]).await;
+    let mut by_amount = start_waiting(&network, &url).await;
+    let late = pay(&network, &[(&to, COIN)]).await;
     network.basalt().mine(1).await.unwrap();
+    let mut command = network.command(&["wallet", "deposits", &late.to_string(), "--wait", "--node", &url]);
+    let mut by_txid = Process::start(&mut command, &network.path("txid.log"));
+
     has_said(&network, "its set is retired").await;
-    let mistake = pay(&network, &[(&expired, COIN)]).await;
-    network.basalt().mine(1).await.unwrap();
+    until("it says so too", async || network.read("txid.log").contains("its set is retired").then_some(()))
+        .await;
+    network.basalt().resume().await.unwrap();
 
-    let (has_succeeded, said) = (waiting.succeeds().await, network.read("waiting.log"));
-    assert!(!has_succeeded && said.contains(&format!("{mistake} is not credited")), "{said}");
+    assert!(by_amount.succeeds().await && by_txid.succeeds().await, "{}", network.read("txid.log"));
 }
 
 /// The proxy plays the reorg and the replacement.

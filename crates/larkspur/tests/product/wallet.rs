@@ -2,11 +2,11 @@
 
 use api::{DelayCause, ErrorCode, RequestStatus, State, SyncState};
 use bitcoin::{Amount, TxOut};
-use chain::Request;
+use chain::Action;
 use primitives::Sats;
 use serde_json::{Value, from_value, json};
 
-use crate::http::{answer, recipient, signer};
+use crate::http::{answer, recipient};
 use crate::network::{EMERGENCY_DELAY, Network, Process, RECIPIENT, repository, until};
 
 #[tokio::test]
@@ -15,7 +15,7 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
     let wallet =
         async |arguments: &[&str]| network.run(&[&["wallet", "--key", "new.key"], arguments].concat()).await;
     wallet(&["new"]).await.unwrap();
-    let refusal = wallet(&["withdraw", "0.25btc", RECIPIENT]).await.unwrap_err();
+    let refusal = wallet(&["withdraw", "0.25btc", RECIPIENT, "--new"]).await.unwrap_err();
     assert_eq!((refusal.code, refusal.is_final), (ErrorCode::InsufficientBalance, false));
 
     let deposited = wallet(&["deposit", "--faucet", "1btc"]).await.unwrap();
@@ -24,7 +24,7 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
     assert!(deposit.amount == Some(Sats(credited)) && Some(Sats(100_000_000 - credited)) <= deposit.max_fee);
     let quote = wallet(&["quote", "0.25btc", RECIPIENT]).await.unwrap();
     let paid: RequestStatus =
-        from_value(wallet(&["withdraw", "0.25btc", RECIPIENT, "--wait"]).await.unwrap()).unwrap();
+        from_value(wallet(&["withdraw", "0.25btc", RECIPIENT, "--new", "--wait"]).await.unwrap()).unwrap();
 
     assert_eq!(paid.state, State::Paid);
     let api::WithdrawalStatus { payment, fee, .. } = paid.withdrawal.unwrap();
@@ -40,18 +40,6 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
         |price: primitives::FeeRate| price.fee_for(primitives::VBytes(39)).max(quote.prices.transfer_fee);
     assert_eq!((quote.fee, fee), (fee_at(quote.prices.rate), fee_at(block.unwrap().price)));
     assert_eq!(wallet(&["status", "0"]).await.unwrap()["id"], json!(paid.id));
-}
-
-#[tokio::test]
-async fn a_deposit_with_a_memo_pays_the_posted_fee() {
-    let network = Network::running().await;
-    let deposit =
-        async |how: &[&str]| network.run(&[&["wallet", "deposit", "--memo"], how].concat()).await.unwrap();
-
-    // The first handover may post a new fee while the deposit is on its way.
-    let before = deposit(&["1btc"]).await;
-    let credited = deposit(&["--faucet", "1btc"]).await["deposits"][0]["amount"].as_u64().unwrap();
-    assert!([before, deposit(&["1btc"]).await].iter().any(|it| it["fee"] == 100_000_000 - credited));
 }
 
 #[tokio::test]
@@ -83,13 +71,14 @@ async fn an_account_with_a_typo_or_without_a_checksum_is_refused_by_the_wallet_a
     let off_the_curve = primitives::Bech32Key(primitives::Key([0xff; 32])).to_string();
 
     for wrong in [typo, payee.to_string(), off_the_curve] {
-        let (sent, _) = network.output(network.command(&["wallet", "transfer", "1btc", &wrong])).await;
+        let (sent, _) =
+            network.output(network.command(&["wallet", "transfer", "1btc", &wrong, "--new"])).await;
         assert!(!sent, "{wrong}");
         let url = format!("{}/v1/accounts/{wrong}/deposit-memo?amount=9000", network.url("device-1"));
         assert!(reqwest::get(url).await.unwrap().status().is_client_error(), "{wrong}");
     }
 
-    network.run(&["wallet", "transfer", "1btc", &account, "--wait"]).await.unwrap();
+    network.run(&["wallet", "transfer", "1btc", &account, "--new", "--wait"]).await.unwrap();
     let paid = network.run(&["wallet", "balance", &account]).await.unwrap();
     assert_eq!((&paid["key"], &paid["latest"]["balance"]), (&json!(account), &json!(100_000_000)));
 }
@@ -97,7 +86,7 @@ async fn an_account_with_a_typo_or_without_a_checksum_is_refused_by_the_wallet_a
 #[tokio::test]
 async fn a_withdrawal_that_is_interrupted_and_run_again_is_made_once() {
     let network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--wait"];
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"];
     network.basalt().pause().await.unwrap();
     let first_run = Process::start(&mut network.command(&withdraw), &network.path("first-run.log"));
     network.until("producer-2", "it is saved", |status| status.withdrawals.saved == 1).await;
@@ -118,7 +107,7 @@ async fn a_withdrawal_that_was_refused_but_gets_through_later_is_not_made_again(
     let wallet =
         async |arguments: &[&str]| network.run(&[&["wallet", "--key", "new.key"], arguments].concat()).await;
     wallet(&["new"]).await.unwrap();
-    let withdraw = ["withdraw", "0.25btc", RECIPIENT];
+    let withdraw = ["withdraw", "0.25btc", RECIPIENT, "--new"];
     // The money seems to be there until the request is signed, as when another machine spends it just then.
     let overstate = |_: &str, _, answer: &mut Value| {
         for field in ["/latest/balance", "/available"] {
@@ -130,12 +119,7 @@ async fn a_withdrawal_that_was_refused_but_gets_through_later_is_not_made_again(
     wallet(&["deposit", "--faucet", "1btc"]).await.unwrap();
 
     // The node that refused the request has kept it, and passes it on now that it can be paid for.
-    let (network_id, secret) = (
-        network.client("device-1").status().await.unwrap().genesis,
-        keyfile::read_one(&network.path("new.key")).unwrap(),
-    );
-    let kept =
-        Request::withdraw(network_id, &secret, 0, api::script_of(RECIPIENT).unwrap(), Sats(25_000_000));
+    let kept = crate::fates::outbox(&network, "new.key").remove(0);
     answer(async || network.client("device-1").submit(&kept).await).await.unwrap();
 
     assert!(refusal.what_to_do.contains(&format!("cancel {}", kept.id())), "{refusal:?}");
@@ -148,9 +132,9 @@ async fn a_withdrawal_that_offers_too_little_waits_says_so_and_can_be_repriced_o
     let network = Network::running().await;
     let wallet = async |arguments: &[&str]| network.run(&[&["wallet"], arguments].concat()).await;
     let mut ids = Vec::new();
-    for (amount, queued) in [("1btc", &[][..]), ("2btc", &["--nonce", "1"])] {
-        let withdraw = ["withdraw", amount, RECIPIENT, "--max-fee", "1sat"];
-        let waiting = wallet(&[&withdraw, queued].concat()).await.unwrap();
+    for amount in ["1btc", "2btc"] {
+        let withdraw = ["withdraw", amount, RECIPIENT, "--new", "--max-fee", "1sat"];
+        let waiting = wallet(&withdraw).await.unwrap();
         assert_eq!(
             (&waiting["state"], &waiting["waiting"]["cause"]),
             (&json!("submitted"), &json!("fee_too_low"))
@@ -177,7 +161,7 @@ async fn a_withdrawal_that_offers_too_little_waits_says_so_and_can_be_repriced_o
 async fn a_waiting_withdrawal_that_is_repeated_with_a_higher_maximum_fee_is_repriced_and_paid_once() {
     let network = Network::running().await;
     let wallet = async |arguments: &[&str]| network.run(&[&["wallet"], arguments].concat()).await.unwrap();
-    let withdraw = async |more: &[&str]| wallet(&[&["withdraw", "1btc", RECIPIENT], more].concat()).await;
+    let withdraw = async |more: &[&str]| crate::fates::withdraw(&network, "1btc", &[more]).await.unwrap();
     let first = withdraw(&["--max-fee", "1sat"]).await;
     for still_too_low in ["1sat", "2sat"] {
         let again = withdraw(&["--max-fee", still_too_low]).await;
@@ -188,7 +172,12 @@ async fn a_waiting_withdrawal_that_is_repeated_with_a_higher_maximum_fee_is_repr
 
     // This one is recorded behind its owner's back, as when the price falls, and only then repeated.
     let second = withdraw(&["--max-fee", "1sat"]).await;
-    let (node, enough) = (network.client("device-1"), signer(&network).await(1, recipient(), 100_000_000));
+    let (node, secret) =
+        (network.client("device-1"), keyfile::read_one(&network.path("wallet.key")).unwrap());
+    let kept =
+        crate::fates::outbox(&network, "wallet.key").into_iter().find(|it| json!(it.id()) == second["id"]);
+    let action = Action::Withdraw { script: recipient(), amount: Sats(100_000_000), max_fee: Sats(80_000) };
+    let enough = kept.unwrap().signed_again(node.status().await.unwrap().genesis, &secret, action);
     answer(async || node.submit(&enough).await).await.unwrap();
     network.until("device-1", "it is recorded", |status| status.withdrawals.recorded == 2).await;
     assert_eq!(withdraw(&["--max-fee", "90000sat"]).await["id"], second["id"]);
@@ -206,7 +195,7 @@ async fn a_withdrawal_that_was_on_its_way_but_is_not_recorded_is_repriced_by_a_h
     let mut network = Network::running().await;
     ["producer-1", "producer-2", "producer-3"].into_iter().for_each(|miner| network.kill(miner));
     let withdraw = async |max_fee| {
-        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", max_fee]).await.unwrap()
+        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--max-fee", max_fee]).await.unwrap()
     };
     let first = withdraw("80000sat").await;
     assert_eq!((&first["state"], &first["waiting"]), (&json!("submitted"), &Value::Null));
@@ -219,8 +208,10 @@ async fn a_late_withdrawal_says_why_is_not_called_saved_and_is_paid_when_quorum_
     let node = network.client("device-1");
     network.kill_between_seals(["device-3", "device-4"]).await;
     network.until("device-1", "payments are late", |status| status.delay.is_some()).await;
-    let id = from_value(network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap()["id"].take())
-        .unwrap();
+    let id = from_value(
+        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new"]).await.unwrap()["id"].take(),
+    )
+    .unwrap();
 
     let late = until("it is deep", async || {
         let tip = node.status().await.ok()?.tip.height;
@@ -253,7 +244,7 @@ async fn in_an_emergency_a_withdrawal_is_shown_as_pending_though_it_is_not_saved
     network.basalt().pause().await.unwrap();
     // The first address may have been succeeded by now, but no later one has a deadline beyond this.
     network.basalt().mine(EMERGENCY_DELAY).await.unwrap();
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--new"]).await.unwrap();
 
     let status = network.until("device-1", "it is accepted", |status| status.withdrawals.accepted == 1).await;
     assert_eq!((status.withdrawals.saved, status.alarms[0].name.as_str()), (0, "emergency"));
@@ -301,16 +292,19 @@ async fn withdrawing_all_empties_the_account_once_and_a_maximum_fee_leaves_room(
 
     // The price cannot change while Basalt stands still.
     network.basalt().pause().await.unwrap();
-    let sent = wallet(&["withdraw", "all", RECIPIENT]).await.unwrap();
+    let sent = wallet(&["withdraw", "all", RECIPIENT, "--new"]).await.unwrap();
     network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
     network.basalt().resume().await.unwrap();
     let [amount, fee] =
         amount_and_fee(wallet(&["status", sent["id"].as_str().unwrap(), "--wait"]).await.unwrap());
     assert_eq!((amount + fee, balance().await), (1_000_000_000, 0));
-    assert!(wallet(&["withdraw", "all", RECIPIENT]).await.unwrap_err().message.contains("too little"));
+    assert!(
+        wallet(&["withdraw", "all", RECIPIENT, "--new"]).await.unwrap_err().message.contains("too little")
+    );
 
     let credited = wallet(&["deposit", "--faucet", "1btc"]).await.unwrap()["balance"].as_u64().unwrap();
-    let paid = wallet(&["withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--wait"]).await.unwrap();
+    let paid =
+        wallet(&["withdraw", "all", RECIPIENT, "--new", "--max-fee", "50000sat", "--wait"]).await.unwrap();
     let [amount, fee] = amount_and_fee(paid);
     assert_eq!((amount, balance().await), (credited - 50_000, 50_000 - fee));
 }
@@ -327,7 +321,7 @@ async fn the_wallet_says_what_it_is_waiting_for() {
     answer(async || node.vault().await).await.unwrap();
     network.basalt().pause().await.unwrap();
 
-    let _withdrawal = start(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]);
+    let _withdrawal = start(&["wallet", "withdraw", "1btc", RECIPIENT, "--new", "--wait"]);
     says("pending on Basalt").await;
     let mut deposit = start(&["wallet", "deposit", "--faucet", "1btc"]);
     says("waiting for a Basalt block").await;

@@ -25,13 +25,13 @@ async fn no_command_from_before_the_upgrade_pays_twice_or_pays_what_was_cancelle
     };
 
     network.until("follower", &format!("requests/{}", text(&id("unsaved"))), is_paid).await;
-    let refusal = wallet(&network, "wallet", &["withdraw", "1000003sat", RECIPIENT]).await.unwrap_err();
-    assert!(text(&refusal["message"]).contains(text(&id("unsaved"))), "{refusal}");
+    let again = wallet(&network, "wallet", &["withdraw", "1000003sat", RECIPIENT, "--new"]).await;
+    assert_eq!(again.unwrap()["id"], id("unsaved"));
 
     // Every node lost the open requests when it stopped.
     let held = async { assert_eq!(rent("held", "2000001sat").await.unwrap()["id"], id("held")) };
     let plain = async {
-        let again = wallet(&network, "plain", &["withdraw", "2000004sat", RECIPIENT]).await;
+        let again = wallet(&network, "plain", &["withdraw", "2000004sat", RECIPIENT, "--new"]).await;
         assert_eq!(again.unwrap()["id"], id("plain"));
     };
     let cancelled =
@@ -55,10 +55,18 @@ async fn no_command_from_before_the_upgrade_pays_twice_or_pays_what_was_cancelle
     assert_eq!(paid, [1_000_001, 1_000_002, 1_000_003, 2_000_001, 2_000_002, 2_000_004]);
 }
 
-/// That release made a payment with a reference by name, and not under a nonce.
 #[tokio::test]
 async fn the_open_and_cancelled_payments_in_a_wallet_of_release_0_2_0_stay_so() {
-    let mut network = Released::of("0.2.0").await;
+    expect_payments_to_stay_open_or_cancelled(Released::of("0.2.0").await).await;
+}
+
+#[tokio::test]
+async fn the_open_and_cancelled_payments_in_a_wallet_of_release_0_3_0_stay_so() {
+    expect_payments_to_stay_open_or_cancelled(Released::of("0.3.0").await).await;
+}
+
+/// These releases made a payment with a reference by name, and not under a nonce.
+async fn expect_payments_to_stay_open_or_cancelled(mut network: Released) {
     network.upgrade().await;
     let rent = async |name, amount| {
         wallet(&network, name, &["withdraw", amount, RECIPIENT, "--reference", "rent"]).await
@@ -66,7 +74,7 @@ async fn the_open_and_cancelled_payments_in_a_wallet_of_release_0_2_0_stay_so() 
 
     rent("held", "2000009sat").await.unwrap_err();
     assert_eq!(rent("held", "2000001sat").await.unwrap()["id"], network.told("held")["id"]);
-    let again = wallet(&network, "plain", &["withdraw", "2000004sat", RECIPIENT]).await;
+    let again = wallet(&network, "plain", &["withdraw", "2000004sat", RECIPIENT, "--new"]).await;
     assert_eq!(again.unwrap()["id"], network.told("plain")["id"]);
     assert_eq!(rent("cancelled", "2000003sat").await.unwrap_err()["cancelled"], true);
 

@@ -19,6 +19,10 @@ impl Assent {
         Self { yes: !io::stdin().is_terminal() }
     }
 
+    pub(super) fn is_given(self) -> bool {
+        self.yes
+    }
+
     /// Where nothing has stated a list's total, only a person can confirm it.
     pub(super) fn ask_about_list(self, question: &str, has_control_total: bool) -> anyhow::Result<()> {
         if self.yes && !has_control_total {

@@ -1,6 +1,5 @@
 //! Paying from a key that is never online: one wallet prepares a file, another signs it, and anyone submits the result.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -17,7 +16,6 @@ use super::review::List;
 use super::sheet::{self, Row};
 use crate::amount::Amount;
 use crate::files::{refuse_to_replace, text_of, write_new};
-use crate::leeway::Leeway;
 use crate::output::{advise, table};
 use crate::spend::{Consent, Payee, Spend};
 use crate::{Wallet, names};
@@ -105,8 +103,13 @@ impl Wallet {
         };
         refuse_to_replace(&args.out)?;
         let needs_total = !args.cancel && !list.has_control_total;
-        let (planned, _) =
-            self.plan(list, if args.cancel { Purpose::Cancel } else { Purpose::Pay(args.fees) }).await?;
+        let planned = self
+            .plan(
+                &self.records().await?,
+                list,
+                if args.cancel { Purpose::Cancel } else { Purpose::Pay(args.fees) },
+            )
+            .await?;
         if needs_total && planned.iter().any(Payment::needs_funds) {
             Assent::of_a_person().ask_about_list("Is that total right?", false)?;
         }
@@ -168,6 +171,11 @@ impl Wallet {
             // `prepare` leaves out what is saved, so this is how a list ends when all three steps are repeated.
             return report(self.output, &[]);
         };
+        if self.watched.is_some_and(|it| it != first.account) {
+            let problem =
+                format!("these payments are from {}, and --account names another", Bech32Key(first.account));
+            return Err(advise(problem, "Nothing was sent.").into());
+        }
         let (account, network) = (*self.watched.insert(first.account), self.outbox().await?.network);
         for request in &requests {
             let problem = match request.clone().check(network) {
@@ -178,10 +186,9 @@ impl Wallet {
             return Err(advise(problem, "Nothing was sent.").into());
         }
         let mut payments = Vec::from_iter(requests.into_iter().map(Payment::of));
-        let records = self.records().await?;
+        let records = self.records_for_signing().await?;
         self.survey(&records, &mut payments).await?.into_result()?;
-        let own = BTreeSet::from_iter(payments.iter().map(|it| it.reference.key(account)));
-        let funds = self.funds(&records, |it, _| own.contains(&it.key(account))).await?;
+        let funds = self.funds_for(&records, &payments).await?;
         let amount = self.cost_of(&payments).await?;
         // The node itself refuses what the account cannot pay, but it sets nothing aside for requests that are held up or lost.
         if funds < amount && funds < records.account.available {
@@ -193,8 +200,7 @@ impl Wallet {
             let error = advise(problem, "Nothing was sent. Deposit more, or cancel one of those.");
             return Err(api::Error { code: api::ErrorCode::InsufficientBalance, ..error }.into());
         }
-        let leeway = Leeway::of_list(&records, own, funds, amount);
-        self.deliver_all(&mut payments, leeway, args.wait).await
+        self.deliver_all(&mut payments, records, args.wait).await
     }
 
     fn write(&self, file: &Path, contents: &impl Serialize, count: usize, next: &str) -> anyhow::Result<()> {

@@ -7,9 +7,9 @@ use api::{ClientError, ErrorCode, Outcome, State, Status};
 use super::payment::Payment;
 use super::report::{report, tally};
 use crate::follow::is_done;
-use crate::leeway::Leeway;
 use crate::output::explain;
 use crate::progress::Progress;
+use crate::records::Records;
 use crate::send::with_advice;
 use crate::{Wallet, with_retries};
 
@@ -21,16 +21,18 @@ const PAUSE: Duration = Duration::from_secs(3);
 const IDLE_LOOKS: usize = 20;
 
 impl Wallet {
-    /// Ends once the node has every payment or has refused it. With `wait` it goes on until they are paid, and sends again any that is lost.
+    /// Stores the signed payments. Ends once the node has every payment or has refused it. With `wait` it goes on until they are paid, and sends again any that is lost.
     pub(super) async fn deliver_all(
         &self,
         payments: &mut [Payment],
-        mut leeway: Leeway,
+        records: Records,
         wait: bool,
     ) -> anyhow::Result<()> {
+        self.keep_all(records, payments.iter().filter(|it| it.is_open()).filter_map(|it| it.signed.as_ref()))
+            .await?;
         let (mut progress, mut last, mut idle) = (Progress::new(), None, 0);
         loop {
-            let mut outcome = self.advance(payments, &mut leeway, &mut last).await;
+            let mut outcome = self.advance(payments, &mut last).await;
             if outcome.is_ok() && wait && payments.iter().all(Payment::has_ended) {
                 // Basalt may have replaced a payout while other rows were waited for.
                 outcome = self.look_up(payments.iter_mut().filter(|it| it.is_barely_paid()).collect()).await;
@@ -55,25 +57,21 @@ impl Wallet {
             };
             if is_over {
                 drop(progress);
+                self.forget_saved(payments.iter().filter_map(|it| it.status.as_ref())).await;
                 return report(self.output, payments);
             }
         }
     }
 
     /// Waits for a block after that of the `last` status, sends what the node lacks, and looks up what may have changed.
-    async fn advance(
-        &self,
-        payments: &mut [Payment],
-        leeway: &mut Leeway,
-        last: &mut Option<Status>,
-    ) -> anyhow::Result<()> {
+    async fn advance(&self, payments: &mut [Payment], last: &mut Option<Status>) -> anyhow::Result<()> {
         let status = with_retries(async || match &last {
             Some(last) => self.node.status_after(last.tip.hash, PAUSE).await,
             None => self.node.status().await,
         });
         let status = status.await?;
         let paid = last.insert(status).withdrawals.paid;
-        self.send_unsent(payments, leeway).await?;
+        self.send_unsent(payments).await?;
         let may_have_changed = |it: &&mut Payment| match &it.status {
             Some(status) if status.is_saved() => {
                 !is_done(status) && status.withdrawal.as_ref().is_some_and(|it| it.seq.0 < paid)
@@ -84,13 +82,12 @@ impl Wallet {
     }
 
     /// It stops when the node has no more room, which a block will make.
-    async fn send_unsent(&self, payments: &mut [Payment], leeway: &mut Leeway) -> anyhow::Result<()> {
+    async fn send_unsent(&self, payments: &mut [Payment]) -> anyhow::Result<()> {
         let mut unsent = Vec::from_iter(
             payments.iter_mut().filter(|it| !it.is_sent && it.is_open() && it.signed.is_some()),
         );
         for batch in unsent.chunks_mut(BATCH) {
             let requests = Vec::from_iter(batch.iter().filter_map(|it| it.signed.clone()));
-            self.keep_batch(leeway, &requests).await?;
             let mut records = None;
             let outcomes = with_retries(async || self.node.submit_batch(&requests).await).await?;
             for (payment, outcome) in batch.iter_mut().zip(outcomes) {

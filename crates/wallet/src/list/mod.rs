@@ -26,6 +26,7 @@ use self::plan::{Fees, Purpose};
 use self::review::List;
 pub(super) use self::spelling::could_rewrite;
 use super::Wallet;
+use super::spend::check_funds;
 
 #[derive(clap::Args)]
 pub(super) struct PayArgs {
@@ -61,11 +62,18 @@ impl Wallet {
     async fn send_list(&self, args: ListArgs, purpose: Purpose) -> anyhow::Result<()> {
         let (list, secret) = (List::read(&args.file, &args.options)?, self.secret()?);
         let has_control_total = list.has_control_total;
-        let (mut payments, leeway) = self.plan(list, purpose).await?;
+        let mut records = self.records_for_signing().await?;
+        let mut payments = self.plan(&records, list, purpose).await?;
         if payments.iter().any(Payment::needs_funds) {
-            match purpose {
-                Purpose::Pay(_) => args.assent.ask_about_list("Pay them?", has_control_total)?,
-                Purpose::Cancel => args.assent.ask("Cancel them for good?")?,
+            let ask = || match purpose {
+                Purpose::Pay(_) => args.assent.ask_about_list("Pay them?", has_control_total),
+                Purpose::Cancel => args.assent.ask("Cancel them for good?"),
+            };
+            if args.assent.is_given() {
+                ask()?;
+            } else if self.unlocked(&mut records, ask).await? && matches!(purpose, Purpose::Pay(_)) {
+                self.survey(&records, &mut payments).await?.into_result()?;
+                check_funds(self.cost_of(&payments).await?, self.funds_for(&records, &payments).await?)?;
             }
         }
         let (network, named) =
@@ -75,6 +83,6 @@ impl Wallet {
             it.signed =
                 Some(Request::sign_as(network, &secret, once, it.action.clone(), it.reference.clone()));
         }
-        self.deliver_all(&mut payments, leeway, args.wait).await
+        self.deliver_all(&mut payments, records, args.wait).await
     }
 }

@@ -12,9 +12,9 @@ use super::problems::Problems;
 use super::report::tally;
 use super::review::List;
 use crate::amount::Amount;
-use crate::fate::{Records, Use, asks_for, taken_by};
-use crate::leeway::Leeway;
+use crate::fate::{Use, asks_for, taken_by};
 use crate::progress::Progress;
+use crate::records::Records;
 use crate::spend::{Consent, Payee, Spend, check_funds, pays_the_vault};
 use crate::{Wallet, with_retries};
 
@@ -40,14 +40,17 @@ pub(super) enum Purpose {
 
 impl Wallet {
     /// Finds which rows are paid already, prices the rest, and shows the owner the totals.
-    pub(super) async fn plan(&self, list: List, purpose: Purpose) -> anyhow::Result<(Vec<Payment>, Leeway)> {
-        // The balance is read first, or the requests of a second run at the same time would count twice against it.
-        let records = self.records().await?;
+    pub(super) async fn plan(
+        &self,
+        records: &Records,
+        list: List,
+        purpose: Purpose,
+    ) -> anyhow::Result<Vec<Payment>> {
         let mut payments =
             Vec::from_iter(list.rows.into_iter().map(|row| Payment::new(records.account.key, row)));
-        let mut problems = self.survey(&records, &mut payments).await?;
+        let mut problems = self.survey(records, &mut payments).await?;
         if !list.is_exact {
-            self.check_new_references(&records, &payments, &mut problems).await?;
+            self.check_new_references(records, &payments, &mut problems).await?;
         }
         let (fees, label) = match purpose {
             Purpose::Pay(fees) => (fees, "to pay"),
@@ -62,8 +65,7 @@ impl Wallet {
 
         let new = Vec::from_iter(payments.iter().filter(|it| it.needs_funds()));
         let amount = new.iter().map(|it| it.action.amount()).fold(Sats::ZERO, Sats::saturating_add);
-        let own = BTreeSet::from_iter(payments.iter().map(|it| it.reference.key(records.account.key)));
-        let funds = self.funds(&records, |it, _| own.contains(&it.key(records.account.key))).await?;
+        let funds = self.funds_for(records, &payments).await?;
         if !new.is_empty() {
             check_funds(amount.saturating_add(fee), funds)?;
         }
@@ -72,7 +74,12 @@ impl Wallet {
         eprintln!("{label:11}{by}{} of them", new.len());
         eprintln!("fees       {} now, and at most {}", Amount(fee), Amount(max_fee));
         eprintln!("available  {}", Amount(funds));
-        Ok((payments, Leeway::of_list(&records, own, funds, amount.saturating_add(fee))))
+        Ok(payments)
+    }
+
+    pub(super) async fn funds_for(&self, records: &Records, payments: &[Payment]) -> anyhow::Result<Sats> {
+        let own = BTreeSet::from_iter(payments.iter().map(|it| it.reference.key(records.account.key)));
+        self.funds(records, |it, _| own.contains(&it.key(records.account.key))).await
     }
 
     /// Learns where each payment stands. Returns the rows whose reference names some other payment.
@@ -91,7 +98,9 @@ impl Wallet {
                 batch.iter_mut().zip(&used).filter_map(|(payment, &is_used)| is_used.then_some(payment));
             self.look_up(made.collect()).await?;
             for (payment, is_used) in batch.iter_mut().zip(used).filter(|(it, _)| it.status.is_none()) {
-                if !is_used && !self.has_signed_another(records, &payment.reference, payment.id).await? {
+                if !is_used
+                    && records.with_reference(&payment.reference).all(|it| it.request.id() == payment.id)
+                {
                     payment.is_new = !records.holds(&payment.reference);
                     continue;
                 }
@@ -107,7 +116,7 @@ impl Wallet {
         // A row that was signed with a nonce is sent with it again.
         for payment in payments.iter().filter(|it| it.is_open()) {
             let Some(numbered) = payment.signed.as_ref().filter(|it| it.nonce().is_some()) else { continue };
-            self.rule_out_displacing(records, numbered).await?;
+            self.rule_out_rivals(records, numbered).await?;
             if payment.is_held_up() && numbered.action.max_fee() < payment.action.max_fee() {
                 let Payment { reference, id, .. } = payment;
                 let why = format!(
@@ -129,7 +138,7 @@ impl Wallet {
         if payment.action == Action::Cancel {
             return Ok(None);
         }
-        match self.use_of(records, &payment.reference, None).await? {
+        match self.use_of(records, &payment.reference).await? {
             Use::Open(same) if same.id() == payment.id => {}
             Use::Made(same) | Use::Open(same) if asks_for(&same, &payment.action) => {
                 (payment.id, payment.signed, payment.refusal) = (same.id(), Some(same), None);

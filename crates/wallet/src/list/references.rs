@@ -11,9 +11,9 @@ use chain::Reference;
 use super::payment::Payment;
 use super::problems::Problems;
 use super::spelling::{could_rewrite, is_digits};
-use crate::fate::Records;
 use crate::pages::Pages;
 use crate::progress::Progress;
+use crate::records::Records;
 use crate::{Wallet, with_retries};
 
 /// A node's rate limit charges about as much for looking up this many references as for two pages of requests.
@@ -76,7 +76,7 @@ impl Wallet {
             Some(listed) => listed,
             None => self.used_among(records, forms()).await?,
         };
-        let used = used.into_iter().chain(records.open().map(|it| it.reference.to_string()));
+        let used = used.into_iter().chain(records.entries().map(|it| it.request.reference.to_string()));
         let padded = used.filter(|it| it.starts_with('0') && is_digits(it));
         Ok(padded.filter_map(|it| Some((it.parse::<u64>().ok()?.to_string(), it))).collect())
     }

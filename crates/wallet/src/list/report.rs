@@ -51,8 +51,11 @@ pub(super) fn report(output: Output, payments: &[Payment]) -> anyhow::Result<()>
     let mut rows = Vec::from_iter(entries.iter().filter_map(trouble));
     rows.push(("", format!("{}.", tally(payments))));
     if payments.iter().any(Payment::is_open) {
-        let caveat = "A payment may still go through until its cancellation is saved.";
-        rows.extend(are_cancellations(payments).then(|| ("", caveat.into())));
+        let caveat = match are_cancellations(payments) {
+            true => "A payment may still go through until its cancellation is saved.",
+            false => "Those that are not saved are only submitted, and not made. A node can still lose them.",
+        };
+        rows.push(("", caveat.into()));
         rows.push((
             "",
             "To follow them, run the same command with --wait, or `larkspur wallet payments`.".into(),
