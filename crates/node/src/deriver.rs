@@ -35,7 +35,7 @@ impl Deriver {
     #[cfg(not(feature = "faults"))]
     #[expect(clippy::unused_self)]
     pub(crate) fn derive(&self, signers: &SignerSet, _: policy::priority::Priority) -> Vault {
-        derive(signers)
+        derive(signers, &mut || {})
     }
 
     #[cfg(feature = "faults")]
@@ -46,15 +46,17 @@ impl Deriver {
             thread::sleep(std::time::Duration::from_secs(seconds));
         }
         let dir = self.faults.share_derivations_in.as_deref();
-        dir.and_then(|dir| shared::fetch(dir, signers, priority)).unwrap_or_else(|| derive(signers))
+        dir.and_then(|dir| shared::fetch(dir, signers, priority))
+            .unwrap_or_else(|| derive(signers, &mut || {}))
     }
 }
 
 /// When every core is busy, a thread that wakes up waits for the rest of another's time slice, and a payout needs some twenty wake-ups in
 /// a row. So this offers the processor to others between steps.
-fn derive(signers: &SignerSet) -> Vault {
+fn derive(signers: &SignerSet, on_step: &mut dyn FnMut()) -> Vault {
     let (mut steps, mut slices_lost) = (0, 0);
     Vault::in_steps(signers.clone(), &mut || {
+        on_step();
         steps += 1;
         if slices_lost < FREE_SLICES + steps / STEPS_PER_SLICE {
             let offered = Instant::now();
