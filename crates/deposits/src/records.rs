@@ -258,9 +258,10 @@ impl Records {
         entries.credits.iter().for_each(|credit| self.add_credit_number(credit));
         let (mut txids, is_read_again) =
             (Vec::new(), HASHES.get(&*self.store, &mined.height.0.into()).is_some());
+        let searched = if entries.deposits.is_empty() { &[][..] } else { &block.transactions };
+        let by_txid = BTreeMap::from_iter(searched.iter().map(|tx| (tx.txid, tx)));
         for coins in entries.deposits.chunk_by(|a, b| a.outpoint.txid == b.outpoint.txid) {
-            let tx = block.transactions.iter().find(|tx| tx.txid == coins[0].outpoint.txid);
-            let arrivals = match tx {
+            let arrivals = match by_txid.get(&coins[0].outpoint.txid) {
                 Some(forward) if entries.forwards.contains(&forward.txid) => {
                     let credited = coins.iter().filter(|coin| !coin.claims.is_empty());
                     credited.flat_map(|coin| forwarded(coin.outpoint, forward, mined)).collect()
