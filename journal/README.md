@@ -136,6 +136,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 
 - [basalt](basalt.md): keeping the simulated Bitcoin out of the measurement.
 - [lab](lab.md), [stories](stories.md) and [several-machines](several-machines.md): faults on real processes.
+- [lab-for-unattended-years](lab-for-unattended-years.md): upgrades, coinbases and dropped deposits in the lab, and checking a large vault.
 - [power-loss-and-regions](power-loss-and-regions.md): the two questions that took separate machines.
 - [checker](checker.md): a judge that shares no code with the system.
 - [oracle](oracle.md): one check of the promises for the lab and the simulation.
@@ -573,6 +574,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [backups-never-see-a-forward](bug-backups-never-see-a-forward.md): on a sped-up network, later devices never stepped in for forwards.
 - [wallet-needs-basalt](bug-wallet-needs-basalt.md): without Basalt, the wallet made no request.
 - [starved-flood-is-no-flood](bug-starved-flood-is-no-flood.md): on a starved machine, the test of a gossip flood sends too little to be one.
+- [stampede-of-derivations](bug-stampede-of-derivations.md): on a busy machine, test nodes gave up sharing a derivation, and a set never took office.
 - [lab-takes-a-failure-for-no-committee](bug-lab-takes-a-failure-for-no-committee.md): the lab took a failed last question for the answer that nobody had taken office.
 - [cancelled-request-is-called-expiring](bug-cancelled-request-is-called-expiring.md): a node that was behind advised signing a cancelled request again.
 - [dust-slows-every-block](bug-dust-slows-every-block.md): a stranger's dust made each Basalt block slow for a node that was catching up.

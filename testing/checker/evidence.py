@@ -185,6 +185,10 @@ class Evidence:
         return basalt.replay(self.basalt)
 
     @cached_property
+    def mature_at(self) -> dict[str, int]:
+        return basalt.mature_heights(self.basalt)
+
+    @cached_property
     def mined_at(self):
         return {tx.txid: height for height, block in enumerate(self.basalt) for tx in block.transactions}
 

@@ -45,11 +45,13 @@ def deposits_in(tx, signer_sets, has_second_rules):
         named[account] += sats
     to_vault = [(output.sats, signer_sets[output.script].epoch, vout) for vout, output in enumerate(tx.outputs) if output.script in signer_sets]
     looks_forwarded = len(tx.outputs) == 3 and (tx.outputs[1].script, tx.outputs[1].sats) == (tx.outputs[0].script, 330)
+    meant, largest = named.copy(), max(to_vault, default=None)
+    for key, sats in (entry for output in tx.outputs if to_vault for entry in read_wrapped_memo(output.script)):
+        meant[account_name(key)] += sats
     for value, _, vout in to_vault:
-        shares, is_lenient = named.copy(), not looks_forwarded and has_second_rules(signer_sets[tx.outputs[vout].script])
-        for key, sats in (entry for output in tx.outputs if is_lenient for entry in read_wrapped_memo(output.script)):
-            shares[account_name(key)] += sats
+        is_lenient = not looks_forwarded and has_second_rules(signer_sets[tx.outputs[vout].script])
+        shares = meant if is_lenient else named
         if is_lenient and len(shares) == 1:
             yield vout, *shares, value
-        elif vout == max(to_vault)[2] and shares.total() <= value:
+        elif vout == largest[2] and shares.total() <= value:
             yield from ((vout, account, sats) for account, sats in shares.items())

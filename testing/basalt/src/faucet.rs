@@ -4,6 +4,7 @@
 //! even when a reorg returns a few blocks of them. It saves nothing: the ledger says which coins it has.
 //!
 //! A rise of the market can leave a payment waiting on every coin. So it keeps spares that never pay, and splits one when it runs dry.
+//! A reorg that undoes a split joins all the payments from it in one cluster, and drops those that do not fit.
 
 use std::collections::VecDeque;
 

@@ -24,6 +24,7 @@ CHECKS = {
     "the books balance": books.books_balance,
     "deposits are credited": deposits.credited_in_full_and_no_sooner,
     "credits are exact": deposits.each_deposit_is_reported,
+    "no deposit vanishes": deposits.no_deposit_vanishes,
     "forwards are exact": forwards.forwards_are_exact,
     "undone credits": rewinds.undone_credits_are_explained,
     "the baton goes first": deposits.baton_goes_first,

@@ -1,6 +1,7 @@
 """Promise 4 and the balance sheet, from Basalt's own coins."""
 
 from bisect import bisect_right
+from collections import Counter
 from functools import cache, partial
 from itertools import pairwise
 
@@ -36,7 +37,7 @@ def has_outstayed(run, outpoint):
     retired = handovers[FORWARDING_SETS - 1 if is_connector else 0 :]
     if not retired:
         return False
-    since = max(run.mined_at[outpoint.txid], retired[0])
+    since = max(run.mature_at.get(outpoint.txid, run.mined_at[outpoint.txid]), retired[0])
     return sum(since < at <= tip - CONFIRMATIONS for at in handovers) >= 2 or tip > since + 4 * dust_period(run)
 
 
@@ -58,11 +59,16 @@ def nothing_stranded(run):
         return run.coin(outpoint).sats <= rate * run.owner(outpoint).largest_input_vbytes()
 
     dust, is_affordable = 0, is_dust_within_budget(run, is_small)
+    # A coinbase cannot move before it matures, and a fee output may wait for each.
+    young = {outpoint for outpoint in unspent if run.mature_at.get(outpoint.txid, 0) >= len(run.basalt)}
+    may_wait = Counter(unspent[outpoint].script for outpoint in young)
     for outpoint, coin in unspent.items():
         owner = run.signer_sets.get(coin.script)
-        if owner and owner is not home:
+        if owner and owner is not home and outpoint not in young:
             dust += 1
-            if not is_small(outpoint) or (is_affordable and outpoint in run.vault_coins and has_outstayed(run, outpoint)):
+            if outpoint in run.fee_outputs and may_wait[coin.script]:
+                may_wait[coin.script] -= 1
+            elif not is_small(outpoint) or (is_affordable and outpoint in run.vault_coins and has_outstayed(run, outpoint)):
                 yield "left at an old address", f"{coin.sats} sat in {outpoint}, epoch {owner.epoch}"
     # The newest set may have taken office as the run stopped. The one before it has had an epoch.
     due = sorted({line["epoch"] for line in run.committees})[-2:-1]

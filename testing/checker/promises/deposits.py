@@ -2,10 +2,12 @@
 
 import math
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Generator
 from dataclasses import dataclass, field, replace
 from functools import partial
 
+from evidence import Evidence
 from formats import deposits_in, memo_entries
 from reader.basalt import Outpoint
 from reader.op_returns import Commitment
@@ -142,6 +144,23 @@ def each_deposit_is_reported(run):
         elif line["credited_basalt_height"] < credit.height + CONFIRMATIONS - 1:
             yield "credited too soon", f"{line}, with its money at the baton's address from {credit.height}"
     return f"{len(credited)} of {len(run.deposits)} deposits were credited"
+
+
+def no_deposit_vanishes(run: Evidence) -> Generator[tuple[str, str], None, str]:
+    """A depositor whose payment Basalt drops pays again. So in a finished run each is mined, unless it was taken back or still waits."""
+    excused = {line["output"] for line in run.recorded("taken_back")} | {output for line in run.recorded("unmined") for output in line["outputs"]}
+    outputs = {line["event"]: line["output"] for line in run.recorded("deposit") + run.deposits if line.get("output") and "event" in line}
+    if any(line["finished"] for line in run.recorded("end")):
+        for event, output in outputs.items():
+            if Outpoint.parse(output).txid not in run.mined_at and output not in excused:
+                yield "never mined", f"{output}, of event {event}"
+    events = Counter(outputs.values())
+    yield from (("one payment for two deposits", output) for output, count in events.items() if count > 1 and Outpoint.parse(output).txid in run.mined_at)
+    # Paying again can give the very same transaction.
+    for line in (line for line in run.recorded("dropped") if line["output"] not in events):
+        if Outpoint.parse(line["output"]).txid in run.mined_at:
+            yield "deposited twice", str(line)
+    return f"{len(outputs)} deposits and top-ups, after {len(run.recorded('dropped'))} that Basalt dropped"
 
 
 def baton_goes_first(run):

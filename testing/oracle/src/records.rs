@@ -31,6 +31,8 @@ pub struct Records {
     pub orders: BTreeMap<usize, TxOut>,
     /// The request of each event that was signed.
     pub submitted: BTreeMap<usize, Submitted>,
+    /// The payments of any kind that must be on Basalt's final chain: their senders did not take them back, and they wait in no mempool.
+    pub deposits: BTreeSet<OutPoint>,
     /// The payments that clients made to their deposit addresses.
     pub address_deposits: BTreeMap<OutPoint, AddressDeposit>,
     /// The producer keys that were replaced, by the request that says so.
@@ -67,6 +69,7 @@ impl Records {
             depth12: BTreeMap::new(),
             orders: BTreeMap::new(),
             submitted: BTreeMap::new(),
+            deposits: BTreeSet::new(),
             address_deposits: BTreeMap::new(),
             replaced: BTreeMap::new(),
             committees: Vec::new(),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::script::PushBytesBuf;
 use bitcoin::{Block, OutPoint, Script, ScriptBuf, Transaction, TxIn, TxOut, Txid};
 use chain::Params;
@@ -25,6 +26,8 @@ pub struct Coin {
     pub made: BasaltHeight,
     /// Its transaction's place in that block.
     pub index: usize,
+    /// The block after which it can be spent. For a coinbase, that is the one which gives it 100 confirmations.
+    pub mature_at: BasaltHeight,
     /// The transaction that spent it, by its place in [`VaultHistory::spends`].
     pub spent_by: Option<usize>,
     /// Each account's share of it by its transaction's memo, before the deposit fee.
@@ -173,6 +176,11 @@ impl VaultHistory {
         self.unspent().filter(move |coin| !(coin.is_connector() && have_one.insert(coin.epoch)))
     }
 
+    /// Whether this is a mined Taproot output outside the vault that nobody has spent.
+    pub(crate) fn is_unspent_outside(&self, outpoint: &OutPoint) -> bool {
+        self.outside.contains_key(outpoint)
+    }
+
     /// The transaction that spent `coin`.
     pub fn spender(&self, coin: &Coin) -> Option<&Spend> {
         self.spends.get(coin.spent_by?)
@@ -232,21 +240,25 @@ impl VaultHistory {
             made.iter().max_by_key(|(_, coin)| (coin.value, coin.epoch)).map(|&(&outpoint, _)| outpoint);
         let looks_forwarded = matches!(&transaction.output[..], [first, second, _]
             if first.script_pubkey == second.script_pubkey && Sats::from(second.value) == CONNECTOR);
+        let meant = Vec::from_iter(
+            transaction.output.iter().cloned().chain(transaction.output.iter().filter_map(unwrapped)),
+        );
+        let (exact, lenient) = (chain::memo_amounts(&transaction.output), chain::memo_amounts(&meant));
         let deposits = Vec::from_iter(made.into_iter().map(|(&outpoint, coin)| {
             let posts =
                 |(payout, it): (&Spend, Commitment)| it.rules.is_some() && payout.height < self.read_at(coin);
             let is_lenient = !coin.is_from_signers
                 && !looks_forwarded
                 && (starts_under_second_rules || self.commitments().any(posts));
-            let mut outputs = transaction.output.clone();
-            outputs.extend(transaction.output.iter().filter(|_| is_lenient).filter_map(unwrapped));
-            let mut named = chain::memo_amounts(&outputs);
-            if is_lenient && named.len() == 1 {
-                named.values_mut().for_each(|amount| *amount = coin.value);
-            } else if Some(outpoint) != largest || named.values().sum::<Sats>() > coin.value {
-                named.clear();
-            }
-            (outpoint, named)
+            let named = if is_lenient { &lenient } else { &exact };
+            let shares = if is_lenient && named.len() == 1 {
+                named.keys().map(|&account| (account, coin.value)).collect()
+            } else if Some(outpoint) == largest && named.values().sum::<Sats>() <= coin.value {
+                named.clone()
+            } else {
+                BTreeMap::new()
+            };
+            (outpoint, shares)
         }));
         for (outpoint, named) in deposits {
             self.coins.entry(outpoint).and_modify(|coin| coin.deposits = named);
@@ -272,6 +284,8 @@ impl VaultHistory {
     fn connect(&mut self, height: BasaltHeight, index: usize, transaction: &Transaction) {
         let txid = transaction.compute_txid();
         let is_payout = self.is_next_payout(transaction);
+        // What the first block grants can be spent at once.
+        let is_mined_coinbase = transaction.is_coinbase() && height > BasaltHeight::ZERO;
         let (mut taken, mut fee_outputs_spent) = (None, Sats::ZERO);
         for input in &transaction.input {
             if let Some(coin) = self.coins.get_mut(&input.previous_output) {
@@ -297,6 +311,7 @@ impl VaultHistory {
                 value,
                 made: height,
                 index,
+                mature_at: if is_mined_coinbase { height.plus(COINBASE_MATURITY - 1) } else { height },
                 spent_by: None,
                 deposits: BTreeMap::new(),
                 baton_then,

@@ -1,21 +1,26 @@
 //! The fields and events of a scenario in which nobody is on call. The lab and the independent checker both judge each run.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::time::{Duration, Instant};
 
+use bitcoin::consensus::encode::deserialize_hex;
+use bitcoin::{Block, OutPoint, Transaction, Txid};
+use lab::cluster::{Derivation, ProcessId};
+use lab::run::{Options, Session};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::scenarios::{lines, withdraw};
-use crate::stage::{check_independently, wait_for_turn};
+use crate::stage::{TIMEOUT, check_independently, wait_for_turn};
 
 const LARKSPUR: &str = env!("CARGO_BIN_EXE_larkspur");
 
-/// Plays a small network with these `fields`. Key 3 shares a process with key 0.
-fn play(dir: &TempDir, fields: Value, flags: &[&str]) -> Output {
+/// A small network with these `fields`. On three processes, key 3 shares one with key 0.
+fn file(fields: &Value) -> String {
     let mut file = json!({
         "vault_outputs": [400_000_000, 90_000_000, 7_000_000],
         "producers": [0.1, 0.3, 0.2, 0.4],
@@ -23,7 +28,11 @@ fn play(dir: &TempDir, fields: Value, flags: &[&str]) -> Output {
         "epoch_blocks": 100,
     });
     file.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
-    fs::write(dir.path().join("in.json"), file.to_string()).unwrap();
+    file.to_string()
+}
+
+fn play(dir: &TempDir, fields: Value, flags: &[&str]) -> Output {
+    fs::write(dir.path().join("in.json"), file(&fields)).unwrap();
     let _turn = wait_for_turn();
     let mut command = Command::new(LARKSPUR);
     command.args(["scenario", "in.json", "--out", "out", "--nodes", "3", "--speed", "200"]);
@@ -185,4 +194,114 @@ fn a_key_without_a_signer_goes_on_mining_and_the_other_key_of_its_process_goes_o
     let later =
         lines(&dir, "larkspur-blocks.jsonl").into_iter().filter(|it| it["produced_ms"].as_u64() > since);
     assert!(later.into_iter().any(|block| block["producer"] == json!(keys[3])));
+}
+
+fn deposit(at: u32, account: u32, via: &str, is_coinbase: bool) -> Value {
+    json!({"at": at, "do": "deposit", "account": account, "sats": 3_000_000, "via": via, "coinbase": is_coinbase})
+}
+
+/// Each deposit's transaction on Basalt's final chain, which must pay it at its `output`.
+fn mined_deposits(dir: &TempDir) -> Vec<Transaction> {
+    let blocks = fs::read_to_string(dir.path().join("out/basalt-blocks.hex")).unwrap();
+    let mined = blocks.lines().flat_map(|line| deserialize_hex::<Block>(line).unwrap().txdata);
+    let mined = BTreeMap::from_iter(mined.map(|tx| (tx.compute_txid(), tx)));
+    let find = |line: Value| {
+        let OutPoint { txid, vout } = line["output"].as_str().unwrap().parse().unwrap();
+        assert_eq!(mined[&txid].output[vout as usize].value.to_sat(), 3_000_000);
+        mined[&txid].clone()
+    };
+    lines(dir, "deposits.jsonl").into_iter().map(find).collect()
+}
+
+#[test]
+fn coinbases_pay_deposits_of_both_kinds_and_the_run_ends_before_they_mature() {
+    let dir = TempDir::new().unwrap();
+    let deposits = [(1, "memo"), (2, "memo"), (3, "address"), (3, "address")];
+    let deposits = deposits.map(|(account, via)| deposit(30, account, via, true));
+    let events =
+        [deposits.as_slice(), &[deposit(30, 4, "address", false), withdraw(3_300, "p2tr", 70_000)]].concat();
+
+    let figures = passes(&dir, json!({"events": events}), &[]);
+
+    let mined = mined_deposits(&dir);
+    assert_eq!(Vec::from_iter(mined.iter().map(Transaction::is_coinbase)), [true, true, true, true, false]);
+    assert_ne!(mined[0], mined[1], "two memos in one coinbase would credit nobody");
+    assert!(report(&dir)["run"]["basalt_height"].as_u64() < Some(100));
+    assert!(!figures["recycles"].as_array().unwrap().is_empty());
+    assert_eq!(
+        (&figures["address_deposits"]["paid"], &figures["address_deposits"]["credited"]),
+        (&json!(3), &json!(1))
+    );
+}
+
+fn is_deposit(tx: &Transaction) -> bool {
+    tx.output.iter().any(|output| output.value.to_sat() == 3_000_000)
+}
+
+async fn mine_a_coinbase(basalt: &basalt::control::Client) -> Transaction {
+    let hash = basalt.mine(1).await.unwrap()[0];
+    let block: String = basalt.rpc("getblock", json!([hash, 0])).await.unwrap();
+    deserialize_hex::<Block>(&block).unwrap().txdata.remove(0)
+}
+
+async fn deposits_in_the_mempool(basalt: &basalt::control::Client) -> usize {
+    let mut count = 0;
+    for txid in basalt.rpc::<Vec<Txid>>("getrawmempool", json!([])).await.unwrap() {
+        let hex = basalt.rpc::<String>("getrawtransaction", json!([txid])).await;
+        count += usize::from(hex.is_ok_and(|hex| is_deposit(&deserialize_hex(&hex).unwrap())));
+    }
+    count
+}
+
+async fn until(holds: impl AsyncFn() -> bool) {
+    let began = Instant::now();
+    while !holds().await {
+        assert!(began.elapsed() < TIMEOUT, "the deposits were never made");
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn depositors_pay_again_after_a_reorg_destroys_a_coinbase_and_a_restart_empties_the_mempool() {
+    let (_turn, dir) = (wait_for_turn(), TempDir::new().unwrap());
+    let kinds = [("address", true), ("memo", false), ("address", false), ("memo", false)];
+    let events =
+        Vec::from_iter((1..).zip(kinds).map(|(account, (via, coinbase))| deposit(0, account, via, coinbase)));
+    let file = file(&json!({"epoch_blocks": 2_000, "events": events}));
+    let options = Options {
+        binary: LARKSPUR.into(),
+        node_binary: None,
+        release_binary: None,
+        out: dir.path().join("out"),
+        nodes: 3,
+        speed: 200,
+        seed: 1,
+        api_address: None,
+        derivation: Derivation::SHARED,
+        measured: None,
+    };
+    let mut run =
+        Session::start(lab::Scenario::parse(file.as_bytes()).unwrap().scenario, options).await.unwrap();
+    let basalt = run.cluster().basalt().clone();
+    basalt.pause().await.unwrap();
+
+    run.fire(1);
+    until(async || is_deposit(&mine_a_coinbase(&basalt).await)).await;
+    run.fire(3);
+    until(async || deposits_in_the_mempool(&basalt).await == 3).await;
+    basalt.reorg(1).await.unwrap();
+    run.cluster_mut().kill(ProcessId::Basalt).unwrap();
+    run.cluster_mut().restart(ProcessId::Basalt).unwrap();
+    let report = run.finish().await.unwrap().report;
+
+    assert!(report.passed && report.warnings.is_empty(), "{report:#?}");
+    check_independently(&dir.path().join("out"));
+    // The last payment, and the coinbase, may have gone before their depositors had seen them.
+    assert!(report.figures.upkeep.dropped_deposits >= 2);
+    assert_eq!(
+        Vec::from_iter(mined_deposits(&dir).iter().map(Transaction::is_coinbase)),
+        kinds.map(|it| it.1)
+    );
+    let credited = lines(&dir, "deposits.jsonl").into_iter().map(|line| line["credited"].is_u64());
+    assert_eq!(Vec::from_iter(credited), [false, true, true, true]);
 }

@@ -58,6 +58,25 @@ fn it_pays_again_a_block_after_the_market_has_left_a_payment_behind_on_every_coi
     }
 }
 
+/// Bitcoin Core does the same, so whoever uses the faucet must be ready to pay again.
+#[test]
+fn a_reorg_that_undoes_a_split_drops_all_payments_from_it_that_do_not_fit_in_one_cluster() {
+    let (mut faucet, mut ledger) = (Faucet::default(), Ledger::new(Rules::default(), endowment()));
+    (0..1_100).for_each(|_| _ = pay(&mut faucet, &mut ledger, COIN));
+    ledger.set_market_rate(Rate::from_sat_per_vb(50));
+    assert_eq!(faucet.pay(&ledger, &[output(COIN)], None), Err(InsufficientFunds));
+    ledger.submit(faucet.split_spare(&ledger).unwrap()).unwrap();
+    ledger.mine();
+    let mut paid = Vec::from_iter((0..86).map(|_| pay(&mut faucet, &mut ledger, COIN)));
+    ledger.mine();
+    paid.extend((0..309).map(|_| pay(&mut faucet, &mut ledger, COIN)));
+
+    ledger.reorg(2).unwrap();
+
+    let kept = paid.iter().filter(|txid| ledger.mempool().get(txid).is_some()).count();
+    assert_eq!((kept, paid.len() - kept), (ledger.rules().max_cluster_transactions - 1, 23 + 309));
+}
+
 #[test]
 fn the_largest_payment_is_not_put_behind_others_with_which_it_would_be_refused() {
     let (mut faucet, mut ledger) =

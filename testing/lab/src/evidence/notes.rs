@@ -16,12 +16,14 @@ pub struct Notes {
     pub warnings: Vec<String>,
     /// Answers of nodes that were seen to be wrong during the run.
     pub wrong_answers: Vec<String>,
-    /// The output that each event paid to the vault or to a deposit address.
+    /// The output that each event last paid to the vault or to a deposit address.
     pub deposits: BTreeMap<usize, OutPoint>,
     /// Those of them that paid a deposit address.
     pub address_deposits: BTreeMap<OutPoint, AddressDeposit>,
     /// Those of them that their clients announced.
     pub announced: BTreeSet<OutPoint>,
+    /// How many payments Basalt dropped, so that their depositors paid again.
+    pub dropped_deposits: usize,
     /// When a node was first seen with each new sealed height.
     pub sealed: BTreeMap<Height, Millis>,
     /// The round that decided each seal that was read, by the height of its block.

@@ -1,6 +1,7 @@
 //! `history.jsonl`: every request, answer and fault of a run, for a checker that someone else writes.
 //! `docs/scenarios.md` describes each kind of line.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
@@ -95,6 +96,14 @@ pub(crate) enum Entry<'a> {
         #[serde(skip_serializing_if = "Option::is_none")]
         max_fee: Option<Sats>,
     },
+    Dropped {
+        event: usize,
+        output: OutPoint,
+    },
+    TakenBack {
+        event: usize,
+        output: OutPoint,
+    },
     Announced {
         node: NodeId,
         output: OutPoint,
@@ -124,6 +133,10 @@ pub(crate) enum Entry<'a> {
     End {
         finished: bool,
         reason: Option<&'a str>,
+    },
+    /// The deposits that still waited in Basalt's mempool at the end.
+    Unmined {
+        outputs: &'a BTreeSet<OutPoint>,
     },
     /// A node's committees, if one more has taken office since the end.
     Committees {
@@ -203,6 +216,10 @@ impl History {
                     .address_deposits
                     .insert(output, AddressDeposit { epoch, account, max_fee, customer: None });
             }
+        }
+        if let Entry::Dropped { output, .. } = entry {
+            inner.notes.address_deposits.remove(&output);
+            inner.notes.dropped_deposits += 1;
         }
         if let Entry::Operator { .. } = entry {
             inner.notes.operator_actions += 1;

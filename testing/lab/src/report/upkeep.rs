@@ -1,4 +1,4 @@
-//! What was done to keep a network going: restarts, new nodes, operators' words and new rules.
+//! What was done to keep a network going: restarts, new nodes, repeated deposits, operators' words and new rules.
 
 use serde::Serialize;
 
@@ -14,6 +14,8 @@ pub struct Upkeep {
     pub recoveries: Vec<Recovery>,
     /// For each follower, the real seconds from its `join` until it was ready, if it ever was.
     pub joins: Vec<Option<f64>>,
+    /// How many payments Basalt dropped, so that their depositors paid again.
+    pub dropped_deposits: usize,
     /// How often an operator confirmed a disk or overrode.
     pub operator_actions: usize,
     /// The version of the rules that is in force on the final chain.
@@ -27,6 +29,7 @@ impl Upkeep {
                 evidence.recoveries.iter().filter(|it| !matches!(it.node, NodeId::Follower(_))).copied(),
             ),
             joins: (0..scenario.joins()).map(|number| seconds_to_join(evidence, number)).collect(),
+            dropped_deposits: evidence.notes.dropped_deposits,
             operator_actions: evidence.notes.operator_actions,
             rules: analysis.audit.rules.values().copied().max().unwrap_or_default(),
         }

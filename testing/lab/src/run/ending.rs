@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use api::{AddressRole, Committee, Status, SyncState, VaultAddress, VaultSummary};
-use bitcoin::Txid;
 use oracle::Books;
-use primitives::{BasaltHeight, Height};
+use primitives::{BasaltHeight, Epoch, Height};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -18,6 +17,7 @@ use crate::cluster::NodeId;
 use crate::faults::injector::sitting_device;
 use crate::observe::network::Endpoint;
 use crate::observe::watcher;
+use crate::users::depositors::Standing;
 
 const POLL: Duration = Duration::from_millis(200);
 /// With very short epochs, two of them may pass without a Basalt block. Luck alone must not fail a run.
@@ -44,6 +44,7 @@ pub(super) struct FinalState {
     pub(super) vault: VaultSummary,
     /// How many payments to deposit addresses are so small that they may or may not be forwarded.
     small_deposits: usize,
+    pub(super) payments: Standing,
 }
 
 /// Where the three clocks stood at some moment.
@@ -64,7 +65,7 @@ impl Player {
         let (mut last_block, mut done_since, mut halted_since) = (countdown, None, None);
         let (mut hurried, hurry_every) =
             (countdown.instant, self.network.genesis.real_time(HURRIED_BLOCK_SECONDS));
-        let mut forwarded = 0;
+        let mut progress = 0;
         let mut replacing = (self.replacements.left(), countdown.instant);
         loop {
             self.keep_house();
@@ -75,8 +76,8 @@ impl Player {
             if replacing.0 != self.replacements.left() {
                 (replacing, countdown) = ((self.replacements.left(), now.instant), now);
             }
-            // A set forwards only so many deposits in a block, so a burst of them can outlast short epochs.
-            if std::mem::replace(&mut forwarded, self.background.address_deposits().forwarded()) < forwarded {
+            // A set forwards only so many deposits in a block, and a coinbase has one memo, so a burst can outlast short epochs.
+            if std::mem::replace(&mut progress, self.background.depositors().progress()) < progress {
                 countdown = now;
             }
             if self.cut_at.is_some() && now.instant - hurried >= Duration::from_millis(hurry_every.0) {
@@ -86,13 +87,13 @@ impl Player {
             let waiting_for = match self.closing().await {
                 Ok(closing) => {
                     let grace_blocks = LOOSE_END_BLOCKS
-                        + self.blocks_for_dust(&closing.vault).max(self.blocks_for_rules(&closing.status));
+                        + self.blocks_for_dust(&closing).max(self.blocks_for_rules(&closing.status));
                     let may_wait = now.basalt < done_since.get_or_insert(now.basalt).plus(grace_blocks);
                     // The work was done in time, so a recycle that begins during the extra wait gets its own two epochs.
                     if may_wait {
                         countdown = now;
                     }
-                    match self.loose_end(&closing).await.filter(|_| may_wait) {
+                    match self.loose_end(&closing).filter(|_| may_wait) {
                         Some(loose_end) => loose_end,
                         None => match self.freeze().await {
                             Ok(closing) => return Ok(closing),
@@ -139,9 +140,9 @@ impl Player {
         if is_coming { self.two_epochs_on_basalt() as u32 } else { 0 }
     }
 
-    fn blocks_for_dust(&self, vault: &VaultSummary) -> u32 {
+    fn blocks_for_dust(&self, FinalState { vault, payments, .. }: &FinalState) -> u32 {
         let blocks = self.two_epochs_on_basalt();
-        let has_dust = dust(&vault.addresses) > 0;
+        let has_dust = dust(&vault.addresses, &payments.maturing_at) > 0;
         if has_dust && blocks <= MOST_BLOCKS_FOR_DUST { blocks.max(LEAST_BLOCKS_FOR_DUST) as u32 } else { 0 }
     }
 
@@ -196,8 +197,12 @@ impl Player {
             return Err(alarm);
         }
         let (background, unsaved) = (self.background.unfinished(), self.clients.unsaved());
-        let deposits = timeout(CATCH_UP, self.background.address_deposits().waiting()).await;
-        let deposits = deposits.ok().and_then(Result::ok).ok_or("Basalt cannot be read")?;
+        let depositors = self.background.depositors();
+        // In this order, so that a payment which is made in between is not missed by both.
+        let deposits =
+            async { anyhow::Ok((depositors.review().await?, depositors.by_address.waiting().await?)) };
+        let (payments, deposits) =
+            timeout(CATCH_UP, deposits).await.ok().and_then(Result::ok).ok_or("Basalt cannot be read")?;
         let (endpoint, _) = self.network.front_runner().ok_or("no node answers")?;
         let status =
             self.network.status(&endpoint).await.ok_or("the node that is furthest along does not answer")?;
@@ -220,6 +225,7 @@ impl Player {
         });
         for (count, what) in [
             (background as u64, "events are still under way"),
+            (payments.unpaid as u64, "deposits have yet to be paid"),
             (self.replacements.left() as u64, "devices are not replaced"),
             (self.unready_followers(&endpoint, &status) as u64, "followers have not become ready"),
             (unsaved as u64, "requests are not saved"),
@@ -233,23 +239,21 @@ impl Player {
                 return Err(format!("{count} {what}{why}"));
             }
         }
-        Ok(FinalState { endpoint, status, vault, small_deposits: deposits.small })
+        Ok(FinalState { endpoint, status, vault, small_deposits: deposits.small, payments })
     }
 
     /// What is still worth a short wait, since it makes for books and committees that are easier to audit.
-    async fn loose_end(
+    fn loose_end(
         &self,
-        FinalState { status, vault, small_deposits, .. }: &FinalState,
+        FinalState { status, vault, small_deposits, payments, .. }: &FinalState,
     ) -> Option<String> {
-        let mempool = self.network.basalt.rpc::<BTreeSet<Txid>>("getrawmempool", json!([]));
-        let mempool = timeout(CATCH_UP, mempool).await.ok()?.ok()?;
-        let unmined = self.background.deposits_sent().iter().filter(|txid| mempool.contains(*txid)).count();
-        let uncredited = vault.deposits.saturating_sub(vault.deposits_credited) + unmined as u64;
+        let uncredited =
+            vault.deposits.saturating_sub(vault.deposits_credited) + payments.unmined.len() as u64;
         let elected = status.election_rates.elected > status.office;
         [
             (uncredited, "deposits are not credited"),
             (*small_deposits as u64, "small deposits are not forwarded"),
-            (dust(&vault.addresses), "small coins are at old addresses"),
+            (dust(&vault.addresses, &payments.maturing_at), "small coins are at old addresses"),
             (elected.into(), "elected committee is not in office"),
             (self.operators.await_newer_rules_than(status.rules).into(), "amendment is not in force"),
             (self.laggards(status) as u64, "nodes are catching up"),
@@ -328,15 +332,15 @@ impl Player {
 }
 
 /// How many coins at old addresses are worth a short wait. Each handover leaves one connector for the next to sweep, so a run that
-/// waited for those would never be done.
-fn dust(addresses: &[VaultAddress]) -> u64 {
+/// waited for those would never be done. Nor does it wait at an address where a coinbase is `maturing`.
+fn dust(addresses: &[VaultAddress], maturing: &BTreeSet<Epoch>) -> u64 {
     let old = addresses.iter().filter(|it| it.role == AddressRole::Retired && it.value > oracle::CONNECTOR);
-    old.map(|address| address.coins as u64).sum()
+    old.filter(|it| !maturing.contains(&it.epoch)).map(|address| address.coins as u64).sum()
 }
 
 #[cfg(test)]
 mod tests {
-    use primitives::{Epoch, Sats};
+    use primitives::Sats;
 
     use super::*;
 
@@ -353,6 +357,6 @@ mod tests {
             deadline: BasaltHeight::ZERO,
             sweep_delay: None,
         };
-        assert_eq!([330, 331].map(|sats| dust(&[holding(sats)])), [0, 1]);
+        assert_eq!([330, 331].map(|sats| dust(&[holding(sats)], &BTreeSet::new())), [0, 1]);
     }
 }

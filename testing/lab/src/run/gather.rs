@@ -8,7 +8,7 @@ use anyhow::Context;
 use basalt::log::Event;
 use bitcoin::consensus::deserialize;
 use bitcoin::hex::FromHex;
-use bitcoin::{Block, BlockHash, Transaction};
+use bitcoin::{Block, BlockHash, OutPoint, Transaction};
 use futures::{StreamExt, TryStreamExt};
 use oracle::{Books, Records, Totals};
 use primitives::{FeeRate, Key, Sats};
@@ -38,11 +38,7 @@ impl Player {
         let network = self.network.clone();
         let (history, ended) = (&network.history, crate::time::now());
         let warn = |what: &str, error: anyhow::Error| history.warn(format!("{what}: {error:#}"));
-        history.record(Entry::End {
-            finished: ending.is_ok(),
-            reason: ending.as_ref().err().map(String::as_str),
-        });
-        self.cluster.crashes().into_iter().for_each(|(_, crash)| history.warn(crash));
+        let deposits = self.note_end(ending.as_ref().map(|(closing, _)| closing));
         let mut usage = self.cluster.usage();
         let metrics = crate::observe::metrics::read(&network).await;
         // For a node on another machine there is only its own word.
@@ -87,6 +83,7 @@ impl Player {
             larkspur,
             orders,
             submitted,
+            deposits,
             address_deposits: notes.address_deposits.clone(),
             replaced,
             committees: committees.into_iter().map(|(node, list)| (node.to_string(), list)).collect(),
@@ -105,6 +102,19 @@ impl Player {
             recoveries: std::mem::take(&mut view.recoveries),
             notes,
         }
+    }
+
+    /// Writes how the run ended, and returns the deposits that must be on Basalt's final chain.
+    fn note_end(&mut self, ending: Result<&FinalState, &String>) -> BTreeSet<OutPoint> {
+        let history = &self.network.history;
+        history.record(Entry::End { finished: ending.is_ok(), reason: ending.err().map(String::as_str) });
+        let unmined = ending.map(|closing| closing.payments.unmined.clone()).unwrap_or_default();
+        if !unmined.is_empty() {
+            history.record(Entry::Unmined { outputs: &unmined });
+            history.warn(format!("{} deposits still wait in Basalt's mempool", unmined.len()));
+        }
+        self.cluster.crashes().into_iter().for_each(|(_, crash)| history.warn(crash));
+        &self.background.depositors().outputs() - &unmined
     }
 
     async fn dismiss_users(&mut self) {

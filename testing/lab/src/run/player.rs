@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use basalt::Rate;
-use primitives::{Height, Key, Sats};
+use primitives::{Height, Sats};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -174,10 +174,13 @@ impl Player {
             }
             Action::Transfer { account, to, sats } => self.clients.transfer(event, account, to, sats),
             Action::Advertise { account } => self.clients.advertise(event, account),
-            Action::Deposit { account, sats, epoch_lag, via } => {
-                self.deposit(event, Some(self.network.keyring.account(account).key()), sats, epoch_lag, via);
+            Action::Deposit { account, sats, epoch_lag, via, coinbase } => {
+                let account = Some(self.network.keyring.account(account).key());
+                let deposit =
+                    Deposit { account, epoch_lag, via, is_coinbase: coinbase, ..self.top_up(event, sats) };
+                self.background.depositors().deposit(deposit);
             }
-            Action::TopUp { sats } => self.deposit(event, None, sats, 0, Via::Memo),
+            Action::TopUp { sats } => self.background.depositors().deposit(self.top_up(event, sats)),
             Action::Feerate { sat_per_vb } => {
                 self.market = sat_per_vb;
                 self.background.control_basalt(event);
@@ -212,10 +215,10 @@ impl Player {
 
     /// Depositors never bump a fee, so one who could be left behind for good by the market outbids it now. An outage can put its
     /// payment off until any later dip, so it does not leave the rate to the faucet if there is one.
-    fn deposit(&self, event: usize, account: Option<Key>, sats: Sats, epoch_lag: u32, via: Via) {
+    fn top_up(&self, event: usize, sats: Sats) -> Deposit {
         let bid = self.closing_market.max(self.market + 0.1);
         let rate = Rate::try_from(bid).ok().filter(|_| self.lowest_market < self.closing_market);
-        self.background.deposit(Deposit { event, account, sats, epoch_lag, via, rate });
+        Deposit { event, account: None, sats, epoch_lag: 0, via: Via::Memo, is_coinbase: false, rate }
     }
 
     fn sabotage(&mut self, event: usize, action: &Action) {

@@ -1,32 +1,28 @@
 //! Events that take a while. They are done in the background, each kind in its order, and never hold up the clock.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use basalt::Rate;
 use basalt::control::Error;
-use bitcoin::Txid;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
 use crate::faults::forks::ForkMiner;
 use crate::observe::network::Network;
 use crate::scenario::{Action, Ledger, Scenario};
-use crate::users::address_deposits::AddressDeposits;
 use crate::users::clients::Clients;
-use crate::users::depositors::{self, Deposit};
+use crate::users::depositors::Depositors;
 use crate::users::double_spend;
 use crate::users::fill;
 use crate::users::pin;
 
-const MAX_DEPOSITS_AT_ONCE: usize = 64;
 const RETRY: Duration = Duration::from_millis(50);
 
 /// The queues. None can grow longer than the scenario's list of events.
 pub(super) struct Tasks {
     work: Arc<Work>,
-    deposits: UnboundedSender<Deposit>,
     forks: UnboundedSender<(usize, Vec<f64>)>,
     controls: UnboundedSender<usize>,
 }
@@ -35,8 +31,7 @@ struct Work {
     network: Arc<Network>,
     scenario: Arc<Scenario>,
     unfinished: AtomicUsize,
-    deposits_sent: Mutex<Vec<Txid>>,
-    address_deposits: Arc<AddressDeposits>,
+    depositors: Arc<Depositors>,
 }
 
 impl Tasks {
@@ -46,24 +41,16 @@ impl Tasks {
         seed: u64,
         tasks: &mut JoinSet<()>,
     ) -> Self {
-        let (unfinished, deposits_sent) = Default::default();
         let work = Arc::new(Work {
             network: network.clone(),
             scenario: scenario.clone(),
-            unfinished,
-            deposits_sent,
-            address_deposits: Arc::new(AddressDeposits::new(network.clone(), scenario.max_deposit_fee())),
+            unfinished: AtomicUsize::new(0),
+            depositors: Depositors::spawn(network, scenario.max_deposit_fee(), tasks),
         });
-        tasks.spawn(work.address_deposits.clone().look_after());
-        let (deposits, forks, controls) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
-        tasks.spawn(work.clone().make_deposits(deposits.1));
+        let (forks, controls) = (unbounded_channel(), unbounded_channel());
         tasks.spawn(work.clone().make_forks(forks.1, seed));
         tasks.spawn(work.clone().steer_basalt(controls.1));
-        Self { work, deposits: deposits.0, forks: forks.0, controls: controls.0 }
-    }
-
-    pub(super) fn deposit(&self, deposit: Deposit) {
-        self.enqueue(&self.deposits, deposit);
+        Self { work, forks: forks.0, controls: controls.0 }
     }
 
     /// A Larkspur reorg, whose producers are drawn at `shares`.
@@ -95,12 +82,8 @@ impl Tasks {
         self.work.unfinished.load(Ordering::SeqCst)
     }
 
-    pub(super) fn deposits_sent(&self) -> Vec<Txid> {
-        self.work.deposits_sent.lock().unwrap_or_else(PoisonError::into_inner).clone()
-    }
-
-    pub(super) fn address_deposits(&self) -> &AddressDeposits {
-        &self.work.address_deposits
+    pub(super) fn depositors(&self) -> &Depositors {
+        &self.work.depositors
     }
 
     fn enqueue<T>(&self, queue: &UnboundedSender<T>, task: T) {
@@ -111,15 +94,6 @@ impl Tasks {
 }
 
 impl Work {
-    async fn make_deposits(self: Arc<Self>, mut queue: UnboundedReceiver<Deposit>) {
-        let mut due = Vec::new();
-        while let count @ 1.. = queue.recv_many(&mut due, MAX_DEPOSITS_AT_ONCE).await {
-            let sent = depositors::pay(&self.network, &self.address_deposits, std::mem::take(&mut due)).await;
-            self.deposits_sent.lock().unwrap_or_else(PoisonError::into_inner).extend(sent);
-            self.unfinished.fetch_sub(count, Ordering::SeqCst);
-        }
-    }
-
     async fn make_forks(self: Arc<Self>, mut queue: UnboundedReceiver<(usize, Vec<f64>)>, seed: u64) {
         // Not the stream that drew the warm-up epoch.
         let mut miner = ForkMiner::new(&self.network, seed);
@@ -157,8 +131,7 @@ impl Work {
                 let depth = depth.min(height);
                 let outcome = format!("replaced Basalt's newest {depth} of {height} blocks");
                 let Some(most) = lost_deposits else { return basalt.reorg(depth).await.map(|_| outcome) };
-                let sent = self.deposits_sent.lock().unwrap_or_else(PoisonError::into_inner).clone();
-                let lost = double_spend::reorg_and_take_back(basalt, depth, &sent, most).await?;
+                let lost = double_spend::reorg_and_take_back(basalt, depth, &self.depositors, most).await?;
                 Ok(format!("{outcome}, and lost {lost} deposits"))
             }
             Some(&Action::Fill { by, sat_per_vb, blocks }) => {

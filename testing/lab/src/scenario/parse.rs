@@ -177,6 +177,7 @@ struct Fields {
     sats: Option<Sats>,
     epoch_lag: Option<u32>,
     via: Option<Via>,
+    coinbase: Option<bool>,
     producer: Option<usize>,
     share: Option<f64>,
     sat_per_vb: Option<f64>,
@@ -212,6 +213,7 @@ impl Fields {
                 sats: sats?,
                 epoch_lag: self.epoch_lag.unwrap_or(0),
                 via: self.via.unwrap_or_default(),
+                coinbase: self.coinbase.unwrap_or_default(),
             },
             Verb::TopUp => Action::TopUp { sats: sats? },
             Verb::Hashrate => Action::Hashrate {

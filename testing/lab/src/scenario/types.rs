@@ -191,13 +191,15 @@ pub enum Action {
     Transfer { account: AccountId, to: AccountId, sats: Sats },
     /// `account` pays to advertise its key, which mines nothing.
     Advertise { account: AccountId },
-    /// A Basalt payment for `account`, to the address of `epoch_lag` epochs ago.
+    /// A Basalt payment for `account`, to the address of `epoch_lag` epochs ago. The next block's `coinbase` may make it.
     Deposit {
         account: AccountId,
         sats: Sats,
         epoch_lag: u32,
         #[serde(skip_serializing_if = "Via::is_memo")]
         via: Via,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        coinbase: bool,
     },
     /// A plain Basalt payment to the vault, which feeds the fee reserve.
     TopUp { sats: Sats },

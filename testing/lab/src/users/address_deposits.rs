@@ -1,19 +1,19 @@
 //! The people who pay their own deposit addresses. One whose payment is mined and not forwarded announces it to another node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use api::{AnnounceDeposit, Committee, DepositAddressQuery};
-use bitcoin::{OutPoint, ScriptBuf, Txid};
+use bitcoin::{OutPoint, ScriptBuf};
 use futures::StreamExt;
 use oracle::AddressDeposit;
 use primitives::{BasaltHeight, Bech32Key, Epoch, FeeRate, Key, Sats, VBytes};
 use serde_json::json;
 use vault::{RECLAIM_AFTER_BLOCKS, Vault};
 
-use super::basalt_scan::Scan;
+use super::basalt_scan::{Scan, Scanner};
 use crate::observe::history::Entry;
 use crate::observe::network::{CALL_TIMEOUT, Endpoint, Network};
 use crate::scenario::LONE_FORWARD;
@@ -35,7 +35,7 @@ pub(crate) struct AddressDeposits {
     payments: Mutex<Vec<Payment>>,
     /// The most of them that were ever seen to be forwarded.
     forwarded: AtomicUsize,
-    scan: tokio::sync::Mutex<Scan>,
+    scanner: Arc<Scanner>,
     /// The sets whose addresses a client had to derive for itself.
     vaults: tokio::sync::Mutex<BTreeMap<Epoch, Vault>>,
 }
@@ -62,9 +62,9 @@ pub(crate) struct Waiting {
 }
 
 impl AddressDeposits {
-    pub(crate) fn new(network: Arc<Network>, max_fee: Sats) -> Self {
-        let (scan, (payments, forwarded, vaults)) = (Scan::new(&network.genesis).into(), Default::default());
-        Self { network, max_fee, payments, forwarded, scan, vaults }
+    pub(super) fn new(network: Arc<Network>, scanner: Arc<Scanner>, max_fee: Sats) -> Self {
+        let (payments, forwarded, vaults) = Default::default();
+        Self { network, max_fee, payments, forwarded, scanner, vaults }
     }
 
     /// The set whose deposit addresses were given out `lag` sets before the last of `sets`. That is an earlier one if the baton skipped it.
@@ -72,9 +72,7 @@ impl AddressDeposits {
         if lag == 0 {
             return sets.last();
         }
-        let mut scan = self.scan.lock().await;
-        // If Basalt is down, what was read before will do.
-        _ = tokio::time::timeout(CALL_TIMEOUT, scan.catch_up(&self.network)).await;
+        let scan = self.scanner.read_if_possible().await;
         sets.iter().rev().skip(lag).find(|set| scan.holders.contains(&set.script)).or(sets.first())
     }
 
@@ -95,20 +93,18 @@ impl AddressDeposits {
         self.payments().push(Payment { outpoint, sats, asked, set: set.script.clone(), announced: None });
     }
 
-    pub(crate) fn forwarded(&self) -> usize {
+    pub(super) fn forwarded(&self) -> usize {
         self.forwarded.load(Ordering::Relaxed)
     }
 
-    /// As of Basalt's tip. A payment that Basalt has dropped waits for nothing.
+    /// As of Basalt's tip. A payment that Basalt has dropped waits for nothing, since another takes its place.
     pub(crate) async fn waiting(&self) -> anyhow::Result<Waiting> {
-        let (payments, basalt) = (self.payments().clone(), &self.network.basalt);
+        let payments = self.payments().clone();
         if payments.is_empty() {
             return Ok(Waiting::default());
         }
-        let mempool: BTreeSet<Txid> = basalt.rpc("getrawmempool", json!([])).await?;
         let (least, most) = self.charges().await?;
-        let mut scan = self.scan.lock().await;
-        scan.catch_up(&self.network).await?;
+        let (scan, mempool) = self.scanner.with_mempool().await?;
         let last_forward = payments.iter().filter_map(|it| scan.spent.get(&it.outpoint)).max().copied();
         let exists = |txid| mempool.contains(&txid) || scan.mined.contains_key(&txid);
         let waiting =
@@ -118,18 +114,17 @@ impl AddressDeposits {
     }
 
     /// Announces the overdue payments, for as long as the run lasts.
-    pub(crate) async fn look_after(self: Arc<Self>) {
+    pub(super) async fn look_after(&self) {
         loop {
             tokio::time::sleep(POLL).await;
             if self.payments().is_empty() {
                 continue;
             }
             let overdue = tokio::time::timeout(CALL_TIMEOUT, self.take_overdue()).await;
-            let this = &*self;
             let announce = |Payment { outpoint, asked, .. }| async move {
-                if let Some((endpoint, ())) = this.call(|endpoint| announce(endpoint, asked, outpoint)).await
+                if let Some((endpoint, ())) = self.call(|endpoint| announce(endpoint, asked, outpoint)).await
                 {
-                    this.network.history.record(Entry::Announced { node: endpoint.node, output: outpoint });
+                    self.network.history.record(Entry::Announced { node: endpoint.node, output: outpoint });
                 }
             };
             let overdue = overdue.ok().and_then(Result::ok).unwrap_or_default();
@@ -139,13 +134,13 @@ impl AddressDeposits {
 
     async fn take_overdue(&self) -> anyhow::Result<Vec<Payment>> {
         let (least, most) = self.charges().await?;
-        let mut scan = self.scan.lock().await;
-        scan.catch_up(&self.network).await?;
+        let scan = self.scanner.read().await?;
         let mut payments = self.payments();
         let forwarded = payments.iter().filter(|it| scan.spent.contains_key(&it.outpoint)).count();
         self.forwarded.fetch_max(forwarded, Ordering::Relaxed);
         let overdue = payments.iter_mut().filter_map(|payment| {
-            let since = payment.announced.unwrap_or_default().max(*scan.mined.get(&payment.outpoint.txid)?);
+            let since =
+                payment.announced.unwrap_or_default().max(scan.spendable_from(payment.outpoint.txid)?);
             (scan.height >= since.plus(ANNOUNCE_EVERY_BLOCKS) && payment.may_be_forwarded(&scan, least, most))
                 .then(|| {
                     payment.announced = Some(scan.height);
@@ -203,6 +198,7 @@ impl Payment {
             scan.mined.get(&self.outpoint.txid).is_none_or(|it| scan.height < it.plus(AGED_AFTER_BLOCKS));
         self.sats > (if is_young { least_charge } else { lone_charge })
             && !scan.spent.contains_key(&self.outpoint)
+            && !scan.is_immature(self.outpoint.txid)
             && scan.forwards(&self.set)
     }
 }

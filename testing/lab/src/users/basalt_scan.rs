@@ -1,26 +1,71 @@
 //! What a depositor's wallet can read from Basalt's blocks: whether its payment is mined or spent, and which sets still forward.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
 
 use anyhow::Context;
 use bitcoin::consensus::deserialize;
+use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::hex::FromHex;
-use bitcoin::{Amount, Block, BlockHash, OutPoint, Script, ScriptBuf, Txid};
+use bitcoin::{Amount, Block, BlockHash, OutPoint, Script, ScriptBuf, TxOut, Txid};
 use chain::Genesis;
 use primitives::BasaltHeight;
 use serde_json::json;
+use tokio::sync::{Mutex, MutexGuard};
 
-use crate::observe::network::Network;
+use crate::observe::network::{CALL_TIMEOUT, Network};
 
 /// How many sets keep their connector, and how many of the newest may be given one.
 const FORWARDING_SETS: usize = 7;
 const CONNECTOR: Amount = Amount::from_sat(330);
+
+/// The one [`Scan`] that all depositors share.
+pub(super) struct Scanner {
+    network: Arc<Network>,
+    scan: Mutex<Scan>,
+}
+
+impl Scanner {
+    pub(super) fn new(network: Arc<Network>) -> Self {
+        Self { scan: Scan::new(&network.genesis).into(), network }
+    }
+
+    /// As of Basalt's tip.
+    pub(super) async fn read(&self) -> anyhow::Result<MutexGuard<'_, Scan>> {
+        let mut scan = self.scan.lock().await;
+        tokio::time::timeout(CALL_TIMEOUT, scan.catch_up(&self.network)).await??;
+        Ok(scan)
+    }
+
+    /// The same, but if Basalt is down, what was read before will do.
+    pub(super) async fn read_if_possible(&self) -> MutexGuard<'_, Scan> {
+        match tokio::time::timeout(CALL_TIMEOUT, self.read()).await {
+            Ok(Ok(scan)) => scan,
+            _ => self.scan.lock().await,
+        }
+    }
+
+    /// With the mempool as it was under the same tip, so that a transaction which is in neither is gone.
+    pub(super) async fn with_mempool(&self) -> anyhow::Result<(MutexGuard<'_, Scan>, BTreeSet<Txid>)> {
+        let basalt = &self.network.basalt;
+        loop {
+            let tip: BlockHash = basalt.rpc("getbestblockhash", json!([])).await?;
+            let mempool = basalt.rpc("getrawmempool", json!([])).await?;
+            let scan = self.read().await?;
+            if scan.tip == tip {
+                return Ok((scan, mempool));
+            }
+        }
+    }
+}
 
 pub(super) struct Scan {
     pub(super) height: BasaltHeight,
     tip: BlockHash,
     pub(super) mined: HashMap<Txid, BasaltHeight>,
     pub(super) spent: HashMap<OutPoint, BasaltHeight>,
+    /// The txid and the outputs of each block's coinbase.
+    pub(super) coinbases: HashMap<BasaltHeight, (Txid, Vec<TxOut>)>,
     baton: OutPoint,
     /// The addresses of the sets that have held the baton, oldest first. It is empty until the first payout.
     pub(super) holders: Vec<ScriptBuf>,
@@ -31,18 +76,30 @@ pub(super) struct Scan {
 }
 
 impl Scan {
-    pub(super) fn new(genesis: &Genesis) -> Self {
+    fn new(genesis: &Genesis) -> Self {
         let (start, (mined, spent, holders, offices, connected)) = (&genesis.basalt, Default::default());
         Self {
             height: start.height,
             tip: start.block,
             mined,
             spent,
+            coinbases: HashMap::new(),
             baton: start.baton,
             holders,
             offices,
             connected,
         }
+    }
+
+    /// The block from which the outputs of a mined transaction can be spent in the next.
+    pub(super) fn spendable_from(&self, txid: Txid) -> Option<BasaltHeight> {
+        let mined = *self.mined.get(&txid)?;
+        let is_coinbase = self.coinbases.get(&mined).is_some_and(|&(coinbase, _)| coinbase == txid);
+        Some(if is_coinbase { mined.plus(COINBASE_MATURITY - 1) } else { mined })
+    }
+
+    pub(super) fn is_immature(&self, txid: Txid) -> bool {
+        self.spendable_from(txid) > Some(self.height)
     }
 
     /// Whether the set with this address forwards: it still has its connector, or would get one. A set that the baton skipped counts too.
@@ -58,7 +115,7 @@ impl Scan {
     }
 
     /// Reads up to Basalt's tip. After a reorg it starts again, since a run's chain is short.
-    pub(super) async fn catch_up(&mut self, network: &Network) -> anyhow::Result<()> {
+    async fn catch_up(&mut self, network: &Network) -> anyhow::Result<()> {
         let basalt = &network.basalt;
         self.offices = network.view().offices.iter().map(|office| office.script.clone()).collect();
         while self.tip != basalt.rpc::<BlockHash>("getbestblockhash", json!([])).await? {
@@ -77,6 +134,8 @@ impl Scan {
 
     fn connect(&mut self, block: &Block, first_set: &Script) {
         (self.height, self.tip) = (self.height.plus(1), block.block_hash());
+        self.coinbases
+            .extend(block.coinbase().map(|it| (self.height, (it.compute_txid(), it.output.clone()))));
         for tx in &block.txdata {
             let txid = tx.compute_txid();
             self.mined.insert(txid, self.height);

@@ -7,11 +7,13 @@ use bitcoin::Txid;
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use serde_json::json;
 
-/// Replaces the newest `depth` blocks, and double-spends the first `most` of the `deposits` that were in them. Returns how many that was.
+use super::depositors::Depositors;
+
+/// Replaces the newest `depth` blocks, and double-spends the oldest `most` of the deposits that were in them. Returns how many that was.
 pub(crate) async fn reorg_and_take_back(
     basalt: &Client,
     depth: u32,
-    deposits: &[Txid],
+    depositors: &Depositors,
     most: usize,
 ) -> Result<usize, Error> {
     // No block may come between the reorg and the double spends.
@@ -21,7 +23,7 @@ pub(crate) async fn reorg_and_take_back(
         let never_mined = mempool().await?;
         basalt.reorg(depth).await?;
         let undone = &mempool().await? - &never_mined;
-        let lost = Vec::from_iter(deposits.iter().filter(|txid| undone.contains(*txid)).take(most));
+        let lost = depositors.take_back(&undone, most);
         for txid in lost.iter().rev() {
             let hex: String = basalt.rpc("getrawtransaction", json!([txid])).await?;
             let deposit = deserialize_hex(&hex).map_err(|error| Error::Refused(error.to_string()))?;

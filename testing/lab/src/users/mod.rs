@@ -11,5 +11,6 @@ mod faucet;
 pub(crate) mod fill;
 pub(crate) mod operators;
 pub(crate) mod pin;
+mod pool;
 pub(crate) mod queue;
 pub(crate) mod replacements;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chain::BURIED_DEPTH;
-use primitives::{BasaltHeight, Key, Sats, VBytes};
+use primitives::{BasaltHeight, Epoch, Key, Sats, VBytes};
 use vault::Tier;
 
 use crate::{Audit, Books, Claims, Coin, Commitment, Promise, Records, Totals, VaultHistory};
@@ -14,7 +14,7 @@ const FORWARDING_SETS: usize = 7;
 const SHORTEST_DUST_PERIOD: u64 = 20;
 
 /// No coin at an old address is worth more than the most expensive input that could sweep it, at the closing market fee rate, and no
-/// smaller one has outstayed the dust budget.
+/// smaller one has outstayed the dust budget. A coinbase cannot move before it matures, and a fee output may wait for it.
 pub fn nothing_stranded(Audit { history, .. }: &Audit, records: &Records) -> Promise {
     let newest = records.reported_committees().map(|committee| committee.epoch).max();
     let is_old = |coin: &&Coin| coin.epoch != newest.unwrap_or_default().max(history.home);
@@ -30,11 +30,23 @@ pub fn nothing_stranded(Audit { history, .. }: &Audit, records: &Records) -> Pro
         history.coins.values().filter(|coin| !is_worth_sweeping(coin) && !coin.is_fee_output).count();
     let is_affordable = is_within_dust_budget(ever_small as u64, history, records);
     let stranded = large.chain(small.filter(|coin| is_affordable && has_outstayed(coin, history, records)));
+    let tip = BasaltHeight(records.basalt.len().saturating_sub(1) as u32);
+    let mut maturing = BTreeMap::<Epoch, usize>::new();
+    left.clone()
+        .filter(|coin| coin.mature_at > tip)
+        .for_each(|coin| *maturing.entry(coin.epoch).or_default() += 1);
+    let stranded = stranded.filter(move |coin| match maturing.get_mut(&coin.epoch) {
+        Some(waiting @ 1..) if coin.is_fee_output => {
+            *waiting -= 1;
+            false
+        }
+        _ => coin.mature_at <= tip,
+    });
     let (count, value) = (stranded.clone().count(), stranded.map(|coin| coin.value).sum::<Sats>());
     let moved =
         history.coins.values().filter(|coin| coin.epoch < history.home && coin.spent_by.is_some()).count();
     let summary = format!(
-        "{moved} coins left old addresses, where {} connectors and recent dust remain",
+        "{moved} coins left old addresses, where {} connectors, recent dust and young coinbases remain",
         left.count() - count
     );
     Promise::new("nothing_stranded", summary, Vec::new()).with_leftover(
@@ -61,7 +73,7 @@ fn has_outstayed(coin: &Coin, history: &VaultHistory, records: &Records) -> bool
     let Some(retired) = handovers.get(if coin.is_connector() { FORWARDING_SETS - 1 } else { 0 }) else {
         return false;
     };
-    let since = coin.made.max(*retired);
+    let since = coin.mature_at.max(*retired);
     let buried = handovers.iter().filter(|&&at| at > since && u64::from(at.0 + BURIED_DEPTH) <= tip);
     let epoch = params.epoch_blocks.saturating_mul(params.block_seconds) / params.basalt_block_seconds.max(1);
     buried.count() >= 2 || tip > u64::from(since.0) + 4 * epoch.max(SHORTEST_DUST_PERIOD)

@@ -8,7 +8,7 @@ use vault::AddressTerms;
 
 use crate::{AddressDeposit, Audit, CONNECTOR, Credits, Forwarded, Promise, Records, Spend, VaultHistory};
 
-/// Every forward has its proper shape, names each deposit as its address demands, and is credited as its memo says.
+/// Every forward has its proper shape, names each deposit as its address demands, and is credited as its memo says. No deposit has vanished.
 pub fn forwarded_in_full(Audit { history, credits, .. }: &Audit, records: &Records) -> Promise {
     let forwards = || history.spends.iter().filter(|spend| spend.deposits > 0);
     let misshapen = forwards().filter_map(|forward| {
@@ -19,13 +19,24 @@ pub fn forwarded_in_full(Audit { history, credits, .. }: &Audit, records: &Recor
         checked.err().map(|flaw| format!("deposit {outpoint} {flaw}"))
     });
     let breaches = misshapen.chain(wronged).chain(wrong_credits(history, credits, records)).collect();
-    let left = records.address_deposits.keys().filter(|it| !history.forwarded.contains_key(it)).count();
+    let left = records.address_deposits.keys().filter(|it| history.is_unspent_outside(it)).count();
     let (deposits, forwards) = (history.forwarded.len(), forwards().count());
     Promise::new(
         "forwards",
         format!("{deposits} deposits in {forwards} forwards; {left} more stay their owners'"),
         breaches,
     )
+    .with_leftover(never_mined(records), records)
+}
+
+/// A run that has lost deposits on Basalt has not tested what its scenario says.
+fn never_mined(records: &Records) -> Option<String> {
+    let mut lost = BTreeSet::from_iter(records.deposits.iter().map(|output| output.txid));
+    for transaction in records.basalt.iter().flat_map(|block| &block.txdata) {
+        lost.remove(&transaction.compute_txid());
+    }
+    lost.first()
+        .map(|first| format!("{} payments of depositors were never mined, such as {first}", lost.len()))
 }
 
 fn check_shape(history: &VaultHistory, records: &Records, forward: &Spend) -> Result<(), &'static str> {

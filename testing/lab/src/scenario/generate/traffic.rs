@@ -75,7 +75,13 @@ impl Traffic {
     pub(super) fn deposits_via(&mut self, via: Via, span: Range<f64>, per_hour: f64) {
         for at in self.arrivals(span, per_hour) {
             let epoch_lag = if self.rng.random_ratio(1, 30) { self.rng.random_range(1..=2) } else { 0 };
-            let action = Action::Deposit { account: self.account(), sats: self.amount(0.05), epoch_lag, via };
+            let action = Action::Deposit {
+                account: self.account(),
+                sats: self.amount(0.05),
+                epoch_lag,
+                via,
+                coinbase: false,
+            };
             self.event(at, action);
         }
     }
