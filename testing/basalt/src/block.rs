@@ -1,13 +1,14 @@
-//! Assembling blocks that Bitcoin's own tools accept: coinbase, commitments and proof of work.
+//! Assembling blocks that Bitcoin's own tools accept: coinbase, commitments, signature and proof of work.
 
 use bitcoin::block::{Header, Version};
 use bitcoin::hashes::Hash;
 use bitcoin::opcodes::all::OP_RETURN;
 use bitcoin::script::Builder;
 use bitcoin::{
-    Amount, Block, BlockHash, CompactTarget, ScriptBuf, Transaction, TxIn, TxMerkleNode, TxOut, Witness,
-    absolute, transaction,
+    Amount, Block, BlockHash, CompactTarget, ScriptBuf, Transaction, TxIn, TxMerkleNode, TxOut, Txid,
+    Witness, absolute, merkle_tree, transaction,
 };
+use primitives::SecretKey;
 
 /// 2025-01-01, so that block 0 depends on its outputs alone.
 const GENESIS_TIME: u32 = 1_735_689_600;
@@ -16,25 +17,27 @@ const BITS: u32 = 0x207f_ffff;
 /// `OP_RETURN`, a push of 36 bytes, and the tag of BIP 141.
 const COMMITMENT_PREFIX: [u8; 6] = [0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed];
 
-/// Where and when a block is mined.
+/// Where, when and by whom a block is mined.
 #[derive(Clone, Copy)]
-pub(crate) struct Position {
+pub(crate) struct Position<'a> {
     pub(crate) parent: BlockHash,
     pub(crate) height: u32,
     pub(crate) time: u32,
     /// Tells apart blocks that would otherwise be equal, on rival branches.
     pub(crate) serial: usize,
+    /// What the miner signs its blocks with.
+    pub(crate) key: Option<&'a SecretKey>,
 }
 
 /// Block 0: one coinbase transaction with exactly these outputs, which can be spent at once.
 pub fn genesis_block(outputs: &[TxOut]) -> Block {
-    let at = Position { parent: BlockHash::all_zeros(), height: 0, time: GENESIS_TIME, serial: 0 };
+    let at = Position { parent: BlockHash::all_zeros(), height: 0, time: GENESIS_TIME, serial: 0, key: None };
     grant_block(at, outputs.to_vec())
 }
 
 /// A block that does nothing but create `outputs`.
 pub(crate) fn grant_block(at: Position, outputs: Vec<TxOut>) -> Block {
-    solve(unsolved(at, outputs, Vec::new()))
+    solve(unsolved(at, outputs, Vec::new()), at.key)
 }
 
 /// Whether `block` is a [`grant_block`], the only kind that has no witness commitment.
@@ -60,7 +63,7 @@ pub(crate) fn mined_block(
         coinbase.output.push(TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::from_bytes(script) });
         coinbase.input[0].witness = Witness::from_slice(&[reserved]);
     }
-    solve(block)
+    solve(block, at.key)
 }
 
 fn unsolved(at: Position, output: Vec<TxOut>, transactions: Vec<Transaction>) -> Block {
@@ -83,12 +86,21 @@ fn unsolved(at: Position, output: Vec<TxOut>, transactions: Vec<Transaction>) ->
     Block { header, txdata: std::iter::once(coinbase).chain(transactions).collect() }
 }
 
-fn solve(mut block: Block) -> Block {
-    if let Some(root) = block.compute_merkle_root() {
-        block.header.merkle_root = root;
+/// A signature covers the nonce, so each try is signed anew.
+fn solve(mut block: Block, key: Option<&SecretKey>) -> Block {
+    let later = Vec::from_iter(block.txdata.iter().skip(1).map(Transaction::compute_txid));
+    let (header, coinbase) = (&mut block.header, &mut block.txdata[0]);
+    let unsigned_outputs = coinbase.output.len();
+    loop {
+        coinbase.output.truncate(unsigned_outputs);
+        coinbase.output.extend(key.and_then(|key| basalt_headers::sign(key, header, coinbase, &later)));
+        let txids = [coinbase.compute_txid()].into_iter().chain(later.iter().copied());
+        if let Some(root) = merkle_tree::calculate_root(txids.map(Txid::to_raw_hash)) {
+            header.merkle_root = root.into();
+        }
+        if header.target().is_met_by(header.block_hash()) {
+            return block;
+        }
+        header.nonce += 1;
     }
-    while !block.header.target().is_met_by(block.block_hash()) {
-        block.header.nonce += 1;
-    }
-    block
 }

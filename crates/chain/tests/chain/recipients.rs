@@ -36,15 +36,13 @@ fn is_parked(net: &Network, chain: &mut Chain, to: ScriptBuf) -> bool {
 
 #[test]
 fn only_a_new_genesis_starts_under_the_second_rules_and_the_released_ones_keep_their_hashes() {
-    for (version, tag, rules) in [
-        (3, "genesis-2", Rules::FIRST),
-        (4, "genesis-4", Rules::FIRST),
-        (5, "genesis-5", Rules::SECOND),
-        (CHAIN_VERSION, "genesis-6", Rules::THIRD),
-    ] {
+    for (version, tag, rules) in
+        [(3, "genesis-2", Rules::FIRST), (4, "genesis-4", Rules::FIRST), (5, "genesis-5", Rules::SECOND)]
+    {
         let net = founded(version, 1);
         assert_eq!((net.id().0, net.chain().rules()), (Digest::of(tag, &*net.genesis).0, rules));
     }
+    assert_eq!(founded(CHAIN_VERSION, 1).chain().rules(), Rules::THIRD);
 }
 
 #[test]

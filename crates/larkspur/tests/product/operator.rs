@@ -26,6 +26,17 @@ async fn anyone_with_the_plan_builds_the_same_genesis_and_neither_it_nor_a_key_i
     network.run(&["genesis", "network.toml", "--out", "elsewhere"]).await.unwrap();
     assert_eq!(network.read("elsewhere/genesis.json"), network.read("genesis.json"));
 
+    // Another party has only the public half of Basalt's block key.
+    let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    let block_key = primitives::Bech32Key(genesis.extensions.basalt_block_key.unwrap());
+    let plan =
+        network.read("network.toml").replace("# block_key =", &format!("block_key = \"{block_key}\" #"));
+    std::fs::create_dir(network.path("party")).unwrap();
+    network.write("party/network.toml", &plan);
+    network.run(&["genesis", "party/network.toml", "--out", "party"]).await.unwrap();
+    assert_eq!(network.read("party/genesis.json"), network.read("genesis.json"));
+    assert!(!network.path("party/basalt.toml").exists() && !network.path("party/basalt.key").exists());
+
     assert!(network.run(&["genesis", "network.toml"]).await.unwrap_err().message.contains("genesis.json"));
     assert!(network.run(&["keygen", "device-1.key"]).await.is_err());
     assert_eq!(network.read("device-1.key"), key);

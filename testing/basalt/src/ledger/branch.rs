@@ -8,6 +8,9 @@ use super::{Body, Coin, KnownBlock, Ledger, TxLocation};
 use crate::block::{Position, grant_block, is_grant, mined_block};
 use crate::{Rate, mining};
 
+/// Each block is a second after its parent, until they are this far ahead of the clock.
+const MAX_LEAD_SECONDS: u32 = 1_800;
+
 /// Blocks that extend the best chain, or replace its newest blocks. Only a ledger can plan one.
 #[derive(Clone, Debug)]
 pub struct Branch {
@@ -155,19 +158,29 @@ impl Ledger {
     }
 
     fn fill_block(&self, time: u32) -> Arc<Block> {
-        let chosen = mining::fill_block(&self.mempool, self.market_rate, &self.rules, &self.rewards);
+        let chosen = mining::fill_block(
+            &self.mempool,
+            self.market_rate,
+            &self.rules,
+            &self.with_signature(&self.rewards),
+        );
         let fees = chosen.iter().map(|entry| entry.fee).sum();
         let transactions = chosen.iter().map(|entry| Transaction::clone(&entry.tx)).collect();
         Arc::new(mined_block(self.position_after(self.height(), time), &self.rewards, transactions, fees))
     }
 
-    fn position_after(&self, height: u32, time: u32) -> Position {
-        let parent_time = self.known_at(height).map_or(0, |parent| parent.header.time);
+    fn position_after(&self, height: u32, time: u32) -> Position<'_> {
+        let (parent_time, median) =
+            self.known_at(height).map_or((0, 0), |it| (it.header.time, it.median_time));
+        // Thousands of blocks at once must not run hours ahead of the clock. The rules need only a second for every six.
+        let is_far_ahead = time > 0 && parent_time > time.saturating_add(MAX_LEAD_SECONDS);
+        let earliest = if is_far_ahead { median } else { parent_time }.saturating_add(1);
         Position {
             parent: self.chain[height as usize],
             height: height + 1,
-            time: time.max(parent_time.saturating_add(1)),
+            time: time.max(parent_time).max(earliest),
             serial: self.blocks.len(),
+            key: self.block_key.as_ref(),
         }
     }
 

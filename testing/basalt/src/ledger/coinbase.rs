@@ -1,6 +1,6 @@
 //! Payments straight from a coinbase, as pools make them, and the rule that makes them wait.
 
-use bitcoin::TxOut;
+use bitcoin::{ScriptBuf, TxOut};
 use serde::{Deserialize, Serialize};
 
 use super::{Coin, Ledger};
@@ -25,10 +25,20 @@ impl Ledger {
     pub fn pay_by_coinbase(&mut self, outputs: &[TxOut]) -> Result<CoinbasePayment, Reject> {
         let rewards = [&self.rewards, outputs].concat();
         standard::total_value(&rewards).ok_or(Reject::Invalid("bad-txns-txouttotal-toolarge"))?;
-        require(mining::has_room_for(&rewards, &self.rules), Reject::Invalid("bad-blk-length"))?;
+        require(
+            mining::has_room_for(&self.with_signature(&rewards), &self.rules),
+            Reject::Invalid("bad-blk-length"),
+        )?;
         let payment = CoinbasePayment { height: self.height() + 1, vout: self.rewards.len() as u32 };
         self.rewards = rewards;
         Ok(payment)
+    }
+
+    /// `rewards`, and an output as large as the block's signature if it will have one.
+    pub(super) fn with_signature(&self, rewards: &[TxOut]) -> Vec<TxOut> {
+        let script_pubkey = ScriptBuf::from_bytes(vec![0; basalt_headers::SIGNATURE_SCRIPT_BYTES]);
+        let signature = self.block_key.as_ref().map(|_| TxOut { script_pubkey, ..TxOut::NULL });
+        rewards.iter().cloned().chain(signature).collect()
     }
 
     /// Refuses a coin that the next block may not spend yet.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bitcoin::block::Header;
 use bitcoin::{Block, BlockHash, OutPoint, Transaction, TxOut, Txid};
+use primitives::SecretKey;
 
 pub use self::admit::{Candidate, Verified};
 pub use self::branch::{Branch, ChainError};
@@ -24,6 +25,7 @@ const MEDIAN_TIME_SPAN: usize = 11;
 pub struct Ledger {
     rules: Rules,
     market_rate: Rate,
+    block_key: Option<SecretKey>,
     /// The best chain, by height. Never empty.
     chain: Vec<BlockHash>,
     /// Every block that was ever on the best chain.
@@ -85,6 +87,7 @@ impl Ledger {
         let mut ledger = Self {
             rules,
             market_rate: Rate::from_sat_per_vb(1),
+            block_key: None,
             chain: Vec::new(),
             blocks: HashMap::new(),
             settled_height: 0,
@@ -96,6 +99,11 @@ impl Ledger {
         };
         ledger.connect(Arc::new(genesis_block(&genesis_outputs)));
         ledger
+    }
+
+    /// From now on signs each block with `key`. Nobody without it can make a block that a network which names that key will take.
+    pub fn sign_blocks(&mut self, key: Option<SecretKey>) {
+        self.block_key = key;
     }
 
     /// The limits in force.

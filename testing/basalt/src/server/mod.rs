@@ -47,6 +47,8 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// The bearer token of the test controls. While it is empty they are off.
     pub credential: String,
+    /// The secret key that signs each block, in hex. A network whose genesis names its public half takes no other blocks.
+    pub block_key: Option<bitcoin::secp256k1::SecretKey>,
     /// The mean time between blocks. With none, blocks are mined only on request.
     pub block_interval_ms: Option<u64>,
     /// Whether automatic mining waits to be resumed. This applies at every start.
@@ -67,6 +69,13 @@ pub struct Config {
     pub genesis_outputs: Vec<TxOut>,
 }
 
+impl Config {
+    /// The same with `key` as the block key.
+    pub fn signed_by(self, key: &primitives::SecretKey) -> Self {
+        Self { block_key: bitcoin::secp256k1::SecretKey::from_slice(&key.to_bytes()).ok(), ..self }
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {
@@ -74,6 +83,7 @@ impl Default for Config {
             p2p_listen: None,
             data_dir: "basalt-data".into(),
             credential: String::new(),
+            block_key: None,
             block_interval_ms: None,
             start_paused: false,
             seed: 0,
@@ -101,6 +111,9 @@ pub enum Error {
     /// The data directory belongs to another chain.
     #[error("the data directory holds a chain with other genesis outputs")]
     OtherGenesis,
+    /// Its next block would stop every node for good.
+    #[error("the chain in the data directory is signed by a key that is not this `block_key`")]
+    OtherBlockKey,
     /// Block 0 would not be a valid block.
     #[error("the genesis outputs add up to more than 21 million coins")]
     GenesisTooLarge,

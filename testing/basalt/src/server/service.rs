@@ -8,9 +8,11 @@ use std::sync::{Arc, PoisonError};
 
 use arc_swap::ArcSwap;
 use axum::body::Bytes;
+use basalt_headers::BlockSignature;
 use bitcoin::consensus::deserialize;
 use bitcoin::hashes::{Hash, sha256};
 use bitcoin::{BlockHash, Transaction, TxOut, Txid};
+use primitives::SecretKey;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard, Semaphore, watch};
 
 use super::store::{EncodedBlock, Store};
@@ -66,6 +68,12 @@ impl Service {
         let mut ledger = Ledger::new(config.rules, config.genesis_outputs);
         ledger.set_market_rate(store.market_rate()?.unwrap_or(config.market_rate));
         replay(&store, &mut ledger)?;
+        let key = config.block_key.and_then(|key| SecretKey::from_bytes(key.secret_bytes()).ok());
+        let signature = ledger.block(&ledger.tip()).and_then(|block| BlockSignature::of(block));
+        if signature.is_some_and(|it| !key.as_ref().is_some_and(|key| it.is_by(key.key()))) {
+            return Err(Error::OtherBlockKey);
+        }
+        ledger.sign_blocks(key);
 
         let tip = Tip { hash: ledger.tip(), height: ledger.height() };
         let log = log::Writer::open(config.acceptance_log.as_deref())?;

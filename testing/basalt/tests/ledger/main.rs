@@ -10,4 +10,5 @@ mod pins;
 mod reorgs;
 mod replacement;
 mod scripts;
+mod signatures;
 mod views;

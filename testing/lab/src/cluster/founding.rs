@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use bitcoin::{Amount, OutPoint, TxOut};
-use chain::{BasaltStart, Genesis, Hashrate, Params, Rig, RigId};
+use chain::{BasaltStart, Genesis, GenesisExtensions, Hashrate, Params, Rig, RigId};
 use primitives::{BasaltHeight, Key, Millis, Sats, VBytes};
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
@@ -78,6 +78,10 @@ impl Founding {
             committee,
             accounts: accounts(scenario, keyring),
             basalt: BasaltStart { height: BasaltHeight::ZERO, block: block.block_hash(), baton },
+            extensions: GenesisExtensions {
+                basalt_block_key: (!scenario.from_release).then(|| keyring.basalt_miner().key()),
+                ..Default::default()
+            },
         };
         genesis.check()?;
         Ok(Self { genesis, basalt_outputs })

@@ -48,6 +48,11 @@ impl Keyring {
         self.derive("bystander", 0)
     }
 
+    /// The key that signs Basalt's blocks.
+    pub fn basalt_miner(self) -> SecretKey {
+        self.derive("basalt-miner", 0)
+    }
+
     pub(super) fn identity(self, node: NodeId) -> SecretKey {
         self.derive("identity", node)
     }

@@ -118,6 +118,7 @@ impl Cluster {
         let settings = basalt::server::Config {
             divergence: divergence(scenario, options.speed),
             ..basalt_settings(&basalt.dir, sockets, basalt_outputs, &genesis, options.seed)?
+                .signed_by(&keyring.basalt_miner())
         };
         let control = basalt::control::Client::new(site.address, &settings.credential)?;
         start_basalt(&mut basalt, settings, &control).await?;

@@ -1,7 +1,8 @@
 //! `larkspur genesis`: turns a list of public keys into the files that found a network.
 //!
-//! The result depends on the plan alone, so each party can build it and compare hashes instead of trusting a copy.
+//! The result depends on the plan and [Basalt's block key](block_key) alone, so each party can build it and compare hashes instead of trusting a copy.
 
+mod block_key;
 mod units;
 
 use std::fs;
@@ -10,19 +11,21 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{OutPoint, TxOut};
-use chain::{BasaltStart, Genesis, Hashrate, Params, Rig};
+use chain::{BasaltStart, Genesis, GenesisExtensions, Hashrate, Params, Rig};
 use keyfile::whole;
 use primitives::{BasaltHeight, Bech32Key, Key, Millis, Sats, Weight};
 use serde::Deserialize;
 use serde_json::json;
 use vault::{Federation, Member};
 
+use self::block_key::{BlockKey, PlannedBasalt};
 use wallet::amount::Amount;
 use wallet::output::Output;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The founders' public keys and the network's settings (see deploy/network.toml).
+    /// The founders' public keys and the network's settings (see deploy/network.toml). Unless it names Basalt's block key, that
+    /// is read from basalt.key beside it, which is made if it is missing.
     plan: PathBuf,
     /// Where to write genesis.json, for every node, and basalt.toml, for the Basalt that funds its vault.
     #[arg(long, value_name = "DIR", default_value = ".")]
@@ -45,6 +48,8 @@ struct Plan {
     accounts: Vec<Account>,
     #[serde(default)]
     params: Params,
+    #[serde(default)]
+    basalt: PlannedBasalt,
 }
 
 #[derive(Deserialize)]
@@ -96,9 +101,11 @@ fn found(Args { plan, out, output }: &Args) -> anyhow::Result<ExitCode> {
                 "line {line} holds a secret key; a plan takes only public keys, so replace that key if others have seen the plan"
             );
         }
-        toml::from_str::<Plan>(&text)?.build()
+        let planned = toml::from_str::<Plan>(&text)?;
+        let key = BlockKey::of(&planned.basalt, &plan.with_file_name("basalt.key"))?;
+        anyhow::Ok((planned.build(key.public())?, key))
     };
-    let (genesis, genesis_outputs) = build().with_context(|| format!("plan {}", plan.display()))?;
+    let ((genesis, genesis_outputs), key) = build().with_context(|| format!("plan {}", plan.display()))?;
     let reserve = describe_reserve(&genesis, &genesis_outputs);
     let basalt = basalt::server::Config {
         listen: ([127, 0, 0, 1], 8332).into(),
@@ -110,17 +117,24 @@ fn found(Args { plan, out, output }: &Args) -> anyhow::Result<ExitCode> {
 
     let (genesis_file, basalt_file) = (out.join("genesis.json"), out.join("basalt.toml"));
     fs::create_dir_all(out).with_context(|| format!("making {}", out.display()))?;
-    write_new(&genesis_file, &serde_json::to_string_pretty(&genesis)?)?;
-    write_new(&basalt_file, &toml::to_string_pretty(&basalt)?)?;
+    key.save()?;
+    write_new(&genesis_file, &serde_json::to_string_pretty(&genesis)?, whole::Readers::Usual)?;
+    let mut wrote = genesis_file.display().to_string();
+    if let Some(basalt) = key.add_to(basalt) {
+        // It holds the block key.
+        write_new(&basalt_file, &toml::to_string_pretty(&basalt)?, whole::Readers::Owner)?;
+        wrote = format!("{wrote} and {}", basalt_file.display());
+    }
 
     let (hash, address) = (genesis.hash(), genesis.first_vault()?.address(api::NETWORK).to_string());
     let rows = [
-        ("wrote", format!("{} and {}", genesis_file.display(), basalt_file.display())),
+        ("wrote", wrote),
         ("genesis hash", format!("{hash}  (every party must get the same)")),
+        ("block key", key.describe()),
         ("first vault", address.clone()),
         ("reserve", reserve.clone()),
     ];
-    output.show(&json!({"genesis": hash, "address": address, "reserve": reserve}), &rows)?;
+    output.show(&json!({"genesis": hash, "address": address, "reserve": reserve, "block_key": key.public().map(Bech32Key)}), &rows)?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -141,7 +155,7 @@ fn describe_reserve(genesis: &Genesis, outputs: &[TxOut]) -> String {
 
 impl Plan {
     /// The genesis, and the outputs of Basalt's block 0. The baton comes first and holds the vault's money, and then its connector.
-    fn build(mut self) -> anyhow::Result<(Genesis, Vec<TxOut>)> {
+    fn build(mut self, block_key: Option<Key>) -> anyhow::Result<(Genesis, Vec<TxOut>)> {
         units::check(self.start_ms, self.speed, &self.params)?;
         units::check_shares(&Vec::from_iter(self.rigs.iter().map(|rig| rig.share)))?;
         if self.params.reserve_target == Sats::ZERO {
@@ -189,6 +203,11 @@ impl Plan {
                 block: block.block_hash(),
                 baton: OutPoint::new(grant, 0),
             },
+            extensions: GenesisExtensions {
+                basalt_block_key: block_key,
+                test_network: self.basalt.test_network,
+                ..Default::default()
+            },
         };
         genesis.check()?;
         policy::tx::settings::check_settings(&genesis)?;
@@ -198,7 +217,7 @@ impl Plan {
 }
 
 /// A network's genesis is never replaced: nodes that ran from the old one could not start again.
-fn write_new(path: &Path, text: &str) -> anyhow::Result<()> {
-    let written = whole::create(path, format!("{text}\n").as_bytes(), whole::Readers::Usual);
+fn write_new(path: &Path, text: &str, readers: whole::Readers) -> anyhow::Result<()> {
+    let written = whole::create(path, format!("{text}\n").as_bytes(), readers);
     written.with_context(|| format!("writing {}", path.display()))
 }
