@@ -153,6 +153,7 @@ mod tests {
             parent: hash,
             time: 0,
             bits: Default::default(),
+            signature: None,
             transactions,
         }) {
             Ok(departures) => Ok(departures.len()),

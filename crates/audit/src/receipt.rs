@@ -2,7 +2,7 @@
 //!
 //! The trusted block's ancestors show which transactions were mined, and the [walk](crate::walk) shows which of those are the vault's payouts.
 //! A payout names a Larkspur block, whose ancestors give the request its number, and that number gives the output.
-//! No signature of the vault is read, because replaced payouts are signed too. Nor is Basalt's work, which is only simulated.
+//! No signature of the vault is read, because replaced payouts are signed too. Nor is Basalt's work, for which the trusted block vouches.
 
 use bitcoin::consensus::{Decodable, Encodable};
 use bitcoin::merkle_tree::PartialMerkleTree;

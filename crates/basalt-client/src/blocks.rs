@@ -62,7 +62,7 @@ pub(super) async fn fetch(
     };
     let hash = match hash.parse() {
         Err(Error::Refused { code: OUT_OF_RANGE, .. }) => {
-            return Ok((Fetched::NoneYet { tip: tip.hash }, tip));
+            return Ok((Fetched::NoneYet { tip: tip.hash, height: tip.height }, tip));
         }
         hash => hash?,
     };
@@ -126,7 +126,11 @@ async fn over_rpc(rpc: &Rpc, hash: BlockHash) -> Result<BasaltBlock, Error> {
 /// A block with all its witnesses. Core hides old stale blocks from its peers, but not from this call.
 pub(super) async fn whole(rpc: &Rpc, hash: BlockHash) -> Result<Block, Error> {
     let block: Block = deserialize(&bytes(rpc, hash).await?).map_err(Error::unexpected)?;
-    if block.block_hash() == hash { Ok(block) } else { Err(Error::unexpected("it is another block")) }
+    if block.block_hash() == hash && block.check_merkle_root() {
+        Ok(block)
+    } else {
+        Err(Error::unexpected("it is another block"))
+    }
 }
 
 /// The same, if the server has validated it.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use basalt_headers::BlockSignature;
 use bitcoin::absolute::LockTime;
 use bitcoin::block::Header;
 use bitcoin::consensus::Decodable;
@@ -23,6 +24,8 @@ pub(super) struct Decoder {
     retry_at: usize,
     /// The header, with the number of transactions.
     header: Option<(Header, u64)>,
+    /// The whole of the first transaction, if it may hold the block's signature.
+    coinbase: Option<Transaction>,
     transactions: Vec<BasaltTx>,
 }
 
@@ -42,7 +45,7 @@ impl Decoder {
     /// The block, if it is the one with this hash.
     pub(super) fn finish(mut self, hash: BlockHash) -> Result<BasaltBlock, Error> {
         self.read()?;
-        let Self { header, transactions, .. } = self;
+        let Self { header, coinbase, transactions, .. } = self;
         let root = merkle_tree::calculate_root(transactions.iter().map(|tx| tx.txid.to_raw_hash()));
         let (header, _) = header
             .filter(|(header, _)| root == Some(header.merkle_root.to_raw_hash()))
@@ -58,7 +61,9 @@ impl Decoder {
         if transactions.first().is_none_or(|tx| tx.inputs != [OutPoint::null()]) {
             return Err(Error::ParseFailed("the first transaction is no coinbase"));
         }
+        let later = transactions.iter().skip(1).map(|tx| tx.txid);
         Ok(BasaltBlock {
+            signature: coinbase.and_then(|it| BlockSignature::find(&header, &it, later)),
             hash,
             parent: header.prev_blockhash,
             time: header.time,
@@ -75,7 +80,12 @@ impl Decoder {
             let part = match self.header {
                 None => header(&mut bytes).map(|header| self.header = Some(header)),
                 Some((_, count)) if self.transactions.len() as u64 >= count => break Ok(()),
-                Some(_) => transaction(&mut bytes).map(|tx| self.transactions.push(tx.into())),
+                Some(_) => transaction(&mut bytes).map(|tx| {
+                    if self.transactions.is_empty() && BlockSignature::is_in(&tx) {
+                        self.coinbase = Some(tx.clone());
+                    }
+                    self.transactions.push(tx.into());
+                }),
             };
             if part.is_err() {
                 break part;

@@ -34,6 +34,11 @@ pub enum Error {
     /// Another setting is invalid.
     #[error("{0}")]
     BadSetting(String),
+    /// Anyone on the way could withhold blocks, and lie about fees and the mempool.
+    #[error(
+        "a process with keys does not reach another machine's Basalt server ({0}) over plain HTTP; use HTTPS or a tunnel, or set `basalt.trust_link = true` if nobody else can get at that link"
+    )]
+    ExposedLink(String),
     /// The cookie file gave no credentials.
     #[error("cannot use Basalt's cookie file {}: {}; Core writes it when it starts, and `rpccookieperms` lets others read it", .0.display(), .1)]
     Cookie(PathBuf, String),
@@ -55,9 +60,9 @@ pub enum Error {
         "the Basalt server lets this login call `invalidateblock`, with which a hacked node could deceive its signer; limit it with the `rpcwhitelist` in docs/basalt.md"
     )]
     UnlimitedLogin,
-    /// No server with Bitcoin's rules would have taken this block.
-    #[error("the Basalt server's block {} lacks its proof of work; find out who answers at its URL", .0.0)]
-    LacksWork(BasaltHeight),
+    /// A command has checked the server's chain, and it breaks the rules for headers.
+    #[error(transparent)]
+    FalseChain(#[from] basalt_headers::Refusal),
     /// The server belongs to another network.
     #[error("the Basalt server is on a chain that genesis does not name")]
     OtherChain,

@@ -2,6 +2,7 @@
 
 mod abridged;
 mod blocks;
+mod checked_chain;
 mod decoder;
 mod error;
 mod health;
@@ -18,7 +19,6 @@ mod servers;
 mod settings;
 mod timeouts;
 mod witnesses;
-mod work;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -27,6 +27,7 @@ use bitcoin::consensus::encode::serialize;
 use bitcoin::{Block, OutPoint, Transaction};
 use books::basalt::{BasaltBlock, BasaltTx, Fetched, MempoolSnapshot, Reply, Request};
 use chain::Genesis;
+pub use checked_chain::CheckedChain;
 use error::ALREADY_MINED;
 pub use error::Error;
 pub use health::Need;
@@ -112,7 +113,12 @@ impl Client {
     pub async fn serve(&self, request: Request) -> Reply {
         let servers = &self.servers;
         match request {
-            Request::Block { height, parent } => Reply::Block(servers.follow(height, parent).await),
+            Request::Block { height, parent, was_refused } => {
+                if was_refused {
+                    servers.distrust_last().await;
+                }
+                Reply::Block(servers.follow(height, parent).await)
+            }
             Request::Mempool { baton, coins } => Reply::Mempool(self.snapshot(baton, &coins).await.ok()),
             Request::Outputs(outpoints) => {
                 let lookup = tokio::sync::Mutex::new(Lookup::of(&outpoints));

@@ -31,7 +31,6 @@ use super::owner::Owners;
 use super::peer::Peer;
 use super::rpc::Rpc;
 use super::settings::Settings;
-use super::work::Work;
 use super::{mempool, requirements};
 use crate::timeouts;
 
@@ -50,7 +49,8 @@ pub(super) struct Servers {
     unmet: Mutex<BTreeMap<Need, Unmet>>,
     /// Whether no server gave the last block that was asked for.
     is_out: AtomicBool,
-    work: Work,
+    /// The place of the server that gave the last block.
+    last_source: Mutex<usize>,
     network: Network,
 }
 
@@ -83,6 +83,8 @@ pub(super) struct Server {
     pub(super) health: Health,
     /// When it last met the [requirements], unless a fetch has failed since.
     checked_at: Mutex<Option<Instant>>,
+    /// When the books last refused one of its blocks.
+    refused_at: Mutex<Option<Instant>>,
     /// When it last had each kind of fault.
     faults: Mutex<BTreeMap<Fault, Instant>>,
     /// Whether it was on another network's chain when it last said. Only one of several is asked.
@@ -120,11 +122,16 @@ impl Servers {
     /// A call that a full queue turns away is made again `retries` times.
     pub(super) fn new(settings: &Settings, network: Network, retries: u32) -> Result<Arc<Self>, Error> {
         let urls = settings.url.all();
-        let lengths =
-            [1, settings.cookie_file.all().len(), settings.p2p.all().len(), settings.user.all().len()];
+        let lengths = [
+            1,
+            settings.cookie_file.all().len(),
+            settings.p2p.all().len(),
+            settings.user.all().len(),
+            settings.trust_link.all().len(),
+        ];
         if lengths.into_iter().any(|it| it > urls.len()) {
             return Err(Error::BadSetting(
-                "`basalt.url` must list a server, and one for each `cookie_file`, `p2p` and `user`".into(),
+                "`basalt.url` must list a server, and one for each `cookie_file`, `p2p`, `user` and `trust_link`".into(),
             ));
         }
         let server = |(place, url): (usize, &String)| {
@@ -136,11 +143,8 @@ impl Servers {
             };
             let (cookie, authority) = (settings.cookie_file.of(place), settings.ca_cert.as_deref());
             let rpc = Rpc::new(url, cookie, authority, owners, retries)?;
-            if network.keys != Keys::None && rpc.is_exposed() {
-                warn!(
-                    server = rpc.name(),
-                    "this Basalt server is reached over plain HTTP, so anyone on the way can show the signer false deposits; use HTTPS or a tunnel"
-                );
+            if network.keys != Keys::None && rpc.is_exposed() && settings.trust_link.of(place).is_none() {
+                return Err(Error::ExposedLink(rpc.name()));
             }
             let (peer, health) = (settings.p2p.of(place).map(Peer::new).transpose()?, Health::of(rpc.name()));
             let (checked_at, faults, is_foreign, standing, examining, read_ahead, login) = Default::default();
@@ -149,6 +153,7 @@ impl Servers {
                 peer,
                 health,
                 checked_at,
+                refused_at: Mutex::default(),
                 faults,
                 is_foreign,
                 standing,
@@ -158,8 +163,19 @@ impl Servers {
             })
         };
         let all = urls.iter().enumerate().map(server).collect::<Result<_, Error>>()?;
-        let (chosen, newest, end, expected, surveys, unmet, is_out, work) = Default::default();
-        Ok(Arc::new(Self { all, chosen, newest, end, expected, surveys, unmet, is_out, work, network }))
+        let (chosen, newest, end, expected, surveys, unmet, is_out, last_source) = Default::default();
+        Ok(Arc::new(Self {
+            all,
+            chosen,
+            newest,
+            end,
+            expected,
+            surveys,
+            unmet,
+            is_out,
+            last_source,
+            network,
+        }))
     }
 
     pub(super) fn in_use(&self) -> &Server {
@@ -194,11 +210,14 @@ impl Servers {
             };
             server.note(Need::Blocks, fetched.as_ref().err());
             if let Ok((fetched, tip)) = fetched {
+                *lock(&self.last_source) = place;
                 let mut run = lock(&server.read_ahead);
                 *run = run.take().or_else(|| ReadAhead::start(self, place, height.plus(1), tip));
                 *lock(&self.end) = matches!(fetched, Fetched::NoneYet { .. }).then_some(tip);
-                let mut newest = lock(&self.newest);
-                *newest = newest.filter(|it| it.height >= tip.height).or(Some(tip));
+                if !server.is_distrusted() {
+                    let mut newest = lock(&self.newest);
+                    *newest = newest.filter(|it| it.height >= tip.height).or(Some(tip));
+                }
                 self.note_outage(false);
                 return fetched;
             }
@@ -213,6 +232,15 @@ impl Servers {
             [only] if only.is_foreign() => Fetched::OtherChain,
             _ => Fetched::Unreachable,
         }
+    }
+
+    /// The books have refused the last block. Its server's claim to a longer chain no longer counts, and any other is preferred to it.
+    pub(super) async fn distrust_last(self: &Arc<Self>) {
+        let server = &self.all[*lock(&self.last_source)];
+        *lock(&server.refused_at) = Some(Instant::now());
+        (*lock(&server.read_ahead), *lock(&self.newest)) = (None, None);
+        *lock(&self.expected) = BasaltHeight::ZERO;
+        self.survey().await;
     }
 
     /// The first survey comes before the first block, so that a server of another network is not followed while there is a right one.
@@ -239,6 +267,8 @@ impl Servers {
         let before = *lock(&self.newest);
         let standings = join_all((0..self.all.len()).map(|place| self.standing(place))).await;
         let usable = standings.iter().enumerate().filter_map(|(place, it)| Some((place, it.as_ref()?)));
+        let has_choice = usable.clone().any(|(place, _)| !self.all[place].is_distrusted());
+        let usable = usable.filter(|&(place, _)| !(has_choice && self.all[place].is_distrusted()));
 
         let (newest, expected, in_use) = (*lock(&self.newest), *lock(&self.expected), *self.chosen.borrow());
         // The server in use may have shown a block since it was surveyed.
@@ -320,6 +350,10 @@ impl Server {
         ]
     }
 
+    fn is_distrusted(&self) -> bool {
+        lock(&self.refused_at).is_some_and(|at| at.elapsed() < timeouts::BASALT_DISTRUST_FOR)
+    }
+
     fn note_fault(&self, fault: Fault) {
         lock(&self.faults).insert(fault, Instant::now());
     }
@@ -333,7 +367,7 @@ impl Server {
     /// It must also be on this network's chain, or the books would take its blocks for a reorg of everything.
     async fn fetch(
         &self,
-        Servers { all, network, work, .. }: &Servers,
+        Servers { all, network, .. }: &Servers,
         height: BasaltHeight,
         parent: Option<BlockHash>,
     ) -> Result<(Fetched, Tip), Error> {
@@ -356,9 +390,6 @@ impl Server {
         } else {
             blocks::fetch(&self.rpc, self.peer.as_ref(), height, parent).await?
         };
-        if let Fetched::Block { block, .. } = &fetched.0 {
-            work.check(&self.rpc, height, block).await?;
-        }
         *lock(&self.checked_at) = recent.or(Some(Instant::now()));
         Ok(fetched)
     }

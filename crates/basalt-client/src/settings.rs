@@ -25,11 +25,18 @@ pub struct Settings {
     // Bitcoin Core. Set it, as deploy/node.toml does, above all if the server is far away. See journal/three-sites.md.
     #[serde(default, skip_serializing_if = "PerServer::is_empty")]
     pub p2p: PerServer<String>,
+    /// Vouches that nobody else can read or alter the plain HTTP to a server on another machine. A process with keys refuses that otherwise.
+    // It saves setting up TLS on a link that is private already, such as WireGuard's. It is off because anyone on the way could stop
+    // the signer, and on a network whose blocks cost nothing to forge, show it false deposits. See journal/checking-headers.md.
+    #[serde(default, skip_serializing_if = "PerServer::is_empty")]
+    pub trust_link: PerServer<bool>,
+    /// Each block must take 2 to the power of this many hashes. It serves a network whose genesis names no minimum, or a lower one.
+    pub min_work_bits: Option<u8>,
 }
 
 /// A setting that each server has.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(untagged, expecting = "expected a string or a list of strings")]
+#[serde(untagged, expecting = "expected one value, or a list with one for each server")]
 pub enum PerServer<T> {
     /// The first server's.
     One(T),
@@ -41,8 +48,16 @@ impl Settings {
     /// One server at `url`, whose port for peers is `p2p`.
     pub fn one(url: impl Into<String>, p2p: Option<std::net::SocketAddr>) -> Self {
         let p2p = p2p.map(|it| it.to_string().into()).unwrap_or_default();
-        let (cookie_file, user) = Default::default();
-        Self { url: PerServer::One(url.into()), cookie_file, ca_cert: None, user, p2p }
+        let (cookie_file, user, trust_link) = Default::default();
+        Self {
+            url: PerServer::One(url.into()),
+            cookie_file,
+            ca_cert: None,
+            user,
+            p2p,
+            trust_link,
+            min_work_bits: None,
+        }
     }
 
     /// Resolves its relative paths against `directory`.

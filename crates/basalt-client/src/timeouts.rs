@@ -52,3 +52,6 @@ pub(crate) const BASALT_PEER_PING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The wait before reconnecting after a failure.
 pub(crate) const BASALT_PEER_RECONNECT: Duration = Duration::from_secs(2);
+
+/// For how long after the books have refused a server's block the node uses any other that answers.
+pub(crate) const BASALT_DISTRUST_FOR: Duration = Duration::from_secs(60);

@@ -27,11 +27,15 @@ impl BlockSignature {
         coinbase: &Transaction,
         later: impl Iterator<Item = Txid>,
     ) -> Option<Self> {
-        let last = coinbase.output.last().filter(|it| it.value == Amount::ZERO)?;
-        let signature = Signature(last.script_pubkey.as_bytes().strip_prefix(&PREFIX)?.try_into().ok()?);
+        let signature = signature_in(coinbase)?;
         let mut unsigned = coinbase.clone();
         unsigned.output.pop();
         Some(Self { digest: digest(header, &unsigned, later)?, signature })
+    }
+
+    /// Whether `coinbase` carries one.
+    pub fn is_in(coinbase: &Transaction) -> bool {
+        signature_in(coinbase).is_some()
     }
 
     /// That of `block`, unless its transactions are not those of its header.
@@ -56,6 +60,11 @@ pub fn sign(
     let signature = key.sign(&digest(header, unsigned, later.iter().copied())?);
     let script_pubkey = ScriptBuf::from_bytes([&PREFIX[..], &signature.0].concat());
     Some(TxOut { value: Amount::ZERO, script_pubkey })
+}
+
+fn signature_in(coinbase: &Transaction) -> Option<Signature> {
+    let last = coinbase.output.last().filter(|it| it.value == Amount::ZERO)?;
+    Some(Signature(last.script_pubkey.as_bytes().strip_prefix(&PREFIX)?.try_into().ok()?))
 }
 
 fn digest(

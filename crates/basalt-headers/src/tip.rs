@@ -44,7 +44,7 @@ pub struct Refusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
     /// It is no child of the tip.
-    #[error("does not follow the block before it")]
+    #[error("does not follow the block before it, as happens if Basalt reorganizes while it is read")]
     OtherParent,
     /// Its hash is above its own target.
     #[error("lacks its proof of work; find out who answers at that URL")]
@@ -63,6 +63,14 @@ pub enum Fault {
     /// Its time is not after the median time past.
     #[error("is dated no later than the median of the blocks before it; find out who answers at that URL")]
     TooOld,
+    /// It does not descend from the trusted header.
+    #[error("is on a chain that genesis does not name")]
+    OtherNetwork,
+    /// It ends a branch that is longer than the one it would replace, and no heavier.
+    #[error(
+        "ends a branch with no more work than the one that this node has read; find out who answers at that URL"
+    )]
+    LighterBranch,
     /// Its time has not come. Alone among these, that may mend itself, so it never makes a block invalid.
     #[error("is dated over two hours ahead, so it must wait; check this machine's clock")]
     NotYet,

@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub use basalt_headers::Refusal as RefusedBlock;
+use basalt_headers::{BlockSignature, Header};
 use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Txid, Witness};
 use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
 use vault::DepositAddress;
@@ -26,6 +28,8 @@ pub enum Request {
         height: BasaltHeight,
         /// The last block that was read, unless this is the first or the answer is wanted at once.
         parent: Option<bitcoin::BlockHash>,
+        /// Whether the last answer broke the rules for headers, so that another server should be tried.
+        was_refused: bool,
     },
     /// The fee market and our own transactions in the mempool (`estimatesmartfee`, `gettxspendingprevout`,
     /// `getmempoolentry`, `getrawtransaction`).
@@ -96,6 +100,8 @@ pub enum Fetched {
     NoneYet {
         /// The hash of Basalt's tip.
         tip: bitcoin::BlockHash,
+        /// Its height.
+        height: BasaltHeight,
     },
     /// Basalt did not answer.
     Unreachable,
@@ -103,7 +109,8 @@ pub enum Fetched {
     OtherChain,
 }
 
-/// A Basalt block without most of the witnesses, which are most of its bytes.
+/// A Basalt block without most of the witnesses, which are most of its bytes. Its hash covers the rest, but only the server says that
+/// it was mined, until it is [checked](crate::checked::CheckedBlock).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BasaltBlock {
     /// Its hash.
@@ -114,18 +121,30 @@ pub struct BasaltBlock {
     pub time: u32,
     /// The target that its header claims to meet.
     pub bits: bitcoin::CompactTarget,
+    /// Its miner's signature, if it has one.
+    pub signature: Option<BlockSignature>,
     /// Its transactions, in order.
     pub transactions: Vec<BasaltTx>,
 }
 
+impl BasaltBlock {
+    /// What the rules for headers read of it.
+    pub fn header(&self) -> Header {
+        Header { hash: self.hash, parent: self.parent, time: self.time, bits: self.bits }
+    }
+}
+
 impl From<&bitcoin::Block> for BasaltBlock {
     fn from(block: &bitcoin::Block) -> Self {
+        let transactions = Vec::from_iter(block.txdata.iter().map(BasaltTx::from));
+        let later = transactions.iter().skip(1).map(|tx| tx.txid);
         Self {
             hash: block.block_hash(),
             parent: block.header.prev_blockhash,
             time: block.header.time,
             bits: block.header.bits,
-            transactions: block.txdata.iter().map(BasaltTx::from).collect(),
+            signature: block.coinbase().and_then(|it| BlockSignature::find(&block.header, it, later)),
+            transactions,
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use basalt_headers::{BlockSignature, Proof};
 use bitcoin::{Block, BlockHash, Txid};
 use chain::BURIED_DEPTH;
 use primitives::{Millis, Sender, Timer};
@@ -55,10 +56,15 @@ impl Burials {
     }
 
     /// Takes Basalt's answer. A search that fails is dropped, since an honest peer repeats its claim.
-    pub fn handle_block(&mut self, block: Option<&Block>, now: Millis) {
+    pub fn handle_block(&mut self, block: Option<&Block>, proof: &Proof, now: Millis) {
         self.is_asking = false;
         let Some(search) = self.searches.pop_front() else { return };
-        match block.filter(|block| block.block_hash() == search.next) {
+        // Funds are lost if a false server can make up a burial, since that makes a Larkspur block final.
+        let is_mined = |block: &&Block| {
+            block.check_merkle_root()
+                && proof.check(&(&block.header).into(), BlockSignature::of(block).as_ref()).is_ok()
+        };
+        match block.filter(|block| block.block_hash() == search.next).filter(is_mined) {
             Some(block) if search.depth < BURIED_DEPTH => {
                 self.searches.push_front(Search {
                     next: block.header.prev_blockhash,

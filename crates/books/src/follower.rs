@@ -1,22 +1,27 @@
-//! Keeps the books on Basalt's best chain, through reorgs, outages and restarts.
+//! Keeps the books on Basalt's best chain, through reorgs, outages and restarts. It takes no server's word for a block: see `branches`.
 //!
 //! It never asks for a sync. All that it stores can be read from a sound Basalt server again, but for a [`Settlement`], which is written before its block is settled.
 
+mod branches;
 mod doubt;
+mod headers;
 mod in_step;
+mod inquiry;
 mod old_coinbases;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use basalt_headers::{Proof, Refusal, Tip};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{BURIED_DEPTH, Chain, Credit, Genesis, Peg};
-use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Millis, Sats, Seq, Timer, codec};
+use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Millis, Now, Sats, Seq, Timer, codec};
 use store::{SharedStore, Table};
 use vault::Vault;
 
 use self::doubt::Doubt;
+use self::inquiry::Inquiry;
 use self::old_coinbases::OldCoinbases;
 use super::ahead::Ahead;
 use super::alarm::Alarm;
@@ -30,6 +35,7 @@ use super::settlement::Settlement;
 use super::stored::StoredBooks;
 use super::undone::UndonePayouts;
 use crate::basalt::{BasaltBlock, Fetched, Request};
+use crate::checked::CheckedBlock;
 use crate::timeouts;
 
 /// By number. Entries past the books' count are left over from a reorg and are never read.
@@ -39,8 +45,8 @@ const PAYOUTS: Table<u64, PayoutRecord> = Table::new("payouts");
 
 /// The price, the count of payments and the baton's holder after each block. Entries above the books' height are never read.
 pub(super) const PRICES: Table<u64, ((FeeRate, Seq), Epoch)> = Table::new("prices");
-/// The server's tip when the books last lost a block to a reorg.
-const WINNER: Table<(), Option<Tip>> = Table::new("reorg_winner");
+/// The newest checked block of the branch that won, when the books last lost a block to a reorg.
+const WINNER: Table<(), Option<Winner>> = Table::new("reorg_winner");
 
 /// Bounds the work of a node whose Larkspur is far behind its Basalt. Leaving credits out can only overstate the loss.
 const MAX_CREDITS_ON_THE_WAY: usize = 10_000;
@@ -51,12 +57,26 @@ pub type Connected = (Arc<BasaltBlock>, Entries);
 /// The tips of both chains, and the number of offices.
 type LossInputs = (bitcoin::BlockHash, BlockId, usize);
 
-/// Where a server's best chain ends.
+/// See [`WINNER`].
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Tip {
+struct Winner {
     height: BasaltHeight,
     #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
     hash: bitcoin::BlockHash,
+}
+
+/// The next block, while it waits for earlier ones to be read again.
+struct Waiting {
+    block: CheckedBlock,
+    tip: Tip,
+    rescan: Rescan,
+}
+
+/// Why the books did not get on.
+#[derive(derive_more::From)]
+enum Stop {
+    Alarm(Alarm),
+    Refused(Refusal),
 }
 
 /// A node's own reading of Basalt.
@@ -67,8 +87,15 @@ pub struct Follower {
     stored: StoredBooks,
     /// The books' block at the last [`has_moved`](Self::has_moved).
     noticed_at: Option<bitcoin::BlockHash>,
-    /// The next block, while it waits for earlier ones to be read again.
-    waiting: Option<(Arc<BasaltBlock>, Rescan)>,
+    proof: Proof,
+    inquiry: Option<Inquiry>,
+    /// The last shorter branch whose work was looked into.
+    weighed: Option<bitcoin::BlockHash>,
+    /// It lasts until the books connect a block, or the server is at their tip.
+    refusal: Option<Refusal>,
+    /// Whether the last answer was refused.
+    was_refused: bool,
+    waiting: Option<Waiting>,
     /// The newest block, until it is [taken](Self::take_connected).
     connected: Option<Connected>,
     ahead: Option<Ahead>,
@@ -96,7 +123,7 @@ pub struct Follower {
     /// A height that Basalt is known to have reached. A server that has not is itself behind, whatever it says.
     reached: BasaltHeight,
     /// See [`WINNER`]. A server that ends below it, or beside it, may be on the losing branch, however little of the winning one the books have read.
-    winner: Option<Tip>,
+    winner: Option<Winner>,
     /// The last loss that was worked out, and what it is for.
     loss: Cell<Option<(LossInputs, Sats)>>,
     /// The credit that was read last, until a block is connected. Every step of a node asks for the same one.
@@ -119,6 +146,11 @@ impl Follower {
         let (waiting, connected, asked_at, retry, fresh, is_unreachable, reached, loss) = Default::default();
         let (noticed_at, ahead, extended_at, asked_ahead) = Default::default();
         Self {
+            proof: genesis.extensions.basalt_proof(),
+            inquiry: None,
+            weighed: None,
+            refusal: None,
+            was_refused: false,
             genesis,
             store,
             books,
@@ -157,14 +189,13 @@ impl Follower {
     /// Funds are lost if a node answers from a tip of the past, since it would send depositors to an address whose keys may be gone.
     pub fn current(&self, now: Millis) -> Option<&Books> {
         let is_current = |books: &&Books| {
-            books.height() >= self.reached
-                && self.is_no_loser(Tip { height: books.height(), hash: books.block() })
+            books.height() >= self.reached && self.is_no_loser(books.height(), books.block())
         };
         self.at_servers_tip(now).filter(is_current)
     }
 
-    fn is_no_loser(&self, tip: Tip) -> bool {
-        self.winner.is_none_or(|winner| tip == winner || tip.height > winner.height)
+    fn is_no_loser(&self, height: BasaltHeight, hash: bitcoin::BlockHash) -> bool {
+        self.winner.is_none_or(|winner| hash == winner.hash || height > winner.height)
     }
 
     fn at_servers_tip(&self, now: Millis) -> Option<&Books> {
@@ -185,26 +216,33 @@ impl Follower {
             return None;
         }
         self.asked_at = Some(now);
-        if let Some(height) = self.waiting.as_ref().and_then(|(_, rescan)| rescan.wanted()) {
-            return Some(Request::Block { height, parent: None });
+        let (height, parent) = match self.wanted_again(now) {
+            Some(height) => (height, None),
+            None => (
+                self.books().map_or(self.genesis.basalt.height, |books| books.height().plus(1)),
+                self.at_servers_tip(now).map(Books::block),
+            ),
+        };
+        Some(Request::Block { height, parent, was_refused: std::mem::take(&mut self.was_refused) })
+    }
+
+    /// The block to read in place of the books' next one, if there is any.
+    fn wanted_again(&mut self, now: Millis) -> Option<BasaltHeight> {
+        let for_rescan = self.waiting.as_ref().and_then(|it| it.rescan.wanted());
+        if let Some(height) = for_rescan.or(self.inquiry.as_ref().map(Inquiry::wanted)) {
+            return Some(height);
         }
         // Every other request checks the tip, so that a server which lacks that block is still followed.
         let tip = self.current(now).map(Books::height).filter(|&it| it > self.genesis.basalt.height);
         self.asked_for_time = !self.asked_for_time && self.newest_time.is_none() && tip.is_some();
         if self.asked_for_time {
-            return tip.map(|height| Request::Block { height, parent: None });
+            return tip;
         }
         if let Some(height) = self.ask_for_coinbase(now) {
-            return Some(Request::Block { height, parent: None });
+            return Some(height);
         }
         self.asked_ahead = self.current(now).and(self.ahead.as_ref()).and_then(Ahead::wanted);
-        if let Some(height) = self.asked_ahead {
-            return Some(Request::Block { height, parent: None });
-        }
-        Some(Request::Block {
-            height: self.books().map_or(self.genesis.basalt.height, |books| books.height().plus(1)),
-            parent: self.at_servers_tip(now).map(Books::block),
-        })
+        self.asked_ahead
     }
 
     /// What [`ask`](Self::ask) waits for after a failure.
@@ -212,10 +250,12 @@ impl Follower {
         self.retry
     }
 
-    pub fn handle_block(&mut self, fetched: Fetched, now: Millis) -> Result<(), Alarm> {
+    pub fn handle_block(&mut self, fetched: Fetched, Now { steady: now, wall }: Now) -> Result<(), Alarm> {
         let Some(asked_at) = self.asked_at.take() else { return Ok(()) };
         if self.asked_for_time {
-            if let Fetched::Block { block, .. } = fetched {
+            if let Fetched::Block { block, .. } = fetched
+                && self.books().is_some_and(|books| books.block() == block.hash)
+            {
                 self.note_time(&block);
             }
             return Ok(());
@@ -230,30 +270,48 @@ impl Follower {
             return Ok(());
         }
         let was_fresh = std::mem::take(&mut self.fresh);
-        let waiting = self.waiting.take();
+        let (waiting, inquiry) = (self.waiting.take(), self.inquiry.take());
         let is_rescanning = waiting.is_some();
         let doubt = self.doubt.take().unwrap_or(Doubt::new(now));
+        // Books that have reached the winner defend it by its work.
+        let has_won = self.books().is_some_and(|books| self.is_no_loser(books.height(), books.block()));
         let at_tip = match fetched {
-            Fetched::Block { block, tip, tip_hash }
-                if self.is_no_loser(Tip { height: tip, hash: tip_hash }) =>
-            {
-                let hash = block.hash;
-                self.read(block, Tip { height: tip, hash: tip_hash }, waiting)
-                    .inspect_err(|_| self.retry.start(now, timeouts::BASALT_FRESH_FOR))?;
+            Fetched::Block { block, tip, tip_hash } if has_won || self.is_no_loser(tip, tip_hash) => {
+                let (hash, before) = (block.hash, self.books().map(Books::block));
+                match self.read(block, tip, (waiting, inquiry), wall) {
+                    Err(Stop::Alarm(alarm)) => {
+                        self.retry.start(now, timeouts::BASALT_FRESH_FOR);
+                        return Err(alarm);
+                    }
+                    Err(Stop::Refused(refusal)) => self.refuse(refusal, now),
+                    Ok(()) => {}
+                }
                 // A short rescan is like a slow download of the next block. It confirms nothing, and fails no client's call.
                 if is_rescanning || self.waiting.is_some() {
                     self.fresh = was_fresh;
                     return Ok(());
                 }
-                self.books().is_some_and(|books| books.block() == hash && books.height() >= tip)
+                let after = self.books().map(Books::block);
+                after != before
+                    && after == Some(hash)
+                    && self.books().is_some_and(|books| books.height() >= tip)
             }
-            Fetched::NoneYet { tip } if self.books().is_some_and(|books| books.block() == tip) => true,
+            Fetched::NoneYet { tip, .. } if self.books().is_some_and(|books| books.block() == tip) => {
+                self.refusal = None;
+                true
+            }
             Fetched::OtherChain => {
                 self.retry.start(now, timeouts::BASALT_FRESH_FOR);
                 return Err(Alarm::WrongBasalt);
             }
             // A Basalt whose tip is below ours, or beside it, is itself catching up. So is one that has not passed the winner of a reorg.
             Fetched::Block { .. } | Fetched::NoneYet { .. } | Fetched::Unreachable => {
+                match fetched {
+                    Fetched::NoneYet { tip, height } if has_won => self.weigh_shorter(height, tip, wall),
+                    // An inquiry that is cut short is made again.
+                    _ if inquiry.is_some() => self.weighed = None,
+                    _ => {}
+                }
                 self.doubt = if self.is_unreachable { None } else { Some(doubt) };
                 self.retry.start(now, timeouts::BLOCK_RETRY_AFTER);
                 false
@@ -263,6 +321,16 @@ impl Follower {
             self.fresh.start(asked_at, timeouts::BASALT_FRESH_FOR);
         }
         Ok(())
+    }
+
+    /// The block is asked for again, since another server may have the true one, and since its time may come.
+    fn refuse(&mut self, refusal: Refusal, now: Millis) {
+        let is_repeated = self.refusal.replace(refusal).is_some();
+        self.retry.start(
+            now,
+            if is_repeated { timeouts::REFUSED_BLOCK_RETRY_AFTER } else { timeouts::BLOCK_RETRY_AFTER },
+        );
+        (self.was_refused, self.weighed) = (true, None);
     }
 
     /// Keeps track of the buried deposits to `vaults`, oldest first, which must be those that the buried baton has yet to reach.
@@ -304,40 +372,45 @@ impl Follower {
     fn read(
         &mut self,
         block: Arc<BasaltBlock>,
-        tip: Tip,
-        waiting: Option<(Arc<BasaltBlock>, Rescan)>,
-    ) -> Result<(), Alarm> {
-        let Some(books) = &self.books else {
+        servers_tip: BasaltHeight,
+        (waiting, inquiry): (Option<Waiting>, Option<Inquiry>),
+        wall: Millis,
+    ) -> Result<(), Stop> {
+        if self.books.is_none() {
             // The height of another network's chain must not outlast the operator's mistake.
             let books = Books::open(&self.genesis, &block).inspect_err(|_| self.set_winner(None))?;
             self.stored.replace(Some(&books));
             self.books = Some(books);
             filters::add(&*self.store, self.genesis.basalt.height, &block);
-            return Ok(());
-        };
-        let (next, mut rescan) = match waiting {
-            Some((next, mut rescan)) => match rescan.read(&block) {
-                Ok(()) => (next, rescan),
-                Err(Reorganized) => return Ok(()),
-            },
-            None if block.parent == books.block() => (block.clone(), books.rescan_for(&self.genesis, &block)),
-            None => {
-                self.set_winner(Some(tip));
-                self.step_back();
-                return Ok(());
-            }
-        };
-        rescan.skip(|height| filters::get(&*self.store, height));
-        if rescan.wanted().is_some() {
-            self.waiting = Some((next, rescan));
+            self.begin_headers(&block);
             return Ok(());
         }
-        self.connect(&next, &rescan).map(|()| self.note_age(tip.height))
+        let mut next = match waiting {
+            Some(mut waiting) => match waiting.rescan.read(&block) {
+                Ok(()) => waiting,
+                Err(Reorganized) => return Ok(()),
+            },
+            None => {
+                let checked = self.check(block, servers_tip, inquiry, wall)?;
+                let Some(((block, tip), books)) = checked.zip(self.books()) else { return Ok(()) };
+                Waiting { rescan: books.rescan_for(&self.genesis, &block), block, tip }
+            }
+        };
+        next.rescan.skip(|height| filters::get(&*self.store, height));
+        if next.rescan.wanted().is_some() {
+            self.waiting = Some(next);
+            return Ok(());
+        }
+        self.connect(&next)?;
+        self.note_age(servers_tip);
+        Ok(())
     }
 
-    fn connect(&mut self, block: &Arc<BasaltBlock>, rescan: &Rescan) -> Result<(), Alarm> {
+    fn connect(&mut self, Waiting { block, tip, rescan }: &Waiting) -> Result<(), Alarm> {
         let (store, Some(books)) = (&*self.store, &mut self.books) else { return Ok(()) };
         let entries = books.connect_block(block, rescan)?;
+        headers::put(store, tip);
+        self.refusal = None;
         self.counts.get_mut().clear();
         let baton = books.baton();
         PRICES.put(store, &books.height().0.into(), &((baton.prices.rate, baton.paid), baton.holder));
@@ -362,7 +435,7 @@ impl Follower {
         }
         self.stored.connected(books);
         self.note_time(block);
-        self.connected = Some((block.clone(), entries));
+        self.connected = Some((Arc::clone(block), entries));
         Ok(())
     }
 
@@ -380,7 +453,7 @@ impl Follower {
         self.connected.take()
     }
 
-    fn set_winner(&mut self, tip: Option<Tip>) {
+    fn set_winner(&mut self, tip: Option<Winner>) {
         self.winner = tip;
         WINNER.put(&*self.store, &(), &tip);
     }
@@ -416,7 +489,7 @@ impl Follower {
     /// Funds are lost if signers do so while the longer branch may be the true one, since they would pay from a vault that is short.
     pub fn start_over(&mut self) {
         let lost = self.books().map(Books::baton).copied();
-        (self.books, self.noticed_at, self.doubt) = (None, None, None);
+        (self.books, self.noticed_at, self.doubt, self.inquiry) = (None, None, None, None);
         self.note_undone(lost);
         // The answer to a request that is out would be taken for the first block.
         debug_assert!(self.asked_at.is_none());

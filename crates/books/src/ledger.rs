@@ -37,6 +37,7 @@ use super::records::{Balance, PayoutRecord};
 use super::rescan::{self, Rescan};
 use super::settlement::{Input, Settlement};
 use crate::basalt::{BasaltBlock, BasaltTx};
+use crate::checked::CheckedBlock;
 
 mod redo;
 mod undo;
@@ -213,7 +214,7 @@ impl Books {
 
     /// Connects the next block, which must be a child of [`block`](Self::block), once its [`rescan`](Self::rescan_for)
     /// wants nothing more. An error changes nothing.
-    pub fn connect_block(&mut self, block: &BasaltBlock, rescan: &Rescan) -> Result<Entries, Alarm> {
+    pub fn connect_block(&mut self, block: &CheckedBlock, rescan: &Rescan) -> Result<Entries, Alarm> {
         debug_assert!(rescan.wanted().is_none() && rescan.end.1 == self.summary.block);
         let deposit_fee = self.summary.baton.prices.deposit_fee;
         let (undo, entries) =

@@ -13,6 +13,7 @@ pub mod alarm;
 pub mod basalt;
 pub mod baton;
 pub mod burials;
+pub mod checked;
 mod coinbases;
 pub mod coins;
 pub mod commitment;

@@ -5,6 +5,8 @@ use primitives::Millis;
 /// For how long an answer from Basalt shows that we follow it.
 pub(crate) const BASALT_FRESH_FOR: Millis = Millis(5_000);
 pub const BLOCK_RETRY_AFTER: Millis = Millis(200);
+/// The same after a second block in a row has broken the rules for headers.
+pub(crate) const REFUSED_BLOCK_RETRY_AFTER: Millis = Millis(1_000);
 /// Keeps peers whose claims of a burial are false from loading the server.
 pub(crate) const NEXT_BURIAL_AFTER: Millis = Millis(500);
 /// While both chains catch up, books that are far ahead wait this long for the next seal.

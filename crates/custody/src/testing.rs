@@ -5,10 +5,11 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{BlockHash, CompactTarget, OutPoint, Target, Transaction, TxOut, Txid};
 use books::basalt::{
     BasaltBlock, BasaltTx, Fetched, MempoolSnapshot, PackageStats, PendingPayout, Reply, Request,
 };
+use books::checked::CheckedBlock;
 use books::coins::CONNECTOR;
 use books::commitment::{Commitment, Handover, Prices, Skipped};
 use books::ledger::Books;
@@ -23,7 +24,7 @@ use policy::tx::proposal::{Proposal, Terms};
 use policy::tx::refusal::Refusal;
 use policy::tx::sweep::Sweep;
 use policy::tx::{forward, joint};
-use primitives::{BasaltHeight, BlockId, Digest, FeeRate, Height, Now, Sats, SecretKey, Seq};
+use primitives::{BasaltHeight, BlockId, Digest, FeeRate, Height, Millis, Now, Sats, SecretKey, Seq};
 use vault::testing::{derived, sign_together};
 use vault::{Group, Vault};
 
@@ -31,6 +32,12 @@ use crate::{Custody, Event, World};
 
 /// What [`ScriptedBasalt`] always estimates.
 pub const MARKET_RATE: FeeRate = FeeRate::from_sat_per_vb(5);
+
+/// A Unix time by which no block of a test is in the future.
+const AFTER_EVERY_BLOCK: Millis = Millis(1 << 42);
+
+/// A target that all but one hash in 65,536 meet.
+const EASIEST_BITS: u32 = 0x2100_ffff;
 
 /// A Basalt that checks nothing and mines what it is told to.
 #[derive(Clone, Debug)]
@@ -56,8 +63,11 @@ impl ScriptedBasalt {
     pub fn mine(&mut self, transactions: Vec<BasaltTx>) -> Arc<BasaltBlock> {
         let parent = self.tip();
         let ids: Vec<_> = transactions.iter().map(|tx| tx.txid.to_byte_array()).collect();
-        let hash = BlockHash::from_byte_array(Digest::of("test block", &(parent.to_byte_array(), ids)).0);
-        let block = Arc::new(BasaltBlock { hash, parent, time: 0, bits: Default::default(), transactions });
+        let mut hash = Digest::of("test block", &(parent.to_byte_array(), ids)).0;
+        let (time, bits) = (self.blocks.len() as u32, CompactTarget::from_consensus(EASIEST_BITS));
+        hash[31] -= u8::from(!Target::from(bits).is_met_by(BlockHash::from_byte_array(hash)));
+        let hash = BlockHash::from_byte_array(hash);
+        let block = Arc::new(BasaltBlock { hash, parent, time, bits, signature: None, transactions });
         self.blocks.push(block.clone());
         block
     }
@@ -70,14 +80,16 @@ impl ScriptedBasalt {
     /// The answer to `request`, unless Basalt would wait for a new block first.
     pub fn serve(&self, request: &Request) -> Option<Reply> {
         Some(match request {
-            Request::Block { height, parent } => Reply::Block(match self.blocks.get(height.0 as usize) {
+            Request::Block { height, parent, .. } => Reply::Block(match self.blocks.get(height.0 as usize) {
                 Some(block) => Fetched::Block {
                     block: block.clone(),
                     tip: BasaltHeight(self.blocks.len() as u32 - 1),
                     tip_hash: self.tip(),
                 },
                 None if parent.is_some() => return None,
-                None => Fetched::NoneYet { tip: self.tip() },
+                None => {
+                    Fetched::NoneYet { tip: self.tip(), height: BasaltHeight(self.blocks.len() as u32 - 1) }
+                }
             }),
             Request::Mempool { .. } => Reply::Mempool(Some(MempoolSnapshot {
                 estimate: Some(MARKET_RATE.into()),
@@ -277,7 +289,13 @@ pub fn propose(custody: &mut Custody, chain: &Chain, lock: Option<BlockId>, prop
 
 /// Hands over one event while time stands still and nobody else is heard from. Addresses are derived at once.
 pub fn tell(custody: &mut Custody, chain: &Chain, lock: Option<BlockId>, event: Event) -> Vec<Action> {
-    let world = World { chain, now: Now::default(), ready: true, lock, live: &BTreeSet::new() };
+    let world = World {
+        chain,
+        now: Now { wall: AFTER_EVERY_BLOCK, ..Now::default() },
+        ready: true,
+        lock,
+        live: &BTreeSet::new(),
+    };
     let (mut events, mut actions) = (vec![event], Vec::new());
     while let Some(event) = events.pop() {
         for action in custody.handle(event, &world) {
@@ -411,4 +429,9 @@ pub fn buried_by(
 pub fn with_padded_witness(mut settlement: books::settlement::Settlement) -> books::settlement::Settlement {
     (0..90_000).for_each(|_| settlement.witness.push([]));
     settlement
+}
+
+/// `block`, as if its header had been checked.
+pub fn assume_checked(block: impl Into<Arc<BasaltBlock>>) -> CheckedBlock {
+    CheckedBlock::assumed(block)
 }

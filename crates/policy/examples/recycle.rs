@@ -65,8 +65,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
+/// It is small enough for any target.
 fn hash_at(height: u32) -> BlockHash {
-    BlockHash::hash(&height.to_le_bytes())
+    let mut bytes = [0; 32];
+    bytes[..4].copy_from_slice(&height.to_le_bytes());
+    BlockHash::from_byte_array(bytes)
 }
 
 /// The baton, and `coins` others of 0.001 to 0.1 BTC.
@@ -85,11 +88,12 @@ fn mine(follower: &mut Follower, height: u32, transactions: Vec<BasaltTx>) -> Re
     let block = Arc::new(BasaltBlock {
         hash: tip_hash,
         parent: hash_at(height.wrapping_sub(1)),
-        time: 0,
-        bits: Default::default(),
+        time: height,
+        bits: bitcoin::Target::MAX.to_compact_lossy(),
+        signature: None,
         transactions,
     });
-    follower.handle_block(Fetched::Block { block, tip, tip_hash }, Millis::ZERO)?;
+    follower.handle_block(Fetched::Block { block, tip, tip_hash }, Network::LATE)?;
     follower.take_connected();
     Ok(())
 }

@@ -79,7 +79,8 @@ impl Wallet {
 
         let (start, founding) = found(&genesis, &basalt).await?;
         let waypoints = self.waypoints(start.height()).await?;
-        let mut walker = Walker::new(&basalt, start);
+        let mut walker =
+            Walker::new(&basalt, start, genesis.basalt.block, genesis.extensions.basalt_proof()).await?;
         for height in waypoints.into_iter().filter(|&height| height < paid_at).chain([paid_at]) {
             walker.go_to(height).await?;
         }
@@ -139,7 +140,10 @@ impl Wallet {
             format!("Look up the hash of {paid_at} at a source that you trust, and give it with --block.");
         let ask_the_server = async {
             let basalt = self.connect_to_basalt().await?;
-            Ok::<_, basalt_client::Error>((basalt.block_hash(paid_at).await?, Some(basalt.height().await?)))
+            let (start, proof) = (genesis.basalt, genesis.extensions.basalt_proof());
+            let mut chain =
+                basalt_client::CheckedChain::new(&basalt, start.height, start.block, proof).await?;
+            Ok::<_, basalt_client::Error>((chain.hash_at(paid_at).await?, Some(basalt.height().await?)))
         };
         let (trusted, tip) = match *block {
             Some(block) => (block, None),

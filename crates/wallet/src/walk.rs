@@ -5,6 +5,8 @@ use std::{fs, slice};
 
 use anyhow::Context;
 use audit::{Step, Walk};
+use basalt_client::CheckedChain;
+use basalt_headers::Proof;
 use bitcoin::{BlockHash, Script, Transaction};
 use chain::Genesis;
 use primitives::{BasaltHeight, GenesisHash};
@@ -19,6 +21,7 @@ use crate::output::advise;
 /// A walk, and the server that it reads.
 pub(super) struct Walker<'a> {
     basalt: &'a basalt_client::Client,
+    chain: CheckedChain<'a>,
     walk: Walk,
     /// No payout up to this height is still to be passed.
     read: BasaltHeight,
@@ -33,6 +36,9 @@ struct Checkpoint {
     genesis: GenesisHash,
     block: BlockHash,
     walk: Walk,
+    /// What genesis asks of each later block.
+    #[serde(default)]
+    proof: Proof,
 }
 
 impl Wallet {
@@ -88,9 +94,16 @@ impl Wallet {
         };
         let network = self.first_status().await?.genesis;
         let unfit = || cannot_go_on("its last walk does not fit this node");
-        let start = match (Checkpoint::read(&file, network)?, &genesis) {
-            (Some(saved), _) if saved.stands(&basalt).await? => saved.walk,
-            (_, Some(genesis)) => found(genesis, &basalt).await?.0,
+        let from_genesis = async |genesis: &Genesis| {
+            anyhow::Ok((
+                found(genesis, &basalt).await?.0,
+                genesis.basalt.block,
+                genesis.extensions.basalt_proof(),
+            ))
+        };
+        let (start, block, proof) = match (Checkpoint::read(&file, network)?, &genesis) {
+            (Some(saved), _) if saved.stands(&basalt).await? => (saved.walk, saved.block, saved.proof),
+            (_, Some(genesis)) => from_genesis(genesis).await?,
             (Some(saved), None) => {
                 // A server that is merely behind would take the walk back to sets that have left.
                 if basalt.height().await? < saved.walk.height() {
@@ -101,17 +114,17 @@ impl Wallet {
                 if genesis.hash() != saved.genesis {
                     return Err(unfit().into());
                 }
-                found(&genesis, &basalt).await?.0
+                from_genesis(&genesis).await?
             }
             (None, None) => return Err(unfit().into()),
         };
         let (waypoints, tip) = (self.waypoints(start.height()).await?, basalt.height().await?);
-        let mut walker = Walker::new(&basalt, start);
+        let mut walker = Walker::new(&basalt, start, block, proof).await?;
         for height in waypoints.into_iter().filter(|&height| height <= tip) {
             walker.go_to(height).await?;
         }
         let block = walker.go_to_the_unspent_baton().await?;
-        let checkpoint = Checkpoint { genesis: network, block, walk: walker.finish().0 };
+        let checkpoint = Checkpoint { genesis: network, block, walk: walker.finish().0, proof };
         files::replace(&file, &checkpoint).with_context(|| format!("writing {}", file.display()))?;
         Ok(Some(checkpoint.walk))
     }
@@ -151,8 +164,15 @@ fn on_another_network() -> api::Error {
 }
 
 impl<'a> Walker<'a> {
-    pub(super) fn new(basalt: &'a basalt_client::Client, walk: Walk) -> Self {
-        Self { basalt, read: walk.height(), walk, steps: Vec::new(), progress: Progress::new() }
+    /// `block` is the one that holds the baton of `walk`.
+    pub(super) async fn new(
+        basalt: &'a basalt_client::Client,
+        walk: Walk,
+        block: BlockHash,
+        proof: Proof,
+    ) -> anyhow::Result<Self> {
+        let chain = CheckedChain::new(basalt, walk.height(), block, proof).await?;
+        Ok(Self { basalt, chain, read: walk.height(), walk, steps: Vec::new(), progress: Progress::new() })
     }
 
     /// Where it has got to, and by which payouts.
@@ -174,7 +194,7 @@ impl<'a> Walker<'a> {
     async fn go_to_the_unspent_baton(&mut self) -> anyhow::Result<BlockHash> {
         loop {
             // It is read first. If a reorg comes between the two, the baton is gone or the checkpoint will not fit.
-            let block = self.basalt.block_hash(self.walk.height()).await?;
+            let block = self.chain.hash_at(self.walk.height()).await?;
             if !self.basalt.unspent(slice::from_ref(&self.walk.baton())).await?.is_empty() {
                 return Ok(block);
             }
@@ -202,7 +222,7 @@ impl<'a> Walker<'a> {
     /// Whether it had a genuine payout.
     async fn read_block(&mut self, height: BasaltHeight) -> anyhow::Result<bool> {
         self.progress.live(format!("walking the baton: {height}"));
-        let block = self.basalt.whole_block(height).await.with_context(|| format!("reading {height}"))?;
+        let block = self.chain.block_at(height).await.with_context(|| format!("reading {height}"))?;
         for payout in block.txdata.iter().filter(|tx| Walk::may_pass(tx)) {
             let Some(spent) = payout.input.first().map(|it| it.previous_output) else { continue };
             // Straight after a block that was read, a genuine payout spends the walk's own baton.

@@ -10,8 +10,8 @@ use bitcoin::{
 };
 use primitives::SecretKey;
 
-/// 2025-01-01, so that block 0 depends on its outputs alone.
-const GENESIS_TIME: u32 = 1_735_689_600;
+/// The Unix time of block 0. It is 2025-01-01, so that the block depends on its outputs alone.
+pub const GENESIS_TIME: u32 = 1_735_689_600;
 /// Regtest's target, which every second hash meets.
 const BITS: u32 = 0x207f_ffff;
 /// `OP_RETURN`, a push of 36 bytes, and the tag of BIP 141.

@@ -22,7 +22,7 @@ mod scripts;
 mod standard;
 mod views;
 
-pub use block::genesis_block;
+pub use block::{GENESIS_TIME, genesis_block};
 pub use chunks::Chunk;
 pub use ledger::{
     Branch, COINBASE_MATURITY, Candidate, ChainError, Coin, CoinbasePayment, KnownBlock, Ledger, TxLocation,

@@ -66,8 +66,12 @@ async fn answer(method: Method, path: Uri, body: Bytes) -> Vec<u8> {
 fn requests() -> [Request; 6] {
     let coin = |vout| OutPoint::new(STAGE.genesis.txdata[0].compute_txid(), vout);
     [
-        Request::Block { height: BasaltHeight(2), parent: None },
-        Request::Block { height: BasaltHeight(9), parent: Some(STAGE.genesis.block_hash()) },
+        Request::Block { height: BasaltHeight(2), parent: None, was_refused: false },
+        Request::Block {
+            height: BasaltHeight(9),
+            parent: Some(STAGE.genesis.block_hash()),
+            was_refused: true,
+        },
         // Payouts and sweeps are asked about at once, so together their answers would have no order.
         Request::Mempool { baton: coin(1), coins: vec![coin(3)] },
         Request::Mempool { baton: coin(3), coins: vec![coin(1), coin(2)] },

@@ -173,7 +173,7 @@ impl Sheet {
         while let Some(height) = rescan.wanted() {
             rescan.read(&self.basalt.blocks[height.0 as usize]).expect("the chain stands still");
         }
-        let entries = self.books.connect_block(&block, &rescan);
+        let entries = self.books.connect_block(&custody::testing::assume_checked(block.clone()), &rescan);
         entries.map(|entries| self.credits.extend(entries.credits)).is_ok()
     }
 

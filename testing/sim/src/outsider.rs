@@ -1,10 +1,11 @@
 //! Someone who runs `larkspur audit` against the simulated network.
 
 use audit::{Finding, Replay, Report, VaultHistory};
+use basalt_headers::Tip;
 use books::basalt::BasaltBlock;
 use books::rescan::Rescan;
 use chain::Seal;
-use primitives::{Height, Millis};
+use primitives::{BasaltHeight, Height, Millis};
 
 use crate::{Cluster, HostId};
 
@@ -38,9 +39,14 @@ impl Cluster {
     }
 
     fn vault_history(&self, blocks: &[BasaltBlock]) -> Result<VaultHistory, Finding> {
-        let mut history = VaultHistory::open(self.genesis().clone(), &blocks[0])?;
+        let tip = Tip::trusted(BasaltHeight::ZERO, &[blocks[0].header()]).expect("block 0 needs no history");
+        let mut history = VaultHistory::open(self.genesis().clone(), &blocks[0], tip)?;
         for block in &blocks[1..] {
-            history.connect_block(block, &read_again(history.rescan_for(block), blocks)?)?;
+            history.connect_block(
+                &block.clone().into(),
+                &read_again(history.rescan_for(block), blocks)?,
+                LONG_AFTER,
+            )?;
         }
         Ok(history)
     }

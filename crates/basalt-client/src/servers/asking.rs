@@ -52,7 +52,7 @@ impl Servers {
 
     /// Any sound server of this network can take a transaction, or give a block by its hash. Other answers must not come from the past.
     async fn may_stand_in(&self, server: &Server, need: Need) -> bool {
-        if lock(&server.standing).is_none() {
+        if lock(&server.standing).is_none() || server.is_distrusted() {
             return false;
         }
         let newest = *lock(&self.newest);

@@ -120,37 +120,17 @@ async fn the_only_server_gives_no_block_of_another_network_however_long_its_chai
     }
 }
 
-/// It swaps many times, since a regular check of the chain can fall due just after one of them.
 #[tokio::test]
-#[should_panic(expected = "it takes another network's block")]
-async fn the_only_server_gives_no_block_of_another_network_to_which_its_proxy_has_just_switched() {
-    let fleet = Fleet::of(&[1, 2]).await;
-    fleet.controls[1].mine(5).await.unwrap();
-    let [own, other] = [0, 1].map(|place| format!("http://{}", fleet.controls[place].address()));
-    let (switch, target) = tokio::sync::watch::channel(own.clone());
-    let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let forward = async move |call: String| {
-        let url = target.borrow().clone();
-        http.post(url).body(call).send().await.unwrap().text().await.unwrap()
-    };
-    let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let settings = Settings::one(format!("http://{}", door.local_addr().unwrap()), None);
-    tokio::spawn(
-        axum::serve(door, axum::Router::new().route("/", axum::routing::post(forward))).into_future(),
-    );
-    let first = fleet.controls[0].rpc("getblockhash", json!([0])).await.unwrap();
-    let start = Some(BasaltStart { height: BasaltHeight::ZERO, block: first, baton: OutPoint::null() });
-    let client = Client::of(&settings, Network { start, ..Network::default() }, 0).unwrap();
+async fn a_server_whose_block_was_refused_is_left_although_its_chain_is_the_longest() {
+    let fleet = Fleet::of(&[1, 1]).await;
+    fleet.controls[0].mine(50).await.unwrap();
+    fleet.controls[1].mine(1).await.unwrap();
+    block(&fleet.client, 1, None).await;
+    assert_eq!(fleet.in_use(), 0);
 
-    for _ in 0..20 {
-        switch.send_replace(own.clone());
-        block(&client, 0, None).await;
-        switch.send_replace(other.clone());
-        assert!(
-            !matches!(fetch(&client, 1, None).await, Fetched::Block { .. }),
-            "it takes another network's block"
-        );
-    }
+    let again = Request::Block { height: BasaltHeight(1), parent: None, was_refused: true };
+    let Reply::Block(Fetched::Block { tip, .. }) = fleet.client.serve(again).await else { panic!() };
+    assert_eq!((fleet.in_use(), tip), (1, BasaltHeight(1)));
 }
 
 #[tokio::test]

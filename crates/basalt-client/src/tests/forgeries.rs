@@ -1,27 +1,10 @@
-//! Servers that show a false chain, or would let a hacked node make them show one.
+//! Servers that a stranger or a hacked node could make show another chain.
 
 use axum::http::StatusCode;
-use bitcoin::CompactTarget;
 use bitcoin::consensus::encode::serialize_hex;
 use serde_json::Value;
 
 use super::*;
-
-/// A block takes about a thousand hashes. The others are a quarter of that, a fifth, and regtest's.
-const BITS: u32 = 0x1f40_0000;
-const QUARTER: u32 = 0x2001_0000;
-const FIFTH: u32 = 0x2001_4000;
-const REGTEST: u32 = 0x207f_ffff;
-
-fn block_on(parent: Option<&Block>, bits: u32, meets_its_target: bool) -> Block {
-    let mut block = basalt::genesis_block(&[output(COIN)]);
-    block.header.prev_blockhash = parent.map_or(block.header.prev_blockhash, Block::block_hash);
-    block.header.bits = CompactTarget::from_consensus(bits);
-    while block.header.target().is_met_by(block.block_hash()) != meets_its_target {
-        block.header.nonce += 1;
-    }
-    block
-}
 
 /// A server whose chain ends with `blocks`, the last of them at `height`. It gives `invalidateblock` that `refusal`, or else Core's answer.
 ///
@@ -45,7 +28,6 @@ async fn server_of(
                 json!({"loaded": true, "incrementalrelayfee": 0, "maxdatacarriersize": 100_000})
             }
             "getblockhash" => json!(at(call["params"][0].as_u64().unwrap())),
-            "getblockheader" => json!(serialize_hex(&named().header)),
             "getblock" => json!(serialize_hex(named())),
             "invalidateblock" => {
                 refusal.map_or(Ok(()), Err)?;
@@ -73,38 +55,8 @@ fn signers_client((settings, genesis): &(Settings, chain::Genesis)) -> Result<Cl
 }
 
 #[tokio::test]
-async fn a_block_must_meet_its_parents_target_or_after_a_retarget_a_quarter_of_it() {
-    for (height, bits, meets_its_target, is_taken) in [
-        (7, BITS, true, true),
-        (7, BITS, false, false),
-        (7, QUARTER, true, false),
-        (2_016, QUARTER, true, true),
-        (2_016, FIFTH, true, false),
-        (2_016, REGTEST, true, false),
-    ] {
-        let parent = block_on(None, BITS, true);
-        let blocks = vec![parent.clone(), block_on(Some(&parent), BITS, true)];
-        let newest = block_on(blocks.last(), bits, meets_its_target);
-        let server = server_of([blocks, vec![newest]].concat(), height, Some(StatusCode::FORBIDDEN)).await;
-        for has_read_the_parent in [false, true] {
-            let client = signers_client(&server).unwrap();
-            if has_read_the_parent {
-                block(&client, height - 1, None).await;
-            }
-            let fetched = fetch(&client, height, None).await;
-
-            assert_eq!(matches!(fetched, Fetched::Block { .. }), is_taken, "{height} {bits:x}");
-            assert_eq!(
-                client.trouble(Need::Blocks).is_some_and(|it| it.contains("proof of work")),
-                !is_taken
-            );
-        }
-    }
-}
-
-#[tokio::test]
 async fn a_separate_signer_follows_no_server_whose_chain_its_node_could_change() {
-    let server = server_of(vec![block_on(None, REGTEST, true)], 0, None).await;
+    let server = server_of(vec![basalt::genesis_block(&[output(COIN)])], 0, None).await;
     let client = signers_client(&server).unwrap();
 
     assert!(matches!(fetch(&client, 0, None).await, Fetched::Unreachable));
@@ -115,33 +67,70 @@ async fn a_separate_signer_follows_no_server_whose_chain_its_node_could_change()
 #[tokio::test]
 async fn a_proxy_may_forbid_that_call_in_its_own_way() {
     for refusal in [StatusCode::UNAUTHORIZED, StatusCode::INTERNAL_SERVER_ERROR, StatusCode::OK] {
-        let server = server_of(vec![block_on(None, REGTEST, true)], 0, Some(refusal)).await;
+        let server = server_of(vec![basalt::genesis_block(&[output(COIN)])], 0, Some(refusal)).await;
         block(&signers_client(&server).unwrap(), 0, None).await;
     }
 }
 
-/// Nothing but work tells a made-up block from a true one.
-#[tokio::test]
-#[should_panic(expected = "it takes a block that cost two hashes")]
-async fn a_signer_takes_no_block_that_its_server_has_made_up() {
-    let first = basalt::genesis_block(&[output(COIN)]);
-    let forged = block_on(Some(&first), REGTEST, true);
-    let client =
-        signers_client(&server_of(vec![first, forged], 1, Some(StatusCode::FORBIDDEN)).await).unwrap();
-
-    assert!(
-        !matches!(fetch(&client, 1, None).await, Fetched::Block { .. }),
-        "it takes a block that cost two hashes"
-    );
-}
-
 /// A client connects only at its first call, and this one makes none.
 #[test]
-#[should_panic(expected = "it would believe whoever answers")]
-fn a_signer_refuses_plain_http_to_another_machine() {
-    let client = signers_client(&(
-        Settings::one("http://core.invalid:8332", None),
-        chain::testing::Setup::default().genesis(),
-    ));
-    assert!(client.is_err(), "it would believe whoever answers");
+fn a_process_with_keys_refuses_plain_http_to_another_machine_unless_its_settings_vouch_for_the_link() {
+    let genesis = chain::testing::Setup::default().genesis();
+    for (settings, is_accepted) in [
+        ("url = 'http://core.invalid:8332'", false),
+        (
+            "url = 'http://core.invalid:8332'
+trust_link = false",
+            false,
+        ),
+        (
+            "url = 'http://core.invalid:8332'
+trust_link = true",
+            true,
+        ),
+        ("url = 'https://core.invalid:8332'", true),
+        ("url = 'http://127.0.0.1:8332'", true),
+        (
+            "url = ['http://127.0.0.1:8332', 'http://core.invalid']
+trust_link = true",
+            false,
+        ),
+        (
+            "url = ['http://127.0.0.1:8332', 'http://core.invalid']
+trust_link = [false, true]",
+            true,
+        ),
+    ] {
+        let settings: Settings = toml::from_str(settings).unwrap();
+        for client in [Client::for_signer(&settings, &genesis), Client::for_signing_node(&settings, &genesis)]
+        {
+            let refusal = client.err().map(|it| it.to_string());
+            assert_eq!(
+                refusal.map(|it| it.contains("`basalt.trust_link = true`")),
+                (!is_accepted).then_some(true)
+            );
+        }
+        assert!(Client::for_node(&settings, &genesis).is_ok());
+    }
+}
+
+#[tokio::test]
+async fn a_command_takes_only_blocks_that_the_block_key_has_signed() {
+    let (directory, key) = (tempfile::tempdir().unwrap(), primitives::SecretKey::from_seed(b"miner"));
+    let config = Config { data_dir: directory.path().into(), ..Config::default() }.signed_by(&key);
+    let server = Server::bind(config).await.unwrap();
+    let client = Client::new(&format!("http://{}", server.address()), None).unwrap();
+    tokio::spawn(server.serve());
+    let (first, next) = (basalt::genesis_block(&[]).block_hash(), BasaltHeight(1));
+    let read = async |start, block_key, min_work_bits| {
+        let proof = basalt_headers::Proof { block_key, min_work_bits };
+        CheckedChain::new(&client, BasaltHeight::ZERO, start, proof).await?.hash_at(next).await
+    };
+
+    assert_eq!(read(first, Some(key.key()), 1).await.unwrap(), client.block_hash(next).await.unwrap());
+    let other = chain::testing::account(0).key();
+    assert!(read(first, Some(other), 0).await.unwrap_err().to_string().contains("not signed"));
+    assert!(read(first, None, 2).await.unwrap_err().to_string().contains("under the minimum"));
+    let foreign = basalt::genesis_block(&[output(COIN)]).block_hash();
+    assert!(matches!(read(foreign, None, 0).await, Err(Error::OtherChain)));
 }

@@ -65,7 +65,7 @@ async fn broadcast(client: &Client, tx: &Arc<Transaction>) -> Result<(), String>
 }
 
 async fn fetch(client: &Client, height: u32, parent: Option<BlockHash>) -> Fetched {
-    let request = Request::Block { height: BasaltHeight(height), parent };
+    let request = Request::Block { height: BasaltHeight(height), parent, was_refused: false };
     let Reply::Block(fetched) = client.serve(request).await else { panic!() };
     fetched
 }
@@ -84,7 +84,7 @@ async fn it_follows_the_chain_through_a_reorg() {
     let funded = block(&client, 2, None).await;
     assert!(funded.transactions.iter().any(|tx| tx.txid == coins[0].txid));
     assert!(
-        matches!(fetch(&client, 3, Some(funded.hash)).await, Fetched::NoneYet { tip } if tip == funded.hash)
+        matches!(fetch(&client, 3, Some(funded.hash)).await, Fetched::NoneYet { tip, .. } if tip == funded.hash)
     );
 
     let branch = controls.reorg(1).await.unwrap();

@@ -91,7 +91,8 @@ impl Stub {
     }
 
     /// A client must have found what every reclaim spends after this many tries.
-    async fn expect_it_read_within(self, tries: usize) {
+    async fn expect_it_read_within(mut self, tries: usize) {
+        self.block.header.merkle_root = self.block.compute_merkle_root().unwrap();
         let paid = self.address.output(Sats(COIN));
         let reclaims = Witnesses::inputs(&self.block).count();
         let stub = Arc::new(self);

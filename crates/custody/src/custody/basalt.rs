@@ -25,6 +25,11 @@ impl Custody {
     pub fn basalt(&self) -> Basalt<'_> {
         Basalt { custody: self }
     }
+
+    /// From now on each Basalt block must take 2 to the power of so many hashes, unless genesis asks for more.
+    pub fn require_basalt_work(&mut self, bits: u8) {
+        self.follower.require_work(bits);
+    }
 }
 
 impl<'a> Basalt<'a> {
@@ -41,6 +46,11 @@ impl<'a> Basalt<'a> {
     /// Whether the Basalt server failed to answer when it was last asked for a block.
     pub fn is_unreachable(self) -> bool {
         self.custody.follower.is_unreachable
+    }
+
+    /// Why its newest blocks are not followed, if they break the rules for headers.
+    pub fn refusal(self) -> Option<books::basalt::RefusedBlock> {
+        self.custody.follower.refusal()
     }
 
     /// Whether it answered, but lacked the branch that this node has read.

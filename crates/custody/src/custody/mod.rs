@@ -229,7 +229,7 @@ impl Custody {
             Event::Tick => {}
             Event::Message { from, message } => self.handle_message(&mut cx, from, message),
             Event::Announced(from, announcements) => self.pool.add(from, announcements),
-            Event::Basalt(reply) => self.handle_reply(&mut cx, reply),
+            Event::Basalt(reply) => self.handle_reply(&mut cx, reply, world.now),
             Event::Done(Done(outcome, priority)) => {
                 self.coordinator.iter_mut().for_each(|it| it.job_done(cx.now, priority));
                 self.handle_outcome(&mut cx, outcome, priority)
@@ -306,10 +306,14 @@ impl Custody {
         }
     }
 
-    fn handle_block(&mut self, cx: &mut Context, fetched: books::basalt::Fetched) {
+    fn handle_block(&mut self, cx: &mut Context, fetched: books::basalt::Fetched, now: Now) {
         let before = self.follower.books().map(Books::block);
-        if let Err(alarm) = self.follower.handle_block(fetched, cx.now) {
+        let refused = self.follower.refusal();
+        if let Err(alarm) = self.follower.handle_block(fetched, now) {
             self.raise(alarm);
+        }
+        if let Some(refusal) = self.follower.refusal().filter(|&it| Some(it) != refused) {
+            tracing::warn!("{refusal}");
         }
         self.has_reached_tip |= self.follower.current(cx.now).is_some();
         if let (Some((block, entries)), Some(books)) = (self.follower.take_connected(), self.follower.books())
@@ -335,9 +339,9 @@ impl Custody {
         }
     }
 
-    fn handle_reply(&mut self, cx: &mut Context, reply: Reply) {
+    fn handle_reply(&mut self, cx: &mut Context, reply: Reply, now: Now) {
         match reply {
-            Reply::Block(fetched) => self.handle_block(cx, fetched),
+            Reply::Block(fetched) => self.handle_block(cx, fetched, now),
             Reply::Outputs { unspent, failed } => {
                 self.pool.handle_failures(&failed, cx.now);
                 let is_halted = self.is_halted_by_a_credit();
@@ -358,7 +362,9 @@ impl Custody {
             Reply::Witnesses(witnesses) => {
                 self.tracker.spenders.handle_witnesses(witnesses, &self.tracker.records, cx.now)
             }
-            Reply::ConnectedBlock(block) => self.burials.handle_block(block.as_deref(), cx.now),
+            Reply::ConnectedBlock(block) => {
+                self.burials.handle_block(block.as_deref(), self.follower.proof(), cx.now)
+            }
             Reply::StaleBlock(block) => {
                 self.tracker.undone.handle_block(block.as_deref(), &self.tracker.records, cx.now)
             }

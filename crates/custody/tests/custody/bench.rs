@@ -725,9 +725,15 @@ impl Bench {
                 Some(block) => {
                     self.fetched.push(height.0);
                     let (tip, tip_hash) = (BasaltHeight(ledger.height()), ledger.tip());
-                    Fetched::Block { block: Arc::new((&**block).into()), tip, tip_hash }
+                    // The bench's clock begins at zero.
+                    let time = block.header.time - basalt::GENESIS_TIME;
+                    Fetched::Block {
+                        block: Arc::new(wire::BasaltBlock { time, ..(&**block).into() }),
+                        tip,
+                        tip_hash,
+                    }
                 }
-                None => Fetched::NoneYet { tip: ledger.tip() },
+                None => Fetched::NoneYet { tip: ledger.tip(), height: BasaltHeight(ledger.height()) },
             }),
             wire::Request::Mempool { coins, .. } if self.hides_sweeps && !coins.is_empty() => {
                 Reply::Mempool(None)

@@ -49,8 +49,12 @@ impl Flooded {
         for _ in 0..100 {
             *now = *now + Millis(100);
             let tip = basalt.blocks.last().unwrap().hash;
-            let serve =
-                |it| Event::Basalt(basalt.serve(&it).unwrap_or(Reply::Block(Fetched::NoneYet { tip })));
+            let serve = |it| {
+                Event::Basalt(basalt.serve(&it).unwrap_or(Reply::Block(Fetched::NoneYet {
+                    tip,
+                    height: primitives::BasaltHeight(basalt.blocks.len() as u32 - 1),
+                })))
+            };
             let mut events = Vec::from_iter(requests.drain(..).map(serve).chain([Event::Tick]));
             let world = World { chain, now: *now, ready: true, lock: None, live: &BTreeSet::new() };
             while let Some(event) = events.pop() {

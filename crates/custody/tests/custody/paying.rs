@@ -42,7 +42,7 @@ fn whichever_version_is_mined_the_rest_follows_once() {
         let mut branches = Vec::new();
         for _ in 0..3 {
             bench.save(&[COIN * 3 / 2, 70_000]);
-            branches.push(bench.ledger.plan_block(u32::MAX - 9));
+            branches.push(bench.ledger.plan_block(0));
         }
         bench.ledger.adopt(&branches[mined_version]).unwrap();
         bench.run(Millis(100));

@@ -60,7 +60,8 @@ fn the_books_stop_unchanged_at_a_payout_that_posts_rules_which_this_build_lacks(
     };
     let block = basalt.mine(vec![transaction(vec![baton.outpoint], vec![next, commitment.output()])]);
 
-    let outcome = books.connect_block(&block, &books.rescan_for(&genesis, &block));
+    let outcome = books
+        .connect_block(&custody::testing::assume_checked(block.clone()), &books.rescan_for(&genesis, &block));
 
     assert_eq!(outcome.err(), Some(Alarm::UnknownRules(future)));
     assert_eq!((*books.baton(), books.rules()), (baton, Rules::FIRST));

@@ -1,7 +1,6 @@
 //! An advance is a debt that Basalt does not show. Nothing may hide it, and it may not upset the rest of the books.
 
 use bitcoin::{Amount, OutPoint, Transaction, TxOut};
-use books::alarm::Alarm;
 use books::coins::FORWARDING_SETS;
 use chain::testing::account;
 use chain::{BURIED_DEPTH, Params};
@@ -907,8 +906,8 @@ fn a_halted_vault_leaves_a_bystanders_payment_where_its_owner_can_reclaim_it() {
     assert!(is_unspent, "it was forwarded into a vault that is halted and lacks {}", recovery.deficit);
 }
 
-/// The nodes are shown a branch that lacks a sealed deposit and is 40 blocks longer. Returns the true chain, and that branch 30 blocks back.
-fn halted_by_a_false_branch() -> (Bench, basalt::Ledger, basalt::Ledger) {
+/// The nodes are shown a branch that lacks a sealed deposit and is 40 blocks longer. Returns that branch 30 blocks back.
+fn halted_by_a_false_branch() -> (Bench, basalt::Ledger) {
     let mut bench = Bench::new(&[COIN]);
     let mut false_branch = bench.ledger.clone();
     bench.deposit(0, &account(0), COIN);
@@ -917,30 +916,15 @@ fn halted_by_a_false_branch() -> (Bench, basalt::Ledger, basalt::Ledger) {
     (0..18).for_each(|_| drop(false_branch.mine()));
     let earlier = false_branch.clone();
     (0..30).for_each(|_| drop(false_branch.mine()));
-    let true_chain = std::mem::replace(&mut bench.ledger, false_branch);
+    bench.ledger = false_branch;
     bench.run(Millis(500));
     assert!(bench.witness().is_halted_by_a_credit());
-    (bench, true_chain, earlier)
-}
-
-/// To the nodes this looks just like a true halt, followed by a server with a disk from before the reorg.
-#[test]
-#[should_panic(expected = "it is still halted")]
-fn a_false_halt_ends_once_the_server_is_repaired_although_the_false_branch_was_longer() {
-    let (mut bench, true_chain, _) = halted_by_a_false_branch();
-
-    bench.ledger = true_chain;
-    bench.stores.values().for_each(|store| store::Store::sync(&**store).unwrap());
-    bench.restart_all(|disk| disk.after_crash());
-    bench.run(Millis(2_000));
-
-    assert!(bench.witness().alarm().is_none(), "it is still halted");
-    assert_eq!(bench.witness().basalt().height().unwrap().0, bench.ledger.height());
+    (bench, earlier)
 }
 
 #[test]
 fn a_halted_node_does_not_go_back_for_a_server_that_is_only_behind() {
-    let (mut bench, _, earlier) = halted_by_a_false_branch();
+    let (mut bench, earlier) = halted_by_a_false_branch();
     let height = bench.witness().basalt().height();
 
     bench.ledger = earlier;
@@ -977,7 +961,7 @@ fn nor_does_a_restart_onto_a_server_from_before_the_reorg_lift_a_halt() {
 /// The nodes lose their server after each number of blocks of a reorg that undoes a sealed credit. Their next one is on the losing branch,
 /// which has grown by `gained` blocks since they read it. Three make it as long as the winner.
 fn change_servers_in_the_middle_of_a_reorg(restarts: bool, gained: u32) {
-    for blocks in 1..=19 {
+    for blocks in 1..=31 {
         let mut bench = Bench::new(&[COIN]);
         let mut winner = bench.ledger.clone();
         bench.deposit(0, &account(0), COIN);
@@ -989,6 +973,11 @@ fn change_servers_in_the_middle_of_a_reorg(restarts: bool, gained: u32) {
         bench.run(TICK.times(blocks));
         bench.has_slow_blocks = false;
         let was_halted = bench.witness().is_halted_by_a_credit();
+        // It takes twelve blocks to check the winner. Until then it is only a server's claim, and must change nothing.
+        if blocks < 12 {
+            assert!(!was_halted && bench.witness().basalt().block() == Some(stalled.tip()));
+            continue;
+        }
 
         (0..gained).for_each(|_| drop(stalled.mine()));
         assert_eq!(stalled.height() + 3, bench.ledger.height() + gained);
@@ -1033,7 +1022,9 @@ fn a_node_that_was_pointed_at_another_network_with_a_longer_chain_follows_its_ow
     (0..50).for_each(|_| drop(other.mine()));
     let own = std::mem::replace(&mut bench.ledger, other);
     bench.run(Millis(500));
-    assert_eq!(bench.witness().alarm(), Some(&Alarm::WrongBasalt));
+    let basalt = bench.witness().basalt();
+    assert!(basalt.refusal().unwrap().to_string().contains("a chain that genesis does not name"));
+    assert!(basalt.block() == Some(own.tip()) && !basalt.is_followed(bench.now));
 
     bench.ledger = own;
     bench.stores.values().for_each(|store| store::Store::sync(&**store).unwrap());

@@ -124,7 +124,7 @@ fn withdrawals_signed_for_the_old_address_are_paid_once_whichever_payout_wins() 
     for old_payout_wins in [false, true] {
         let mut bench = Bench::new(&uneven(100));
         bench.save(&[70_000; 300]);
-        let without_handover = bench.ledger.plan_block(u32::MAX - 99);
+        let without_handover = bench.ledger.plan_block(0);
         bench.elect();
         bench.save(&[80_000; 50]);
         if old_payout_wins {

@@ -278,7 +278,12 @@ fn a_rescan_takes_no_block_from_another_branch() {
     let block = |bench: &Bench, height| (&**bench.ledger.block_at(height).unwrap()).into();
     let mut books = Books::open(&genesis, &block(&bench, 0)).unwrap();
     for next in (1..=3).map(|height| block(&bench, height)) {
-        books.connect_block(&next, &books.rescan_for(&genesis, &next)).unwrap();
+        books
+            .connect_block(
+                &custody::testing::assume_checked(next.clone()),
+                &books.rescan_for(&genesis, &next),
+            )
+            .unwrap();
     }
     let mut rescan = books.rescan_for(&genesis, &block(&bench, 4));
     bench.ledger.reorg(3).unwrap();

@@ -54,7 +54,12 @@ fn snapshot_bytes(bench: &Bench) -> usize {
     let block = |height| (&**bench.ledger.block_at(height).unwrap()).into();
     let mut books = Books::open(genesis, &block(0)).unwrap();
     for block in (1..=bench.ledger.height()).map(block) {
-        books.connect_block(&block, &books.rescan_for(genesis, &block)).unwrap();
+        books
+            .connect_block(
+                &custody::testing::assume_checked(block.clone()),
+                &books.rescan_for(genesis, &block),
+            )
+            .unwrap();
     }
     borsh::object_length(&books).unwrap()
 }

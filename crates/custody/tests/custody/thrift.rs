@@ -295,7 +295,7 @@ fn nor_if_a_fair_payout_came_just_too_late_for_the_second() {
     let mut bench = unpaid();
     assert_eq!(answer(&mut bench, 0, 2, 20_000), Err(Refusal::Wasteful));
     bench.mine(1);
-    let empty = bench.ledger.plan_block(u32::MAX - 9);
+    let empty = bench.ledger.plan_block(0);
     bench.ledger.submit(bench.signed_for(Terms::Payout(bench.payout_terms())).unwrap()).unwrap();
     bench.ledger.adopt(&empty).unwrap();
     bench.run(Millis(3_000));

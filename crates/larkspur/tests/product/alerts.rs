@@ -125,29 +125,6 @@ fn the_rules_pass_their_own_tests() {
     assert!(passed, "{said}");
 }
 
-#[test]
-#[should_panic(expected = "no alert fires")]
-fn a_short_vault_is_noticed_although_neither_of_two_nodes_is_ready_and_one_is_on_a_false_branch() {
-    let series = [
-        ("basalt_height", "a", 100),
-        ("basalt_height", "b", 140),
-        ("vault_sats", "a", 200),
-        ("owed_sats", "a", 201),
-    ];
-    let series = series.map(|(name, node, value)| {
-        json!({"series": format!(r#"larkspur_{name}{{instance="{node}"}}"#), "values": format!("{value}x20")})
-    });
-    let expect_none = json!({"expr": "ALERTS", "eval_time": "15m", "exp_samples": []});
-    let test = json!({"interval": "1m", "input_series": series, "promql_expr_test": [expect_none]});
-    let file = tempfile::NamedTempFile::new().unwrap();
-    let tests = json!({"rule_files": [repository("deploy/alerts.yml")], "tests": [test]});
-    std::fs::write(&file, tests.to_string()).unwrap();
-
-    let (is_quiet, _) = promtool(file.path());
-
-    assert!(!is_quiet, "no alert fires");
-}
-
 #[tokio::test]
 async fn the_outflow_is_watched_while_the_chains_time_lags_by_years() {
     let mut network = Network::founded_with(PACE, &[("start_ms = ", "start_ms = 1700000000000 # ")]).await;

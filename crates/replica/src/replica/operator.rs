@@ -98,6 +98,11 @@ impl Operator<'_> {
         self.replica.presence.hosts = Some(hosts);
     }
 
+    /// From now on each Basalt block must take 2 to the power of so many hashes, unless genesis asks for more.
+    pub fn require_basalt_work(self, bits: u8) {
+        self.replica.cx.custody.require_basalt_work(bits);
+    }
+
     /// From now on this node signs nothing that one of `devices` proposes.
     pub fn refuse_coordinators(self, devices: Vec<Key>) {
         self.replica.cx.custody.refuse_coordinators(devices);

@@ -40,7 +40,8 @@ impl View<'_> {
         ];
         let trouble =
             needs.into_iter().filter(|&(_, counts)| counts).find_map(|(need, _)| basalt.trouble(need));
-        trouble.or_else(|| basalt.lasting_failure())
+        let refusal = || self.custody.basalt().refusal().map(|it| it.to_string());
+        trouble.or_else(refusal).or_else(|| basalt.lasting_failure())
     }
 
     /// A device is connected to the signers itself. If they fall below quorum in the middle of a seal, it cannot tell

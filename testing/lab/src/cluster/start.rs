@@ -126,7 +126,7 @@ impl Cluster {
         let shares = HashrateScale::of(scenario);
         let (program, testing, p2p) = node_program(options, for_peers.address);
         let release = release_program(scenario, options)?;
-        let source = basalt_client::Settings::one(format!("http://{}", site.address), p2p);
+        let source = basalt_source(site, p2p, layout);
         let faults = if testing { opening_faults(scenario, options)? } else { Faults::default() };
         let mut nodes = Vec::new();
         let sites = sites(scenario, options, layout, &mut ports)?;
@@ -225,6 +225,19 @@ fn starts_on_release(scenario: &Scenario, node: NodeId) -> bool {
 async fn proxy(scenario: &Scenario, ports: &mut Ports) -> std::io::Result<Option<Proxy>> {
     let Some(millis) = scenario.machines.proxy_delay_ms else { return Ok(None) };
     Proxy::start(ports.take()?, Duration::from_millis(millis.into())).await.map(Some)
+}
+
+fn basalt_source(
+    rpc: Site,
+    p2p: Option<std::net::SocketAddr>,
+    layout: Option<&Layout>,
+) -> basalt_client::Settings {
+    // The machines of a layout, and the links between them, are the lab's own.
+    let trust_link = layout.map(|_| true.into()).unwrap_or_default();
+    basalt_client::Settings {
+        trust_link,
+        ..basalt_client::Settings::one(format!("http://{}", rpc.address), p2p)
+    }
 }
 
 fn subcommand(binary: &Path, name: &'static str) -> Program {

@@ -87,7 +87,7 @@ async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
         );
     }
 
-    let mut history = VaultHistory::open(genesis.clone(), &*sources.first_block(&genesis).await?)?;
+    let mut history = sources.open_history(&genesis).await?;
     sources.read_basalt(&mut history).await?;
     // A theft is a verdict even if the node then refuses to answer, or serves nonsense.
     compare(args, &sources, genesis, &history).await.map_err(|error| {

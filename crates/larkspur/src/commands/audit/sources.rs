@@ -28,13 +28,14 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    /// The block that genesis names.
-    pub(super) async fn first_block(&self, genesis: &Genesis) -> anyhow::Result<Arc<BasaltBlock>> {
-        let (block, _) = self
-            .block_and_tip(genesis.basalt.height)
-            .await?
-            .context("Basalt is shorter than genesis says")?;
-        Ok(block)
+    /// The history up to the block that genesis names.
+    pub(super) async fn open_history(&self, genesis: &Arc<Genesis>) -> anyhow::Result<VaultHistory> {
+        let start = genesis.basalt;
+        let (block, _) =
+            self.block_and_tip(start.height).await?.context("Basalt is shorter than genesis says")?;
+        // The books refuse any other block than the one that genesis names.
+        let tip = self.basalt.trusted_tip(start.height, block.hash).await.map_err(blame_basalt)?;
+        Ok(VaultHistory::open(genesis.clone(), &block, tip)?)
     }
 
     async fn block_and_tip(
@@ -65,7 +66,7 @@ impl Sources {
             let next = self.block_and_tip(history.height().plus(1)).await?;
             let (block, tip_now) = next.ok_or(Finding::BasaltMoved)?;
             let rescan = self.read_again(history.rescan_for(&block)).await?;
-            history.connect_block(&block, &rescan)?;
+            history.connect_block(&block, &rescan, SystemTime::now().duration_since(UNIX_EPOCH)?.into())?;
             tip = tip.max(tip_now);
         }
         Ok(())

@@ -62,8 +62,11 @@ impl Story {
     /// Answers the books for as long as they ask, up to `last`.
     fn read_basalt(&mut self, last: u32) -> Vec<Action> {
         let next = self.harness.replica.custody().basalt().height().map_or(0, |height| height.0 + 1);
-        let requests =
-            (next..=last).map(|it| basalt::Request::Block { height: BasaltHeight(it), parent: None });
+        let requests = (next..=last).map(|it| basalt::Request::Block {
+            height: BasaltHeight(it),
+            parent: None,
+            was_refused: false,
+        });
         requests.flat_map(|it| self.harness.step(Event::Basalt(self.basalt.serve(&it).unwrap()))).collect()
     }
 

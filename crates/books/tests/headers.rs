@@ -1,0 +1,261 @@
+//! The follower against servers that lie, on a chain with Bitcoin's difficulty. Its hashes are made up, so that the work costs a test nothing.
+
+#![cfg(test)]
+
+use std::sync::Arc;
+
+use basalt_headers::Fault;
+use bitcoin::hashes::Hash;
+use bitcoin::{Amount, BlockHash, CompactTarget, OutPoint, ScriptBuf, TxOut, Txid};
+use books::basalt::{BasaltBlock, BasaltTx, Fetched, Request};
+use books::follower::Follower;
+use chain::testing::Setup;
+use chain::{BasaltStart, Genesis};
+use primitives::{BasaltHeight, Digest, Millis, Now};
+use store::{MemoryStore, Store};
+
+/// The vault begins a few blocks before a retarget.
+const START: u32 = 4_020;
+const RETARGET: u32 = 4_032;
+const FIRST_TIME: u32 = 1_700_000_000;
+const BITS: u32 = 0x1c05_a3f4;
+const DAY: u32 = 86_400;
+/// Long after every honest block.
+const PRESENT: u32 = FIRST_TIME + 365 * DAY;
+
+#[derive(Clone)]
+struct Server(Vec<Arc<BasaltBlock>>);
+
+impl Server {
+    fn founded(network: &str) -> Self {
+        let mut server = Self(Vec::new());
+        (0..START).for_each(|height| server.push(FIRST_TIME + 600 * height, BITS));
+        let script_pubkey =
+            ScriptBuf::from_bytes([&[0x51, 0x20][..], &Digest::of("vault", network).0].concat());
+        let outputs = vec![TxOut { value: Amount::ONE_BTC, script_pubkey }];
+        let (time_locked, first_witness, may_reclaim, inputs) = Default::default();
+        let grant =
+            BasaltTx { txid: Txid::all_zeros(), time_locked, first_witness, may_reclaim, inputs, outputs };
+        server.push_with(FIRST_TIME + 600 * START, BITS, vec![grant]);
+        server
+    }
+
+    fn push(&mut self, time: u32, bits: u32) {
+        self.push_with(time, bits, Vec::new());
+    }
+
+    fn push_with(&mut self, time: u32, bits: u32, transactions: Vec<BasaltTx>) {
+        let parent = self.0.last().map_or(BlockHash::all_zeros(), |it| it.hash);
+        let paid = Vec::from_iter(transactions.iter().map(|tx| tx.outputs[0].script_pubkey.as_bytes()));
+        let mut hash = Digest::of("block", &(parent.to_byte_array(), time, bits, paid)).0;
+        hash[16..].fill(0);
+        let (hash, bits) = (BlockHash::from_byte_array(hash), CompactTarget::from_consensus(bits));
+        self.0.push(Arc::new(BasaltBlock { hash, parent, time, bits, signature: None, transactions }));
+    }
+
+    /// Mines sound blocks up to `height`, each so many seconds after the last.
+    fn grown(mut self, height: u32, seconds: u32) -> Self {
+        while self.height() < height {
+            let (last, next) = (self.0[self.0.len() - 1].clone(), self.0.len());
+            let timespan = (last.time - self.0[next - 2_016].time).into();
+            let retarget =
+                CompactTarget::from_next_work_required(last.bits, timespan, bitcoin::Network::Bitcoin);
+            self.push(
+                last.time + seconds,
+                if next % 2_016 == 0 { retarget } else { last.bits }.to_consensus(),
+            );
+        }
+        self
+    }
+
+    fn cut(&self, height: u32) -> Self {
+        Self(self.0[..=height as usize].to_vec())
+    }
+
+    fn height(&self) -> u32 {
+        self.0.len() as u32 - 1
+    }
+
+    fn tip(&self) -> &BasaltBlock {
+        &self.0[self.0.len() - 1]
+    }
+}
+
+struct Node {
+    genesis: Arc<Genesis>,
+    store: Arc<MemoryStore>,
+    follower: Follower,
+    now: Now,
+}
+
+impl Node {
+    fn at_the_tip_of(server: &Server) -> Self {
+        let baton = OutPoint::new(Txid::all_zeros(), 0);
+        let basalt = BasaltStart { height: BasaltHeight(START), block: server.0[START as usize].hash, baton };
+        let (genesis, store) =
+            (Arc::new(Genesis { basalt, ..Setup::default().genesis() }), MemoryStore::shared());
+        let follower = Follower::open(genesis.clone(), store.clone());
+        let now = Now { wall: Millis(u64::from(PRESENT) * 1000), steady: Millis::ZERO };
+        let mut node = Self { genesis, store, follower, now };
+        assert!(node.follows(server));
+        node
+    }
+
+    /// Starts again on its store as an earlier release would have left it.
+    fn without_headers(mut self) -> Self {
+        let rows = self.store.scan("books/headers", &[], usize::MAX);
+        assert!(!rows.is_empty());
+        rows.into_iter().for_each(|(key, _)| self.store.put("books/headers", key, None));
+        self.follower = Follower::open(self.genesis.clone(), self.store.clone());
+        self
+    }
+
+    /// Asks `server` once, and returns the books' block afterwards.
+    fn ask(&mut self, server: &Server) -> Option<BlockHash> {
+        self.now.steady += Millis(1_000);
+        let Some(Request::Block { height, .. }) = self.follower.ask(self.now.steady) else {
+            panic!("it asks for no block")
+        };
+        let (tip, tip_hash) = (BasaltHeight(server.height()), server.tip().hash);
+        let fetched = match server.0.get(height.0 as usize) {
+            Some(block) => Fetched::Block { block: block.clone(), tip, tip_hash },
+            None => Fetched::NoneYet { tip: tip_hash, height: tip },
+        };
+        self.follower.handle_block(fetched, self.now).unwrap();
+        self.follower.books().map(|it| it.block())
+    }
+
+    /// Whether it comes to the tip of `server`, given enough calls to read a retarget period twice over.
+    fn follows(&mut self, server: &Server) -> bool {
+        (0..5_000).any(|_| {
+            self.ask(server) == Some(server.tip().hash) && self.follower.current(self.now.steady).is_some()
+        })
+    }
+
+    /// The rule for which it refuses `server`. Its books must not move by a single block.
+    #[track_caller]
+    fn refuses(&mut self, server: &Server) -> Option<Fault> {
+        let before = self.follower.books().map(|it| it.block());
+        (0..5_000).for_each(|_| assert_eq!(self.ask(server), before));
+        assert!(self.follower.current(self.now.steady).is_none());
+        self.follower.refusal().map(|it| it.fault)
+    }
+}
+
+fn honest(height: u32) -> Server {
+    Server::founded("ours").grown(height, 600)
+}
+
+#[test]
+fn a_block_that_is_dated_ten_years_ahead_or_in_1970_is_not_followed_and_one_within_cores_bounds_is() {
+    let base = honest(START + 3);
+    let dated = |time| {
+        let mut server = base.clone();
+        server.push(time, BITS);
+        server
+    };
+    for (time, fault) in [(PRESENT + 3_650 * DAY, Fault::NotYet), (1, Fault::TooOld)] {
+        assert_eq!(Node::at_the_tip_of(&base).refuses(&dated(time)), Some(fault));
+    }
+    for time in [PRESENT + 3_600, base.tip().time - 60] {
+        assert!(Node::at_the_tip_of(&base).follows(&dated(time)));
+    }
+}
+
+#[test]
+fn a_block_from_the_future_is_taken_once_its_time_has_come() {
+    let mut server = honest(START + 3);
+    let mut node = Node::at_the_tip_of(&server);
+    server.push(PRESENT + DAY, BITS);
+    assert_eq!(node.refuses(&server), Some(Fault::NotYet));
+
+    node.now.wall += Millis(u64::from(DAY) * 1000);
+    assert!(node.follows(&server) && node.follower.refusal().is_none());
+}
+
+#[test]
+fn a_retarget_is_exact_although_its_period_began_before_the_vault_or_under_an_earlier_release() {
+    let (before, after) = (honest(RETARGET - 1), honest(RETARGET + 2));
+    let mut eased = before.clone();
+    eased.push(before.tip().time + 600, BITS + 1);
+
+    for mut node in [Node::at_the_tip_of(&before), Node::at_the_tip_of(&before).without_headers()] {
+        assert_eq!(node.refuses(&eased), Some(Fault::WrongTarget));
+        assert!(node.follows(&after));
+    }
+}
+
+/// One branch dates its blocks days apart, so that its retarget is four times as easy.
+fn light_and_heavy() -> (Server, Server) {
+    let base = honest(START + 1);
+    (base.clone().grown(RETARGET + 20, 5 * DAY), base.grown(RETARGET + 10, 600))
+}
+
+#[test]
+fn a_longer_branch_with_less_work_undoes_nothing_until_it_has_more() {
+    let (light, heavy) = light_and_heavy();
+    let mut node = Node::at_the_tip_of(&heavy);
+    assert_eq!(node.refuses(&light), Some(Fault::LighterBranch));
+    assert!(node.follows(&heavy));
+
+    assert!(node.follows(&light.grown(RETARGET + 50, 600)));
+}
+
+#[test]
+fn a_shorter_branch_with_more_work_wins_and_the_longer_one_does_not_come_back() {
+    let (light, heavy) = light_and_heavy();
+    let mut node = Node::at_the_tip_of(&light);
+    assert_eq!(node.refuses(&heavy.cut(RETARGET + 2)), None);
+
+    assert!(node.follows(&heavy));
+    assert_eq!(node.refuses(&light), Some(Fault::LighterBranch));
+}
+
+#[test]
+fn a_minimum_from_the_settings_stops_a_branch_that_has_made_its_target_easy() {
+    let (light, heavy) = light_and_heavy();
+    let mut node = Node::at_the_tip_of(&light.cut(RETARGET - 1));
+    node.follower.require_work(37);
+
+    assert_eq!(node.refuses(&light), Some(Fault::TooLittleWork(37)));
+    assert!(node.follows(&heavy));
+}
+
+#[test]
+fn a_longer_branch_with_one_bad_header_undoes_nothing() {
+    let own = honest(START + 8);
+    let mut rival = own.cut(START + 2).grown(START + 4, 601);
+    rival.push(1, BITS);
+    (0..5).for_each(|later| rival.push(own.tip().time + later, BITS));
+
+    for mut node in [Node::at_the_tip_of(&own), Node::at_the_tip_of(&own).without_headers()] {
+        assert_eq!(node.refuses(&rival), Some(Fault::TooOld));
+        assert!(node.follows(&own));
+    }
+}
+
+#[test]
+fn the_longer_chain_of_another_network_to_which_a_proxy_has_switched_undoes_nothing() {
+    let (own, other) = (honest(START + 5), Server::founded("theirs").grown(START + 9, 600));
+    let mut node = Node::at_the_tip_of(&own);
+
+    assert_eq!(node.refuses(&other), Some(Fault::OtherNetwork));
+    assert!(node.follows(&own));
+}
+
+#[test]
+fn a_store_without_headers_follows_a_reorg_that_came_while_it_was_upgraded_and_the_next_one() {
+    let own = honest(START + 8);
+    let mut node = Node::at_the_tip_of(&own).without_headers();
+    assert_eq!(node.refuses(&own.cut(START + 5).grown(START + 8, 601)), None);
+
+    for (fork, height) in [(START + 5, START + 9), (START + 1, START + 10)] {
+        assert!(node.follows(&own.cut(fork).grown(height, 601)));
+    }
+}
+
+#[test]
+fn a_reorg_that_is_deeper_than_the_books_can_undo_is_read_from_the_start() {
+    let own = honest(START + 60);
+    assert!(Node::at_the_tip_of(&own).follows(&own.cut(START + 2).grown(START + 70, 601)));
+}
