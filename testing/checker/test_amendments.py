@@ -14,6 +14,7 @@ from check import judge
 from evidence import Evidence
 from formats import deposits_in, elect
 from promises.costs import fees_stay_within_the_limit, posted_prices_are_fair
+from reader import blocks
 from reader.amendments import Amendment, Fees
 from reader.basalt import Block, Input, Outpoint, Output, Transaction
 from reader.encoding import Reader, account_name, le
@@ -69,6 +70,11 @@ class GoldenBytes(unittest.TestCase):
         [posting] = golden("basalt.hex", "commitment that also posts the second rules")
         self.assertEqual(Commitment.parse(posting), Commitment.parse(plain)._replace(rules=2))
         self.assertEqual(Commitment.parse(posting).script(), posting)
+
+    def test_a_block_with_an_annex(self):
+        [body], [its_digest] = golden("wire-chain.hex", "body with an annex"), golden("wire-chain.hex", "digest of that body")
+        block = blocks.Block.decode(bytes(124) + its_digest + bytes(64) + body)
+        self.assertEqual((block.annex, block.intact, block.unread), (blocks.Annex(3, [(258, bytes([7, 8]))]), True, 0))
 
     def test_a_commitment_that_posts_later_rules(self):
         [plain] = golden("basalt.hex", "commitment that names a skipped address")

@@ -221,9 +221,9 @@ def none_from_the_past(run):
     return f"{judged} answers across {sum(map(len, returns.values()))} returns"
 
 
-def is_laggards_halt(run, status):
+def is_laggards_halt(run, upgrades, status):
     """A node on the last release stops at the last block of the old rules, and cannot read the payout that then posts the new ones."""
-    upgrades = (line for line in run.recorded("fault") if line["do"] == "upgrade" and line["ms"] < status["sent_ms"])
+    upgrades = (line for line in upgrades if line["ms"] < status["sent_ms"])
     is_old = run.genesis["version"] == 5 and not any(status["node"] in line["processes"] for line in upgrades)
     last = min((height for height, rules in run.amendments.rules.items() if rules > 2), default=0)
     # A node and its separate signer reach that block at different moments, and the status mixes what both say.
@@ -235,7 +235,8 @@ def alarms(run):
     """Faults that only cost time halt nobody. A Basalt reorg that undoes a credit halts everybody, at once and until the operators act."""
     last = {line["node"]: line for line in run.recorded("status")}
     halts = [line for line in run.recorded("status") if line["sync_state"] == "halted" or line["stops_signing"]]
-    halts = [line for line in halts if not is_laggards_halt(run, line)]
+    upgrades = [line for line in run.recorded("fault") if line["do"] == "upgrade"]
+    halts = [line for line in halts if not is_laggards_halt(run, upgrades, line)]
     accepted_ms = min((line["ms"] for line in run.recorded("fault") if line["do"] == "accept_loss"), default=math.inf)
     has_recovered = run.rewound_at and not run.halted
     if not run.halted and not has_recovered:
