@@ -39,7 +39,7 @@ It keeps every language, but lacks `pay`, `fee`, `api`, `doc`, `win` and the Rom
 
 We had LibreOffice 7.4 open and save 12,745 generated references in 14 locales, with its detection of special numbers on. The rule accepted 8,856. In ten locales none of those was rewritten.
 The other four showed what we had missed: `R$007` in Brazil, `5em` in Sweden, `x-1` in Czechia and `R-5` in South Africa. We added the first two. The last two stay, since one letter is a common prefix, and it is their copies that are refused.
-`R-5,00` was not refused at first, and so was the only way that we found to pay a row twice.
+`R-5,00` was not refused at first, and so was the only way that we found to pay a row twice. The rule now accepts 8,311 of them. Of those, 33 are rewritten in Czechia and 53 in South Africa, and every such copy is refused.
 
 What earlier releases paid is accepted as it stands. Its rewritten copy is refused, unless that is a plain number. For lost zeros the wallet asks the node. It no longer notices `4917` after `+4917`, or a day's serial number after a date, which the old model did.
 
