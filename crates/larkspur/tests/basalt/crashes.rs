@@ -98,3 +98,16 @@ fn a_data_directory_of_another_chain_is_refused() {
     assert!(!exit.status.success());
     assert!(String::from_utf8_lossy(&exit.stderr).contains("other genesis outputs"));
 }
+
+#[tokio::test]
+async fn a_signed_chain_goes_on_only_under_its_own_block_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let signed = |seed: &[u8]| config(dir.path()).signed_by(&primitives::SecretKey::from_seed(seed));
+    drop(Basalt::start(&signed(b"miner")));
+
+    for config in [config(dir.path()), signed(b"other")] {
+        let exit = command(&config).output().unwrap();
+        assert!(String::from_utf8_lossy(&exit.stderr).contains("not this `block_key`"));
+    }
+    Basalt::start(&signed(b"miner")).control.mine(1).await.unwrap();
+}

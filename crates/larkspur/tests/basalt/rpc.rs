@@ -166,3 +166,22 @@ async fn each_numbered_client_has_its_own_estimate_and_at_first_sees_only_its_ow
     let estimate = async |client| basalt.call_as(client, "estimatesmartfee", json!([1])).await;
     assert_ne!(estimate(1).await, estimate(2).await);
 }
+
+#[tokio::test]
+async fn a_coinbase_is_shown_as_one_and_matures_across_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let basalt = Basalt::start(&config(dir.path()));
+    let payment = basalt.control.pay_by_coinbase(vec![output(100_000)]).await.unwrap();
+    let block = basalt.rest_block(basalt.control.mine(99).await.unwrap()[0]).await.unwrap();
+    let coin = bitcoin::OutPoint::new(block.txdata[0].compute_txid(), payment.vout);
+    drop(basalt);
+
+    let (basalt, (_, hex)) = (Basalt::start(&config(dir.path())), spend(coin, 99_000));
+    for (coin, is_coinbase) in [(coin, true), (genesis_coin(&config(dir.path())), false)] {
+        assert_eq!(basalt.call("gettxout", json!([coin.txid, coin.vout])).await["coinbase"], is_coinbase);
+    }
+    let refusal = "bad-txns-premature-spend-of-coinbase, tried to spend coinbase at depth 99";
+    assert_eq!(basalt.failure("sendrawtransaction", json!([hex])).await, (-26, refusal.into()));
+    basalt.control.mine(1).await.unwrap();
+    basalt.call("sendrawtransaction", json!([hex])).await;
+}

@@ -60,7 +60,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Some(finding) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Finding>()) else {
         return args.output.finish(outcome);
     };
-    if *finding == Finding::BasaltMoved {
+    if matches!(finding, Finding::BasaltMoved | Finding::FalseBasalt(_)) {
         return args.output.finish(outcome);
     }
     fail(args.output, finding, None, None)
