@@ -308,12 +308,14 @@ fn an_override_loses_no_withdrawal_although_all_machines_but_a_stopped_followers
     let id = users.withdraw(cluster, holder, 0, Sats(50_000)).unwrap().id();
     run_until(cluster, |it| is_saved_at(it, holder, id));
     cluster.crash(holder);
-    cluster.clear_mempool();
     backups.iter().for_each(|(host, disk)| Loss::Machine.strike(cluster, *host, disk));
+    // What is on its way to a node or to Basalt would show the seal.
+    cluster.run_for(seconds(1));
+    cluster.clear_mempool();
     backups.iter().for_each(|(host, _)| cluster.start(*host));
     cluster.run_for(seconds(3));
     let (number, block) = (newest_of_the_running(cluster), chain(cluster, HostId(0)).sealed());
-    hosts(0..5).into_iter().for_each(|host| _ = order(cluster, host, block));
+    hosts(0..5).into_iter().for_each(|host| order(cluster, host, block).unwrap());
     cluster.run_for(seconds(30));
 
     assert!(
