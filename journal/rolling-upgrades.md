@@ -57,3 +57,20 @@ An earlier set holds things up only if it has a quorum to lose. Otherwise one wh
 
 The second set of books that looked for thefts which 0.2.0 had not recorded, the devices' word on payments whose transactions it had not kept, and the laps that kept its client paging. The changelog says which answers can change.
 The converter of 0.1.0's files stayed in `disk`, because it writes segments through that crate's private types. The reader of old records stayed in `signer`, which alone may touch a record.
+
+## Runs
+
+`scripts/upgrade 0.3.0`, with the real 0.3.0 and a development build of this one, on 32 cores that other work kept at a load of 30 to 150.
+
+| Run | Commit | Withdrawals | Mean and p99 wait | The ideal payer's | Outcome |
+|---|---|---:|---|---|---|
+| Small, seed 0, no probe | 441fdbb7 | 2,025 | 1.01 and 2 | 1.00 and 1 | Passed |
+| Small, seed 1, separate signers | 441fdbb7 | 2,583 | | | Passed, once the checker knew laggards |
+| Full, seed 0 | 83ca03d0 | 36,913 | 1.07 and 2 | 1.03 and 2 | Passed; the probe had 480,743 answers about requests checked |
+
+The first run passed with no probe, so the checks of statuses and balances had nothing to check. With the probe, the checker rightly called each laggard's halt a broken promise, and had to learn the one halt that is due.
+My first rule for that required the alarm `unknown_rules`. A node with a separate signer can say `halted` for a moment before it shows that alarm, because its status mixes what the two processes say. The rule now goes by the time of the last old block.
+
+Going back was tried by hand, on the network that `testing/golden/released/0.3.0.tar.gz` holds: this build, then 0.3.0, then this build again. Each paid a withdrawal, and no device went cold. No test repeats that.
+
+The guards were switched off, and their tests failed. Without the one on seating, the laggards took office and no block under the new rules was ever sealed.
