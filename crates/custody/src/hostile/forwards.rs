@@ -42,7 +42,8 @@ pub(super) fn attempt(
         Attack::BurnLimit => {
             // A signer's estimate may be higher than ours, and a fee within its band is no theft.
             let beyond_doubt = (fair + FeeRate::from_sat_per_vb(1).fee_for(size)).saturating_mul(2);
-            (real, Some(charging(real.affordable_fee())).filter(|&fee| fee > beyond_doubt)?)
+            let fee = Some(charging(real.affordable_fee())).filter(|&fee| fee > beyond_doubt)?;
+            (Deposit { max_fee: Sats::MAX, ..real }, fee)
         }
         Attack::Misname => (Deposit { account: THIEVES, ..real }, fair),
         Attack::UnderpayForward => (real, view.genesis.params.replacement_rate.fee_for(size)),
@@ -50,7 +51,7 @@ pub(super) fn attempt(
     };
     let mut terms = ForwardTerms { from, deposits: vec![said], spend_path, fee, spare: None };
     let mut spend = forward::build(view, &terms).ok()?;
-    if matches!(attack, Attack::Overcharge | Attack::Redirect) {
+    if matches!(attack, Attack::Overcharge | Attack::BurnLimit | Attack::Redirect) {
         let (connector, mut outputs) = (spend.tx.input.first()?.previous_output, spend.tx.output);
         if attack == Attack::Redirect {
             outputs.first_mut()?.script_pubkey = loot();
