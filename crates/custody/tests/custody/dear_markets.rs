@@ -22,6 +22,25 @@ fn withdrawals_are_paid_while_the_market_is_over_the_cap() {
 }
 
 #[test]
+fn a_recycle_waits_for_a_market_under_the_cap_unless_a_withdrawal_needs_its_coins() {
+    let mut bench = Bench::with(&[COIN; 300], 10 * COIN, Params::default());
+    bench.set_market(1_500);
+    bench.hand_over();
+    let left = bench.coins_at(0).len();
+    bench.mine_slowly(2);
+    assert_eq!((bench.balance().fee_outputs, bench.coins_at(0).len()), (Sats::ZERO, left));
+
+    bench.save(&[50 * COIN]);
+    bench.mine_slowly(4);
+    assert_eq!(bench.paid(), bench.requested);
+    assert!((100..left).contains(&bench.coins_at(0).len()));
+
+    bench.set_market(5);
+    bench.mine_slowly(BURIED_DEPTH);
+    assert_eq!(bench.coins_at(0), [0; 0]);
+}
+
+#[test]
 #[should_panic(expected = "the queue waits: Some(ReserveEmpty")]
 fn withdrawals_are_paid_after_a_rise_of_the_market_that_the_reserve_cannot_cover() {
     let mut bench = Bench::with(&[10 * COIN], 10_000, Params::default());

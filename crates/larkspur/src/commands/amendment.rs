@@ -68,7 +68,7 @@ enum Command {
 #[derive(clap::Args)]
 #[group(required = true, multiple = true)]
 struct Changes {
-    /// The dearest market that the vault prepares for, in sat/vB. Signers follow the market beyond it.
+    /// The dearest market in which a recycle goes on, in sat/vB. Withdrawals are paid in any market.
     #[arg(long, value_name = "SAT_PER_VB", value_parser = read_cap)]
     fee_cap: Option<FeeRate>,
     /// The most that fees may take from the reserve in a day, such as 10btc.

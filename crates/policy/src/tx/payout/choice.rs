@@ -4,7 +4,7 @@
 //! 2. It funds the sweep of a [top-up](top_ups).
 //! 3. It funds the sweeps that the next withdrawal [waits for](super::waiting), and sets aside what the rest of that work will cost.
 //! 4. It funds the sweep of [deposits](late_deposits) at old addresses.
-//! 5. It funds the other sweeps, from what is left above the floor.
+//! 5. It funds the other sweeps, from what is left above the floor, unless the market is over `fee_cap`.
 //!
 //! No step asks whether a later one has found something to do, or a few satoshis of income could switch it off.
 
@@ -143,6 +143,8 @@ impl Builder<'_> {
         let to_spare = half(self.reserve().saturating_sub(work.cost.saturating_mul(SET_ASIDE_FACTOR)));
         let (urgent, ordinary) =
             (self.budget.urgent_sweeps.min(cash), self.budget.sweeps.min(cash).min(to_spare));
+        // A recycle that nobody waits for would spend on a spike what the withdrawals need to get through it.
+        let ordinary = if self.terms.rate > self.fee_cap() { Sats::ZERO } else { ordinary };
         let means = Means { awaited: work.to_sweep, urgent, ordinary };
         // Sweeps take top-ups and deposits first, so an address needs no fee output of their own if it gets one that is large enough.
         let mut all = planner.plan_within(means);
