@@ -13,6 +13,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 ### Payouts and the vault
 
 - [exactly-once](exactly-once.md): the baton, and proposals that are recipes. Start here.
+- [coinbases](coinbases.md): deposits that cannot be spent for 100 blocks, beside signers that do not know it.
+- [refusals](refusals.md): what a coordinator does when Basalt refuses a transaction.
 - [vault-script](vault-script.md): the weighted script and its timelock.
 - [aggregate-keys](aggregate-keys.md): which quorums get a MuSig2 key, and a small tree against the full one.
 - [deriving-addresses](deriving-addresses.md): which addresses a node derives, when, and why a set is seated only once its address is derived.

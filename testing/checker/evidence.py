@@ -166,6 +166,12 @@ class Evidence:
         return dict(zip(commitments, self.amendments.kept_limits(commitments.values())))
 
     @cached_property
+    def third_rules_after(self) -> float:
+        """The Basalt height after which deposits are read by version 3 of the rules."""
+        posts = (self.mined_at[each.tx.txid] for each in self.mined_payouts if (said := Commitment.of(each.tx)) and (said.rules or 0) >= 3)
+        return 0 if self.genesis["version"] >= 6 else next(posts, float("inf"))
+
+    @cached_property
     def rules_posted_at(self) -> list[int]:
         """The Basalt heights of the payouts that post new rules, each of which includes version 2."""
         return [self.mined_at[each.tx.txid] for each in self.mined_payouts if (said := Commitment.of(each.tx)) and said.rules]

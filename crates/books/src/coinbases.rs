@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::hashes::Hash;
-use bitcoin::{BlockHash, OutPoint};
+use bitcoin::{BlockHash, OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{BasaltHeight, codec};
 
@@ -44,6 +44,11 @@ impl Coinbases {
 
     pub(super) fn mature_at(&self, outpoint: &OutPoint) -> Option<BasaltHeight> {
         self.mature_at.get(outpoint.txid.as_byte_array()).copied()
+    }
+
+    /// The coinbase that the block at `height` makes mature.
+    pub(super) fn maturing_at(&self, height: BasaltHeight) -> Option<Txid> {
+        self.mature_at.iter().find(|&(_, &at)| at == height).map(|(&txid, _)| Txid::from_byte_array(txid))
     }
 
     pub(super) fn connect(&mut self, height: BasaltHeight, block: &BasaltBlock) {

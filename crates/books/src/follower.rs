@@ -276,6 +276,7 @@ impl Follower {
         // Books that have reached the winner defend it by its work.
         let has_won = self.books().is_some_and(|books| self.is_no_loser(books.height(), books.block()));
         let at_tip = match fetched {
+            Fetched::Block { block, .. } if self.puts_off_for_coinbases(&block, now) => false,
             Fetched::Block { block, tip, tip_hash } if has_won || self.is_no_loser(tip, tip_hash) => {
                 let (hash, before) = (block.hash, self.books().map(Books::block));
                 match self.read(block, tip, (waiting, inquiry), wall) {

@@ -8,6 +8,9 @@
 //! address is credited at once. One made anywhere else is only a claim that travels with its coin, through
 //! sweeps, until they meet. If it were credited sooner, whoever controls a retired address could deposit there,
 //! withdraw from the live vault, take the deposit back, and repeat.
+//!
+//! **A coinbase meets the baton only once it is mature,** from version 3 of the rules on. If it were credited sooner, its owner could ask
+//! for money that the vault cannot spend yet and so hold up the whole queue, and a reorg could destroy the coin behind a credit for good.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -225,6 +228,7 @@ impl Books {
         let (reserve_before, deficit_before) = (self.secure_reserve(Sats::ZERO), self.deficit(Sats::ZERO));
         let outlay = Outlay::default();
         let mut connector = BlockConnector { books: self, undo, entries, outlay, change: Sats::ZERO };
+        connector.release_coinbase();
         connector.adopt(rescan);
         let outcome = block.transactions.iter().try_for_each(|tx| connector.connect_tx(tx));
         let BlockConnector { mut undo, entries, outlay, change, .. } = connector;
@@ -279,6 +283,16 @@ impl Books {
     /// Whether the next block may spend `outpoint`, which is mined. That is so for all but the outputs of a young coinbase.
     pub fn is_mature(&self, outpoint: &OutPoint) -> bool {
         self.mature_at(outpoint).is_none_or(|height| height <= self.summary.height)
+    }
+
+    /// Whether `rules` let `coin` count for nothing yet, wherever it lies.
+    fn must_mature(&self, coin: &Coin, rules: Rules) -> bool {
+        rules.credits_coinbases_when_mature() && !self.is_mature(&coin.outpoint)
+    }
+
+    /// Whether the next block's credits depend on [coinbases](super::coinbases) that have yet to be read again. It must then wait.
+    pub(super) fn lacks_coinbases(&self) -> bool {
+        self.coinbases.wanted().is_some() && self.rules().credits_coinbases_when_mature()
     }
 
     /// For how many blocks `outpoint` has been there to spend, counting the first, if it was `mined` at that height.
@@ -431,7 +445,8 @@ impl Books {
         let unburied = self.unburied_coins();
         let gifts =
             self.coins.special().values().filter(|coin| coin.address == address && coin.surplus >= least);
-        let buried = gifts.filter(|coin| !unburied.contains(&coin.outpoint));
+        let buried =
+            gifts.filter(|it| !unburied.contains(&it.outpoint) && !self.must_mature(it, self.rules()));
         buried.sorted_by_key(|coin| Reverse(coin.amount)).collect()
     }
 
@@ -741,6 +756,16 @@ struct BlockConnector<'a> {
 }
 
 impl BlockConnector<'_> {
+    /// The outputs of the coinbase that this block makes mature meet the baton, if they have been waiting beside it.
+    fn release_coinbase(&mut self) {
+        let Books { coinbases, coins, summary, .. } = &*self.books;
+        let Some(txid) = coinbases.maturing_at(summary.height) else { return };
+        let outputs = coins.special().range(OutPoint::new(txid, 0)..=OutPoint::new(txid, u32::MAX));
+        let waiting =
+            outputs.filter(|(_, coin)| coin.address == summary.baton.address && !coin.is_ordinary());
+        self.make_again(waiting.map(|(&outpoint, _)| outpoint).collect());
+    }
+
     /// Starts to follow the addresses of `rescan`, with the coins that it found there.
     fn adopt(&mut self, rescan: &Rescan) {
         rescan.coins.sorted().into_iter().for_each(|coin| self.make_deposit(coin));
@@ -904,15 +929,19 @@ impl BlockConnector<'_> {
 
     /// The baton has come to a new address, where payments may have got ahead of it.
     fn arrive(&mut self, address: Address) {
-        let outpoints: Vec<_> = self.books.at(address).largest_first().collect();
-        let coins: Vec<_> = outpoints.iter().filter_map(|(coin, _)| self.books.coins.remove(coin)).collect();
+        self.make_again(self.books.at(address).largest_first().map(|(coin, _)| coin).collect());
+    }
+
+    fn make_again(&mut self, outpoints: Vec<OutPoint>) {
+        let coins: Vec<_> = outpoints.iter().filter_map(|coin| self.books.coins.remove(coin)).collect();
         coins.iter().for_each(|coin| self.undo.spend(coin));
         coins.into_iter().for_each(|coin| self.make(coin));
     }
 
     fn make(&mut self, mut coin: Coin) {
+        let must_mature = self.books.must_mature(&coin, self.entries.rules);
         let summary = &mut self.books.summary;
-        if coin.address == summary.baton.address {
+        if coin.address == summary.baton.address && !must_mature {
             coin.surplus = Sats::ZERO;
             for Claim { deposit, account, amount, arrived_at } in std::mem::take(&mut coin.claims) {
                 let (number, basalt_height, basalt_block) = (summary.credits, summary.height, summary.block);

@@ -47,6 +47,11 @@ def has_second_rules(run, height, signers):
     return run.genesis["version"] >= 5 or any(posted < read_at(run, signers, height) for posted in run.rules_posted_at)
 
 
+def must_mature(run: Evidence, txid: str, height: int) -> bool:
+    """Whether the block at `height` credits nothing of that transaction yet, since it is a young coinbase under version 3 of the rules."""
+    return run.third_rules_after < height < run.mature_at.get(txid, 0)
+
+
 def follow_deposits(run):
     """Returns a credit for each account of each mined deposit, and by txid what each mined transaction adds to the depositors' due.
 
@@ -67,7 +72,7 @@ def follow_deposits(run):
             credits.append(Credit(account, max(0, sats - fee), script != home, (tx.txid, vout), stops=[(height, script)]))
             claimed[tx.txid] += credits[-1].sats
             waiting.setdefault((tx.txid, vout), (script, []))[1].append(credits[-1])
-        for coin in [coin for coin, (script, _) in waiting.items() if script == home]:
+        for coin in [coin for coin, (script, _) in waiting.items() if script == home and not must_mature(run, coin[0], height)]:
             for credit in waiting.pop(coin)[1]:
                 credit.height = height
     return credits, claimed

@@ -1,15 +1,16 @@
 //! What each deposit is worth to its account, to the satoshi.
 //!
 //! Each account in a memo has a claim on its amount less the deposit fee. The claim travels whole with its coin, through as
-//! many sweeps as it takes, and is credited when that coin and the baton stand at one address.
+//! many sweeps as it takes, and is credited when that coin and the baton stand at one address. Under version 3 of the rules, a coinbase
+//! must be mature by then.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
-use chain::Params;
 use primitives::{BasaltHeight, Key, Sats};
 
-use crate::{Coin, VaultHistory};
+use crate::{Coin, Records, Spend, VaultHistory};
 
 /// An account, and what one deposit has left for it.
 type Claim = (Key, Sats);
@@ -25,11 +26,20 @@ pub struct Claims {
     pub(crate) waiting: Sats,
     /// Those that go into a sweep, by its place in [`VaultHistory::spends`].
     swept: BTreeMap<usize, Vec<Claim>>,
+    /// The block after which version 3 of the rules holds, if it does.
+    third_rules_after: Option<BasaltHeight>,
+    tip: BasaltHeight,
 }
 
 impl Claims {
-    pub(crate) fn follow(history: &VaultHistory, params: &Params) -> Self {
-        let mut claims = Self::default();
+    /// `first_rules` is the version under which the network started.
+    pub(crate) fn follow(history: &VaultHistory, records: &Records, first_rules: u32) -> Self {
+        let posted =
+            history.commitments().find(|(_, it)| it.rules >= Some(3)).map(|(payout, _)| payout.height);
+        let third_rules_after = (first_rules >= 3).then_some(BasaltHeight::ZERO).or(posted);
+        let (params, tip) =
+            (&records.genesis.params, BasaltHeight(records.basalt.len().saturating_sub(1) as u32));
+        let mut claims = Self { third_rules_after, tip, ..Self::default() };
         for coin in history.coins.values().filter(|coin| !coin.deposits.is_empty()) {
             let fee = history.deposit_fee(coin, params);
             let made =
@@ -49,18 +59,28 @@ impl Claims {
 
     fn place(&mut self, history: &VaultHistory, coin: &Coin, carried: Vec<Claim>) {
         match coin.spent_by {
-            _ if meets_the_baton(history, coin) => self.earned.extend(carried),
+            _ if self.is_credited(history, coin) => self.earned.extend(carried),
             Some(sweep) => self.swept.entry(sweep).or_default().extend(carried),
             None => self.waiting += total(&carried),
         }
     }
+
+    fn is_credited(&self, history: &VaultHistory, coin: &Coin) -> bool {
+        let Some(met_at) = meets_the_baton(history, coin) else { return false };
+        let must_mature = met_at < coin.mature_at && self.third_rules_after.is_some_and(|it| it < met_at);
+        let has_left = |spend: &Spend| spend.height < coin.mature_at && spend.baton_to > Some(coin.epoch);
+        !must_mature || (coin.mature_at <= self.tip && !history.spends.iter().any(has_left))
+    }
 }
 
-/// The baton only moves to later epochs. A coin can get ahead of it in a reorg, and then waits for it.
-fn meets_the_baton(history: &VaultHistory, coin: &Coin) -> bool {
+/// The height at which it does. The baton only moves to later epochs. A coin can get ahead of it in a reorg, and then waits for it.
+fn meets_the_baton(history: &VaultHistory, coin: &Coin) -> Option<BasaltHeight> {
     let mut while_unspent = history.spends.iter().take(coin.spent_by.unwrap_or(usize::MAX));
-    coin.epoch == coin.baton_then
-        || coin.epoch > coin.baton_then && while_unspent.any(|spend| spend.baton_to == Some(coin.epoch))
+    match coin.epoch.cmp(&coin.baton_then) {
+        Ordering::Less => None,
+        Ordering::Equal => Some(coin.made),
+        Ordering::Greater => Some(while_unspent.find(|spend| spend.baton_to == Some(coin.epoch))?.height),
+    }
 }
 
 fn total(claims: &[Claim]) -> Sats {

@@ -17,7 +17,7 @@ use crate::{Cluster, HostId, SeededRng};
 
 /// The number of their first account, which is far from those of the other users.
 const FIRST_ACCOUNT: usize = 1_000_000;
-/// Enough for a forward of one deposit at the fee cap.
+/// Enough for a forward of one deposit at 1,000 sat/vB.
 const AMPLE_LIMIT: Sats = Sats(1 << 21);
 /// A reclaim outbids any market.
 const RECLAIM_FEE: Sats = Sats(200_000);
@@ -99,6 +99,16 @@ impl Depositors {
         let tx = self.faucet.pay(cluster.ledger(), &[payment.output()], None);
         if let Some(txid) = tx.ok().and_then(|tx| cluster.broadcast(tx).ok()) {
             payment.deposit.outpoint = OutPoint::new(txid, 0);
+            self.payments.push(payment);
+        }
+    }
+
+    /// A pool pays the address that was last paid, from the coinbase of a block that it finds at once.
+    pub(crate) fn pay_a_reward(&mut self, cluster: &mut Cluster, amount: Sats) {
+        let Some(mut payment) = self.payments.last().cloned() else { return };
+        payment.deposit.amount = amount;
+        if let Some((_, outpoint)) = cluster.mine_paying(&[payment.output()]) {
+            payment.deposit.outpoint = outpoint;
             self.payments.push(payment);
         }
     }

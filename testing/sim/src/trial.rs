@@ -100,6 +100,8 @@ pub struct Trial {
     pub takes_deposits: bool,
     /// Whether some of them pay their own deposit addresses too.
     pub takes_address_deposits: bool,
+    /// Whether pools deposit from their coinbases too.
+    pub(crate) takes_rewards: bool,
     /// Whether the devices replay what was ever signed: now and then, even in the calm, and all that is left at the end.
     pub replays: bool,
     /// Without them, an undone credit halts the network for good.
@@ -121,6 +123,7 @@ impl Trial {
             checker: Checker::default(),
             takes_deposits: true,
             takes_address_deposits: false,
+            takes_rewards: false,
             replays: false,
             operators: None,
             has_reboots: seed >= FIRST_SEED_WITH_REBOOTS,
@@ -157,16 +160,30 @@ impl Trial {
     /// The same, and then the devices keep forwards back for a week. They replay them while the depositors reclaim.
     pub fn outlast_deposits(&mut self) -> Result<Summary, Violation> {
         self.keep_forwards_back()?;
-        for _ in 0..RECLAIM_AFTER_BLOCKS.div_ceil(HURRIED_BLOCKS) {
-            (0..HURRIED_BLOCKS).for_each(|_| self.cluster.mine_privately([]));
-            self.tick()?;
-        }
+        self.hurry(RECLAIM_AFTER_BLOCKS)?;
         self.cluster.keep_back_forwards(false);
         self.replays = true;
         while self.users.depositors.reclaim(&mut self.cluster) && self.rng.random_ratio(9, 10) {
             self.watch_for(TICK.times(4))?;
         }
-        // A host that is slow to fetch blocks needs longer than a calm to read the week, so the calm begins once it has caught up.
+        self.finish_once_caught_up()
+    }
+
+    /// Waits until every coinbase is mature, and then for all that users have asked for.
+    pub(crate) fn outlast_rewards(&mut self) -> Result<Summary, Violation> {
+        self.hurry(basalt::COINBASE_MATURITY as u16)?;
+        self.finish_once_caught_up()
+    }
+
+    fn hurry(&mut self, blocks: u16) -> Result<(), Violation> {
+        (0..blocks.div_ceil(HURRIED_BLOCKS)).try_for_each(|_| {
+            (0..HURRIED_BLOCKS).for_each(|_| self.cluster.mine_privately([]));
+            self.tick()
+        })
+    }
+
+    /// A host that is slow to fetch blocks needs longer than a calm to read a week, so the calm begins once it has caught up.
+    fn finish_once_caught_up(&mut self) -> Result<Summary, Violation> {
         let limit = self.cluster.now() + LONGEST_CATCH_UP;
         while self.cluster.now() < limit
             && !self.have_all_read(BasaltHeight(self.cluster.ledger().height() - 1))
@@ -176,7 +193,7 @@ impl Trial {
         self.finish()
     }
 
-    /// The same, but they keep them back until the set that signed them is safe to forget.
+    /// As [`outlast_deposits`](Self::outlast_deposits), but they keep forwards back until the set that signed them is safe to forget.
     pub fn outlast_set(&mut self) -> Result<Summary, Violation> {
         let signers = self.keep_forwards_back()?;
         let last =
@@ -326,6 +343,21 @@ impl Trial {
         }
         if self.takes_address_deposits {
             self.users.depositors.act(&mut self.cluster, host);
+        }
+        if self.takes_rewards && self.rng.random_ratio(1, 20) {
+            self.mine_for_a_pool();
+        }
+    }
+
+    /// Its reward is often larger than the vault's other coins, and goes to the vault, to a deposit address or elsewhere. With these blocks
+    /// the first rewards mature while the faults last.
+    fn mine_for_a_pool(&mut self) {
+        let (amount, lag) =
+            (Sats(self.rng.random_range(1_000_000..=3_000_000_000)), self.rng.random_range(0..2));
+        match (self.rng.random_range(0..4), self.checker.offices().rev().take(lag + 1).last()) {
+            (0, Some(vault)) => self.users.deposit_a_reward(&mut self.cluster, vault, amount),
+            (1, _) => self.users.depositors.pay_a_reward(&mut self.cluster, amount),
+            _ => self.cluster.mine_mempool(),
         }
     }
 

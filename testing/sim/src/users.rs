@@ -136,6 +136,16 @@ impl Users {
         }
     }
 
+    /// A pool pays `vault` for a new account, from the coinbase of a block that it finds at once.
+    pub(crate) fn deposit_a_reward(&mut self, cluster: &mut Cluster, vault: &Vault, amount: Sats) {
+        let account = account(ACCOUNTS + self.deposits.len()).key();
+        let memo = TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(&[(account, amount)]) };
+        if let Some((coinbase, coin)) = cluster.mine_paying(&[vault.output(amount), memo]) {
+            self.deposits.push(Deposit { coin, account, amount });
+            self.paid_to_the_vault.push(coinbase);
+        }
+    }
+
     /// The senders of up to `most` deposits that are in the mempool take their money back. Returns the accounts that those were for.
     pub fn double_spend(&self, cluster: &mut Cluster, most: usize) -> Vec<Key> {
         let taken_back = self.deposits.iter().filter(|deposit| {

@@ -80,6 +80,11 @@ impl Rules {
         self.includes(Self::SECOND)
     }
 
+    /// Whether a coinbase that pays the vault is credited, or joins the reserve, only once it can be spent.
+    pub fn credits_coinbases_when_mature(self) -> bool {
+        self.includes(Self::THIRD)
+    }
+
     /// Whether every block has an [annex](super::Annex), and blocks and requests travel in an envelope that names the rules.
     pub fn requires_annex(self) -> bool {
         self.includes(Self::THIRD)

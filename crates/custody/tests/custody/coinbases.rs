@@ -3,7 +3,7 @@
 use basalt::COINBASE_MATURITY;
 use bitcoin::{Amount, OutPoint, TxOut};
 use chain::testing::account;
-use chain::{BURIED_DEPTH, Params};
+use chain::{BURIED_DEPTH, Params, Rules};
 use policy::tx::delay::Delay;
 use policy::tx::deposit::Deposit;
 use policy::tx::proposal::Terms;
@@ -13,7 +13,7 @@ use store::{Store, Table};
 use vault::{AddressTerms, SpendPath};
 
 use crate::bench::{Bench, COIN, TICK};
-use crate::deposits::credited;
+use crate::deposits::{amend_the_rules, credited};
 use crate::forwarding::{LIMIT, mine, most_expensive_forward, pay, shop};
 use crate::forwards_attacked::has_arrived;
 use crate::recycling::finish;
@@ -184,4 +184,87 @@ fn books_that_noted_no_coinbases_find_them_again_even_across_a_reorg() {
         assert_eq!(bench.paid(), bench.requested, "{age}");
         assert!(!was_signed_for(&bench, reward));
     }
+}
+
+/// The baton is at the second set's address.
+fn under_the_third_rules() -> Bench {
+    let mut bench = Bench::with(&[COIN; 5], COIN, Params::default());
+    amend_the_rules(&mut bench, Rules::THIRD);
+    finish(&mut bench);
+    bench.mine(BURIED_DEPTH);
+    assert_eq!(bench.witness().peg().books().unwrap().rules(), Rules::THIRD);
+    bench
+}
+
+#[test]
+fn under_the_first_rules_a_coinbase_is_credited_at_six_confirmations_as_the_last_release_does() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    let reward = reward_with_a_memo(&mut bench, 0);
+
+    mine_until(&mut bench, reward, BURIED_DEPTH);
+
+    assert_eq!(credited(&bench), [REWARD - bench.deposit_fee().0]);
+}
+
+#[test]
+fn under_the_third_rules_a_coinbase_is_credited_or_joins_the_reserve_only_once_it_is_mature() {
+    let mut bench = under_the_third_rules();
+    let secure = |bench: &Bench| bench.witness().peg().books().unwrap().secure_reserve(Sats::ZERO);
+    let (before, fee) = (secure(&bench), bench.deposit_fee());
+    let reward = reward_with_a_memo(&mut bench, 1);
+    let gift = bench.vault(1).output(Sats(COIN));
+    mine_paying(&mut bench, &[gift]);
+
+    mine_until(&mut bench, reward, COINBASE_MATURITY - 1);
+    assert_eq!((bench.witness().basalt().credits(), secure(&bench)), (0, before));
+    bench.mine(2);
+    assert_eq!((bench.witness().basalt().credits(), secure(&bench)), (1, before + fee + Sats(COIN)));
+
+    bench.ledger.reorg(3).unwrap();
+    bench.mine(BURIED_DEPTH);
+    assert_eq!((credited(&bench), secure(&bench)), (vec![REWARD - fee.0], before + fee + Sats(COIN)));
+}
+
+#[test]
+fn under_the_third_rules_a_deep_reorg_that_destroys_a_coinbase_halts_nothing() {
+    let mut bench = under_the_third_rules();
+    reward_with_a_memo(&mut bench, 1);
+    bench.mine(2 * BURIED_DEPTH);
+    bench.save(&[]);
+
+    bench.ledger.reorg(2 * BURIED_DEPTH + 1).unwrap();
+    bench.mine(1);
+    bench.save(&[50_000]);
+    bench.mine(1);
+
+    assert_eq!((bench.witness().alarm(), bench.paid()), (None, bench.requested.clone()));
+}
+
+/// The books' credits depend on the coinbase here, so they must have found it before they read on.
+#[test]
+fn books_that_noted_no_coinbases_credit_one_at_the_same_height_as_all_others() {
+    let mut bench = under_the_third_rules();
+    let reward = reward_with_a_memo(&mut bench, 1);
+    mine_until(&mut bench, reward, COINBASE_MATURITY - 2);
+    let mature_at = bench.witness().basalt().mature_at(&reward);
+
+    (0..BURIED_DEPTH + 2).for_each(|_| _ = bench.ledger.mine());
+    upgrade(&mut bench);
+    bench.mine(1);
+
+    assert_eq!(chain::Peg::credit(bench.witness().peg(), 0).map(|it| it.basalt_height), mature_at);
+}
+
+#[test]
+fn under_the_third_rules_a_young_coinbase_that_a_handover_leaves_behind_is_credited_after_its_sweep() {
+    let mut bench = under_the_third_rules();
+    let (reward, fee) = (reward_with_a_memo(&mut bench, 1), bench.deposit_fee().0);
+    bench.hand_over();
+    finish(&mut bench);
+
+    mine_until(&mut bench, reward, COINBASE_MATURITY);
+    assert_eq!(bench.witness().basalt().credits(), 0);
+    bench.mine_slowly(BURIED_DEPTH + 1);
+
+    assert_eq!(credited(&bench), [REWARD - fee]);
 }

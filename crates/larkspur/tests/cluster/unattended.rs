@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Block, OutPoint, Transaction, Txid};
-use lab::cluster::{Derivation, ProcessId};
+use lab::cluster::{Derivation, NodeId, ProcessId};
 use lab::run::{Options, Session};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -261,12 +261,8 @@ async fn until(holds: impl AsyncFn() -> bool) {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn depositors_pay_again_after_a_reorg_destroys_a_coinbase_and_a_restart_empties_the_mempool() {
-    let (_turn, dir) = (wait_for_turn(), TempDir::new().unwrap());
-    let kinds = [("address", true), ("memo", false), ("address", false), ("memo", false)];
-    let events =
-        Vec::from_iter((1..).zip(kinds).map(|(account, (via, coinbase))| deposit(0, account, via, coinbase)));
+/// A run in an epoch that does not end, whose events the test fires.
+async fn start(dir: &TempDir, events: Vec<Value>) -> Session {
     let file = file(&json!({"epoch_blocks": 2_000, "events": events}));
     let options = Options {
         binary: LARKSPUR.into(),
@@ -280,8 +276,16 @@ async fn depositors_pay_again_after_a_reorg_destroys_a_coinbase_and_a_restart_em
         derivation: Derivation::SHARED,
         measured: None,
     };
-    let mut run =
-        Session::start(lab::Scenario::parse(file.as_bytes()).unwrap().scenario, options).await.unwrap();
+    Session::start(lab::Scenario::parse(file.as_bytes()).unwrap().scenario, options).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn depositors_pay_again_after_a_reorg_destroys_a_coinbase_and_a_restart_empties_the_mempool() {
+    let (_turn, dir) = (wait_for_turn(), TempDir::new().unwrap());
+    let kinds = [("address", true), ("memo", false), ("address", false), ("memo", false)];
+    let events =
+        Vec::from_iter((1..).zip(kinds).map(|(account, (via, coinbase))| deposit(0, account, via, coinbase)));
+    let mut run = start(&dir, events).await;
     let basalt = run.cluster().basalt().clone();
     basalt.pause().await.unwrap();
 
@@ -304,4 +308,39 @@ async fn depositors_pay_again_after_a_reorg_destroys_a_coinbase_and_a_restart_em
     );
     let credited = lines(&dir, "deposits.jsonl").into_iter().map(|line| line["credited"].is_u64());
     assert_eq!(Vec::from_iter(credited), [false, true, true, true]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_from_a_coinbase_says_why_it_waits_and_is_credited_once_it_is_mature() {
+    let (_turn, dir) = (wait_for_turn(), TempDir::new().unwrap());
+    let mut run = start(&dir, vec![deposit(0, 1, "memo", true), deposit(0, 2, "address", true)]).await;
+    let (basalt, node) =
+        (run.cluster().basalt().clone(), run.cluster().client(NodeId::Device(0)).unwrap().clone());
+    basalt.pause().await.unwrap();
+
+    for _ in 0..2 {
+        run.fire(1);
+        let found = std::cell::Cell::new(None);
+        until(async || {
+            found.set(Some(mine_a_coinbase(&basalt).await).filter(is_deposit).map(|it| it.compute_txid()));
+            found.get().is_some()
+        })
+        .await;
+        basalt.mine(chain::BURIED_DEPTH).await.unwrap();
+        // Each block takes three seconds.
+        let waits = |it: &api::Deposit| {
+            it.delay.as_ref().is_some_and(|delay| delay.cause == api::DelayCause::ImmatureCoinbase)
+                && it.problem.is_none()
+                && it.expected_seconds > Some(90 * 3)
+        };
+        until(async || node.deposits(found.get().unwrap()).await.is_ok_and(|it| it.iter().any(waits))).await;
+    }
+    assert_eq!(node.vault().await.unwrap().deposits, 0);
+    basalt.mine(basalt::COINBASE_MATURITY).await.unwrap();
+    basalt.resume().await.unwrap();
+    let report = run.finish().await.unwrap().report;
+
+    assert!(report.passed, "{report:#?}");
+    check_independently(&dir.path().join("out"));
+    assert!(lines(&dir, "deposits.jsonl").into_iter().map(|line| line["credited"].is_u64()).eq([true; 2]));
 }

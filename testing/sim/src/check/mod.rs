@@ -73,6 +73,9 @@ pub enum Violation {
     WrongPrice(Height),
     #[error("sweep {0} burns more than its fee outputs")]
     SweepBurntCoins(Txid),
+    /// A transaction was signed that spends a coinbase before it is mature.
+    #[error("{0} spends a coinbase before it is mature")]
+    PrematureSpend(Txid),
     #[error("{0} is called safe to forget, and its address holds coins")]
     ForgottenWithCoins(Epoch),
     #[error(
@@ -310,6 +313,7 @@ impl Checker {
     /// Holds all that was signed or mined so far against the guarantees on fees. Returns the largest share of the limit that
     /// was ever in use.
     pub fn check_fee_guarantees(&self, cluster: &Cluster, users: &Users) -> Result<f64, Violation> {
+        cluster.premature_spend().map_or(Ok(()), |txid| Err(Violation::PrematureSpend(txid)))?;
         self.check_sweeps(cluster.signed(), cluster, users)?;
         self.check_forwards(cluster.signed(), users)?;
         self.check_forgotten(cluster)?;

@@ -3,6 +3,7 @@
 use custody::hostile::Attack;
 use policy::tx::refusal::Refusal;
 use primitives::Sats;
+use rayon::prelude::*;
 use sim::{Cluster, HostId, Topology, Trial};
 use store::MemoryStore;
 
@@ -119,4 +120,9 @@ fn a_handover_that_blocks_leave_out_is_replaced_once_a_later_set_takes_office() 
         let pending = cluster.replica(HostId(0)).unwrap().custody().payouts().pending_baton().unwrap();
         assert!(pending.holder.0 >= 2, "the baton goes to a set that has left office");
     }
+}
+
+#[test]
+fn every_promise_is_kept_through_faults_while_pools_deposit_from_their_coinbases() {
+    (0..4).into_par_iter().for_each(|seed| assert!(sim::deposit_from_coinbases(seed).unwrap().deposits > 0));
 }

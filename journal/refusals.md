@@ -1,0 +1,30 @@
+# When Basalt refuses a transaction
+
+## The problem
+
+Every refusal was taken for a lost race with a pin: wait 25 ms, raise the fee, sign again. With servers that refused a payout as `dust`, an independent test counted 1,418 signed payouts in 20 s, whose
+rate rose from 5 to 64 sat/vB. A refused forward was built again from the same deposits, so one bad input held up all of a set's deposits.
+
+## What was chosen
+
+Core has one error code for nearly every refusal, so its words decide. Five phrases are about the fee, and anything else keeps the fee and multiplies the pause by four, from 0.1 s to 8 s. A fee that is refused twice for
+the same txid could not be raised, and pauses too. A Basalt block ends the pause.
+
+The longest pause is 8 s so that a mended server pays within ten seconds. All 15 devices step in when all servers refuse, which at 8 s each would be two signings a second. So a device's longest pause grows with its rank.
+I expected under 30 signings a minute from 15 devices, and measured 39 for a sweep and 36 for a forward.
+
+## Finding the input
+
+Core does not say which input it dislikes.
+
+| Option | Why not, or why |
+|---|---|
+| `testmempoolaccept` on parts | Each part must be signed first, so it saves nothing. |
+| A random pause for each deposit, as in Ethernet | Fresh deposits are punished with the bad one, and the time to get through has no bound. |
+| **Halving** | The next forward takes all other deposits and half of the suspects. It begins at the second refusal, since one can be a lost race. |
+
+A half that is accepted holds the connector until the next block, so the last innocent deposit of n can wait log n blocks. A server that refuses everything makes a culprit of each deposit in turn. So one culprit is tried again
+after each pause, and when Basalt takes one, all are cleared.
+
+A payout's and a sweep's inputs are derived by every signer, and their terms have no field for leaving one out. Adding one would change the wire, and would let a hostile coordinator choose many small inputs. The only
+input of theirs that we know Basalt to refuse is a [young coinbase](coinbases.md), which the books now know. A refused sweep holds up no other batch, but it does hold its own 98 coins.
