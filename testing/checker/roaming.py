@@ -35,7 +35,7 @@ class Roamer:
                 self.depositors += [each["account"] for each in deposits if each["account"]]
 
     def roam(self, nodes):
-        questions = [self.probe.ask_lookup, self.ask_balance] * 3 + [self.ask_deposit_address, self.probe.ask_vault]
+        questions = [self.probe.ask_lookup, self.ask_balance] * 3 + [self.ask_current_address, self.probe.ask_vault]
         while not self.probe.stop.wait(PAUSE_S):
             node, question = random.choice(nodes), random.choice(questions)
             node.demand, sent_ms = self.seen, now_ms()
@@ -56,12 +56,9 @@ class Roamer:
         account = random.choice(self.depositors)
         return "depositor", {"account": account, **node.call(f"/v1/accounts/{account}")["saved"]}
 
-    def ask_deposit_address(self, node):
-        if self.probe.account is None:
-            return self.probe.ask_lookup(node)
-        amount = random.randrange(10**4, 10**10)
-        answer = node.call(f"/v1/accounts/{self.probe.account}/deposit-memo?amount={amount}")
-        return "address", {"amount": amount, **{field: answer[field] for field in ("account", "script", "memo")}}
+    def ask_current_address(self, node):
+        (current,) = (each for each in node.call("/v1/vault")["addresses"] if each["role"] == "current")
+        return "address", {"script": current["script"]}
 
 
 def follow(probe, nodes):

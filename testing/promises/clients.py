@@ -305,6 +305,7 @@ class Depositor(Client):
     def __init__(self, crowd, index):
         super().__init__(crowd, index)
         self.given = {"memo": [], "address": []}
+        self.homes = {}
 
     def guard(self):
         self.crowd.depositors[self.name] = False
@@ -320,7 +321,7 @@ class Depositor(Client):
         via, dice, node = "memo" if rng.random() < 0.35 else "address", rng.random(), self.pick()
         key, amount, limit = rng.choice(self.crowd.savers + self.crowd.workers), int(10 ** rng.uniform(5.5, 7.5)), {}
         if via == "memo":
-            reply = self.get(f"/accounts/{key.text}/deposit-memo?amount={amount}", node=node)
+            reply = self.buried_home(node)
             if rng.random() < 0.2:
                 amount = rng.choice([330, 600, 1500, 5000])
         else:
@@ -338,6 +339,16 @@ class Depositor(Client):
             if via == "address" and rng.random() < 1 / 3:
                 amount = 6000
         self.pay(via, offer, amount)
+
+    def buried_home(self, node):
+        """No node gives out an address for memos, so this takes the newest that it saw hold the baton six blocks ago."""
+        vault, height = self.get("/vault", node=node), self.cluster.rpc("getblockcount")
+        if not vault or height is None:
+            return None
+        home = next(address for address in vault["addresses"] if address["role"] == "current")
+        self.homes.setdefault(home["epoch"], (height + 5 if home["epoch"] else 0, home))
+        buried = [address for epoch, (since, address) in sorted(self.homes.items()) if since <= height and epoch <= home["epoch"]]
+        return buried[-1] if buried else None
 
     def earlier_offer(self, via):
         """For a memo it may be of any age, and otherwise it is of one of the last three sets."""

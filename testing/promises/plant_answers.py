@@ -159,11 +159,6 @@ def an_address_is_called_good_for_twice_as_long(record: Record) -> None:
         call.reply["good_for_seconds"] *= 2
 
 
-@caught_by("memo_addresses_buried")
-def a_memo_names_the_next_address_early(record: Record) -> None:
-    min(record.replies(".*/deposit-memo.*"), key=lambda call: call.t).reply["script"] = record.scripts[1]
-
-
 @caught_by("cancellations_known")
 def a_node_does_not_say_that_a_request_was_cancelled(record: Record) -> None:
     for call in record.replies("/requests/batch"):

@@ -2,10 +2,10 @@
 
 use std::ops::RangeInclusive;
 
-use bitcoin::{Script, ScriptBuf, TapNodeHash};
+use bitcoin::{ScriptBuf, TapNodeHash};
 use primitives::{Epoch, Key, Sats};
 use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 
 const LIMIT_EXPONENTS: RangeInclusive<u32> = 8..=27;
 
@@ -63,52 +63,4 @@ pub struct DepositAddress {
     /// The root of the set's own script tree. With the key, it lets you check the address and reclaim a payment.
     #[schema(value_type = String)]
     pub merkle_root: TapNodeHash,
-}
-
-/// The deposit to make a memo for.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct DepositMemoQuery {
-    /// What the output to the vault will hold, in satoshis.
-    #[param(value_type = u64)]
-    pub amount: Sats,
-}
-
-/// How to pay the vault directly: one Basalt transaction that pays `amount` to `script` in one output, and 0 sat to `memo`, in any order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct DepositMemo {
-    /// The account that is credited.
-    #[serde(with = "primitives::as_bech32")]
-    pub account: Key,
-    /// The epoch at whose address the baton is buried. Ask again before every deposit.
-    pub epoch: Epoch,
-    /// The address to pay.
-    pub address: String,
-    /// The same, as an output script.
-    pub script: ScriptBuf,
-    /// What the memo names. Pay exactly this: without `any_amount`, or beside another account's memo, a smaller payment is lost whole, and so is the excess of a larger one.
-    pub amount: Sats,
-    /// Whether a payment with this memo alone is credited whatever it pays. Version 2 of the rules brings that, once the payout that posts it is buried.
-    #[serde(default)]
-    pub any_amount: bool,
-    /// The whole script of the `OP_RETURN` output that names the account and the amount. Without that output, the payment is lost.
-    /// Use it only where a wallet asks for a raw script.
-    pub memo: ScriptBuf,
-    /// The data in that script, in hex. Use it where a wallet asks for `OP_RETURN` data and adds the opcodes itself, as Bitcoin
-    /// Core's `data` output does.
-    #[serde(with = "hex")]
-    #[schema(value_type = String)]
-    pub memo_data: Vec<u8>,
-    /// What is taken from the deposit.
-    pub fee: Sats,
-    /// How deep on Basalt it must be before it is credited.
-    pub confirmations: u32,
-}
-
-impl DepositMemo {
-    /// What the `OP_RETURN` script `memo` pushes.
-    pub fn data_in(memo: &Script) -> Vec<u8> {
-        let pushed = memo.instructions().flatten().find_map(|it| Some(it.push_bytes()?.as_bytes().to_vec()));
-        pushed.unwrap_or_default()
-    }
 }

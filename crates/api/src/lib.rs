@@ -49,9 +49,7 @@ pub use blocks::{
 pub use client::{COOKIE_FILE, Client, ClientError, EventStream, FeedStream};
 pub use customers::{AddressBatch, AddressBatchQuery, CustomerAddress, WatchPrice, WatchPriceQuery};
 pub use delay::{Delay, DelayCause};
-pub use deposit_address::{
-    DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery, usual_fee_limits,
-};
+pub use deposit_address::{DepositAddress, DepositAddressQuery, usual_fee_limits};
 pub use deposits::{AnnounceDeposit, Deposit, DepositCause, DepositProblem, DepositState};
 pub use elections::{CastVote, ElectionRate, ElectionRates, VoidElection, Voter};
 pub use encoded::Encoded;

@@ -148,7 +148,7 @@ pub struct VaultSummary {
     pub fee_outputs: Sats,
     /// This node's estimate of Basalt's market fee rate, in satoshis per 1,000 vB. It is null while its Basalt server gives none.
     pub market_rate: Option<FeeRate>,
-    /// What is taken from a deposit with a memo.
+    /// What is taken from a payment to the vault itself that has a valid memo.
     pub deposit_fee: Sats,
     /// About what a payment to a deposit address is charged if it is forwarded alone.
     pub forward_fee: Sats,
@@ -170,6 +170,9 @@ pub struct VaultSummary {
     pub pending_payouts: usize,
     /// Every address that holds a UTXO other than its connector, or is in office, oldest first.
     pub addresses: Vec<VaultAddress>,
+    /// Says that those are not for deposits, to whoever reads this answer without its documents.
+    #[serde(default)]
+    pub warning: String,
     /// The move to the current address. It is null until the first handover.
     pub recycle: Option<Recycle>,
 }
@@ -214,7 +217,7 @@ pub struct VaultAddress {
     pub epoch: Epoch,
     /// What it is for now.
     pub role: AddressRole,
-    /// The address.
+    /// The address. It is not for deposits: a payment to it goes to the reserve, and cannot be reclaimed.
     pub address: String,
     /// The same, as an output script.
     pub script: ScriptBuf,
@@ -237,7 +240,7 @@ pub struct VaultAddress {
 pub enum AddressRole {
     /// The baton has left it, and its UTXOs are being swept.
     Retired,
-    /// The mined baton stands here. For a deposit or a top-up, ask for its address.
+    /// The mined baton stands here. Do not deposit here. For a top-up, `larkspur recover` shows the address.
     Current,
     /// Its signers are in office, but the handover is not mined yet. Do not deposit here.
     Incoming,

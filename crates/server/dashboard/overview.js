@@ -140,7 +140,6 @@ export function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, tra
       ["Price", perVbyte(rate)],
       ["Market fee rate", vault.market_rate === null ? "no estimate" : perVbyte(vault.market_rate)],
       ["Deposit", `${count(vault.forward_fee)} sat`],
-      ["Deposit with a memo", `${count(vault.deposit_fee)} sat`],
       ["Withdrawal to P2WPKH", `${count(withdrawal_fee)} sat`],
       ["Transfer", `${count(transfer_fee)} sat`],
       ["New account", `${count(account_fee)} sat`],
@@ -310,6 +309,7 @@ function addresses(vault, status, { params, speed }) {
       ["Deposits confirming", count(Math.max(0, vault.deposits - vault.deposits_credited))],
       ["Payouts pending", count(vault.pending_payouts)],
     ),
+    h("p.caption", "These addresses are not for deposits, and a payment to one cannot be reclaimed. Get your own with larkspur wallet deposit."),
     h("p.caption", `Payments to the deposit addresses of ${epochs(vault.forwarding)} are forwarded.`),
   );
 }

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 
 from evidence import Evidence
-from formats import deposits_in, memo_entries
+from formats import deposits_in
 from reader.basalt import Outpoint
 from reader.op_returns import Commitment
 
@@ -169,7 +169,7 @@ def no_deposit_vanishes(run: Evidence) -> Generator[tuple[str, str], None, str]:
 
 
 def baton_goes_first(run):
-    """No address is swept to until its handover is mined, or shown for memos until that is buried. From then on no older one is shown."""
+    """No address is swept to, or shown as the current one, until its handover is mined. From then on no older one is shown."""
     arrived, signed = {run.coin(run.first_baton).script: -math.inf}, {}
     for payout in run.mined_payouts:
         arrived.setdefault(payout.tx.outputs[0].script, run.mined_at[payout.tx.txid])
@@ -177,11 +177,11 @@ def baton_goes_first(run):
         script = payout.tx.outputs[0].script
         signed[script] = min(signed.get(script, math.inf), run.accepted_ms.get(txid, math.inf))
 
-    def is_early(script, ms, confirmations=1):
+    def is_early(script, ms):
         """The final chain does not show a handover that a reorg undid, but that was in a block after it was signed."""
         tip = run.basalt_tip(ms)
         since = run.basalt_tip(signed[script]) if signed.get(script, math.inf) <= ms else tip + 1
-        return arrived.get(script, math.inf) + confirmations - 1 > tip and not any(since < height <= tip for height in run.undone)
+        return arrived.get(script, math.inf) > tip and not any(since < height <= tip for height in run.undone)
 
     sweeps = [tx for tx in run.vault_spends if tx.txid not in run.payouts and tx.txid not in run.forwards and tx.txid in run.accepted_ms]
     for tx in sweeps:
@@ -191,10 +191,8 @@ def baton_goes_first(run):
     for line in shown:
         script = bytes.fromhex(line["script"])
         left = min((height for height in arrived.values() if height > arrived.get(script, math.inf)), default=math.inf)
-        if is_early(script, line["ms"], CONFIRMATIONS):
+        if is_early(script, line["ms"]):
             yield "shown before the handover", str(line)
-        elif left + CONFIRMATIONS - 1 <= line["demand"][1] and left not in run.undone:
+        elif left <= line["demand"][1] and left not in run.undone:
             yield "a retired address is shown", str(line)
-        elif memo_entries(bytes.fromhex(line["memo"])) != [(line["account"], line["amount"])]:
-            yield "another's memo", str(line)
-    return f"{len(sweeps)} sweeps, and {len(shown)} deposit addresses at {len({line['script'] for line in shown})} epochs"
+    return f"{len(sweeps)} sweeps, and {len(shown)} current addresses at {len({line['script'] for line in shown})} epochs"

@@ -12,7 +12,7 @@ use chain::Body;
 use chain::testing::Network;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use primitives::{Epoch, Key, Sats};
+use primitives::{Epoch, Key};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -61,7 +61,6 @@ const CALLS: &[(&str, &str, Call)] = &[
     ("Page_AccountRequest", "@", call!(account_requests(KEY, query(json!({})), PAGE))),
     ("Quote", "@", call!(quote(&query(json!({"amount": 1}))))),
     ("DepositAddress", "@", call!(deposit_address(KEY, query(json!({}))))),
-    ("DepositMemo", "@", call!(deposit_memo(KEY, Sats(1)))),
     ("Page_Deposit", "@", call!(deposits_page(KEY, PAGE))),
     ("Page_Deposit", r#"{"items":[],"next":7}"#, |client| {
         client.account_deposits(KEY, 2).map(|it| matches!(it, Err(ClientError::Api(_)))).boxed_local()

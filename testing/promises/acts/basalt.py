@@ -3,8 +3,9 @@
 import time
 
 from basalt_format import spend
-from encoding import BTC
+from encoding import BTC, unhex
 from reader.encoding import sha256
+from reader.op_returns import memo_script
 from stage import STRANGER, STRANGER_ADDRESS, exercises, stops_payments, until
 
 # An output that anyone can spend, with this witness.
@@ -62,8 +63,9 @@ def deep_reorg(stage):
     stage.at(-10)
     coin = (cluster.pay((3 * BTC + 10**5, ANYONE)), 0)
     stage.mine(pause=0.3)
-    memo, epoch = stage.ask(f"/accounts/{stage.crowd.savers[0].text}/deposit-memo?amount={3 * BTC}"), stage.baton_epoch()
-    txid = cluster.rpc("sendrawtransaction", spend(coin, [(3 * BTC, memo["script"]), (0, memo["memo"])], ANYONE_WITNESS))
+    home = next(address for address in stage.ask("/vault")["addresses"] if address["role"] == "current")
+    memo, epoch = memo_script([(unhex(stage.crowd.savers[0].hex), 3 * BTC)]).hex(), home["epoch"]
+    txid = cluster.rpc("sendrawtransaction", spend(coin, [(3 * BTC, home["script"]), (0, memo)], ANYONE_WITNESS))
     height = cluster.rpc("getblockcount") + 1
     bury(stage)
     if not stage.needs(stage.mine_until(40, lambda: stage.ask(f"/deposits/{txid}")[0]["final"]), "a final deposit to undo"):

@@ -10,8 +10,6 @@ from collections.abc import Callable
 from types import SimpleNamespace
 from typing import TYPE_CHECKING
 
-from basalt_format import commitment_of
-
 from .findings import Findings
 
 if TYPE_CHECKING:
@@ -139,16 +137,3 @@ def addresses_stay_good(record: Record) -> Findings:
                 ok,
                 "" if ok else f"{call.node} called an address good for {seconds} s, and not {end - call.t0:.0f}, {record.when(call.t0)}",
             )
-
-
-def memo_addresses_buried(record: Record) -> Findings:
-    """A handover that a reorg has undone counts from the height at which it was first mined."""
-    held, reached = dict(record.vault.held), _first_reached(record)
-    homes = {tx.txid: tx.outs[0][1] for _, tx in record.accepted if record.unmined[tx.txid] and commitment_of(tx)}
-    for entry in (entry for entry in record.basalt_log if entry.event == "disconnected"):
-        for script in (homes[txid] for txid in entry.txids if txid in homes):
-            held[script] = min(entry.height, held.get(script, math.inf))
-    for call in record.replies(".*/deposit-memo.*"):
-        height = held.get(call.reply["script"], math.inf)
-        ok = height == 0 or reached.get(height + 5, math.inf) <= call.t
-        yield ok, "" if ok else f"{call.node} showed the address of epoch {call.reply['epoch']} before it was buried, {record.when(call.t)}"

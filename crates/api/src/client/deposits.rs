@@ -3,15 +3,12 @@
 use std::collections::BTreeSet;
 
 use bitcoin::Txid;
-use primitives::{Bech32Key, Key, Sats};
+use primitives::{Bech32Key, Key};
 
 use super::connection::Client;
 use super::error::Result;
 use super::pages::next_page;
-use crate::{
-    AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery, Page,
-    PageQuery,
-};
+use crate::{AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, Page, PageQuery};
 
 /// How often a list of deposits may come back to an earlier page.
 const RESTARTS: usize = 20;
@@ -29,12 +26,6 @@ impl Client {
     /// An account's own deposit address, which the node watches from now on.
     pub async fn deposit_address(&self, key: Key, query: DepositAddressQuery) -> Result<DepositAddress> {
         self.json(self.post(&format!("accounts/{}/deposit-address", Bech32Key(key))).json(&query)).await
-    }
-
-    /// How to deposit `amount` to an account by paying the vault directly, with a memo.
-    pub async fn deposit_memo(&self, key: Key, amount: Sats) -> Result<DepositMemo> {
-        let path = format!("accounts/{}/deposit-memo", Bech32Key(key));
-        self.json(self.get(&path).query(&DepositMemoQuery { amount })).await
     }
 
     /// Tells the node of a payment to a deposit address that it may not watch, and returns the account's deposits in it.

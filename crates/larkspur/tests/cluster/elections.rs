@@ -7,7 +7,7 @@ use bitcoin::ScriptBuf;
 use chain::SAVED_DEPTH;
 use lab::cluster::NodeId;
 use lab::scenario::FederationSize;
-use primitives::{Epoch, Height, Key, Sats, Weight};
+use primitives::{Epoch, Height, Key, Weight};
 use vault::{Member, SignerSet, Vault};
 
 use crate::stage::{COIN, Play, Stage, pools};
@@ -44,8 +44,6 @@ async fn shown(stage: &Stage) -> BTreeSet<ScriptBuf> {
     for api in stage.running().into_iter().map(|node| stage.api(node)) {
         scripts.extend(stage.ask(async || api.committees().await).await.into_iter().map(|it| it.script));
         scripts.extend(stage.ask(async || api.vault().await).await.addresses.into_iter().map(|it| it.script));
-        scripts
-            .insert(stage.ask(async || api.deposit_memo(stage.bystander(), Sats::ZERO).await).await.script);
     }
     scripts
 }

@@ -65,7 +65,7 @@ async fn a_late_deposit_waits_for_its_own_signers_holds_up_nothing_and_is_credit
 
     // One deposit each to the addresses of three and two epochs ago, and one to the present address.
     let (committees, before) = (stage.committees().await, balance(&stage).await);
-    let fee = stage.ask(async || stage.witness().deposit_memo(stage.bystander(), Sats::ZERO).await).await.fee;
+    let fee = stage.ask(async || stage.witness().vault().await).await.deposit_fee;
     let mut late = Vec::new();
     for committee in [&committees[0], &committees[1], &committees[3]] {
         late.push(stage.deposit(&committee.script, Some(stage.bystander()), COIN).await);
@@ -95,20 +95,6 @@ async fn a_late_deposit_waits_for_its_own_signers_holds_up_nothing_and_is_credit
 
     stage.revive([NodeId::Producer(1)]);
     is_credited_only_once_its_sweep_is_buried(&stage, late[1], fee).await;
-    stage.close().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_new_address_is_shown_for_memos_only_once_its_handover_is_buried() {
-    let mut stage =
-        Stage::open(Play { coins: vec![COIN], epoch_blocks: Play::SHORT_EPOCH, ..Play::default() }).await;
-    let epoch = stage.elect(&[stage.keys_of(0), stage.keys_of(1)].concat(), 0).await;
-    stage.hand_over(epoch).await;
-
-    stage.mine_basalt(BURIED_DEPTH - 2).await;
-    assert_eq!(stage.deposit_epoch().await, Epoch::ZERO);
-    stage.mine_basalt(1).await;
-    assert_eq!(stage.deposit_epoch().await, epoch);
     stage.close().await;
 }
 

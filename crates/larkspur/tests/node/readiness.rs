@@ -146,7 +146,7 @@ async fn a_halted_node_answers_no_client() {
     let (basalt, node) = (network.cluster.basalt(), network.cluster.client(PRODUCER).unwrap());
     let height = async || basalt.rpc::<u32>("getblockcount", json!([])).await.unwrap();
     let vault =
-        eventually("it has an address", async || node.deposit_memo(account, amount).await.ok()).await.script;
+        eventually("it has an address", async || node.vault().await.ok()?.addresses.pop()).await.script;
     let pay = |script_pubkey, value: Sats| TxOut { value: value.into(), script_pubkey };
     let outputs = vec![pay(vault, amount), pay(chain::deposit_memo(&[(account, amount)]), Sats::ZERO)];
     basalt.pause().await.unwrap();

@@ -62,8 +62,8 @@ async fn a_node_whose_store_went_to_its_signer_counts_its_unsealed_addresses_and
     };
     let account = network.withdrawal().account;
     let give = async || client.deposit_address(account, Default::default()).await.ok();
-    let memo = async || client.deposit_memo(account, primitives::Sats(100_000)).await.ok();
-    let unwatched = eventually("the vault has an address", memo).await.address;
+    let vault = async || client.vault().await.ok()?.addresses.pop();
+    let unwatched = eventually("the vault has an address", vault).await.address;
     // Without blocks no watch is sealed.
     let producers = [0, 1].map(NodeId::Producer);
     producers.into_iter().for_each(|it| network.cluster.kill(it).unwrap());
@@ -83,7 +83,7 @@ async fn a_node_whose_store_went_to_its_signer_counts_its_unsealed_addresses_and
         http.get(url).send().await.unwrap().status().as_u16()
     };
     assert_eq!(eventually("the signer is heard", unsealed).await, 1.0);
-    eventually("the node answers", memo).await;
+    eventually("the node answers", vault).await;
     assert_eq!(code_of(&given).await, 503);
 
     producers.into_iter().for_each(|it| network.cluster.restart(it).unwrap());

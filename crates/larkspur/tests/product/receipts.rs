@@ -56,8 +56,6 @@ fn steal(path: &str, answer: &mut Value) {
     let vault = thiefs.vault_script();
     if path.starts_with("/v1/committees") {
         answer["items"].as_array_mut().unwrap().iter_mut().for_each(|set| set["script"] = json!(vault));
-    } else if path.contains("deposit-memo") {
-        (answer["address"], answer["script"]) = (json!(api::address_of(&vault)), json!(vault));
     } else if path.contains("deposit-addresses") {
         (answer["internal_key"], answer["merkle_root"]) = (json!(internal_key), json!("07".repeat(32)));
     } else if path.contains("deposit-address") {

@@ -10,7 +10,6 @@ use primitives::Sats;
 use serde_json::{Value, json};
 
 use crate::deposits::{address, pay, reaches, unwatched, with_basalt_paused};
-use crate::http::answer;
 use crate::network::{Network, Process, until};
 use crate::proxy;
 
@@ -40,7 +39,7 @@ async fn assert_it_reports_the_next_payment(network: &Network, mut waiting: Proc
 async fn the_wait_outlasts_a_strangers_dust_that_is_lost_in_the_vault() {
     let network = with_basalt_paused().await;
     let (node, account) = (network.client("device-1"), network.key("wallet"));
-    let vault = answer(async || node.deposit_memo(account, COIN).await).await.unwrap().script;
+    let vault = crate::deposits::memo_to_the_baton(&node, account, COIN).await.script;
     let waiting = start_waiting(&network, &network.operator_url("device-1")).await;
 
     let memo = chain::deposit_memo(&[(account, Sats(330))]);

@@ -48,7 +48,7 @@ async fn a_deposit_for_two_accounts_from_a_wallet_that_sorts_its_outputs_credits
     let node = network.client("device-1");
     let amounts = [(b"alice", 3_000_000), (b"carol", 2_000_000)]
         .map(|(name, sats)| (primitives::SecretKey::from_seed(name).key(), Sats(sats)));
-    let ask = async |(key, amount)| answer(async || node.deposit_memo(key, amount).await).await.unwrap();
+    let ask = async |(key, amount)| crate::deposits::memo_to_the_baton(&node, key, amount).await;
     let (first, second) = (ask(amounts[0]).await, ask(amounts[1]).await);
     let output = |sats, script_pubkey| TxOut { value: Amount::from_sat(sats), script_pubkey };
     let sorted = vec![output(0, first.memo), output(0, second.memo), output(5_000_000, second.script)];
@@ -74,7 +74,7 @@ async fn an_account_with_a_typo_or_without_a_checksum_is_refused_by_the_wallet_a
         let (sent, _) =
             network.output(network.command(&["wallet", "transfer", "1btc", &wrong, "--new"])).await;
         assert!(!sent, "{wrong}");
-        let url = format!("{}/v1/accounts/{wrong}/deposit-memo?amount=9000", network.url("device-1"));
+        let url = format!("{}/v1/accounts/{wrong}/deposit-address", network.url("device-1"));
         assert!(reqwest::get(url).await.unwrap().status().is_client_error(), "{wrong}");
     }
 

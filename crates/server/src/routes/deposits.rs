@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use api::{
-    AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery,
-    DepositState, ErrorCode, MAX_PAGE, Page, PageQuery,
+    AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositState, ErrorCode, MAX_PAGE, Page,
+    PageQuery,
 };
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
@@ -80,18 +80,13 @@ async fn until_kept(app: &App, watches: Vec<Watch>) -> Result<()> {
     }
 }
 
-/// How to pay the vault directly, for a wallet that can add a memo.
-#[utoipa::path(get, path = "/accounts/{key}/deposit-memo", tag = "deposits", params(("key" = String, Path), DepositMemoQuery), responses((status = OK, body = DepositMemo)))]
-pub(super) async fn deposit_memo(
-    State(app): State<App>,
-    Path(Bech32Key(account)): Path<Bech32Key>,
-    Query(DepositMemoQuery { amount }): Query<DepositMemoQuery>,
-) -> Result<Json<DepositMemo>> {
-    check_account(account)?;
-    app.read(move |view| view.deposit_memo(account, amount))
-        .await?
-        .map(Json)
-        .ok_or_else(HttpError::no_address)
+/// Answers where release 0.3.0 gave out the vault's own address. A payment there could not be reclaimed.
+pub(super) async fn refuse_memo() -> HttpError {
+    HttpError::advise(
+        ErrorCode::NoSuchRoute,
+        "deposits with a memo are withdrawn, since a mistake in one lost the payment",
+        "Ask for /v1/accounts/{key}/deposit-address, and pay that address with no memo.",
+    )
 }
 
 /// An account's mined deposits, newest first, as far as this node has recorded them.

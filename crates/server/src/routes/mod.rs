@@ -89,7 +89,6 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
         .routes(routes!(events::events))
         .routes(routes!(money::account))
         .routes(routes!(deposits::deposit_address))
-        .routes(routes!(deposits::deposit_memo))
         .routes(routes!(customers::owner))
         .routes(routes!(customers::watch_price))
         .routes(routes!(feed::deposit_feed_stream))
@@ -106,7 +105,10 @@ pub(crate) fn all(port: Port, testing: bool) -> (Router<App>, Arc<serde_json::Va
     let (router, document) = v1(port);
     let document = Arc::new(document);
     let shown = document.clone();
-    let router = router.route("/v1/openapi.json", get(async move || Json(shown))).merge(dashboard::files());
+    let router = router
+        .route("/v1/openapi.json", get(async move || Json(shown)))
+        .route("/v1/accounts/{key}/deposit-memo", get(deposits::refuse_memo))
+        .merge(dashboard::files());
     (if port == Port::Public { router } else { with_checks(router, testing) }, document)
 }
 

@@ -1,10 +1,10 @@
 //! Where an account's deposits go.
 
-use api::{DepositAddress, DepositAddressQuery, DepositMemo, ErrorCode};
+use api::{DepositAddress, DepositAddressQuery, ErrorCode};
 use bitcoin::TapNodeHash;
 use bitcoin::hashes::Hash;
 use books::coins::{Address, FORWARDING_SETS};
-use chain::{BURIED_DEPTH, Genesis, Hashrate, Watch};
+use chain::{Genesis, Hashrate, Watch};
 use primitives::{Epoch, Key, Sats};
 use vault::{AddressTerms, CUSTOMER_FEE_LIMIT, OWN_NUMBER, Vault};
 
@@ -127,23 +127,6 @@ impl View<'_> {
         let too_long = self.genesis.real_time(seconds) + timeouts::DELAY_GRACE;
         (self.chain.deep().height.since(sealed) > OUTAGE_BLOCKS && self.late_seal().is_some())
             || self.chain.header_at(sealed).is_some_and(|header| self.age(&header) > too_long)
-    }
-
-    pub(crate) fn deposit_memo(&self, account: Key, amount: Sats) -> Option<DepositMemo> {
-        let home = self.or_hurry(self.custody.addresses().buried_home())?;
-        let memo = chain::deposit_memo(&[(account, amount)]);
-        Some(DepositMemo {
-            account,
-            epoch: home.epoch(),
-            address: home.address(api::NETWORK).to_string(),
-            script: home.script_pubkey().into(),
-            amount,
-            any_amount: self.custody.deposits().takes_any_amount(),
-            memo_data: DepositMemo::data_in(&memo),
-            memo,
-            fee: self.custody.basalt().baton()?.prices.deposit_fee,
-            confirmations: BURIED_DEPTH,
-        })
     }
 }
 

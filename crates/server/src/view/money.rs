@@ -13,6 +13,8 @@ use vault::Vault;
 use super::{Snapshot, View};
 use crate::error::HttpError;
 
+const NOT_FOR_DEPOSITS: &str = "these addresses are not for deposits, and a payment to one cannot be reclaimed; ask for /v1/accounts/{key}/deposit-address";
+
 impl Snapshot {
     pub(crate) fn waypoints(&self, page: PageQuery) -> Page<Waypoint> {
         let from = BasaltHeight(u32::try_from(page.start()).unwrap_or(u32::MAX));
@@ -88,6 +90,7 @@ impl View<'_> {
             baton: self.custody.basalt().baton()?.outpoint,
             pending_payouts: self.custody.payouts().pending().iter().len(),
             addresses: in_use.map(describe).collect(),
+            warning: NOT_FOR_DEPOSITS.into(),
             recycle: self.custody.addresses().recycle().map(|it| api::Recycle {
                 coins: it.coins,
                 swept: it.swept,

@@ -4,7 +4,7 @@ use api::{Committee, PageQuery, State, Status};
 use chain::{BURIED_DEPTH, Block, Header, Lottery, Request, RigId, SAVED_DEPTH, Ticket};
 use futures::future::join_all;
 use lab::cluster::NodeId;
-use primitives::{Epoch, Height, Key, Sats};
+use primitives::{Epoch, Height, Key};
 
 use super::Stage;
 
@@ -189,11 +189,6 @@ impl Stage {
     pub(crate) async fn baton_epoch(&self) -> Epoch {
         let vault = self.ask(async || self.witness().vault().await).await;
         vault.addresses.iter().find(|address| address.role == api::AddressRole::Current).unwrap().epoch
-    }
-
-    /// Whose address is shown for deposits with a memo.
-    pub(crate) async fn deposit_epoch(&self) -> Epoch {
-        self.ask(async || self.witness().deposit_memo(self.bystander(), Sats::ZERO).await).await.epoch
     }
 
     /// An account that the lab's clients leave alone.
