@@ -69,3 +69,5 @@ The first member of a successful roll call to go below that call's height would 
 That proof had [a gap](bug-lowered-mark-takes-back-a-deadline.md), and the lowering breaks promise 240 as it is written.
 
 A later check [took the fix out again](seeing-tests-fail.md), and lists what then failed.
+
+A network with a block key or real work now follows no false branch at all, so the test that was expected to fail became `a_longer_forged_branch_that_lacks_a_sealed_deposit_halts_nobody`. See [checking-headers](checking-headers.md).

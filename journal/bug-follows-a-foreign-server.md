@@ -32,3 +32,5 @@ It is one more call every ten seconds.
 
 We saw `a_server_of_another_network_is_not_used_while_the_right_one_has_yet_to_start` fail without the fix.
 The tester's case now passes on real processes, as does its control.
+
+The books now check a branch back to its fork before they undo a block, which closed the gap that a proxy's switch left. See [checking-headers](checking-headers.md).

@@ -23,3 +23,5 @@ There are two recording rules. While no node is ready, a false branch at half of
 
 The last three tests of `deploy/alerts.test.yml` failed with the old rules.
 `a_short_vault_is_noticed_although_neither_of_two_nodes_is_ready_and_one_is_on_a_false_branch` is expected to fail.
+
+That test was later deleted, since no node's height rises with a false branch on a network with a block key or real work. See [checking-headers](checking-headers.md).

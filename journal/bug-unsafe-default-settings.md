@@ -40,3 +40,5 @@ The two processes also had one user, so the node could still read the key file. 
 - A server that was stalled for a second at the node's start turned the check of its user off for good, since we took the timeout for a forwarded port. The kernel does tell an unaccepted socket from none, so the node now waits for the first, and never gives up the check.
 - A proxy that refused `invalidateblock` with 401, 500 or a lone error object locked the signer out. Only an answer which shows that the call ran does so now.
 - The changelog lacked the step for a server that changes its user.
+
+The check of work has since moved into the books, and plain HTTP to another machine is refused. See [checking-headers](checking-headers.md).

@@ -50,6 +50,13 @@ With the check gone from the client, the client no longer knew that a server was
 
 Signed blocks leave an attacker on the link with stalling, and with lying about fees and the mempool. On an older network it can still forge. So a process with keys refuses such a link, where 0.3.0 only warned.
 
+## Tests
+
+With the checks of target, times and minimum taken out, and work replaced by length, seven of the ten tests in `crates/books/tests/headers.rs` failed. The other three are about the walk itself.
+The simulation's forged branch is credited when genesis names no key, and that run is kept as the test of the open bug.
+
+The independent test of header times mines its blocks again, so a signed network refuses even its control. It passes both ways on a test network, and the first test of that file is its port.
+
 ## What remains
 
 - A network that an earlier release founded on the simulated Basalt has no key, and its genesis cannot change. The code that leaves a false branch and lowers a device's mark stays for those networks.
