@@ -28,7 +28,7 @@ Only the chosen ones were built.
 | A payment with neither flag | Refuse it. | Making up a reference unasked. Every script would go on working, and one that retries on a second machine would begin to pay twice, where 0.3.0 stopped it. |
 | `--nonce` | Removed. | Keeping it for experts. Every rule against one nonce serving two payments would have stayed with it. |
 | Exit code 0 without `--wait` | It means submitted, and the text says that this is not made. | Succeeding only once the request is saved. Every payment would take six minutes, and one that waits for a lower fee would look like a failure to scripts that are right today. |
-| A rerun of a `--new` that succeeded, and whose request is on its way | Fail and name it, unless the rerun waits or offers more. | Succeeding, as after an interrupted run. A monthly script without `--wait` would then skip every second month with exit code 0. |
+| A rerun of a `--new` that succeeded, and whose request is on its way | Fail and name it, unless the rerun offers more. | Succeeding, as after an interrupted run. A monthly script without `--wait` would then skip every second month with exit code 0. |
 | The file | Replace it whole. | A log. It needs a rule for a torn last line and a compaction, and saved requests leave the file anyway. |
 | The lock | Hold it while the node is asked. A prompt lets go of it, and the list is checked again if another command has signed meanwhile. | Checking again under a short lock, as before. That took 117 lines and still missed `reprice`. |
 | A list | Store all of it before the first row is sent. | A batch at a time, which would need the lock again for each. The price is that rows which an interrupted run never sent keep their references and their money for a day, or until they are cancelled. |
@@ -40,6 +40,7 @@ Only the chosen ones were built.
 - An outbid watch comes back with another id. The first version left the old entry marked as unfinished, so every later `watch` without `--epoch` would have stayed with that epoch.
 - The first version held the lock during a list's prompt. An existing test showed that one person at lunch then stops every script.
 - It also left requests open after it had shown them as saved. The next command then looked them up, which a node without Basalt cannot answer.
+- It let a rerun with `--wait` succeed with a payment that an earlier run had submitted. A script that added `--wait` would have taken last month's payment for this month's.
 - A run that is slow to start must not take "shown as saved" from a run that overtook it. We thought that the lock covered this. It does not, since a run can wait for the lock while another one follows the payment to its end. So `--new` reads what has been shown before it does anything else.
 
 ## What it cannot do

@@ -180,7 +180,7 @@ impl Wallet {
         }
     }
 
-    /// The last run has succeeded. If this one could do nothing more for its request, the owner may well mean a second payment, and must
+    /// The last run has succeeded. If its request needs no help, the owner may well mean a second payment, and must
     /// not take the first for that.
     async fn rule_out_a_second_payment(
         &self,
@@ -191,7 +191,7 @@ impl Wallet {
         let offers_more = order.has_max_fee && order.action.max_fee() > earlier.action.max_fee();
         let is_on_its_way =
             matches!(self.fate(records, earlier).await?, Fate::Known(it) if it.waiting.is_none());
-        if order.action.is_payment() && is_on_its_way && !order.options.wait && !offers_more {
+        if order.action.is_payment() && is_on_its_way && !offers_more {
             let id = earlier.id();
             let problem = format!(
                 "an earlier run has submitted the very same payment, {id}, and this wallet has not shown it as saved"

@@ -233,11 +233,11 @@ async fn a_run_that_may_be_a_retry_or_a_second_payment_fails_and_names_the_first
     assert_names(withdraw(&network, "1btc", &[]).await, &first);
     MINERS.into_iter().for_each(|miner| network.start(miner));
     network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
-    for _ in 0..2 {
-        assert_names(withdraw(&network, "1btc", &[]).await, &first);
+    for how in [&[][..], &["--wait"], &[]] {
+        assert_names(withdraw(&network, "1btc", &[how]).await, &first);
     }
 
-    assert_eq!(withdraw(&network, "1btc", &[&["--wait"]]).await.unwrap()["id"], first);
+    wallet(&network, &[&["status", &first]]).await.unwrap();
     withdraw(&network, "1btc", &[&["--wait"]]).await.unwrap();
     assert_eq!(withdrawals_made(&network).await, 2);
 }

@@ -25,8 +25,9 @@ async fn no_command_from_before_the_upgrade_pays_twice_or_pays_what_was_cancelle
     };
 
     network.until("follower", &format!("requests/{}", text(&id("unsaved"))), is_paid).await;
-    let again = wallet(&network, "wallet", &["withdraw", "1000003sat", RECIPIENT, "--new"]).await;
-    assert_eq!(again.unwrap()["id"], id("unsaved"));
+    let refusal =
+        wallet(&network, "wallet", &["withdraw", "1000003sat", RECIPIENT, "--new"]).await.unwrap_err();
+    assert!(text(&refusal["message"]).contains(text(&id("unsaved"))), "{refusal}");
 
     // Every node lost the open requests when it stopped.
     let held = async { assert_eq!(rent("held", "2000001sat").await.unwrap()["id"], id("held")) };
