@@ -14,6 +14,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 
 - [exactly-once](exactly-once.md): the baton, and proposals that are recipes. Start here.
 - [coinbases](coinbases.md): deposits that cannot be spent for 100 blocks, beside signers that do not know it.
+- [spikes](spikes.md): paying past the fee cap and under 1 sat/vB, and a smaller daily limit that lost.
 - [refusals](refusals.md): what a coordinator does when Basalt refuses a transaction.
 - [vault-script](vault-script.md): the weighted script and its timelock.
 - [aggregate-keys](aggregate-keys.md): which quorums get a MuSig2 key, and a small tree against the full one.

@@ -96,6 +96,11 @@ impl Default for Params {
 }
 
 impl Params {
+    /// The `daily_fee_limit` of a new network. Its half pays for 10,000 withdrawals an hour through half an hour at 1,500 sat/vB.
+    ///
+    /// It is not the default of a genesis file, since the hash of one that leaves the setting out would change.
+    pub const NEW_DAILY_FEE_LIMIT: Sats = Sats(1_000_000_000);
+
     /// The usual rate that the first election is compared with, in weight per day.
     pub fn opening_rate(&self) -> u64 {
         DAY_SLOTS * u64::from(self.winners_percent) / self.block_seconds.saturating_mul(100).max(1)

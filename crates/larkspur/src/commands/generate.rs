@@ -68,7 +68,7 @@ pub(super) struct Size {
     /// The share of payments that their recipients spend as soon as they see them in the mempool.
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     eager_recipients: f64,
-    /// The most that fees may take from the reserve at once, and again for each 144 Basalt blocks, in place of 5 BTC.
+    /// The most that fees may take from the reserve at once, and again for each 144 Basalt blocks, in place of 10 BTC.
     #[arg(long, value_name = "SATS")]
     daily_fee_limit: Option<u64>,
     /// Each sync of a node's disk takes this many real milliseconds longer.

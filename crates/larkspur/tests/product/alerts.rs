@@ -246,7 +246,7 @@ async fn a_change_that_both_layers_have_approved_is_announced() {
 
 #[tokio::test]
 async fn a_small_fee_limit_is_named_and_nobody_is_asked_for_a_top_up() {
-    let network = quiet_network_with(&[("500_000_000", "4_000_000")]).await;
+    let network = quiet_network_with(&[("1_000_000_000", "4_000_000")]).await;
     let founding = network.run(&["genesis", "network.toml", "--out", "again"]).await.unwrap();
     assert!(founding["reserve"].as_str().unwrap().starts_with("enough, but `daily_fee_limit`"), "{founding}");
 

@@ -447,3 +447,15 @@ async fn every_metric_that_an_example_alert_reads_is_exported() {
     }
     assert!(metrics.contains("larkspur_weight_needed{layer=\"devices\"} 3"), "{metrics}");
 }
+
+#[tokio::test]
+async fn a_plan_that_names_no_daily_fee_limit_gets_the_one_that_the_shipped_plan_names() {
+    let network = Network::founded().await;
+    let plan = network.read("network.toml");
+    network.write("short.toml", &plan.replace("daily_fee_limit = ", "# "));
+
+    let short = network.run(&["genesis", "short.toml", "--out", "short"]).await.unwrap();
+
+    let shipped = network.run(&["genesis", "network.toml", "--out", "shipped"]).await.unwrap();
+    assert_eq!(short["genesis"], shipped["genesis"]);
+}

@@ -75,7 +75,7 @@ impl Scenario {
         Params {
             free_backlog: usual.free_backlog.saturating_mul(self.basalt_limits),
             backlog_per_doubling: usual.backlog_per_doubling.saturating_mul(self.basalt_limits),
-            daily_fee_limit: self.fee_market.daily_fee_limit.unwrap_or(usual.daily_fee_limit),
+            daily_fee_limit: self.fee_market.daily_fee_limit.unwrap_or(Params::NEW_DAILY_FEE_LIMIT),
             ..usual
         }
     }

@@ -101,7 +101,10 @@ fn found(Args { plan, out, output }: &Args) -> anyhow::Result<ExitCode> {
                 "line {line} holds a secret key; a plan takes only public keys, so replace that key if others have seen the plan"
             );
         }
-        let planned = toml::from_str::<Plan>(&text)?;
+        let mut planned = toml::from_str::<Plan>(&text)?;
+        if text.parse::<toml::Table>()?.get("params").and_then(|it| it.get("daily_fee_limit")).is_none() {
+            planned.params.daily_fee_limit = Params::NEW_DAILY_FEE_LIMIT;
+        }
         let key = BlockKey::of(&planned.basalt, &plan.with_file_name("basalt.key"))?;
         anyhow::Ok((planned.build(key.public())?, key))
     };

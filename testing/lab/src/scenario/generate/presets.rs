@@ -16,7 +16,7 @@ use crate::scenario::{
     Regions, Scenario,
 };
 
-/// 500 BTC, a hundred times the usual `daily_fee_limit`.
+/// 500 BTC, fifty times the usual `daily_fee_limit`.
 const AMPLE_FEE_LIMIT: Sats = Sats(50_000_000_000);
 const FIVE_REGIONS: Regions = Regions { count: NonZeroUsize::new(5).unwrap(), round_trip_ms: 300 };
 
