@@ -68,7 +68,7 @@ pub(crate) enum Command {
     #[cfg(feature = "lab")]
     Sim(sim::Args),
     /// Deposit, withdraw, and look a withdrawal up.
-    Wallet(wallet::Args),
+    Wallet(Box<wallet::Args>),
     /// Make a key file that only you can read, and show its public key.
     Keygen(keygen::Args),
     /// Show the public key of a key file.
@@ -115,7 +115,7 @@ impl Command {
             Self::Basalt(args) => basalt::run(args),
             #[cfg(feature = "lab")]
             Self::Sim(args) => sim::run(args),
-            Self::Wallet(args) => wallet::run(args),
+            Self::Wallet(args) => wallet::run(*args),
             Self::Keygen(args) => keygen::generate(args),
             Self::Pubkey(args) => keygen::inspect(args),
             #[cfg(feature = "lab")]
