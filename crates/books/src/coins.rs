@@ -69,7 +69,7 @@ pub struct Coin {
 pub struct FeeOutput {
     pub height: BasaltHeight,
     pub made_for: Address,
-    /// Whether that payout had the [dust budget](super::dust). No other fee output moves dust.
+    /// Whether that payout had the dust budget. No other fee output moves dust.
     pub moves_dust: bool,
 }
 

@@ -850,7 +850,7 @@ impl BlockConnector<'_> {
         }
     }
 
-    /// Counts what a payout takes from the `reserve`, and lists it if that is more than a signer's [budget](crate::tx::budget) can have been.
+    /// Counts what a payout takes from the `reserve`, and lists it if that is more than a signer's budget can have been.
     fn charge(&mut self, payout: Txid, outlay: Outlay, reserve: Sats) {
         self.outlay.miner_fees += outlay.miner_fees;
         self.outlay.fee_outputs += outlay.fee_outputs;

@@ -1,6 +1,6 @@
 //! The daily limit on what the reserve can lose, as the books keep it.
 //!
-//! Only payouts spend the reserve: on their own fees, and on the [fee outputs](crate::tx::fee_outputs) that pay for sweeps. A payout
+//! Only payouts spend the reserve: on their own fees, and on the fee outputs that pay for sweeps. A payout
 //! spends the mined baton, so no other is mined between its signing and its own block. What was left of the limit when it was
 //! signed is therefore still left when it is mined, however long the devices keep it back.
 

@@ -1,4 +1,4 @@
-//! Clients' announcements of payments that were forwarded already. Each is kept until a [trace](super::traces) has checked it.
+//! Clients' announcements of payments that were forwarded already. Each is kept until a trace has checked it.
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -85,7 +85,7 @@ pub fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend:
     (to_replace + unseen).min(most).max(bid)
 }
 
-/// For a sweep or a forward of `size`: the bid, or the cost of replacing rivals that underpay or [give way](gives_way).
+/// For a sweep or a forward of `size`: the bid, or the cost of replacing rivals that underpay or give way.
 pub fn for_batch(view: &View, mempool: &MempoolView, spend: &Spend, size: VBytes, ages: &Ages) -> Sats {
     let (market, bid) = match spend.is_forward() {
         true => (mempool.highest_urgent, bid::forward_rate(mempool)),

@@ -1,6 +1,6 @@
 //! An account's saved deposits in the order of the sealed chain, each joined to its sighting.
 //!
-//! A credit names only the account. Whose payment it was is known for good once a true [claim](crate::claims) is sealed too, so
+//! A credit names only the account. Whose payment it was is known for good once a true claim is sealed too, so
 //! a deposit is listed in full at the later of the two. Neither Basalt's best chain nor what one node has seen may count, or the feed would
 //! differ from node to node, and from day to day. A node that cannot tell yet ends its page there.
 

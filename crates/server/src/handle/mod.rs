@@ -82,7 +82,7 @@ impl Handle {
         self.call_at(Priority::Client, call).await
     }
 
-    /// Like [`call`](Self::call), but through the queue for `priority`.
+    /// Like `call`, but through the queue for `priority`.
     pub async fn call_at<T: Send + 'static>(
         &self,
         priority: Priority,
