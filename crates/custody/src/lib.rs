@@ -4,8 +4,6 @@
 //! `status` is what users and operators are told.
 
 mod custody;
-#[cfg(feature = "hostile")]
-pub mod hostile;
 mod status;
 #[cfg(feature = "testing")]
 pub mod testing;

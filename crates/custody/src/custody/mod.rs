@@ -524,9 +524,10 @@ impl Custody {
         });
     }
 
-    #[cfg(feature = "hostile")]
-    pub(crate) fn pool(&self) -> &policy::view::pool::Pool {
-        &self.pool
+    /// All that an attacker who has this process can read of the vault.
+    #[cfg(feature = "testing")]
+    pub fn expose<'a>(&'a self, chain: &'a Chain) -> Option<(View<'a>, MempoolView<'a>, &'a Pool)> {
+        self.view(chain).map(|(view, mempool)| (view, mempool, &self.pool))
     }
 
     fn act(&mut self, cx: &mut Context, ready: bool) {

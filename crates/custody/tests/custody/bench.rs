@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use attacks::{Adversary, AdversaryAction};
 use basalt::faucet::{self, Faucet};
 use basalt::{Ledger, Rate, Rules};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut};
@@ -16,7 +17,6 @@ use chain::{Chain, Params, Peg, Request, SAVED_DEPTH};
 use cosign::protocol::context::Action;
 use cosign::protocol::job::{Done, Job};
 use cosign::protocol::message::{Message, NonceRequest, Nonces, SessionId, SessionProposal};
-use custody::hostile::{Adversary, AdversaryAction};
 use custody::testing::NonceWatch;
 use custody::{Custody, Event, World};
 use policy::priority::Priority;

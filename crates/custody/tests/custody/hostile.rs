@@ -1,9 +1,9 @@
 //! Compromised signers steal nothing, and what they can waste is bounded.
 
+use attacks::{AGGREGATED_SPEND_PATHS, Adversary, Attack, loot};
 use chain::Params;
 use chain::testing::{device, producer};
 use cosign::protocol::message::Message;
-use custody::hostile::{AGGREGATED_SPEND_PATHS, Adversary, Attack, loot};
 use policy::tx::payout::PayoutTerms;
 use policy::tx::proposal::Terms;
 use policy::tx::refusal::Refusal;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use attacks::{Adversary, Attack};
 use basalt::{Ledger, Rate, filler};
 use bitcoin::hashes::Hash;
 use bitcoin::{
@@ -10,7 +11,6 @@ use bitcoin::{
 use chain::testing::{device, producer};
 use chain::{BURIED_DEPTH, Params, SAVED_DEPTH};
 use cosign::signer::costly::Costliness;
-use custody::hostile::{Adversary, Attack};
 use policy::tx::delay::Delay;
 use policy::tx::payout::PayoutTerms;
 use policy::tx::proposal::Terms;

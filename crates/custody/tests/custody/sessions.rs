@@ -1,9 +1,9 @@
 //! Signing with aggregated keys uses no nonce twice, whatever happens between the two rounds. The bench watches every nonce.
 
+use attacks::Attack;
 use chain::Params;
 use chain::testing::{device, producer};
 use cosign::protocol::message::{Message, SessionProposal};
-use custody::hostile::Attack;
 use policy::tx::proposal::{Proposal, Terms};
 use policy::tx::refusal::Refusal;
 use primitives::{Key, Millis};

@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use attacks::Attack;
 use chain::Params;
 use chain::testing::device;
 use cosign::protocol::message::Message;
-use custody::hostile::Attack;
 use policy::tx::proposal::Terms;
 use primitives::{Key, Millis};
 use vault::SpendPath;

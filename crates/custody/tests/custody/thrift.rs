@@ -1,9 +1,9 @@
 //! A hostile minority makes withdrawals neither late nor dear, and the devices' refusals shut no honest coordinator out.
 
+use attacks::Attack;
 use chain::testing::{Network, device, producer};
 use chain::{BURIED_DEPTH, Genesis, Params, SAVED_DEPTH};
 use cosign::protocol::message::Message;
-use custody::hostile::Attack;
 use policy::tx::forward::ForwardTerms;
 use policy::tx::payout::PayoutTerms;
 use policy::tx::proposal::Terms;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use attacks::{Attack, loot};
 use basalt::log::Event;
 use bitcoin::{OutPoint, Transaction};
 use chain::BURIED_DEPTH;
-use custody::hostile::{Attack, loot};
 use lab::cluster::NodeId;
 use lab::run::Outcome;
 use lab::scenario::OPENING_MARKET_RATE;

@@ -109,7 +109,7 @@ async fn an_operator_is_told_the_deficit_of_a_vault_that_a_theft_has_left_short(
 }
 
 pub(crate) async fn steal(network: &Network, thieves: &Keyring, coin: OutPoint, output: &TxOut) {
-    let loot = TxOut { value: output.value - Sats(100_000).into(), script_pubkey: custody::hostile::loot() };
+    let loot = TxOut { value: output.value - Sats(100_000).into(), script_pubkey: attacks::loot() };
     let theft = spend(thieves.vault().leaf(Tier::Normal), [coin], vec![loot]);
     let theft =
         thieves.sign(Tier::Normal, &theft, std::slice::from_ref(output), thieves.signers().seats()).unwrap();
@@ -255,7 +255,7 @@ async fn an_audit_passes_a_reclaim_and_finds_the_theft_of_a_payment_from_its_dep
     let secrets = NODES.map(|node| keyfile::read_one(&network.path(&format!("{node}.key"))).unwrap());
     let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
     let address = thieves.vault().deposit_address(alice(), Sats(256));
-    let loot = TxOut { value: Sats(COIN.0 / 2).into(), script_pubkey: custody::hostile::loot() };
+    let loot = TxOut { value: Sats(COIN.0 / 2).into(), script_pubkey: attacks::loot() };
     let theft = spend(thieves.vault().leaf(Tier::Normal), [stolen], vec![loot]);
     let mut theft =
         thieves.sign(Tier::Normal, &theft, &[address.output(COIN)], thieves.signers().seats()).unwrap();

@@ -423,7 +423,7 @@ async fn a_deposit_that_the_keys_of_its_old_set_have_taken_is_not_said_to_be_rec
     let secrets = NODES.map(|node| keyfile::read_one(&network.path(&format!("{node}.key"))).unwrap());
     let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
     let own = thieves.vault().deposit_address(account, to.max_fee);
-    let loot = TxOut { value: Sats(COIN.0 - 100_000).into(), script_pubkey: custody::hostile::loot() };
+    let loot = TxOut { value: Sats(COIN.0 - 100_000).into(), script_pubkey: attacks::loot() };
     let theft = spend(thieves.vault().leaf(Tier::Normal), [OutPoint::new(txid, 0)], vec![loot]);
     let mut theft =
         thieves.sign(Tier::Normal, &theft, &[own.output(COIN)], thieves.signers().seats()).unwrap();

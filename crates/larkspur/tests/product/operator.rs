@@ -216,7 +216,7 @@ async fn an_audit_that_finds_the_vault_short_still_names_who_signed_the_theft() 
     until("Basalt answers", async || basalt.mine(1).await.ok()).await;
     let deposit = OutPoint::new(basalt.faucet(outputs.to_vec(), None).await.unwrap(), 0);
     basalt.mine(1).await.unwrap();
-    let loot = TxOut { value: Sats(amount.0 - 100_000).into(), script_pubkey: custody::hostile::loot() };
+    let loot = TxOut { value: Sats(amount.0 - 100_000).into(), script_pubkey: attacks::loot() };
     let theft = spend(thieves.vault().leaf(Tier::Normal), [deposit], vec![loot]);
     let theft = thieves.sign(Tier::Normal, &theft, &outputs[..1], thieves.signers().seats()).unwrap();
     basalt.rpc::<Value>("sendrawtransaction", json!([serialize_hex(&theft), 0])).await.unwrap();

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use attacks::{Adversary as VaultAdversary, AdversaryAction, Attack, Score};
 use books::basalt::Request;
-use custody::hostile::{Adversary as VaultAdversary, AdversaryAction, Attack, Score};
 use primitives::{Millis, Now};
 
 use super::context::AttackContext;

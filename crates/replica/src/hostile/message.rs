@@ -8,7 +8,7 @@ use primitives::{BlockId, Signature, StatementId, codec};
 pub(crate) enum AdversaryMessage {
     /// The sender is one of them.
     Hello,
-    Vault(custody::hostile::AccompliceMessage),
+    Vault(attacks::AccompliceMessage),
     /// From a producer: its private branch ends here.
     Mined(BlockId),
     Forgery(ForgeryMessage),

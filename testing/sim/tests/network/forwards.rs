@@ -1,6 +1,6 @@
 //! Payments to deposit addresses, when their node loses its disk and when devices turn on them.
 
-use custody::hostile::Attack;
+use attacks::Attack;
 use policy::tx::refusal::Refusal;
 use primitives::Sats;
 use rayon::prelude::*;

@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use books::basalt::Reply;
 use chain::Chain;
+use custody::Custody;
 use policy::view::chains::View;
 use policy::view::mempool::MempoolView;
 use primitives::{Key, Millis, SecretKey, Timer};
@@ -33,8 +34,6 @@ pub use self::theft::loot;
 use cosign::coordinator::plan;
 use cosign::protocol::message::{Message, Report, Signatures};
 use policy::view::pool::Pool;
-
-use crate::custody::Custody;
 
 /// Thefts are tried whenever there are payments to tamper with, but not more often than this, and not less.
 const THEFTS_AT_MOST_EVERY: Millis = Millis(1_000);
@@ -167,8 +166,8 @@ impl Adversary {
         dawdle: Millis,
     ) -> Vec<AdversaryAction> {
         let mut actions = Vec::new();
-        if let Some((view, mempool)) = custody.view(chain) {
-            let on_forward = self.attack_forward(&view, &mempool, custody.pool(), now);
+        if let Some((view, mempool, pool)) = custody.expose(chain) {
+            let on_forward = self.attack_forward(&view, &mempool, pool, now);
             for attempt in self.scheme(&view, &mempool, now, dawdle).into_iter().chain(on_forward) {
                 self.start(attempt, now, &mut actions);
             }

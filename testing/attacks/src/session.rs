@@ -14,7 +14,7 @@ use primitives::{Digest, Key, SecretKey};
 use signer::SecretNonces;
 use vault::musig::{AggregateNonce, NonceSource};
 
-pub(super) struct Session {
+pub(crate) struct Session {
     id: SessionId,
     nonces: BTreeMap<Key, Nonces>,
     transcript: Option<Transcript>,
@@ -23,13 +23,13 @@ pub(super) struct Session {
 
 impl Session {
     /// The session, and its first message.
-    pub(super) fn start(id: SessionId, spend: &Spend) -> (Self, Message) {
+    pub(crate) fn start(id: SessionId, spend: &Spend) -> (Self, Message) {
         let (signers, count) = (spend.aggregated_signers(), spend.tx.input.len() as u16);
         let session = Self { id, nonces: BTreeMap::new(), transcript: None, partials: BTreeMap::new() };
         (session, Message::NonceRequest(NonceRequest { session: id, signers, count }))
     }
 
-    pub(super) fn overhear(&mut self, from: Key, message: &Message) {
+    pub(crate) fn overhear(&mut self, from: Key, message: &Message) {
         match message {
             Message::Nonces { session, nonces } if *session == self.id && self.transcript.is_none() => {
                 self.nonces.insert(from, nonces.clone());
@@ -44,7 +44,7 @@ impl Session {
     }
 
     /// The messages of the second round, once the honest signers' nonces are in.
-    pub(super) fn propose(
+    pub(crate) fn propose(
         &mut self,
         spend: &Spend,
         proposal: &Proposal,
@@ -83,7 +83,7 @@ impl Session {
         Some(messages)
     }
 
-    pub(super) fn finish(&mut self) -> Option<Transaction> {
+    pub(crate) fn finish(&mut self) -> Option<Transaction> {
         let transcript = self.transcript.as_ref().filter(|_| self.partials.len() == self.nonces.len())?;
         transcript.combine(&std::mem::take(&mut self.partials)).ok()
     }

@@ -11,15 +11,15 @@ use primitives::{Digest, Key, Millis, SecretKey};
 use vault::testing::forge_witness;
 use vault::{Seat, SpendPath};
 
-use super::actions::AdversaryAction;
-use super::attack::Attack;
-use super::session::Session;
+use crate::actions::AdversaryAction;
+use crate::attack::Attack;
+use crate::session::Session;
 
 /// How long an attempt that wants every signature waits for more, once it has enough.
 const STRAGGLERS: Millis = Millis(50);
 
-pub(super) struct Attempt {
-    pub(super) attack: Attack,
+pub(crate) struct Attempt {
+    pub(crate) attack: Attack,
     proposal: Proposal,
     spend: Spend,
     /// With the key that runs it, unless the spend is by the script.
@@ -29,11 +29,11 @@ pub(super) struct Attempt {
     /// Verified, from accomplices and honest signers alike.
     by_seat: BTreeMap<Seat, Signatures>,
     has_quorum_since: Option<Millis>,
-    pub(super) is_over: bool,
+    pub(crate) is_over: bool,
 }
 
 impl Attempt {
-    pub(super) fn new(view: &View, attack: Attack, terms: Terms, spend: Spend) -> Self {
+    pub(crate) fn new(view: &View, attack: Attack, terms: Terms, spend: Spend) -> Self {
         Self {
             attack,
             proposal: Proposal::new(view, spend.txid, terms),
@@ -50,29 +50,29 @@ impl Attempt {
         }
     }
 
-    pub(super) fn is_same(&self, other: &Self) -> bool {
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
         (self.txid(), self.spend.spend_path) == (other.txid(), other.spend.spend_path)
     }
 
-    pub(super) fn inputs(&self) -> usize {
+    pub(crate) fn inputs(&self) -> usize {
         self.spend.tx.input.len()
     }
 
-    pub(super) fn txid(&self) -> Txid {
+    pub(crate) fn txid(&self) -> Txid {
         self.spend.txid
     }
 
-    pub(super) fn sighashes(&self) -> &[Digest] {
+    pub(crate) fn sighashes(&self) -> &[Digest] {
         &self.sighashes
     }
 
-    pub(super) fn signers(&self) -> Vec<Key> {
+    pub(crate) fn signers(&self) -> Vec<Key> {
         let signers = self.spend.vault.signers();
         signers.seats().filter_map(|seat| signers.key_at(seat)).collect()
     }
 
     /// The first message to the signers.
-    pub(super) fn begin(&mut self, from: Key, now: Millis) -> Message {
+    pub(crate) fn begin(&mut self, from: Key, now: Millis) -> Message {
         if matches!(self.spend.spend_path, SpendPath::Script { .. }) {
             return Message::Proposal(self.proposal.clone());
         }
@@ -82,13 +82,13 @@ impl Attempt {
         request
     }
 
-    pub(super) fn second_round(&mut self, gang: &BTreeMap<Key, SecretKey>) -> Vec<AdversaryAction> {
+    pub(crate) fn second_round(&mut self, gang: &BTreeMap<Key, SecretKey>) -> Vec<AdversaryAction> {
         let Some((from, session)) = &mut self.session else { return Vec::new() };
         let messages = session.propose(&self.spend, &self.proposal, gang).into_iter().flatten();
         messages.map(|(to, message)| AdversaryAction::Send { from: *from, to, message }).collect()
     }
 
-    pub(super) fn overhear(&mut self, from: Key, message: &Message) {
+    pub(crate) fn overhear(&mut self, from: Key, message: &Message) {
         match (&mut self.session, message) {
             (Some((_, session)), _) => session.overhear(from, message),
             (None, Message::Answer { txid, answer: Ok(signatures) }) if *txid == self.spend.txid => {
@@ -98,7 +98,7 @@ impl Attempt {
         }
     }
 
-    pub(super) fn add(&mut self, signer: Key, signatures: &Signatures) {
+    pub(crate) fn add(&mut self, signer: Key, signatures: &Signatures) {
         let is_valid = || {
             signatures.0.len() == self.sighashes.len()
                 && self.sighashes.iter().zip(&signatures.0).all(|(sighash, it)| signer.verify(sighash, it))
@@ -113,7 +113,7 @@ impl Attempt {
     }
 
     /// The signed transaction, once. Whatever it was priced for, its witness is the smallest or the fullest to be had.
-    pub(super) fn finish(&mut self, now: Millis) -> Option<Transaction> {
+    pub(crate) fn finish(&mut self, now: Millis) -> Option<Transaction> {
         if let Some((_, session)) = &mut self.session {
             return session.finish().inspect(|_| self.is_over = true);
         }

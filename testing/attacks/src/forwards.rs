@@ -11,15 +11,15 @@ use policy::view::pool::Pool;
 use primitives::{FeeRate, Key, Sats};
 use vault::SpendPath;
 
-use super::attack::Attack;
-use super::attempt::Attempt;
-use super::theft::loot;
+use crate::attack::Attack;
+use crate::attempt::Attempt;
+use crate::theft::loot;
 
 /// The account that stolen deposits are credited to.
 const THIEVES: Key = Key([0x10; 32]);
 
 /// The way to play `attack` now on one of the deposits that wait, if there is one. `nth` differs each time.
-pub(super) fn attempt(
+pub(crate) fn attempt(
     view: &View,
     mempool: &MempoolView,
     pool: &Pool,

@@ -111,15 +111,15 @@ impl Attack {
         Self::FalseReport,
     ];
 
-    pub(super) fn is_theft(self) -> bool {
+    pub(crate) fn is_theft(self) -> bool {
         Self::THEFTS.contains(&self)
     }
 
-    pub(super) fn is_forward(self) -> bool {
+    pub(crate) fn is_forward(self) -> bool {
         Self::DEPOSIT_THEFTS.contains(&self) || matches!(self, Self::HogConnector | Self::UnderpayForward)
     }
 
-    pub(super) fn is_sweep(self) -> bool {
+    pub(crate) fn is_sweep(self) -> bool {
         matches!(
             self,
             Self::ScriptSweep | Self::UnderpaySweep | Self::PadSweep | Self::BurnSweep | Self::BloatSweep
@@ -144,14 +144,14 @@ impl Score {
         self.refusals.iter().any(|&(given, _)| given == reason)
     }
 
-    pub(super) fn tried(&mut self, attack: Attack) {
+    pub(crate) fn tried(&mut self, attack: Attack) {
         if self.tried == 0 {
             tracing::warn!("hostile: tried {attack:?}");
         }
         self.tried += 1;
     }
 
-    pub(super) fn refused(&mut self, attack: Attack, reason: Refusal) {
+    pub(crate) fn refused(&mut self, attack: Attack, reason: Refusal) {
         if let Some((_, count)) = self.refusals.iter_mut().find(|(given, _)| *given == reason) {
             *count += 1;
         } else {
@@ -160,7 +160,7 @@ impl Score {
         }
     }
 
-    pub(super) fn succeeded(&mut self, attack: Attack) {
+    pub(crate) fn succeeded(&mut self, attack: Attack) {
         if self.succeeded == 0 {
             tracing::warn!("hostile: Basalt accepted {attack:?}");
         }

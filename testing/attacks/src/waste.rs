@@ -11,11 +11,11 @@ use policy::view::mempool::MempoolView;
 use primitives::{FeeRate, Sats, Seq};
 use vault::{SpendPath, Tier, Vault};
 
-use super::attack::Attack;
-use super::attempt::Attempt;
+use crate::attack::Attack;
+use crate::attempt::Attempt;
 
 /// The way to play `attack` now, if there is one. `nth` differs each time.
-pub(super) fn attempt(view: &View, mempool: &MempoolView, attack: Attack, nth: usize) -> Option<Attempt> {
+pub(crate) fn attempt(view: &View, mempool: &MempoolView, attack: Attack, nth: usize) -> Option<Attempt> {
     if attack.is_sweep() { sweep(view, mempool, attack, nth) } else { payout(view, mempool, attack) }
 }
 
@@ -77,7 +77,7 @@ fn sweep(view: &View, mempool: &MempoolView, attack: Attack, nth: usize) -> Opti
 }
 
 /// What [`Attack::FalseReport`] says. It changes with each seal, and the estimates are too high in one block and too low in the next.
-pub(super) fn false_report(view: &View, mempool: &MempoolView) -> Report {
+pub(crate) fn false_report(view: &View, mempool: &MempoolView) -> Report {
     let height = view.books.height();
     let skew = |rate: FeeRate| rate.scaled(if height.0.is_multiple_of(2) { 5 } else { 3 }, 4);
     let paid = Seq(u64::MAX - view.chain.sealed().height.0);

@@ -7,7 +7,7 @@ use cosign::protocol::message::{Message, Nonces, PartialSignatures};
 use primitives::{Digest, Key};
 
 #[derive(Default)]
-pub(super) struct Saboteur {
+pub(crate) struct Saboteur {
     last_nonces: Option<Nonces>,
     last_signatures: Option<PartialSignatures>,
     last_answer: Option<Message>,
@@ -15,7 +15,7 @@ pub(super) struct Saboteur {
 
 impl Saboteur {
     /// What goes out in place of `message`. Nothing that the honest machine says as a coordinator does.
-    pub(super) fn censor(&mut self, from: Key, mut message: Message) -> Vec<Message> {
+    pub(crate) fn censor(&mut self, from: Key, mut message: Message) -> Vec<Message> {
         let [choice, ..] = Digest::of("whim", &(from, &message)).0;
         let is_withheld = match &mut message {
             Message::Answer { answer: Ok(signatures), .. } => {

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use cosign::protocol::message::{MAX_SEATS, Message, Signatures};
 use primitives::{Digest, Key, codec};
 
-pub(super) const MAX_INPUTS: usize = 256;
+pub(crate) const MAX_INPUTS: usize = 256;
 
 /// What accomplices say to each other.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -14,8 +14,8 @@ use policy::view::mempool::MempoolView;
 use primitives::{FeeRate, Sats, Seq};
 use vault::{SpendPath, Tier, Vault};
 
-use super::attack::Attack;
-use super::attempt::Attempt;
+use crate::attack::Attack;
+use crate::attempt::Attempt;
 
 /// How many coins of an address are raided at once, and how many addresses.
 const RAIDED_COINS: usize = 4;
@@ -29,7 +29,7 @@ pub fn loot() -> ScriptBuf {
 }
 
 /// The attempts of `attack` by `spend_path`. There are none when, say, it needs two payments and only one is due.
-pub(super) fn attempts(
+pub(crate) fn attempts(
     view: &View,
     mempool: &MempoolView,
     attack: Attack,
