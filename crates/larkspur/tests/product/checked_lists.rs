@@ -35,6 +35,22 @@ async fn without_a_prompt_a_list_needs_its_control_total() {
 }
 
 #[tokio::test]
+async fn a_script_pays_no_list_whose_own_total_may_include_a_cell_that_has_moved() {
+    let network = Network::running().await;
+    let rows = format!("a-1,{RECIPIENT},25000,7001\na-2,{RECIPIENT},7002,\nTotal,,32002,\n");
+    network.write("list.csv", &format!("reference,address,amount (sat),customer id\n{rows}"));
+
+    for command in ["pay list.csv --yes", "prepare list.csv --out unsigned.json"] {
+        let refusal = wallet(&network, command).await.unwrap_err();
+        assert!(
+            refusal.message.contains("line 2 has a number under `customer id` and line 3"),
+            "{refusal:?}"
+        );
+    }
+    assert_eq!(withdrawals_made(&network).await, 0);
+}
+
+#[tokio::test]
 async fn a_person_confirms_a_list_after_seeing_its_total_its_largest_rows_and_what_is_ignored() {
     let network = Network::running().await;
     let rows = String::from_iter((1..=7).map(|it| format!("{it};{RECIPIENT};0,0{it};open;Z")));
@@ -119,6 +135,7 @@ async fn a_cold_key_cancels_a_list() {
 
 #[test]
 fn preparing_refuses_a_flag_that_does_not_apply() {
+    let account = primitives::Bech32Key(chain::testing::account(0).key());
     for arguments in [
         "list.csv --to lark1 --amount 1btc",
         "list.csv --amount 1btc",
@@ -127,6 +144,7 @@ fn preparing_refuses_a_flag_that_does_not_apply() {
         "--reference a --cancel --amount 1btc",
         "--reference a --cancel --total 1btc",
         "--reference a --to lark1 --amount 1btc --exact-references",
+        &format!("--reference a --to {account} --amount 1btc --max-fee 1sat"),
     ] {
         let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_larkspur"));
         let output = command

@@ -77,13 +77,17 @@ async fn a_few_rewritten_rows_among_many_new_ones_stop_a_list_on_any_machine() {
 async fn a_row_that_waits_or_was_cancelled_is_not_paid_in_another_spelling() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
-    write_list(&network, ["007", "008"]);
+    write_list(&network, ["007", "008", "9.0", "+10"]);
     wallet(&network, "pay list.csv --yes --max-fee 1sat --exact-references").await.unwrap();
     wallet(&network, "cancel --reference 007 --wait").await.unwrap();
 
-    write_list(&network, ["7", "8"]);
+    write_list(&network, ["7", "8", "9", "10"]);
 
-    assert_eq!(refusal(&network).await, [lost_zeros(2, 7, "007"), lost_zeros(3, 8, "008")]);
+    let lost_sign = lost_zeros(5, 10, "+10").replace("zeros", "sign");
+    assert_eq!(
+        refusal(&network).await,
+        [lost_zeros(2, 7, "007"), lost_zeros(3, 8, "008"), lost_zeros(4, 9, "9.0"), lost_sign]
+    );
     let cancelling = wallet(&network, "cancel-list list.csv --yes").await.unwrap_err().message;
     assert!(cancelling.contains(&lost_zeros(3, 8, "008")), "{cancelling}");
 }

@@ -24,14 +24,10 @@ impl Assent {
     }
 
     /// Where nothing has stated a list's total, only a person can confirm it.
-    pub(super) fn ask_about_list(self, question: &str, has_control_total: bool) -> anyhow::Result<()> {
-        if self.yes && !has_control_total {
-            let advice = "Nothing was signed. Give the sum of all rows from your own records with --total, or end the list with it, under the amounts.";
-            return Err(advise(
-                "the list has no control total, and nobody is asked to confirm its sum",
-                advice,
-            )
-            .into());
+    pub(super) fn ask_about_list(self, question: &str, unconfirmed: Option<&str>) -> anyhow::Result<()> {
+        if let Some(why) = unconfirmed.filter(|_| self.yes) {
+            let advice = "Nothing was signed. Give the sum of all rows from your own records with --total. If the list has no total, you can also end it with one, under the amounts.";
+            return Err(advise(format!("{why}, and nobody is asked to confirm the total"), advice).into());
         }
         self.ask(question)
     }

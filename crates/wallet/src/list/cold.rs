@@ -98,11 +98,15 @@ impl Wallet {
             (None, single) => {
                 let action = single.map_or(Ok(Action::Cancel), |(to, amount)| sheet::payment(&to, amount.0));
                 let action = action.map_err(|why| advise(why, "Nothing was written."))?;
+                if matches!(action, Action::Transfer { .. }) && args.fees.max_fee.is_some() {
+                    let problem = "--max-fee cannot be used with an account, since a transfer's fee is fixed";
+                    return Err(advise(problem, "Nothing was written.").into());
+                }
                 List::of(Row { line: 0, reference: args.reference.unwrap_or_default(), action })
             }
         };
         refuse_to_replace(&args.out)?;
-        let needs_total = !args.cancel && !list.has_control_total;
+        let unconfirmed = list.unconfirmed.clone().filter(|_| !args.cancel);
         let planned = self
             .plan(
                 &self.records().await?,
@@ -110,8 +114,8 @@ impl Wallet {
                 if args.cancel { Purpose::Cancel } else { Purpose::Pay(args.fees) },
             )
             .await?;
-        if needs_total && planned.iter().any(Payment::needs_funds) {
-            Assent::of_a_person().ask_about_list("Is that total right?", false)?;
+        if unconfirmed.is_some() && planned.iter().any(Payment::needs_funds) {
+            Assent::of_a_person().ask_about_list("Is that total right?", unconfirmed.as_deref())?;
         }
         let (open, others): (Vec<_>, Vec<_>) = planned.into_iter().partition(Payment::is_open);
         let open = open.into_iter();

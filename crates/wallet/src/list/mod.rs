@@ -61,12 +61,12 @@ impl Wallet {
 
     async fn send_list(&self, args: ListArgs, purpose: Purpose) -> anyhow::Result<()> {
         let (list, secret) = (List::read(&args.file, &args.options)?, self.secret()?);
-        let has_control_total = list.has_control_total;
+        let unconfirmed = list.unconfirmed.clone();
         let mut records = self.records_for_signing().await?;
         let mut payments = self.plan(&records, list, purpose).await?;
         if payments.iter().any(Payment::needs_funds) {
             let ask = || match purpose {
-                Purpose::Pay(_) => args.assent.ask_about_list("Pay them?", has_control_total),
+                Purpose::Pay(_) => args.assent.ask_about_list("Pay them?", unconfirmed.as_deref()),
                 Purpose::Cancel => args.assent.ask("Cancel them for good?"),
             };
             if args.assent.is_given() {

@@ -26,7 +26,7 @@ type Prices = BTreeMap<(usize, Option<Key>), (Sats, Option<Sats>)>;
 pub(super) struct Fees {
     /// The most that each withdrawal may be charged. The default is twice the present fee. To raise it, run the command again.
     #[arg(long, value_name = "AMOUNT")]
-    max_fee: Option<Amount>,
+    pub(super) max_fee: Option<Amount>,
     #[command(flatten)]
     consent: Consent,
 }

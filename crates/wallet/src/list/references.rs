@@ -32,10 +32,22 @@ pub(super) fn fault_of_new(reference: &str) -> Option<String> {
         .then(|| format!("a spreadsheet could rewrite the new reference {reference}, or may have done so"))
 }
 
-/// What a plain number may have been before a spreadsheet dropped its leading zeros.
+/// What a plain number may have been before a spreadsheet dropped its zeros or its sign. Data frames write `1017.0`, and phone numbers
+/// have a plus.
 pub(super) fn padded_forms(reference: &str) -> impl Iterator<Item = String> {
-    let widest = if is_digits(reference) && !could_rewrite(reference) { Reference::MAX_BYTES } else { 0 };
-    (reference.len() + 1..=widest).map(move |width| format!("{reference:0>width$}"))
+    let number = Some(reference).filter(|it| is_digits(it) && !could_rewrite(it));
+    number.into_iter().flat_map(|number| {
+        let with_zeros =
+            (number.len() + 1..=Reference::MAX_BYTES).map(move |width| format!("{number:0>width$}"));
+        with_zeros.chain([format!("+{number}"), format!("{number}.0"), format!("{number}.00")])
+    })
+}
+
+/// The plain number of which this is a [padded form](padded_forms).
+fn unpadded(form: &str) -> Option<String> {
+    let number = form.split('.').next()?.parse::<u64>().ok()?.to_string();
+    let is_a_form = number != form && padded_forms(&number).any(|it| it == form);
+    is_a_form.then_some(number)
 }
 
 impl Wallet {
@@ -53,8 +65,9 @@ impl Wallet {
         for (line, reference) in &new {
             let lost_zeros = || {
                 let padded = used.get(reference)?;
+                let lost = if padded.starts_with('+') { "sign" } else { "zeros" };
                 Some(format!(
-                    "the reference {reference} may have lost its zeros, since the account has used {padded}"
+                    "the reference {reference} may have lost its {lost}, since the account has used {padded}"
                 ))
             };
             if let Some(why) = fault_of_new(reference).or_else(lost_zeros) {
@@ -64,7 +77,7 @@ impl Wallet {
         Ok(())
     }
 
-    /// The forms of these references with leading zeros that are in use, and perhaps others, by their number.
+    /// The padded forms of these references that are in use, and perhaps others, by their number.
     async fn used_with_zeros(
         &self,
         records: &Records,
@@ -77,8 +90,7 @@ impl Wallet {
             None => self.used_among(records, forms()).await?,
         };
         let used = used.into_iter().chain(records.entries().map(|it| it.request.reference.to_string()));
-        let padded = used.filter(|it| it.starts_with('0') && is_digits(it));
-        Ok(padded.filter_map(|it| Some((it.parse::<u64>().ok()?.to_string(), it))).collect())
+        Ok(used.filter_map(|it| Some((unpadded(&it)?, it))).collect())
     }
 
     /// A shortcut for a long list of numbers. `None` if the account's requests fill more pages, or the node cannot list them, as without an index.
@@ -110,7 +122,7 @@ impl Wallet {
             if batch.is_empty() {
                 break;
             }
-            progress.live(format!("looked for {count} spellings of the references with leading zeros"));
+            progress.live(format!("looked for {count} other spellings of the references"));
             let are_used = self.are_used(records, &batch).await?;
             used.extend(batch.iter().zip(are_used).filter(|it| it.1).map(|it| it.0.to_string()));
         }

@@ -17,8 +17,8 @@ const IGNORED_SHOWN: usize = 30;
 
 pub(super) struct List {
     pub(super) rows: Vec<Row>,
-    /// Whether the file or the command line has stated the sum of all rows.
-    pub(super) has_control_total: bool,
+    /// Why a person must confirm the sum of all rows. It is `None` if the file or the command line vouches for that.
+    pub(super) unconfirmed: Option<String>,
     /// Whether new references are taken as they stand.
     pub(super) is_exact: bool,
 }
@@ -30,16 +30,20 @@ impl List {
         let text = read_list(file, |bytes| Ok(text::decode_lossy(bytes).into_owned()))?;
         let (rows, findings) = sheet::read(&text, options)?;
         eprint!("{}", summary(&rows, &findings));
-        Ok(Self { rows, has_control_total: findings.control.is_some(), is_exact: options.exact_references })
+        let unconfirmed = findings
+            .control
+            .is_none()
+            .then(|| findings.doubt.unwrap_or("the list has no control total".into()));
+        Ok(Self { rows, unconfirmed, is_exact: options.exact_references })
     }
 
     /// One row from the command line, which no spreadsheet has seen and which is its own total.
     pub(super) fn of(row: Row) -> Self {
-        Self { rows: vec![row], has_control_total: true, is_exact: true }
+        Self { rows: vec![row], unconfirmed: None, is_exact: true }
     }
 }
 
-fn summary(rows: &[Row], Findings { control, ignored_columns, ignored_lines }: &Findings) -> String {
+fn summary(rows: &[Row], Findings { control, doubt, ignored_columns, ignored_lines }: &Findings) -> String {
     let mut lines = Vec::new();
     if !ignored_columns.is_empty() {
         lines.push(("ignored", format!("the columns {}", ignored_columns.join(", "))));
@@ -56,6 +60,7 @@ fn summary(rows: &[Row], Findings { control, ignored_columns, ignored_lines }: &
             format!("{} more lines of text, from line {line}", ignored_lines.len() - IGNORED_SHOWN),
         ));
     }
+    lines.extend(doubt.clone().map(|it| ("check", it)));
     let mut largest = Vec::from_iter(rows);
     largest.sort_by_key(|it| Reverse(it.action.amount()));
     for Row { line, reference, action } in largest.into_iter().take(LARGEST_SHOWN) {

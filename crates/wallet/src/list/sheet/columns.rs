@@ -2,6 +2,7 @@
 
 use bitcoin::Denomination;
 
+use super::numbers::is_number;
 use super::options::Options;
 use super::records::{Record, records, shown, words};
 use crate::amount::unit_named;
@@ -219,13 +220,33 @@ impl Columns {
                 "it has {count} cells and the header has {wanted}, so they may have moved; give it one for each column"
             ));
         }
-        match (0..wanted).find(|&it| self.role(it) == Role::Worth && record.cell(it).is_empty()) {
+        let has_a_figure = |column| record.cell(column).contains(|it: char| it.is_ascii_digit());
+        match (0..wanted).find(|&it| self.role(it) == Role::Worth && !has_a_figure(it)) {
             Some(column) => Err(format!(
-                "its cell under {} is empty, so that figure may have moved to the amount; fill it, or name the column with --ignore-column",
+                "it has no figure under {}, so that may have moved to the amount; fill it in, or name the column with --ignore-column",
                 shown(&self.headings[column])
             )),
             None => Ok(()),
         }
+    }
+
+    /// Says which rows may have moved, if any. A spreadsheet pads a row in which a cell was deleted or inserted, so that it is as long
+    /// as the others. If another number has taken the amount's place, the row's run of numbers from there on is longer or shorter.
+    pub(super) fn find_moved_cells(&self, payments: &[&Record]) -> Option<String> {
+        for column in self.amount + 1..self.headings.len() {
+            let first = |has_one| payments.iter().find(|it| is_number(it.cell(column)) == has_one);
+            let with = first(true)?.line;
+            let Some(without) = first(false).map(|it| it.line) else { continue };
+            // If the references come last, a row that has moved lacks its own or has a cell too many.
+            if column == self.reference && column + 1 == self.headings.len() {
+                return None;
+            }
+            let heading = shown(&self.headings[column]);
+            return Some(format!(
+                "line {with} has a number under {heading} and line {without} has none, so a cell may have moved into the amounts and their sum"
+            ));
+        }
+        None
     }
 
     /// The unit of a line, unless only its amount's own cell can say.

@@ -57,6 +57,7 @@ struct List {
     /// The payments, and then the total if the file has it.
     rows: Vec<Vec<String>>,
     flags: String,
+    has_moved_only_a_reference: bool,
 }
 
 impl List {
@@ -78,6 +79,7 @@ impl List {
             title: ["", "Payouts of May 2027\n\n"].choose(rng).unwrap(),
             rows: Vec::new(),
             flags: String::new(),
+            has_moved_only_a_reference: false,
         };
         for &(n, amount) in &list.meant {
             let cell = |heading: &&str| match *heading {
@@ -144,9 +146,6 @@ impl List {
         let (row, any) = (rng.random_range(0..self.meant.len()), rng.random_range(0..self.headings.len()));
         let (amount, name, sats) = (self.column("amount")?, self.column("name"), self.meant[row].1);
         let (plain, tenfold, separator) = (self.amount(sats), self.amount(10 * sats), self.separator);
-        // A cell that takes the reference's place, in a row that is whole otherwise, is like another reference typed there.
-        let moves_only_the_reference =
-            (amount.max(self.column("address")?) + 1..=self.column("reference")?).contains(&any);
         let cells = &mut self.rows[row];
         match rng.random_range(0..14) {
             0 => cells[any] = format!("\"{}", cells[any].replace(['"', '\n'], "")),
@@ -157,10 +156,7 @@ impl List {
             4 => cells[amount] = tenfold,
             5 => cells[amount] = "812.375".into(),
             6 => _ = cells.remove(any),
-            7 if !moves_only_the_reference => {
-                cells.remove(any);
-                cells.push(String::new());
-            }
+            7 => self.delete_cell(row, any)?,
             8 => cells.insert(any, String::new()),
             9 => cells[any].clear(),
             10 => _ = self.rows.remove(row),
@@ -169,6 +165,39 @@ impl List {
             _ => cells.push(String::new()),
         }
         Some(())
+    }
+
+    /// As a spreadsheet does, which moves the next cells left and pads the row.
+    fn delete_cell(&mut self, row: usize, column: usize) -> Option<()> {
+        let last_needed = self.column("amount")?.max(self.column("address")?);
+        self.has_moved_only_a_reference = (last_needed + 1..=self.column("reference")?).contains(&column);
+        self.rows[row].remove(column);
+        self.rows[row].push(String::new());
+        Some(())
+    }
+
+    /// Replaces the control total with a formula that adds up whatever numbers the column has now.
+    fn sum_the_column(&mut self) -> Option<()> {
+        let (column, unit) = (self.column("amount")?, if self.is_in_btc { 1e8 } else { 1.0 });
+        self.rows.truncate(self.meant.len());
+        let figures = self.rows.iter().filter_map(|it| it[column].replace(',', ".").parse::<f64>().ok());
+        let mut total = vec![String::new(); self.headings.len()];
+        total[column] = self.amount((figures.sum::<f64>() * unit).round() as u64);
+        self.rows.push(total);
+        self.flags.clear();
+        Some(())
+    }
+
+    /// A cell that takes the reference's place, in a row that is whole otherwise, gives the very file that typing it there gives.
+    /// No reader can tell the two apart, so such a row keeps only its recipient and its amount.
+    #[track_caller]
+    fn assert_meant(&self, paid: Payments, seed: u64) {
+        let (mut paid, meant) = (paid, self.payments());
+        let renamed = paid.iter_mut().zip(&meant).find(|(paid, meant)| paid.0 != meant.0);
+        if let Some((paid, meant)) = renamed.filter(|_| self.has_moved_only_a_reference) {
+            paid.0 = meant.0.clone();
+        }
+        assert_eq!(paid, meant, "seed {seed}:\n{}", self.text());
     }
 
     /// What `pay --yes` signs, once the references of `earlier` are used.
@@ -212,13 +241,38 @@ fn a_damaged_list_is_paid_as_it_was_meant_or_refused() {
         let Some(()) = list.damage(&mut rng) else { continue };
         match list.paid(&vec![]) {
             Ok(payments) => {
-                assert_eq!(payments, list.payments(), "seed {seed}:\n{}", list.text());
+                list.assert_meant(payments, seed);
                 paid += 1;
             }
             Err(_) => refused += 1,
         }
     }
     assert!(paid > SEEDS / 20 && refused > SEEDS / 2, "{paid} were paid, and {refused} refused");
+}
+
+/// The total then agrees with the slip, so only the other rows can give it away.
+#[test]
+fn a_cell_that_is_deleted_or_inserted_in_a_spreadsheet_changes_no_amount_although_a_formula_gives_the_total()
+{
+    let (mut paid, mut refused) = (0, 0);
+    for (seed, mut list, mut rng) in lists(0..2).filter(|it| it.1.meant.len() > 1) {
+        let (row, column) = (rng.random_range(0..list.meant.len()), rng.random_range(0..list.headings.len()));
+        if rng.random() {
+            list.delete_cell(row, column).unwrap();
+        } else {
+            list.rows[row].insert(column, String::new());
+            list.rows[row].pop_if(|it| it.is_empty());
+        }
+        list.sum_the_column().unwrap();
+        match list.paid(&vec![]) {
+            Ok(payments) => {
+                list.assert_meant(payments, seed);
+                paid += 1;
+            }
+            Err(_) => refused += 1,
+        }
+    }
+    assert!(paid > SEEDS / 50 && refused > SEEDS / 2, "{paid} were paid, and {refused} refused");
 }
 
 /// Whichever of the two is run first, the other pays none of its rows again.
@@ -237,10 +291,10 @@ fn of_a_list_and_its_rewritten_copy_only_one_is_paid() {
     }
 }
 
-/// Those releases paid any reference. The two kinds that are left out become plain numbers with no zeros to show for it.
+/// Those releases paid any reference. One such as `5e3` is left out: as a plain number it has nothing to show for it.
 #[test]
 fn a_list_that_an_earlier_release_has_paid_is_accepted_as_it_stands_but_not_once_it_is_rewritten() {
-    for (seed, list, mut rng) in lists(1..11) {
+    for (seed, list, mut rng) in lists(1..13).filter(|it| it.1.kind != 11) {
         let (row, mut saved) = (rng.random_range(0..list.meant.len()), list.clone());
         let forms = spellings(list.kind, list.meant[row].0).1;
         saved.rows[row][list.column("reference").unwrap()] = forms.choose(&mut rng).unwrap().clone();

@@ -22,7 +22,7 @@ use primitives::{Sats, text};
 use self::columns::{Columns, MAX_TITLE_LINES, likeness_to_a_header};
 use self::numbers::{Mark, is_number, unit_in};
 pub(super) use self::options::Options;
-use self::records::{Record, names_a_payee, records, shown};
+use self::records::{Record, names_a_payee, records, shown, words};
 use self::totals::{Sum, Total, Verdict, says_total, uncut};
 use super::problems::Problems;
 use super::spelling::{could_rewrite, is_digits};
@@ -37,6 +37,8 @@ const MAX_ROWS: usize = 100_000;
 const MAX_LINES: usize = 2 * (MAX_ROWS + MAX_TITLE_LINES);
 /// What people put before a line to comment it out.
 const COMMENT_MARKS: [&str; 8] = ["#", "//", "/*", "<!--", "--", ";", "%", "REM "];
+/// What people put around several lines.
+const COMMENT_BRACKETS: [(&str, &str); 2] = [("/*", "*/"), ("<!--", "-->")];
 
 /// A payment, and the line of the file that asks for it. Its maximum fee is still zero.
 #[derive(Debug, PartialEq)]
@@ -57,6 +59,8 @@ pub(super) enum Control {
 #[derive(Debug, Default)]
 pub(super) struct Findings {
     pub(super) control: Option<Control>,
+    /// Why the total that the file states is no control total.
+    pub(super) doubt: Option<String>,
     pub(super) ignored_columns: Vec<String>,
     pub(super) ignored_lines: Vec<(u64, String)>,
 }
@@ -112,6 +116,13 @@ fn kind_of(record: &Record, columns: &Columns, options: &Options) -> Result<Kind
         names_a_payee(record.text) || address.len() >= 26 && !address.contains(' ') && is_number(amount);
     if has_address || record.text.contains('\n') {
         record.check_quotes()?;
+    }
+    let is_open =
+        |(start, end): &(&str, &str)| record.cell(0).starts_with(start) && !record.text.contains(end);
+    if let Some((start, _)) = COMMENT_BRACKETS.into_iter().find(is_open) {
+        return Err(format!(
+            "it begins with {start}, so the next rows may be commented out; delete them or the mark"
+        ));
     }
     if record.line < columns.line {
         return match has_address {
@@ -172,7 +183,9 @@ impl Reader<'_> {
         }
         columns.check_cells(record)?;
         let address = record.cell(columns.address);
-        if address.is_empty() {
+        if address.is_empty() && names_a_payee(record.text) {
+            return Err("the address is not in its column; separate the cells as the header does".into());
+        } else if address.is_empty() {
             return Err(LOST_ADDRESS.into());
         }
         let amount = numbers::read(record.cell(columns.amount), columns.unit_of(record)?, self.mark)?;
@@ -242,7 +255,28 @@ impl Reader<'_> {
         if findings.control.is_none() && problems.is_empty() {
             self.find_doubts(last_total, &mut problems);
         }
+        if let Some(Control::Line(total)) = findings.control {
+            findings.doubt =
+                columns.find_moved_cells(&self.payments).or_else(|| self.find_lost_payment(lines, total));
+            findings.control = findings.control.filter(|_| findings.doubt.is_none());
+        }
         problems.into_result().map(|()| findings)
+    }
+
+    /// A row whose address was deleted has its amount in another column. It then looks like text, and a formula leaves it out too.
+    fn find_lost_payment(&self, lines: &[(&Record, Kind)], total: u64) -> Option<String> {
+        let rows = self.columns.line..if total > self.columns.line { total } else { u64::MAX };
+        let (record, _) = lines.iter().find(|(record, kind)| {
+            let filled = Vec::from_iter(record.cells.iter().filter(|it| !it.is_empty()));
+            let is_like_a_row = filled.len() > 1
+                && filled.iter().any(|it| is_number(it))
+                && !filled.iter().any(|it| says_total(it));
+            *kind == Kind::Text && rows.contains(&record.line) && is_like_a_row
+        })?;
+        Some(format!(
+            "line {} has a number and no address, so it may be a payment that the sum leaves out",
+            record.line
+        ))
     }
 
     fn may_have_a_reference(&self, record: &Record) -> bool {
@@ -258,6 +292,10 @@ impl Reader<'_> {
             if let Some(line) = last_total.filter(|&it| it < record.line) {
                 problems
                     .add(record.line, format!("it stands below the last total, on line {line}; {REMEDY}"));
+            } else if let [word] = &words(record.cell(self.columns.reference))[..]
+                && says_total(word)
+            {
+                problems.add(record.line, format!("it may be a sum, although it has an address; {REMEDY}"));
             } else if let Some(both) = uncut(record, column, self.columns.unit_of(record).ok().flatten()) {
                 let (cell, both) = (shown(record.cell(column)), shown(&both));
                 problems.add(
@@ -269,8 +307,7 @@ impl Reader<'_> {
     }
 }
 
-const LOST_ADDRESS: &str =
-    "the address is missing; fill it in, or write `Total` for the reference if this is a sum";
+const LOST_ADDRESS: &str = "the address is missing; fill it in, write `Total` for the reference if this is a sum, or delete the line";
 
 pub(super) fn check_given_total(given: Amount, sum: Sats) -> Result<(), String> {
     if given.0 != sum {

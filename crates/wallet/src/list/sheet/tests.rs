@@ -143,7 +143,9 @@ fn a_row_that_could_be_misread_is_named_by_its_line() {
         ("(sat)", "b,@,5", "too little"),
         ("(BTC)", "b,@", "amount is missing"),
         ("(BTC)", "b-2", "address is missing"),
-        ("(BTC)", "b @q 1", "address is missing"),
+        ("(BTC)", "b @q 1", "separate the cells as the header does"),
+        ("(BTC)", "\"b,@,1\"", "separate the cells as the header does"),
+        ("(BTC)", "Approved,,J. Smith", "delete the line"),
         ("(BTC)", ",@,1", "reference is empty"),
         ("(BTC)", "a,@,1", "also on line 2"),
         ("(BTC)", "b,@q,1", "a character is wrong"),
@@ -223,7 +225,8 @@ fn a_fraction_of_a_satoshi_is_not_taken_for_thousands() {
 fn a_row_that_lacks_a_cell_does_not_pay_its_dollar_column() {
     for (rest, rows, line, cause) in [
         ("usd", "b,@,45.00", 2, "3 cells"),
-        ("usd", "b,@,45.00,", 2, "`usd` is empty"),
+        ("usd", "b,@,45.00,", 2, "no figure under `usd`"),
+        ("usd,note", "b,@,45.00,rent,", 2, "no figure under `usd`"),
         ("usd", "b,@,45.00\nSubtotal,,,45.00", 2, "3 cells"),
         ("usd,note", "a,@,0.001,90.00,rent\nb,@,44.999,rent", 3, "4 cells"),
     ] {
@@ -242,6 +245,53 @@ fn a_row_that_lacks_a_cell_does_not_pay_its_dollar_column() {
     );
 }
 
+/// A spreadsheet pads every row, and its formula adds up whatever has moved into the column.
+#[test]
+fn the_files_own_total_does_not_vouch_for_a_row_whose_cells_may_have_moved() {
+    for (rest, rows, sum) in [
+        ("amount (BTC),customer id", "a,@,0.5,17\nb,@,18,", "18.5"),
+        ("amount (BTC),usd,customer id", "a,@,0.5,900,17\nb,@,45,18,", "45.5"),
+        ("id,amount (BTC),note", "a,@,17,0.5,rent\nb,@,,18,0.25", "18.5"),
+        ("amount (BTC),note", "a,@,0.5,\nb,@,1,25", "1.5"),
+        ("amount (BTC)", "rent,@,1\ngas,0.5,", "1"),
+    ] {
+        let gap = if rest.starts_with("id") { "," } else { "" };
+        let file = format!("reference,address,{rest}\n{rows}\nTotal,,{gap}{sum},");
+        assert_eq!(sheet(&file, "").unwrap().1.control, None, "{file}");
+        let given = sheet(&file, &format!("--total={sum}btc"));
+        assert_eq!(given.unwrap().1.control, Some(Control::CommandLine), "{file}");
+    }
+    for file in [
+        "reference,address,amount (BTC),id,note,memo\na,@,1,17,,5\nb,@,2,18,rent,\nTotal,,3",
+        "address,amount (BTC),reference\n@,1,3f2a77\n@,2,104233\nTotal,3,",
+        "reference,address,amount (BTC)\n05.01.2027,,\na,@,3\nTotal,,3\nRows,1,",
+    ] {
+        assert_eq!(sheet(file, "").unwrap().1.control, Some(Control::Line(4)), "{file}");
+    }
+}
+
+#[test]
+fn a_list_that_is_cut_short_after_a_subtotal_has_no_control_total() {
+    for label in ["Subtotal", "Sub-total", "Zwischensumme"] {
+        let file = format!("reference,address,amount (BTC)\na-1,@,1\na-2,@,2\n{label},,3");
+        assert_eq!(sheet(&file, "").unwrap().1.control, None, "{label}");
+    }
+}
+
+#[test]
+fn a_total_into_which_the_address_was_filled_down_is_not_paid() {
+    assert_refused("reference,address,amount (BTC)\na,@,1\nb,@,2\nTotal,@,3", "", 4, "may be a sum");
+}
+
+#[test]
+fn rows_inside_a_comment_of_several_lines_are_not_paid() {
+    for (opening, closing) in [("/* on hold", "until Monday */"), ("<!--", "-->")] {
+        let file = format!("reference,address,amount (BTC)\na,@,1\n{opening}\nb,@,2\n{closing}\nTotal,,3");
+        assert_refused(&file, "", 3, "commented out");
+    }
+    assert_amounts("reference,address,amount (BTC)\n/* checked */\na,@,1", "", &[100_000_000]);
+}
+
 #[test]
 fn a_row_whose_reference_may_have_moved_is_refused_although_the_total_is_right() {
     for (header, row) in [
@@ -251,6 +301,20 @@ fn a_row_whose_reference_may_have_moved_is_refused_although_the_total_is_right()
     ] {
         assert_refused(&format!("{header}\n{row}"), "--total=1btc", 2, "may have moved");
     }
+}
+
+#[test]
+#[should_panic(expected = "the name is taken for a reference")]
+fn a_row_whose_reference_was_deleted_in_a_spreadsheet_is_not_paid_under_the_next_cell() {
+    let file = "address,amount (BTC),reference,name\n@,1,order-1,Bob\n@,1,Alice,";
+    assert!(sheet(file, "--total=2btc").is_err(), "the name is taken for a reference");
+}
+
+#[test]
+#[should_panic(expected = "the payment is taken for the total")]
+fn a_last_row_that_has_lost_its_address_is_not_taken_for_the_total_although_its_reference_is_a_word() {
+    let file = "reference,address,amount (BTC)\na-1,@,0.25\na-2,@,0.25\nwages,,0.5";
+    assert!(sheet(file, "").is_err(), "the payment is taken for the total");
 }
 
 #[test]
@@ -348,7 +412,7 @@ fn text_is_shown_and_ignored_and_vouches_for_nothing() {
         "\"Big\" payouts",
     ] {
         let file = format!("{line}\nreference,address,amount (BTC),usd\na,@,0.5,30000.00\n{line}");
-        let Findings { control, ignored_columns, ignored_lines } = sheet(&file, "").expect(line).1;
+        let Findings { control, ignored_columns, ignored_lines, .. } = sheet(&file, "").expect(line).1;
         assert_eq!((control, ignored_columns), (None, vec!["`usd`".into()]));
         assert_eq!(ignored_lines, [1, 4].map(|it| (it, format!("`{line}`"))));
     }

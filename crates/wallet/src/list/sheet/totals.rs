@@ -16,6 +16,8 @@ pub(super) struct Total {
     amount: Sats,
     /// Whether it calls itself the grand total.
     is_grand: bool,
+    /// Whether it calls itself a subtotal. A file that ends there may have been cut short.
+    is_partial: bool,
     /// Whether a comma may have cut it short, as it may have cut the payments.
     may_be_cut: bool,
     /// Whether it is a bare number in a text, which may be a count or a year instead.
@@ -55,13 +57,12 @@ impl Total {
         mark: Mark,
     ) -> Result<Self, String> {
         let unit = unit_in(figure).or(unit);
+        let says =
+            |any: &[&str]| record.cells.iter().flat_map(|it| words(it)).any(|it| any.contains(&it.as_str()));
         Ok(Self {
             amount: numbers::read(figure, unit, mark)?,
-            is_grand: record
-                .cells
-                .iter()
-                .flat_map(|it| words(it))
-                .any(|it| it == "grand" || it == "grandtotal"),
+            is_grand: says(&["grand", "grandtotal"]),
+            is_partial: says(&["sub", "subtotal", "zwischensumme"]),
             may_be_cut: uncut(record, column, unit).is_some(),
             number: None,
         })
@@ -75,7 +76,7 @@ impl Total {
         mark: Mark,
     ) -> Result<Self, String> {
         Self::new(record, columns.amount, record.cell(columns.amount), unit, mark)
-            .map_err(|why| format!("it has no address, so it must be a total, but {why}"))
+            .map_err(|why| format!("it has no address, so it must be a total, but {why}, or delete the line"))
     }
 
     /// A line such as `Total for January 1.5`. One of other money or of fees states no sum of the payments.
@@ -152,7 +153,7 @@ impl Total {
             return Ok(Verdict::Text);
         }
         if sums.iter().any(|it| it.amount == self.amount) {
-            let is_control = self.amount == all.amount && !self.may_be_cut;
+            let is_control = self.amount == all.amount && !self.may_be_cut && !self.is_partial;
             return Ok(if is_control { Verdict::Control } else { Verdict::Subtotal });
         }
         if self.number.is_some_and(|it| (2000..2100).contains(&it)) {
