@@ -21,4 +21,7 @@ The code is in the node, but only in builds with fault controls. A real node der
 ## The cure
 
 The holder adds a byte to its lock's file at each step, and the others wait for as long as that grows. If it stops for 10 s, as when a test has paused the holder, one of them takes over under a new lock. A longer timeout would only have moved the cliff.
+
+We played the same three acts again on the same four cores, with a test build and a load that we did not control. Four of the holders took 12 to 23 s, most nodes had each address as soon as its holder did, and all nine sets took office. No promise broke.
+
 The judge is unchanged. A machine so busy that one derivation outlasts a term will still break these promises.
