@@ -4,8 +4,10 @@ from collections import Counter
 from functools import cache
 from typing import NamedTuple
 
+from evidence import Evidence
 from reader import taproot
 from reader.addresses import Leaf
+from reader.basalt import Transaction
 from reader.op_returns import Commitment
 
 from .committees import sets_in_a_part
@@ -93,6 +95,13 @@ def posts_a_price(run, tx):
     return any(5 * commitment.price > 7 * old or commitment.price <= min(old - 1, old // 2) for commitment in commitments if commitment)
 
 
+def posts_new_rules(run: Evidence, tx: Transaction) -> bool:
+    """Whether it posts the rules that an amendment has brought by the block on which it relies, and the payout before it came too early to."""
+    said, before = Commitment.of(tx), Commitment.of(run.transactions[tx.inputs[0].spends.txid])
+    heights = range(before.height + 1 if before else 1, said.height + 1) if said else range(0)
+    return any(height in heights and rules == said.rules for height, rules in run.amendments.rules.items())
+
+
 def settles_a_block(run, tx, signers):
     """Whether it is by the emergency leaf, and relies on a later block than the payout before it. That ends locks on a seal which cannot be decided.
 
@@ -136,8 +145,9 @@ def judge_destination(run, tx, signers):
         yield "not a sweep", f"{tx.txid} has no baton, and does more or less than move coins to a later epoch"
     elif tx.txid in run.payouts and not run.payouts[tx.txid].payments and to is signers and len(tx.inputs) == 1:
         lists_a_part = (said := Commitment.of(tx)) and len(said.skipped()) == sets_in_a_part(run)
-        if not lists_a_part and not posts_a_price(run, tx) and not settles_a_block(run, tx, signers) and not any(coin in run.beside_batons for coin in tx.coins()):
-            yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers, funds a sweep, makes a connector, settles a block nor posts a new price"
+        posts_news = posts_a_price(run, tx) or posts_new_rules(run, tx)
+        if not lists_a_part and not posts_news and not settles_a_block(run, tx, signers) and not any(coin in run.beside_batons for coin in tx.coins()):
+            yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers, funds a sweep, makes a connector, settles a block nor posts a new price or new rules"
     if tx.txid not in run.payouts:
         return
     if run.miners_fee(tx) > run.highest_rate * (priced_vbytes(tx, signers) + allowance(run, tx)):
