@@ -11,12 +11,13 @@ use std::sync::Arc;
 use bitcoin::hashes::{Hash, HashEngine, sha256};
 use primitives::{GenesisHash, Key, SecretKey, Slot};
 
-use crate::types::{Block, Body, Genesis, Hashrate, Header, Rig, RigId, Ticket};
+use crate::types::{Annex, Block, Body, Genesis, Hashrate, Header, Rig, RigId, Rules, Ticket};
 
 /// One network's lottery. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Lottery {
     network: GenesisHash,
+    first_rules: Rules,
     block_seconds: u64,
     rigs: Arc<[Rig]>,
 }
@@ -25,7 +26,12 @@ impl Lottery {
     /// The lottery of `genesis`. It costs a [`Genesis::hash`].
     pub fn new(genesis: &Genesis) -> Self {
         let rigs = genesis.rigs.as_slice().into();
-        Self { network: genesis.hash(), block_seconds: genesis.params.block_seconds, rigs }
+        Self {
+            network: genesis.hash(),
+            first_rules: genesis.first_rules(),
+            block_seconds: genesis.params.block_seconds,
+            rigs,
+        }
     }
 
     /// The network that it belongs to.
@@ -72,9 +78,21 @@ impl Lottery {
     }
 
     /// An empty block on any `parent`, with no need for the chain's state. It is valid if `ticket` wins and is
-    /// later than the parent's, `owner` owns its rig, and `producer` is advertised.
+    /// later than the parent's, `owner` owns its rig, `producer` is advertised, and the rules are still those of genesis.
     pub fn mine(&self, parent: &Header, ticket: Ticket, producer: Key, owner: &SecretKey) -> Block {
-        let body = Body::default();
+        self.mine_under(self.first_rules, parent, ticket, producer, owner)
+    }
+
+    /// The same, if these `rules` are in force after `parent`.
+    pub fn mine_under(
+        &self,
+        rules: Rules,
+        parent: &Header,
+        ticket: Ticket,
+        producer: Key,
+        owner: &SecretKey,
+    ) -> Block {
+        let body = Body { annex: Annex::under(rules), ..Body::default() };
         Block::sign(self.network, parent.child(ticket, producer, parent.basalt_height, &body), body, owner)
     }
 

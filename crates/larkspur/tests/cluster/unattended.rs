@@ -90,6 +90,7 @@ fn nodes_and_their_signers_run_the_release_until_each_is_upgraded_and_the_rules_
         {"at": 900, "do": "amend_rules"},
         {"at": 900, "do": "join"},
         withdraw(1_200, "p2tr", 70_000),
+        {"at": 4_800, "do": "reorg", "chain": "larkspur", "depth": 3},
     ]);
     let fields = json!({"from_release": true, "separate_signers": true, "events": events});
 

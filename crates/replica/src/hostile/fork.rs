@@ -82,7 +82,9 @@ impl Forks {
         for (ticket, rig) in wins {
             // A branch that outgrew the public chain would be an ordinary reorg.
             if ticket.slot > branch.end.slot && branch.end.height.next() < node.chain.tip().height {
-                let block = node.chain.lottery().mine(&branch.end, ticket, rig.target, &rig.owner);
+                let rules = node.chain.rules_at(branch.end.height);
+                let block =
+                    node.chain.lottery().mine_under(rules, &branch.end, ticket, rig.target, &rig.owner);
                 branch.end = block.header;
                 cx.outbox.send(node.peers.devices(), &Direct::Block(block));
             }

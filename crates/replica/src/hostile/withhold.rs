@@ -44,7 +44,13 @@ impl SelfishMiner {
 fn block_without_orphans(cx: &Context, miner: &Miner, parent: &Header, ticket: Ticket) -> Option<Block> {
     let rig = miner.rig(ticket.rig).filter(|_| ticket.slot > parent.slot)?;
     if parent.id() != cx.chain.tip() {
-        return Some(cx.chain.lottery().mine(parent, ticket, rig.target, &rig.owner));
+        return Some(cx.chain.lottery().mine_under(
+            cx.chain.rules_at(parent.height),
+            parent,
+            ticket,
+            rig.target,
+            &rig.owner,
+        ));
     }
     let honest = cx.chain.build_block(ticket, rig.target, &rig.owner, cx.custody.peg()).ok()?;
     let body = Body { orphans: Vec::new(), ..honest.body };
