@@ -61,7 +61,7 @@ pub use pause::{BelievedTime, Expiry};
 pub use permit::{Act, Wait};
 pub use record::MAX_RECORD_BYTES;
 pub use recovery::{Basalt, LEASE};
-pub use rejoining::{Absence, CONFIRM_COMMAND, Lost, OVERRIDE_COMMAND, Standing, Unconfirmable};
+pub use rejoining::{Absence, CONFIRM_COMMAND, Lost, OVERRIDE_COMMAND, Standing, Unaccounted, Unconfirmable};
 pub use requests::presence_digest;
 pub use rounds::Awaited;
 pub use sign_state::{Decision, SignState};

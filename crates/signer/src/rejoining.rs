@@ -102,6 +102,15 @@ impl fmt::Display for Absence {
     }
 }
 
+/// The seats of the devices that may hold a seal or a lock which this one lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Unaccounted {
+    /// Those that have not answered lately.
+    pub silent: Vec<u8>,
+    /// Those that have answered with a seal, a lock or a Basalt block that this one has yet to reach.
+    pub ahead: Vec<u8>,
+}
+
 /// Why an operator's confirmation of a disk is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unconfirmable {
@@ -227,17 +236,23 @@ impl Signer {
         locks.map(|lock| lock.candidate.statement.block).collect()
     }
 
-    /// The seats of the devices that may hold a seal or a lock which this one lacks, for all that their answers show.
+    /// The devices whose answers do not show that this one has all their seals and locks.
     ///
     /// There are none if five witnesses have answered, since one of those has signed every seal. Short of that, any one device may be the
     /// last with an intact disk.
-    pub fn unaccounted_for(&self, chain: &Chain) -> Vec<u8> {
-        let (Some(own), state) = (self.device_key(chain), &self.lock().state) else { return Vec::new() };
-        if state.witnesses(chain, own).count() >= meets_every_seal(chain.federation()) {
-            return Vec::new();
+    pub fn unaccounted_for(&self, chain: &Chain) -> Unaccounted {
+        let (own, state, mut seats) = (self.device_key(chain), &self.lock().state, Unaccounted::default());
+        let lacks_witnesses =
+            |&own: &Key| state.witnesses(chain, own).count() < meets_every_seal(chain.federation());
+        let Some(own) = own.filter(lacks_witnesses) else { return seats };
+        let devices = (0..).zip(chain.federation().devices());
+        for (seat, device) in devices.filter(|(_, device)| state.is_unheard(chain, own, device)) {
+            match state.answers.of(device) {
+                Some(_) => seats.ahead.push(seat),
+                None => seats.silent.push(seat),
+            }
         }
-        let seats = (0..).zip(chain.federation().devices());
-        seats.filter(|(_, device)| state.is_unheard(chain, own, device)).map(|(seat, _)| seat).collect()
+        seats
     }
 
     /// What the record has and `chain` lacks, because its store is old or new.

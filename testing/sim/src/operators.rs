@@ -14,6 +14,9 @@ const NEW_RESERVE: Sats = Sats(1_000_000_000);
 /// They no longer wait for a device that has been down for this long, which no random fault lasts.
 const GIVEN_UP_AFTER: Millis = Millis(60_000);
 
+/// How long they let an override wait for the device to catch up with those that answer.
+const CATCHING_UP: Millis = Millis(10_000);
+
 /// If `host` is a cold device that asks for it, its operator confirms the disk, but never falsely.
 ///
 /// The override would hide a recovery that hangs, so it is used only where the rules leave the device no other way.
@@ -35,9 +38,16 @@ pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId, refusers: 
     {
         tracing::info!(at = cluster.now().0, host = host.0, ?absence, "override");
         let order = Order { absent: absence.unheard.into_iter().collect(), ..Order::naming(chain.sealed()) };
-        let order = match replica.signers().overriding() {
+        // A device that stays ahead lies, or names a block that nobody has.
+        let is_held_up = !replica.signers().awaited_by_override().ahead.is_empty();
+        let overriding = replica.signers().overriding();
+        let held_up_at = is_held_up.then(|| cluster.call(host, |_, now| now.steady)).flatten();
+        let order = match overriding {
             // So a contradiction means that the seal is lost or that a peer lies.
             Override::Refused(_) => Order { is_forced: true, ..order },
+            Override::Waiting { patient_until, .. } if held_up_at >= Some(patient_until + CATCHING_UP) => {
+                Order { is_forced: true, ..order }
+            }
             Override::Waiting { order: given, .. }
                 if given.is_forced
                     || (given.newest == order.newest && given.absent.is_superset(&order.absent)) =>

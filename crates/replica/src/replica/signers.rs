@@ -50,9 +50,10 @@ impl<'a> Signers<'a> {
         self.replica.rejoining.standing.is_cold
     }
 
-    /// The seats of the devices whose answers the operator's override waits for.
-    pub fn awaited_by_override(self) -> Vec<u8> {
-        self.replica.rejoining.overriding.order().map_or(Vec::new(), |order| order.awaited(&self.replica.cx))
+    /// The devices that the operator's override waits for.
+    pub fn awaited_by_override(self) -> signer::Unaccounted {
+        let order = self.replica.rejoining.overriding.order();
+        order.map(|order| order.awaited(&self.replica.cx)).unwrap_or_default()
     }
 
     /// How the operator's last override stands.

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use books::baton::Baton;
 use chain::Relation;
-use primitives::{BlockId, Height, Millis, Now, SealNumber};
-use signer::{Act, Newest, Wait};
+use primitives::{BlockId, Millis, Now, SealNumber};
+use signer::{Act, Newest, Unaccounted, Wait};
 
 use super::sealing::Sealing;
 use crate::SyncState;
@@ -21,7 +21,7 @@ use crate::timeouts::OVERRIDE_WAIT;
 pub struct Order {
     /// The newest block that is final at any node, running or not.
     pub newest: Newest,
-    /// The seats of the devices to do without. The operator vouches that none of them holds a later block as final.
+    /// The seats of the devices to do without if they are silent. The operator vouches that none of them holds a later block as final.
     pub absent: BTreeSet<u8>,
     /// Whether the record is to be discarded.
     pub discards_record: bool,
@@ -42,8 +42,8 @@ pub enum Contradiction {
     #[error("the named block is not on one chain with {}, which is final here", Newest::Block(*.0))]
     Rival(BlockId),
     /// Whoever signed that payout had more than this device and its peers have.
-    #[error("a payout in Basalt's blocks or mempool relies on Larkspur block {}, for which this device has neither a seal nor a lock", .0.0)]
-    Payout(Height),
+    #[error("a payout in Basalt's blocks or mempool relies on Larkspur {}, for which this device has neither a seal nor a lock", Newest::Block(*.0))]
+    Payout(BlockId),
     /// The record was to be discarded, but the device is signing by it.
     #[error("this device is warm and holds all that its record names, so it keeps that record")]
     RecordInUse,
@@ -84,10 +84,15 @@ impl Order {
         Some(block)
     }
 
-    /// The seats of the devices whose answers it waits for.
-    pub(crate) fn awaited(&self, cx: &Context) -> Vec<u8> {
-        let seats = cx.keys.signer.unaccounted_for(&cx.chain).into_iter();
-        seats.filter(|seat| !self.is_forced && !self.absent.contains(seat)).collect()
+    /// The devices that it waits for. One that answers is not absent, whatever the operator says: it may hold the only lock on a saved
+    /// block, which no status shows.
+    pub(crate) fn awaited(&self, cx: &Context) -> Unaccounted {
+        if self.is_forced {
+            return Unaccounted::default();
+        }
+        let mut awaited = cx.keys.signer.unaccounted_for(&cx.chain);
+        awaited.silent.retain(|seat| !self.absent.contains(seat));
+        awaited
     }
 
     /// What shows that some node holds more as final than it names.
@@ -116,7 +121,7 @@ impl Order {
             matches!(cx.keys.signer.permits(&cx.chain, Act::GiveWord), Err(Wait::BelowMarks(_)));
         let has_looked_around = || {
             has_cleared_basalt(cx, floor)
-                && self.awaited(cx).is_empty()
+                && self.awaited(cx) == Unaccounted::default()
                 && (!is_patient || unasked(cx).is_empty())
         };
         (self.discards_record || !is_below_marks) && (self.is_forced || has_looked_around())
@@ -245,7 +250,7 @@ fn unsealed_payout(cx: &Context, floor: BlockId) -> Option<Contradiction> {
             || keys.signer.locked_blocks(chain).into_iter().chain([floor]).any(is_below)
     };
     let mut batons = custody.payouts().pending_baton().into_iter().chain(custody.basalt().baton().copied());
-    batons.find(|baton| !is_covered(baton)).map(|baton| Contradiction::Payout(baton.relies_on.height))
+    batons.find(|baton| !is_covered(baton)).map(|baton| Contradiction::Payout(baton.relies_on))
 }
 
 /// The seats of the other devices that have told this one nothing.

@@ -3,7 +3,7 @@
 use api::{ConfirmDisk, ErrorCode, Rejoining, Vouch};
 use axum::Json;
 use axum::extract::State;
-use replica::{Newest, Order, Override, Replica, Unconfirmable};
+use replica::{Newest, Order, Override, Replica, Unaccounted, Unconfirmable};
 use tokio::time::Instant;
 
 use crate::App;
@@ -23,14 +23,17 @@ fn describe(replica: &Replica) -> Rejoining {
     let overriding = match signers.overriding() {
         Override::None => String::new(),
         Override::Waiting { order, .. } => match signers.awaited_by_override() {
-            seats if seats.is_empty() => {
-                format!("; the override waits for {} and for Basalt's mempool", order.newest)
-            }
-            seats => format!(
+            Unaccounted { silent: seats, .. } if !seats.is_empty() => format!(
                 "; the override with {} waits for the devices in seats {seats:?}, which may hold a later block as final; start them, or if you \
                  know that they hold none, name the block again with `--absent` and those seats",
                 order.newest
             ),
+            Unaccounted { ahead: seats, .. } if !seats.is_empty() => format!(
+                "; the override with {} waits until this device has the seals, the locked blocks and the Basalt height of the devices in \
+                 seats {seats:?}; if this lasts, check its Basalt server and its peers",
+                order.newest
+            ),
+            _ => format!("; the override waits for {} and for Basalt's mempool", order.newest),
         },
         Override::Confirming { .. } => {
             "; its disk is confirmed, which takes effect once it has read Basalt".into()

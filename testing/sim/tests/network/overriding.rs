@@ -192,7 +192,7 @@ fn an_override_loses_no_withdrawal_that_only_a_stopped_device_has_saved() {
     hosts(2..4).into_iter().for_each(|host| _ = order(cluster, host, block));
     cluster.run_for(seconds(30));
     assert_eq!(newest_of_the_running(cluster), number, "they seal a history without it");
-    assert_eq!(cluster.replica(HostId(0)).unwrap().signers().awaited_by_override(), [LATE.0]);
+    assert_eq!(cluster.replica(HostId(0)).unwrap().signers().awaited_by_override().silent, [LATE.0]);
 
     cluster.start(LATE);
     cluster.run_for(seconds(5));
@@ -267,6 +267,44 @@ fn devices_seal_a_named_block_again_and_are_cold_until_then() {
     cluster.start(LATE);
     run_until(cluster, |it| is_back(it, LATE));
     expect_another_seal(cluster, &hosts(0..5));
+}
+
+#[test]
+fn a_refusal_for_a_payout_spells_out_the_block_that_the_override_must_name() {
+    let (mut trial, id, _) = restored_with_the_block_but_not_its_seal();
+    let cluster = &mut trial.cluster;
+    let too_low = without_the_late_device(chain(cluster, HostId(0)).sealed());
+    let refusal = give(cluster, HostId(0), too_low).unwrap_err().to_string();
+    let payout = cluster.replica(HostId(0)).unwrap().custody().payouts().pending_baton().unwrap();
+    assert!(refusal.contains(&Newest::Block(payout.relies_on).to_string()), "{refusal}");
+
+    let order = without_the_late_device(payout.relies_on);
+    hosts(0..4).into_iter().for_each(|host| give(cluster, host, order.clone()).unwrap());
+    run_until(cluster, |it| hosts(0..4).into_iter().all(|host| is_back(it, host)));
+    assert!(is_saved_at(cluster, HostId(0), id));
+}
+
+/// Such an answer may hold the only lock on a saved block, which no status shows to an operator.
+#[test]
+fn an_override_does_not_do_without_an_absent_device_that_answers_with_more_than_this_one_has() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
+    let (cluster, devices, behind) = (&mut trial.cluster, hosts(0..5), HostId(0));
+    devices.iter().for_each(|&host| cluster.call(host, |it, _| it.sync().unwrap()).unwrap());
+    devices.iter().for_each(|&host| cluster.reboot(host));
+    let height = cluster.ledger().height();
+    cluster.hold_server_at(behind, Some(height));
+    cluster.mine_mempool();
+    devices.iter().for_each(|&host| cluster.start(host));
+    cluster.run_for(seconds(3));
+
+    let order = Order { absent: [1, 2, 3, 4].into(), ..Order::naming(chain(cluster, behind).sealed()) };
+    give(cluster, behind, order).unwrap();
+    cluster.run_for(seconds(10));
+    assert!(matches!(standing(cluster, behind), (true, Override::Waiting { .. })));
+    assert_eq!(cluster.replica(behind).unwrap().signers().awaited_by_override().ahead, [1, 2, 3, 4]);
+
+    cluster.hold_server_at(behind, None);
+    run_until(cluster, |it| standing(it, behind) == (false, Override::None));
 }
 
 #[test]
