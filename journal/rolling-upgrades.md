@@ -67,6 +67,8 @@ The converter of 0.1.0's files stayed in `disk`, because it writes segments thro
 | Small, seed 0, no probe | 441fdbb7 | 2,025 | 1.01 and 2 | 1.00 and 1 | Passed |
 | Small, seed 1, separate signers | 441fdbb7 | 2,583 | | | Passed, once the checker knew laggards |
 | Full, seed 0 | 83ca03d0 | 36,913 | 1.07 and 2 | 1.03 and 2 | Passed; the probe had 480,743 answers about requests checked |
+| Small, seed 0 | 77c289e5 | 2,593 | 1.00 and 1 | 1.00 and 1 | Passed |
+| Full, seed 1 | 0cf5dd0f | 36,895 | 1.59 and 4 | 1.40 and 3 | Passed, with nothing to spare on the p99. I did not trace the extra block. |
 
 The first run passed with no probe, so the checks of statuses and balances had nothing to check. With the probe, the checker rightly called each laggard's halt a broken promise, and had to learn the one halt that is due.
 My first rule for that required the alarm `unknown_rules`. A node with a separate signer can say `halted` for a moment before it shows that alarm, because its status mixes what the two processes say. The rule now goes by the time of the last old block.
