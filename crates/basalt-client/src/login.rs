@@ -10,11 +10,8 @@ use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::error::{Error, MISCELLANEOUS};
-use super::rpc::Rpc;
+use super::rpc::{FORBIDDEN_METHOD, Rpc};
 use crate::timeouts;
-
-/// No whitelist may have it. Without its parameter it does nothing, and Core answers with its help.
-pub(super) const FORBIDDEN_METHOD: &str = "invalidateblock";
 
 /// When the login was last found to be limited.
 #[derive(Default)]

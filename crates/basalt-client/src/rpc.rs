@@ -14,9 +14,11 @@ use tower::util::AndThenLayer;
 
 use super::abridged::Abridger;
 use super::error::Error;
-use super::login::FORBIDDEN_METHOD;
 use super::owner::Owners;
 use crate::timeouts;
+
+/// No whitelist may have it. Without its parameter it does nothing, and Core answers with its help.
+pub(super) const FORBIDDEN_METHOD: &str = "invalidateblock";
 
 /// The limit on what is kept of a response, which is far above the 4 MB of a full block.
 const MAX_ANSWER_BYTES: usize = 64 << 20;

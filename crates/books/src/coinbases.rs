@@ -11,8 +11,8 @@ use bitcoin::{BlockHash, OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{BasaltHeight, codec};
 
-use super::ledger::UNDO_DEPTH;
 use crate::basalt::BasaltBlock;
+use crate::reorgs::UNDO_DEPTH;
 
 /// A coinbase is remembered for so many blocks, since a reorg can make it immature again.
 const KEPT_BLOCKS: u32 = COINBASE_MATURITY + 2 * UNDO_DEPTH as u32;

@@ -41,12 +41,11 @@ use super::rescan::{self, Rescan};
 use super::settlement::{Input, Settlement};
 use crate::basalt::{BasaltBlock, BasaltTx};
 use crate::checked::CheckedBlock;
+use crate::reorgs::UNDO_DEPTH;
 
 mod redo;
 mod undo;
 
-/// How many blocks can be disconnected. After a deeper reorg the books are read again from the start.
-pub(super) const UNDO_DEPTH: usize = 24;
 /// A spare connector can be used while its payout's baton was the newest in one of so many blocks. That is well within what every node can still undo.
 const SPARE_LASTS_BLOCKS: usize = 12;
 

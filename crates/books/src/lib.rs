@@ -27,6 +27,7 @@ pub mod limit;
 mod packed;
 mod postings;
 pub mod records;
+mod reorgs;
 pub mod rescan;
 pub mod settlement;
 pub mod stored;

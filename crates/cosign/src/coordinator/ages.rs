@@ -16,7 +16,7 @@ use primitives::{BasaltHeight, Digest, FeeRate};
 use vault::Vault;
 
 use super::bid;
-use super::need::ForwardMarket;
+use super::forward_market::ForwardMarket;
 
 /// A joint forward's fee allows for the script at the baton's address once a deposit has so many confirmations.
 const LONG_WAIT_BLOCKS: u32 = 6;

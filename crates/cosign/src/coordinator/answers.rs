@@ -9,7 +9,7 @@ use policy::tx::proposal::{Proposal, Terms};
 use policy::tx::refusal::Refusal;
 use primitives::{Epoch, Key, Millis, Timer};
 
-use super::refusals::Ground;
+use super::ground::Ground;
 use crate::protocol::message::{MAX_SEATS, Message, NoncesId};
 use crate::timeouts;
 

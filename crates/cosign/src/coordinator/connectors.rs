@@ -12,7 +12,7 @@ use books::basalt::PendingSweep;
 use policy::tx::deposit::Deposit;
 use primitives::Sats;
 
-use super::need::ForwardMarket;
+use super::forward_market::ForwardMarket;
 
 /// The pending transaction that spends each coin.
 pub(super) type Spenders<'a> = BTreeMap<&'a OutPoint, &'a PendingSweep>;
