@@ -5,6 +5,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from embit import bech32
 
@@ -24,9 +25,17 @@ def wallet(stage: Stage, check: str, key: Key, *args: object, **facts: object) -
     machine = Path(tempfile.mkdtemp(prefix="machine-", dir=cluster.out))
     key.save(machine / "wallet.key")
     servers = ["--node", cluster.followers[0].url, *(["--basalt", f"127.0.0.1:{cluster.basalt.api}"] if args[0] == "reclaim" else [])]
-    cluster.command(check, "wallet", *args, "--key", machine / "wallet.key", *servers, timeout=120, insists=True, account=key.hex, **facts)
-    files = machine.glob("wallet.key.outbox/signed-*") if args[0] == "cancel" else []
-    for body in [entry["request"] for file in files for entry in json.loads(file.read_text())["entries"]]:
+    signed: dict[str, Any] = {}
+    with ThreadPoolExecutor(1) as pool:
+        command = ["wallet", *args, "--key", machine / "wallet.key", *servers]
+        running = pool.submit(cluster.command, check, *command, timeout=120, insists=True, account=key.hex, **facts)
+        # A request leaves the outbox once it is saved, which takes seconds.
+        while args[0] == "cancel" and not running.done():
+            for file in machine.glob("wallet.key.outbox/signed-*"):
+                signed |= {each["request"]["signature"]: each["request"] for each in json.loads(file.read_text())["entries"]}
+            time.sleep(0.05)
+        running.result()
+    for body in signed.values():
         if body["action"] == "cancel":
             nonce, reference, account = body.get("nonce"), body.get("reference"), unhex(key.hex)
             id = named_id(account, CANCEL, reference) if nonce is None else request_id(account, nonce, CANCEL, reference)

@@ -73,10 +73,10 @@ def members_unnamed(record: Record) -> Findings:
 
 
 def _closed(schema: Any) -> Any:
-    """The same schema, but that an object may have no field which it does not describe."""
+    """The same schema, but that an object may have no field which it does not describe. A condition names only some fields."""
     if isinstance(schema, dict):
         closing = {"additionalProperties": False} if "properties" in schema else {}
-        return closing | {name: _closed(each) for name, each in schema.items()}
+        return closing | {name: each if name in ("if", "then", "else") else _closed(each) for name, each in schema.items()}
     return [_closed(each) for each in schema] if isinstance(schema, list) else schema
 
 
