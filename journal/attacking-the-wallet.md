@@ -1,7 +1,7 @@
 # Trying to make the wallet pay wrongly
 
 An independent test took the [new reader of lists](reading-a-list.md) and the [one way to pay once](one-way-to-pay-once.md), as a user would, on real processes.
-It succeeded against the reader, so the mended reader has not had an independent test of its own.
+It succeeded against the reader, and so did [a second test](#a-second-test-of-the-mended-reader) against the mended one. What the second one changed has had no independent test.
 
 ## Files that a spreadsheet has saved
 
@@ -53,3 +53,46 @@ These ran against nodes of release 0.3.0.
 - `submit` and `cancel-list` failed, and named the rows, for a signed list with a cancelled row and for cancellations that came too late. Of 13 flags that did not apply, 12 were refused.
 
 We did not measure `prepare` for a long list that is paid already or has transfers, and did not repeat the trial of references in 14 locales.
+
+## A second test of the mended reader
+
+LibreOffice saved 860 files in four locales, with three separators and three encodings. They had seven layouts, and a `SUM` below the rows or above the header. `prepare` read each with its own total and with the right `--total`.
+The damage was of new kinds: cells that move up or down, two cells or a whole column that move left, a deleted heading, merged cells, a hidden row, a filled-down address, an amount stored as text, an error value,
+formats that round, two swapped cells and one column sorted alone. Among the 716 others below are also 24 clean files that it only opened and saved.
+
+| | Own total, before | Own total, after | `--total`, before | `--total`, after |
+|---|---|---|---|---|
+| Of 144 whole files, read rightly | 84 | 96 | 108 | 108 |
+| Of 716 others, read wrongly | 60 | 48 | 60 | 36 |
+
+No whole file was read wrongly. The 36 that even `--total` does not help have a format that puts `₿` before each amount, and the refusal names the cell. The other 12 have a note that is a number in one row and empty in another.
+
+**A row was paid twice, although `--total` was right.** Deleting a reference can move the cells below it up, so that the label `Total` becomes the last row's reference. If it was that row's own reference, a second run paid the row again.
+The wallet had such a rule, but only for a list without a control total. That was the wrong place, since no total guards a reference. It is now one of the rules for new references, so a list that has paid such a row can still be finished.
+A label that the wallet does not know, such as `Razem`, still passes.
+
+**The first mend refused ordinary files.** Of 56 that we typed, it refused 12 for want of `--total`, and now 8. Three rules were wider than their reasons.
+
+- If the last column is one that every row needs, no cell can move unnoticed. The exception for references that come last was one case of that, and a separator at the header's end defeated it. The same rule now lets such rows end with a separator that the header lacks, which even `--total` had not helped.
+- If only notes follow the amount, another number takes its place only when a cell is deleted, which leaves the last one empty, or when a comma cuts it. So notes that are always filled may be numbers.
+- An amount whose address was deleted moves left. A line such as `Rate,,,1800` therefore casts no doubt.
+
+We kept the refusal for a note that is a number in one row and empty in another. `order-2,ADDRESS,18,` is both a row without a note and one whose note has become its amount, and only the look of the number could tell them apart.
+Another 13 typed files are refused even with `--total`, each with its line and a remedy. Most have a line such as `---,---,---` or `Count,,2`, which has something under the amounts.
+
+These are still paid wrongly, and nothing in the file shows it:
+
+| Slip | Files | Does `--total` stop it? |
+|---|---|---|
+| With German or Brazilian settings, LibreOffice opens `0.005`, `0.012` and their total `0.017` as 5, 12 and 17. It takes three decimals in every amount. | 4 | Yes |
+| An amount and its dollars are swapped. | 8 | Yes |
+| An amount is deleted, and the list's only note that is a number takes its place. | 4 | Yes |
+| The amounts are sorted without their rows. A second run refuses that, but a first one pays it. | 36 | No |
+
+The first needs no slip of the user's, and a total that the exporting program wrote does not help. We considered distrusting a total if every amount is a whole number of BTC, but that is a guess by looks, and refuses sound lists.
+It is the best reason so far never to trust a file's total. A second run also paid `Inv-1` after `inv-1`, since references are compared as bytes.
+
+Of 43 files that we damaged by hand, 22 are accepted. Besides the kinds above, they have text that the wallet shows and ignores, such as `Amounts in mBTC` or a note with an address in it, or end at a subtotal that has another name, such as `Page total`.
+Some have amounts that were all cut in two, along with their total, or a row without an address that passes for a total or for text.
+Of 119 mechanical rewritings of two lists, none was misread. On a running network, `sign`, `submit` and `cancel-list` paid nothing wrongly with a wrong total, a file that was cut short or unsigned, or a cancellation that came too late.
+A prepared file whose payments we had doubled was paid once, although `sign` and `submit` counted them twice.

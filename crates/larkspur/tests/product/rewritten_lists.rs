@@ -43,6 +43,22 @@ async fn a_new_reference_that_a_spreadsheet_would_rewrite_is_refused() {
     assert_eq!(withdrawals_made(&network).await, 5);
 }
 
+/// A total's label moves up into the last row if a reference is deleted, and an address can be filled down into a total.
+#[tokio::test]
+async fn a_row_that_is_called_a_total_is_not_paid_although_the_control_total_is_right() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    write_list(&network, ["a-1", "total-2"]);
+    wallet(&network, "pay list.csv --yes --wait").await.unwrap();
+
+    for label in ["Total", "SUBTOTAL:"] {
+        write_list(&network, ["a-1", label]);
+        let refusal = refusal(&network).await;
+        assert!(matches!(&refusal[..], [it] if it.starts_with("line 3: it may be a sum")), "{refusal:?}");
+    }
+    assert_eq!(withdrawals_made(&network).await, 2);
+}
+
 #[tokio::test]
 async fn a_few_rewritten_rows_among_many_new_ones_stop_a_list_on_any_machine() {
     let mut network = Network::running().await;

@@ -10,6 +10,7 @@ use chain::Reference;
 
 use super::payment::Payment;
 use super::problems::Problems;
+use super::sheet::is_a_word_for_total;
 use super::spelling::{could_rewrite, is_digits};
 use crate::pages::Pages;
 use crate::progress::Progress;
@@ -22,6 +23,10 @@ const FORMS_PER_PAGE: usize = 20_000;
 const ADVICE: &str = "If an earlier run had such a row in another spelling, put that spelling back. If no spreadsheet has ever saved this \
     file, and none will, add --exact-references. Otherwise give those rows references such as order-1017, but first cancel the old \
     ones if any run may have signed them, with `larkspur wallet cancel --reference`. Rename no other row.";
+
+/// An address can be filled down into a total, and a total's label moves up into the last row if a reference is deleted.
+const MAY_BE_A_SUM: &str = "it may be a sum, although it has an address; delete the address if so, and otherwise put the row's own \
+    reference back, and check that those above it have not moved";
 
 /// Why no row may be the first to use this reference.
 pub(super) fn fault_of_new(reference: &str) -> Option<String> {
@@ -70,7 +75,9 @@ impl Wallet {
                     "the reference {reference} may have lost its {lost}, since the account has used {padded}"
                 ))
             };
-            if let Some(why) = fault_of_new(reference).or_else(lost_zeros) {
+            if is_a_word_for_total(reference) {
+                problems.add(*line, MAY_BE_A_SUM);
+            } else if let Some(why) = fault_of_new(reference).or_else(lost_zeros) {
                 problems.add_with(*line, why, ADVICE);
             }
         }

@@ -2,7 +2,7 @@
 
 use bitcoin::Denomination;
 
-use super::numbers::is_number;
+use super::numbers::{is_number, may_be_an_amount};
 use super::options::Options;
 use super::records::{Record, records, shown, words};
 use crate::amount::unit_named;
@@ -207,6 +207,16 @@ impl Columns {
             && self.roles[3..].iter().all(|it| matches!(it, Role::Harmless | Role::Nameless))
     }
 
+    /// The last column that has a heading.
+    fn last(&self) -> usize {
+        self.roles.iter().rposition(|it| *it != Role::Nameless).unwrap_or_default()
+    }
+
+    /// If so, a row with a cell too few lacks what it needs, and one with a cell too many has that under no heading.
+    fn ends_with_a_needed_column(&self) -> bool {
+        [self.reference, self.address, self.amount].contains(&self.last())
+    }
+
     /// Fails unless each cell of a payment stands under its own heading.
     pub(super) fn check_cells(&self, record: &Record) -> Result<(), String> {
         let (count, wanted) = (record.cells.len(), self.headings.len());
@@ -215,7 +225,7 @@ impl Columns {
         if record.cells.iter().enumerate().any(is_stray) {
             return Err("it has more cells than the header has headings; put quotation marks around a cell that has the separator in it, or give the column a heading".into());
         }
-        if count != wanted && !self.has_only_notes_at_the_end() {
+        if count != wanted && !self.has_only_notes_at_the_end() && !self.ends_with_a_needed_column() {
             return Err(format!(
                 "it has {count} cells and the header has {wanted}, so they may have moved; give it one for each column"
             ));
@@ -233,14 +243,20 @@ impl Columns {
     /// Says which rows may have moved, if any. A spreadsheet pads a row in which a cell was deleted or inserted, so that it is as long
     /// as the others. If another number has taken the amount's place, the row's run of numbers from there on is longer or shorter.
     pub(super) fn find_moved_cells(&self, payments: &[&Record]) -> Option<String> {
+        // Where only notes follow the amount, it can change only if a cell is deleted or a comma cuts it in two.
+        let is_short_or_cut = |it: &&Record| {
+            let both = format!("{},{}", it.cell(self.amount), it.cell(self.amount + 1));
+            it.cell(self.last()).is_empty() || may_be_an_amount(&both, self.unit_of(it).ok().flatten())
+        };
+        if self.ends_with_a_needed_column()
+            || self.has_only_notes_at_the_end() && !payments.iter().any(is_short_or_cut)
+        {
+            return None;
+        }
         for column in self.amount + 1..self.headings.len() {
             let first = |has_one| payments.iter().find(|it| is_number(it.cell(column)) == has_one);
             let with = first(true)?.line;
             let Some(without) = first(false).map(|it| it.line) else { continue };
-            // If the references come last, a row that has moved lacks its own or has a cell too many.
-            if column == self.reference && column + 1 == self.headings.len() {
-                return None;
-            }
             let heading = shown(&self.headings[column]);
             return Some(format!(
                 "line {with} has a number under {heading} and line {without} has none, so a cell may have moved into the amounts and their sum"

@@ -22,7 +22,8 @@ use primitives::{Sats, text};
 use self::columns::{Columns, MAX_TITLE_LINES, likeness_to_a_header};
 use self::numbers::{Mark, is_number, unit_in};
 pub(super) use self::options::Options;
-use self::records::{Record, names_a_payee, records, shown, words};
+use self::records::{Record, names_a_payee, records, shown};
+pub(super) use self::totals::is_a_word_for_total;
 use self::totals::{Sum, Total, Verdict, says_total, uncut};
 use super::problems::Problems;
 use super::spelling::{could_rewrite, is_digits};
@@ -263,13 +264,13 @@ impl Reader<'_> {
         problems.into_result().map(|()| findings)
     }
 
-    /// A row whose address was deleted has its amount in another column. It then looks like text, and a formula leaves it out too.
+    /// A row whose address was deleted has its amount further left. It then looks like text, and a formula leaves it out too.
     fn find_lost_payment(&self, lines: &[(&Record, Kind)], total: u64) -> Option<String> {
         let rows = self.columns.line..if total > self.columns.line { total } else { u64::MAX };
         let (record, _) = lines.iter().find(|(record, kind)| {
             let filled = Vec::from_iter(record.cells.iter().filter(|it| !it.is_empty()));
             let is_like_a_row = filled.len() > 1
-                && filled.iter().any(|it| is_number(it))
+                && record.cells.iter().take(self.columns.amount).any(|it| is_number(it))
                 && !filled.iter().any(|it| says_total(it));
             *kind == Kind::Text && rows.contains(&record.line) && is_like_a_row
         })?;
@@ -292,10 +293,6 @@ impl Reader<'_> {
             if let Some(line) = last_total.filter(|&it| it < record.line) {
                 problems
                     .add(record.line, format!("it stands below the last total, on line {line}; {REMEDY}"));
-            } else if let [word] = &words(record.cell(self.columns.reference))[..]
-                && says_total(word)
-            {
-                problems.add(record.line, format!("it may be a sum, although it has an address; {REMEDY}"));
             } else if let Some(both) = uncut(record, column, self.columns.unit_of(record).ok().flatten()) {
                 let (cell, both) = (shown(record.cell(column)), shown(&both));
                 problems.add(

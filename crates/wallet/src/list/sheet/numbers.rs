@@ -85,6 +85,11 @@ pub(super) fn read(cell: &str, given: Option<Denomination>, mark: Mark) -> Resul
     value(cell, given, mark).map_err(|why| format!("the amount is {}: {why}", shown(cell)))
 }
 
+/// With either decimal mark.
+pub(super) fn may_be_an_amount(cell: &str, given: Option<Denomination>) -> bool {
+    ['.', ','].into_iter().any(|mark| value(cell, given, Mark::Named(mark)).is_ok())
+}
+
 fn value(cell: &str, given: Option<Denomination>, mark: Mark) -> Result<Sats, String> {
     let (number, name) = split(cell);
     if number.contains(['e', 'E']) && is_number(&cell.replace(['e', 'E', '+', '-'], "")) {

@@ -40,11 +40,13 @@ pub(super) fn says_total(text: &str) -> bool {
     words(text).iter().any(|it| WORDS.contains(&it.as_str()))
 }
 
+pub(in crate::list) fn is_a_word_for_total(text: &str) -> bool {
+    words(text).len() == 1 && says_total(text)
+}
+
 /// The amount that a cell and the next would make together, if a comma for thousands or decimals may have split them.
 pub(super) fn uncut(record: &Record, column: usize, unit: Option<Denomination>) -> Option<String> {
-    let is_an_amount =
-        |it: &String| ['.', ','].into_iter().any(|mark| numbers::read(it, unit, Mark::Named(mark)).is_ok());
-    record.joined_with_next(column).filter(is_an_amount)
+    record.joined_with_next(column).filter(|it| numbers::may_be_an_amount(it, unit))
 }
 
 impl Total {
