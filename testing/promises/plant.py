@@ -408,6 +408,18 @@ def an_event_is_skipped(record):
     del record.lines["event"][100]
 
 
+@caught_by("events")
+def a_payment_that_stands_is_told_twice(record):
+    events = record.lines["event"]
+    place = next(place for place, event in enumerate(events) if event.event == "paid" and not record.unmined[event.txid])
+    events.insert(place, events[place])
+
+
+@caught_by("events_corrected")
+def a_listener_keeps_the_txid_of_an_undone_payout(record):
+    next(event for event in reversed(record.lines["event"]) if event.event == "paid").txid = "ab" * 32
+
+
 @caught_by("wallet_once")
 def the_wallet_pays_twice(record):
     asked = record.lines["wallet"][0]

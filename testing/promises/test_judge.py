@@ -14,6 +14,7 @@ import plant
 from acts import upgrading
 from basalt_format import SEATS
 from checks import CHECKS
+from checks.answers import events
 from checks.recycles import _signed_in_office, _spans_without_quorum
 from cluster import Cluster
 from parts import LANES, PARTS
@@ -104,6 +105,31 @@ class PayoutsOfASkippedTerm(unittest.TestCase):
         self.assertTrue(self.accuses(mined=133, seated=100, deadline=0))
 
 
+class RepeatedEvents(unittest.TestCase):
+    def passes(self, undone: range, *repeats: str) -> bool:
+        """Ten withdrawals are paid and confirmed in a payout each, and a reorg undoes some. The `repeats` then start from the second."""
+        rounds = [("paid", 0), ("confirmed", 0), *((kind, 1) for kind in repeats)]
+        told = [
+            SimpleNamespace(t=10 * turn, client="listener", node="node", event=kind, seq=seq, id=seq, txid=seq)
+            for turn, (kind, first) in enumerate(rounds)
+            for seq in range(first, 10)
+        ]
+        ledger = SimpleNamespace(queue=[SimpleNamespace(id=seq) for seq in range(10)])
+        record = SimpleNamespace(lines={"event": told}, ledger=ledger, unmined=defaultdict(list, {seq: [15] for seq in undone}), when=str)
+        return all(ok for ok, _ in events(record))
+
+    def test_a_payment_that_stands_comes_again_only_if_the_seven_newest_payouts_were_undone(self) -> None:
+        self.assertTrue(self.passes(range(3, 10), "paid", "confirmed"))
+        self.assertFalse(self.passes(range(4, 10), "paid", "confirmed"))
+        self.assertFalse(self.passes(range(2, 9), "paid", "confirmed"))
+
+    def test_it_is_confirmed_again_only_if_it_was_reported_as_paid_again(self) -> None:
+        self.assertFalse(self.passes(range(3, 10), "confirmed"))
+
+    def test_one_reorg_excuses_one_repeat(self) -> None:
+        self.assertFalse(self.passes(range(3, 10), "paid", "paid"))
+
+
 class FillingTheVault(unittest.TestCase):
     def left(self, boundary):
         """A set takes office after that many payments, and gets the baton a block later. Other recycles come whenever `fill` waits."""
@@ -136,7 +162,7 @@ class FillingTheVault(unittest.TestCase):
 
 class TheList(unittest.TestCase):
     def test_the_judge_reads_every_promise(self):
-        self.assertEqual([number for number, *_ in judge.promises()], list(range(1, 301)))
+        self.assertEqual([number for number, *_ in judge.promises()], list(range(1, 330)))
 
     def test_it_names_every_check_and_no_other(self):
         sources = "".join(file.read_text() for file in [*HERE.glob("*.py"), *HERE.glob("acts/*.py")])
@@ -144,8 +170,13 @@ class TheList(unittest.TestCase):
         self.assertEqual(NAMED, CHECKS.keys() | noted)
 
     def test_every_file_of_tests_that_it_names_exists(self):
-        files = re.findall(r"`([\w/]+\.rs)`", (HERE / "PROMISES.md").read_text())
+        files = re.findall(r"`([\w/-]+\.rs)`", (HERE / "PROMISES.md").read_text())
         self.assertEqual([file for file in files if not (TOP / file).exists() and not (TOP / "crates" / file).exists()], [])
+
+    def test_every_test_that_it_names_is_in_its_file(self):
+        for names, file in re.findall(r"((?:`\w+`(?:, | and )?)+) in `([\w/-]+\.rs)`", (HERE / "PROMISES.md").read_text()):
+            source = (TOP / file if file.startswith("testing/") else TOP / "crates" / file).read_text()
+            self.assertEqual([name for name in re.findall(r"`(\w+)`", names) if f"fn {name}(" not in source], [], file)
 
     def test_every_check_of_a_record_has_a_planted_fault(self):
         self.assertEqual(CHECKS.keys() - {check for checks in plant.PLANTS.values() for check in checks}, set())

@@ -137,17 +137,28 @@ def balances(record):
         yield ok, ok or f"{call.node} said {call.reply} at {call.seen}, and the chain has {states[last - 1]}, {record.when(call.t0)}"
 
 
+def _may_go_back(record, told, end, event):
+    """Whether a stream that had reached `end` may go back to `event`. `told` has the last event of each stream and seq."""
+
+    def is_undone(earlier):
+        return any(earlier.t - REORG_SECONDS < time < event.t for time in record.unmined[earlier.txid])
+
+    earlier, paid = told.get(((event.client, event.event), event.seq)), (event.client, "paid")
+    if not earlier or event.event == "saved":
+        return bool(earlier) and is_undone(earlier)
+    if event.event == "confirmed":
+        return is_undone(earlier) or told.get((paid, event.seq), earlier).t > earlier.t
+    last_told = {each.txid: each for seq in range(end) if (each := told.get((paid, seq)))}
+    newest = list(last_told.values())[-PAYOUTS_NAMED:]
+    return is_undone(earlier) or (len(newest) == PAYOUTS_NAMED and all(map(is_undone, newest)))
+
+
 def events(record):
     queue, expected, told = record.ledger.queue, Counter(), {}
-    payouts = {event.txid for event in record.lines["event"] if event.event == "paid"}
     for event in record.lines["event"]:
         stream = (event.client, event.event)
-        earlier, told[stream, event.seq] = told.get((stream, event.seq)), event
-        in_turn = event.seq == expected[stream]
-        if earlier and event.seq < expected[stream]:
-            since = earlier.t - REORG_SECONDS
-            undone = {txid for txid in payouts | {earlier.txid} if any(since < time < event.t for time in record.unmined[txid])}
-            in_turn = earlier.txid in undone or (event.event != "saved" and len(undone) >= PAYOUTS_NAMED)
+        in_turn = event.seq == expected[stream] or (event.seq < expected[stream] and _may_go_back(record, told, expected[stream], event))
+        told[stream, event.seq] = event
         ok = in_turn and event.seq < len(queue) and queue[event.seq].id == event.id
         yield (
             ok,
@@ -157,6 +168,14 @@ def events(record):
         expected[stream] = event.seq + 1
     for stream, count in expected.items():
         yield count == len(queue), f"{stream} ended at {count} of {len(queue)}"
+
+
+def events_corrected(record):
+    """The last that a listener was told of each payment names a payout on the final chain."""
+    last = {(event.client, event.event, event.seq): event for event in record.lines["event"] if event.event != "saved"}
+    for event in last.values():
+        ok = event.txid in record.vault.txs
+        yield ok, ok or f"{event.client} was left with {event.id} {event.event} in {event.txid}, {record.when(event.t)}"
 
 
 def search(record):
