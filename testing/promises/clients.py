@@ -393,6 +393,11 @@ class WalletUser(Client):
 
     account = 0
 
+    @property
+    def is_on_release(self):
+        """Whether the wallet is a release's, which has no `--new` and pays without a reference."""
+        return self.cluster.binary != self.cluster.current
+
     def step(self):
         if not self.crowd.loading:
             return time.sleep(0.5)
@@ -428,7 +433,7 @@ class WalletUser(Client):
             folder.mkdir(parents=True)
             self.key.save(folder / "wallet.key")
         node, patience = self.pick(), patience or self.rng.choice([0.01, 0.03, 0.1, 1, 4, 15])
-        name = [] if "--reference" in options or machine == "restored" else ["--new"]
+        name = [] if "--reference" in options or machine == "restored" or self.is_on_release else ["--new"]
         command = ["wallet", "withdraw", *self.terms, *options, *name, "--wait", "--key", folder / "wallet.key", "--node", node.url]
         code, said = self.cluster.cli(*command, timeout=patience)
         self.cluster.log(
@@ -459,7 +464,8 @@ class RestoredUser(WalletUser):
     def withdraw(self):
         fee, reference = ["--max-fee", "200000sat"], []
         while self.crowd.running:
-            machine = self.rng.choice(["home", "restored"])
+            # After the upgrade, a payment without a reference can be finished only on the machine that began it.
+            machine = "home" if self.is_on_release else self.rng.choice(["home", "restored"])
             if self.run(machine, *fee, *(reference if machine == "restored" else [])):
                 return
             time.sleep(0.2)

@@ -23,6 +23,8 @@ from encoding import Key
 EPOCH_BLOCKS, DEADLINE_BLOCKS, SPEED = 80, 200, 100
 SHARES = [0.17, 0.14, 0.11, 0.09, 0.08, 0.07, 0.06, 0.05, 0.04, 0.03, 0.03] + [0.02] * 3 + [0.01] * 6 + [0.005] * 2
 MARKET_RATE = 5
+# The figure of promise 49, which a new network no longer gets by default.
+DAILY_FEE_LIMIT = 500_000_000
 CREDENTIAL = "check"
 PROSE = {"message", "what_to_do", "expected_seconds", "delay", "ahead", "address", "uri", "role", "prices", "version", "costly_payouts"}
 
@@ -312,7 +314,7 @@ class Cluster:
             speed = {SPEED}
             reserve = "1btc"
             federation = {{ threshold = {THRESHOLD}, emergency_threshold = {EMERGENCY_THRESHOLD}, devices = {devices} }}
-            params = {{ epoch_blocks = {self.part.epoch_blocks}, emergency_delay_blocks = {self.part.deadline_blocks}, device_change_delay_seconds = 3000 }}
+            params = {{ epoch_blocks = {self.part.epoch_blocks}, emergency_delay_blocks = {self.part.deadline_blocks}, device_change_delay_seconds = 3000, daily_fee_limit = {DAILY_FEE_LIMIT} }}
         """
         for rank, (node, share) in enumerate(zip(self.producers, SHARES)):
             plan += f'[[producers]]\nkey = "{node.key.text}"\n'

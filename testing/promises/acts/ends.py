@@ -75,7 +75,7 @@ def settle(stage):
     stage.mine(8, pause=1)
     cluster.control("pause")
     time.sleep(6)
-    until(20, lambda: set(crowd.cursors.values()) == {"{0}-{0}-{0}".format(stage.count("recorded"))})
+    until(20, lambda: {count for id in crowd.cursors.values() for count in id.split("-")[:3]} == {str(stage.count("recorded"))})
 
 
 def larkspur_blocks(node):
