@@ -14,6 +14,7 @@ from check import judge
 from evidence import Evidence
 from formats import deposits_in, elect
 from promises.costs import fees_stay_within_the_limit, posted_prices_are_fair
+from promises.layers import posts_new_rules
 from reader import blocks
 from reader.amendments import Amendment, Fees
 from reader.basalt import Block, Input, Outpoint, Output, Transaction
@@ -125,6 +126,18 @@ class SecondRules(MadeUpRun):
         for posted, wrong in (3, []), (2, [12]), (None, [12]):
             payouts = [Commitment(0, 12, "", 0, 0, 0, rules=posted)]
             self.assertEqual([each.height for each in amendments.misposted_rules(payouts)], wrong)
+
+    def test_new_rules_are_a_reason_only_for_the_first_payout_under_them(self):
+        self.approve(2, change={"rules": 3})
+        amendments = amendments_in(self.genesis, self.blocks)
+
+        def payout(height, rules):
+            outputs = Output(1, b""), Output(0, Commitment(0, height, "00" * 32, 0, 0, 0, rules=rules).script())
+            return Transaction(2, (Input(Outpoint("11" * 32, 0), b"", 0),), outputs, 0)
+
+        for before, height, rules, is_reason in (11, 12, 3, True), (10, 11, 3, False), (12, 13, 3, False), (11, 12, None, False):
+            run = SimpleNamespace(amendments=amendments, transactions={"11" * 32: payout(before, None)})
+            self.assertEqual(posts_new_rules(run, payout(height, rules)), is_reason)
 
     def test_they_give_a_sole_account_every_output_even_if_its_memo_is_wrapped(self):
         vault, memo, owner = b"vault", memo_script([(STRANGER, 9_000)]), account_name(STRANGER)
