@@ -424,3 +424,31 @@ Someone who wrote none of these changes read every test and judge that lost or c
 | The judge of skipped sets (479c2b04) | The old one accused a payout that was sent before the set was seated. **The first replacement was weaker,** since it also excused emergency payouts from after the seating. It now accuses those, and its test has one. |
 | A stuck deposit in the audit (49d24cbb) | Its fix was undone, and two tests went with it. The balance sheet's test is an expected failure again, with its stricter demand. The audit's half of that bug has no test of its own. |
 | A higher fee beside a held payment (592e6d06) | A rerun that names no fee now keeps its old offer where it was refused, and the test demands that. **It had dropped the rerun with the same low fee,** which we put back. The tests of lists only gain cases. |
+
+## From 88e561aa to 368628ec
+
+Someone who wrote none of these changes read each change to the three judges, the attacks, the simulation's own code and the list of promises. No scenario lost a line.
+Of the Rust tests, the reader compared the names of those that were deleted with their successors, and read only a few bodies. The golden data were not compared.
+
+| Change | Verdict |
+|---|---|
+| `events`, after seven undone payouts | **Weaker, and restored as far as the new ids allow.** It counted any seven payouts that were ever undone after the payment was told, and let `confirmed` repeat alone. It now demands that the seven newest of that listener were undone since it heard of them, and repeats `confirmed` only after `paid`. Three new tests hold it to that. The new `events_corrected` demands that no listener is left with an undone txid, which nothing had checked. |
+| The words of promises 36, 97, 246, 247 and 292 | **They had been edited, although the list is frozen.** The old words are back, with remarks that name the successors. |
+| Promises 73, 100, 165, 166, 198, 199, 226, 243 and 250 | **Each had become narrower with no remark.** They now have one. Two are real losses: a large deposit waits while only the script can be signed, even in a halt, and two repairs of release 0.2.0's data went with their tests. |
+| Promise 229 | **Weaker, as its remark says,** for a reference such as `5e3` that an earlier release paid. No successor covers that. |
+| `fee_limit` | Its code is unchanged, but **the new default had doubled its bound.** The harness now founds its networks with the 5 BTC of promise 49. |
+| `memo_addresses_buried`, and the burial and the memo in `baton_goes_first` | Their route is gone, and a test demands that. The checker now holds `/vault` to the block of the handover in both directions, where it allowed five more before an old address went. Only Rust tests check that the address for top-ups is buried, as before. |
+| The fee cap in the oracle and the checker | Replaced with the rule. The bound is twice the run's highest market and at least 1,000 sat/vB, which was the default cap, so it is the same in a run that stays under 500. The checker's tighter band around the market of the moment is unchanged. `every_boundary` is stricter, since a dear market no longer excuses a skipped set. `dear_markets_are_paid` asks for only one payout in each dear spell. |
+| The checker's least price | **Looser under 2 sat/vB,** where it now allows 0.075. That is the new rule exactly. |
+| A laggard's halt in the checker | Narrow. It needs a genesis of version 5, a node that was never upgraded, a tip at or below the amendment and one of two alarms. Its planted test tries all but the version. It does excuse release 0.3.0's false `baton_lost`. |
+| A payout that only posts rules | As strict, since only the first payout under new rules has that reason. It had no test, and now has one. |
+| A young coinbase at an old address, with one fee output | As strict, since Basalt forbids the sweep. The oracle had a planted test. The checker had none for this or for a premature spend, and now has both, at 99 and 100 confirmations. Its excuse for the fee output is still untested. |
+| Named withdrawals in the checker's bounds on a balance | As strict. Without named requests the bounds are the same, and with them they span the same sealed blocks. |
+| The attack `BurnLimit` | As strict. The builder now refuses it by the script, so the attack builds that forward itself. The simulation still demands its refusal. The other attacks only moved. |
+| The hostile peer that answers `/meshsub/1.3.0` | As strict. It only accepts the node's own stream, and its attacks still go by 1.1.0. The fuzzer now opens with 1.3.0, and no longer with the 1.2.0 that release 0.3.0 speaks. |
+| The tests of our own Noise | They went with that code. The test of a malformed payload on a real node stays. |
+| The simulation's operators | **They can hide a little more.** They now force an override that a device which is ahead has held up for 10 s. They still name the true newest seal, so only the stories in `overriding.rs` try a wrong name. |
+| The expected failures about false branches | Several became one, about a false deposit. The lasting halt that a longer false branch causes on a network without a block key is still a risk, and no longer has a test of its own. |
+
+The harness itself had two slips. It gave `--new` to the wallets of releases, which refuse that flag, so the act `upgrade` would have lost their payments without a reference. It also waited in vain for ids of three bare counts at the end of each run.
+The judge's own tests now also demand that each test which a promise names is in its file.
