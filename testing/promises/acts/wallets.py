@@ -28,12 +28,13 @@ def account(stage, key):
 def interrupt(stage, user, key, amount):
     """Kills the command once it has sent its request, and before that can be saved. Returns the reference that the wallet made up."""
     user.order(key, amount)
-    path = f"/accounts/{key.text}/request?reference="
+    path, references = f"/accounts/{key.text}/request?reference=", set()
 
     def has_sent():
         has_succeeded = user.run("home", patience=1.5)
         stored = (stage.cluster.out / "wallets" / f"{key.hex[:16]}-home").glob("wallet.key.outbox/signed-*")
-        references = [entry["request"]["reference"] for file in stored for entry in json.loads(file.read_text())["entries"]]
+        # A run that succeeds takes its request out of the outbox, and one more run would be a second payment.
+        references.update(entry["request"]["reference"] for file in stored for entry in json.loads(file.read_text())["entries"])
         return next((each for each in references if has_succeeded or stage.cluster.get(stage.cluster.followers[0], path + each)), None)
 
     return until(60, has_sent)
