@@ -13,6 +13,8 @@ use crate::{Header, Proof};
 const MEDIAN_TIME_SPAN: usize = 11;
 /// Core's `MAX_FUTURE_BLOCK_TIME`.
 const MAX_FUTURE: Millis = Millis(2 * 60 * 60 * 1000);
+/// Where the target is fixed, a block that is at most so many seconds after its parent is never too late.
+const MAX_STEP_SECONDS: u32 = 600;
 
 /// A header that is either trusted, or descends from a trusted one by the rules.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -119,10 +121,19 @@ impl Tip {
         if header.time <= self.median_time() {
             return Err(Fault::TooOld);
         }
-        if Millis(u64::from(header.time) * 1000) > now + MAX_FUTURE {
+        if Millis(u64::from(header.time) * 1000) > now + MAX_FUTURE && !self.may_outrun_the_clock(header) {
             return Err(Fault::NotYet);
         }
         Ok(())
+    }
+
+    /// Times must rise, so a chain that is mined fast enough gets ahead of any clock. That eases no target if the target is fixed.
+    fn may_outrun_the_clock(&self, child: &Header) -> bool {
+        !self.retargets() && child.time.saturating_sub(self.time()) <= MAX_STEP_SECONDS
+    }
+
+    fn time(&self) -> u32 {
+        self.times.first().copied().unwrap_or(0)
     }
 
     /// The target that its child must have.
@@ -130,7 +141,7 @@ impl Tip {
         if !self.height.plus(1).0.is_multiple_of(DIFFCHANGE_INTERVAL) {
             return self.bits;
         }
-        let timespan = self.times.first().map_or(0, |time| time.saturating_sub(self.period_began));
+        let timespan = self.time().saturating_sub(self.period_began);
         CompactTarget::from_next_work_required(self.bits, timespan.into(), params_for(self.bits))
     }
 

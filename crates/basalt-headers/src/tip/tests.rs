@@ -81,6 +81,18 @@ fn a_blocks_time_lies_between_the_median_of_eleven_and_two_hours_from_now() {
     }
 }
 
+/// The simulated Basalt of release 0.3.0 dates each block a second after the last, however fast it mines.
+#[test]
+fn a_chain_with_a_fixed_target_may_outrun_the_clock_in_small_steps_and_one_with_retargets_may_not() {
+    let newest = (NOW.0 / 1000) as u32 + 7_200;
+    let faults = |bits| {
+        let tip = tip(100, bits, |height| newest - 100 + height);
+        [1, 600, 601].map(|step| fault(&tip, &header(101, newest + step, bits), Proof::default()))
+    };
+    assert_eq!(faults(REGTEST), [None, None, Some(Fault::NotYet)]);
+    assert_eq!(faults(0x1d00_ffff), [Some(Fault::NotYet); 3]);
+}
+
 #[test]
 fn a_history_that_is_too_short_or_broken_begins_no_chain() {
     let mut history = Vec::from_iter((2_016..=2_100).rev().map(|it| header(it, it, 0x1d00_ffff)));
