@@ -74,6 +74,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 ### A node
 
 - [checking-headers](checking-headers.md): signed Basalt blocks, and why the books check a branch before they leave their own.
+- [attacking-the-headers](attacking-the-headers.md): an independent test of the header checks, and why a winner is remembered by its work.
 - [anchor](anchor.md): a device that cannot be misled by its disk.
 - [override-names-a-block](override-names-a-block.md): why a hash alone does not make the override safe, and what does.
 - [members-vouch](members-vouch.md): the rule by which rebooted devices will go on with no operator, and the model that refuted its first design.

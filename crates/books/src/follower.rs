@@ -45,7 +45,7 @@ const PAYOUTS: Table<u64, PayoutRecord> = Table::new("payouts");
 
 /// The price, the count of payments and the baton's holder after each block. Entries above the books' height are never read.
 pub(super) const PRICES: Table<u64, ((FeeRate, Seq), Epoch)> = Table::new("prices");
-/// The newest checked block of the branch that won, when the books last lost a block to a reorg.
+/// The newest checked block of the last branch that was found to have more work than the books'.
 const WINNER: Table<(), Option<Winner>> = Table::new("reorg_winner");
 
 /// Bounds the work of a node whose Larkspur is far behind its Basalt. Leaving credits out can only overstate the loss.
@@ -89,8 +89,10 @@ pub struct Follower {
     noticed_at: Option<bitcoin::BlockHash>,
     proof: Proof,
     inquiry: Option<Inquiry>,
-    /// The last shorter branch whose work was looked into.
+    /// The tip of the last shorter branch that was found to have no more work.
     weighed: Option<bitcoin::BlockHash>,
+    /// The work of the [`WINNER`], until the books have as much. Its height alone would let a longer and lighter branch pass it.
+    work_to_match: Option<bitcoin::Work>,
     /// It lasts until the books connect a block, or the server is at their tip.
     refusal: Option<Refusal>,
     /// Whether the last answer was refused.
@@ -149,6 +151,7 @@ impl Follower {
             proof: genesis.extensions.basalt_proof(),
             inquiry: None,
             weighed: None,
+            work_to_match: headers::work_to_match(&*store, books.as_ref()),
             refusal: None,
             was_refused: false,
             genesis,
@@ -191,7 +194,7 @@ impl Follower {
         let is_current = |books: &&Books| {
             books.height() >= self.reached && self.is_no_loser(books.height(), books.block())
         };
-        self.at_servers_tip(now).filter(is_current)
+        self.at_servers_tip(now).filter(|_| self.work_to_match.is_none()).filter(is_current)
     }
 
     fn is_no_loser(&self, height: BasaltHeight, hash: bitcoin::BlockHash) -> bool {
@@ -307,11 +310,10 @@ impl Follower {
             }
             // A Basalt whose tip is below ours, or beside it, is itself catching up. So is one that has not passed the winner of a reorg.
             Fetched::Block { .. } | Fetched::NoneYet { .. } | Fetched::Unreachable => {
-                match fetched {
-                    Fetched::NoneYet { tip, height } if has_won => self.weigh_shorter(height, tip, wall),
-                    // An inquiry that is cut short is made again.
-                    _ if inquiry.is_some() => self.weighed = None,
-                    _ => {}
+                if let Fetched::NoneYet { tip, height } = fetched
+                    && (has_won || self.is_no_loser(height, tip))
+                {
+                    self.weigh_shorter(height, tip, wall);
                 }
                 self.doubt = if self.is_unreachable { None } else { Some(doubt) };
                 self.retry.start(now, timeouts::BLOCK_RETRY_AFTER);
@@ -331,7 +333,7 @@ impl Follower {
             now,
             if is_repeated { timeouts::REFUSED_BLOCK_RETRY_AFTER } else { timeouts::BLOCK_RETRY_AFTER },
         );
-        (self.was_refused, self.weighed) = (true, None);
+        self.was_refused = true;
     }
 
     /// Keeps track of the buried deposits to `vaults`, oldest first, which must be those that the buried baton has yet to reach.
@@ -410,7 +412,6 @@ impl Follower {
     fn connect(&mut self, Waiting { block, tip, rescan }: &Waiting) -> Result<(), Alarm> {
         let (store, Some(books)) = (&*self.store, &mut self.books) else { return Ok(()) };
         let entries = books.connect_block(block, rescan)?;
-        headers::put(store, tip);
         self.refusal = None;
         self.counts.get_mut().clear();
         let baton = books.baton();
@@ -435,6 +436,7 @@ impl Follower {
             PAYOUTS.put(store, &payout.first.0, payout);
         }
         self.stored.connected(books);
+        self.keep_header(tip);
         self.note_time(block);
         self.connected = Some((Arc::clone(block), entries));
         Ok(())
@@ -496,6 +498,7 @@ impl Follower {
         debug_assert!(self.asked_at.is_none());
         self.stored.replace(None);
         self.set_winner(None);
+        self.set_work_to_match(None);
     }
 
     /// How many mature coins at `address` are worth at least `least`. However often clients ask, they are counted once for each block.

@@ -24,11 +24,14 @@ const DAY: u32 = 86_400;
 const PRESENT: u32 = FIRST_TIME + 365 * DAY;
 
 #[derive(Clone)]
-struct Server(Vec<Arc<BasaltBlock>>);
+struct Server {
+    blocks: Vec<Arc<BasaltBlock>>,
+    pruned_below: u32,
+}
 
 impl Server {
     fn founded(network: &str) -> Self {
-        let mut server = Self(Vec::new());
+        let mut server = Self { blocks: Vec::new(), pruned_below: 0 };
         (0..START).for_each(|height| server.push(FIRST_TIME + 600 * height, BITS));
         let script_pubkey =
             ScriptBuf::from_bytes([&[0x51, 0x20][..], &Digest::of("vault", network).0].concat());
@@ -45,19 +48,19 @@ impl Server {
     }
 
     fn push_with(&mut self, time: u32, bits: u32, transactions: Vec<BasaltTx>) {
-        let parent = self.0.last().map_or(BlockHash::all_zeros(), |it| it.hash);
+        let parent = self.blocks.last().map_or(BlockHash::all_zeros(), |it| it.hash);
         let paid = Vec::from_iter(transactions.iter().map(|tx| tx.outputs[0].script_pubkey.as_bytes()));
         let mut hash = Digest::of("block", &(parent.to_byte_array(), time, bits, paid)).0;
         hash[16..].fill(0);
         let (hash, bits) = (BlockHash::from_byte_array(hash), CompactTarget::from_consensus(bits));
-        self.0.push(Arc::new(BasaltBlock { hash, parent, time, bits, signature: None, transactions }));
+        self.blocks.push(Arc::new(BasaltBlock { hash, parent, time, bits, signature: None, transactions }));
     }
 
     /// Mines sound blocks up to `height`, each so many seconds after the last.
     fn grown(mut self, height: u32, seconds: u32) -> Self {
         while self.height() < height {
-            let (last, next) = (self.0[self.0.len() - 1].clone(), self.0.len());
-            let timespan = (last.time - self.0[next - 2_016].time).into();
+            let (last, next) = (self.blocks[self.blocks.len() - 1].clone(), self.blocks.len());
+            let timespan = (last.time - self.blocks[next - 2_016].time).into();
             let retarget =
                 CompactTarget::from_next_work_required(last.bits, timespan, bitcoin::Network::Bitcoin);
             self.push(
@@ -69,15 +72,15 @@ impl Server {
     }
 
     fn cut(&self, height: u32) -> Self {
-        Self(self.0[..=height as usize].to_vec())
+        Self { blocks: self.blocks[..=height as usize].to_vec(), ..*self }
     }
 
     fn height(&self) -> u32 {
-        self.0.len() as u32 - 1
+        self.blocks.len() as u32 - 1
     }
 
     fn tip(&self) -> &BasaltBlock {
-        &self.0[self.0.len() - 1]
+        &self.blocks[self.blocks.len() - 1]
     }
 }
 
@@ -91,7 +94,8 @@ struct Node {
 impl Node {
     fn at_the_tip_of(server: &Server) -> Self {
         let baton = OutPoint::new(Txid::all_zeros(), 0);
-        let basalt = BasaltStart { height: BasaltHeight(START), block: server.0[START as usize].hash, baton };
+        let basalt =
+            BasaltStart { height: BasaltHeight(START), block: server.blocks[START as usize].hash, baton };
         let (genesis, store) =
             (Arc::new(Genesis { basalt, ..Setup::default().genesis() }), MemoryStore::shared());
         let follower = Follower::open(genesis.clone(), store.clone());
@@ -106,8 +110,12 @@ impl Node {
         let rows = self.store.scan("books/headers", &[], usize::MAX);
         assert!(!rows.is_empty());
         rows.into_iter().for_each(|(key, _)| self.store.put("books/headers", key, None));
-        self.follower = Follower::open(self.genesis.clone(), self.store.clone());
+        self.restart();
         self
+    }
+
+    fn restart(&mut self) {
+        self.follower = Follower::open(self.genesis.clone(), self.store.clone());
     }
 
     /// Asks `server` once, and returns the books' block afterwards.
@@ -117,7 +125,8 @@ impl Node {
             panic!("it asks for no block")
         };
         let (tip, tip_hash) = (BasaltHeight(server.height()), server.tip().hash);
-        let fetched = match server.0.get(height.0 as usize) {
+        let fetched = match server.blocks.get(height.0 as usize) {
+            Some(_) if height.0 < server.pruned_below => Fetched::Unreachable,
             Some(block) => Fetched::Block { block: block.clone(), tip, tip_hash },
             None => Fetched::NoneYet { tip: tip_hash, height: tip },
         };
@@ -258,4 +267,49 @@ fn a_store_without_headers_follows_a_reorg_that_came_while_it_was_upgraded_and_t
 fn a_reorg_that_is_deeper_than_the_books_can_undo_is_read_from_the_start() {
     let own = honest(START + 60);
     assert!(Node::at_the_tip_of(&own).follows(&own.cut(START + 2).grown(START + 70, 601)));
+}
+
+#[test]
+fn a_branch_that_was_seen_to_be_heavier_is_not_forgotten_when_its_server_is_lost_before_its_tip() {
+    let loser = honest(START + 4);
+    let winner = loser.cut(START + 2).grown(START + 12, 601);
+    for (has_headers, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+        let node = Node::at_the_tip_of(&loser);
+        let mut node = if has_headers { node } else { node.without_headers() };
+        // These are the winner's first three blocks, and for a store without headers the fork's period too.
+        let calls = if has_headers { 3 } else { 3 + (START + 2) % 2_016 + 1 };
+        (0..calls).for_each(|_| assert_eq!(node.ask(&winner), Some(loser.tip().hash)));
+        if restarts {
+            node.restart();
+        }
+
+        assert!(!node.follows(&loser), "it follows a branch that it knows to have lost");
+        assert!(node.follows(&winner));
+    }
+}
+
+#[test]
+fn a_longer_branch_with_less_work_is_not_followed_by_books_that_have_yet_to_read_the_winner() {
+    let (light, heavy) = light_and_heavy();
+    for (calls, restarts) in (1..=45).flat_map(|calls| [(calls, false), (calls, true)]) {
+        let mut node = Node::at_the_tip_of(&light);
+        let has_left = (0..calls).filter(|_| node.ask(&heavy) != Some(light.tip().hash)).count() > 0;
+        if restarts {
+            node.restart();
+        }
+
+        assert_eq!(node.follows(&light), !has_left, "after {calls} calls");
+        assert!(node.follows(&heavy));
+    }
+}
+
+/// Core keeps 288 blocks when it prunes.
+#[test]
+#[should_panic(expected = "it is stuck")]
+fn a_store_without_headers_follows_a_pruned_server() {
+    let (own, mut server) = (honest(START + 8), honest(START + 9));
+    let mut node = Node::at_the_tip_of(&own).without_headers();
+    server.pruned_below = START - 288;
+
+    assert!(node.follows(&server), "it is stuck");
 }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use basalt_headers::{Proof, Refusal, Tip};
-use bitcoin::BlockHash;
+use bitcoin::{BlockHash, Work};
 use primitives::{BasaltHeight, Millis};
 
 use super::inquiry::{Branch, Inquiry, Outcome, Standard};
-use super::{Follower, headers};
+use super::{Follower, Winner, headers};
 use crate::basalt::BasaltBlock;
 use crate::checked::CheckedBlock;
 
@@ -33,11 +33,41 @@ impl Follower {
     }
 
     /// Keeps the header of the vault's first block. If its check needs earlier ones, the first inquiry fetches them.
-    pub(super) fn begin_headers(&self, block: &BasaltBlock) {
-        let (store, height) = (&*self.store, self.genesis.basalt.height);
-        if headers::get(store, height, block.hash).is_none() {
-            headers::clear(store);
-            Tip::trusted(height, &[block.header()]).inspect(|tip| headers::put(store, tip));
+    pub(super) fn begin_headers(&mut self, block: &BasaltBlock) {
+        let height = self.genesis.basalt.height;
+        if headers::get(&*self.store, height, block.hash).is_none() {
+            self.clear_headers();
+            Tip::trusted(height, &[block.header()]).inspect(|tip| headers::put(&*self.store, tip));
+        }
+    }
+
+    fn clear_headers(&mut self) {
+        headers::clear(&*self.store);
+        self.set_work_to_match(None);
+    }
+
+    /// Keeps the header of the block that the books have just connected.
+    pub(super) fn keep_header(&mut self, tip: &Tip) {
+        headers::put(&*self.store, tip);
+        self.work_to_match.take_if(|work| *work <= tip.work());
+    }
+
+    pub(super) fn set_work_to_match(&mut self, work: Option<Work>) {
+        self.work_to_match = work;
+        headers::put_work_to_match(&*self.store, work);
+    }
+
+    /// From now on the books are not current until they have caught up with `branch`, whatever becomes of the server that showed it.
+    ///
+    /// Work counts only if it `compares` with that of the books' headers.
+    fn note_winner(&mut self, branch: &Branch, compares: bool) {
+        let (height, hash, work) = (branch.end.height(), branch.end.hash(), branch.end.work());
+        if compares && self.work_to_match > Some(work) {
+            return;
+        }
+        self.set_winner(Some(Winner { height, hash }));
+        if compares {
+            self.set_work_to_match(Some(work));
         }
     }
 
@@ -57,7 +87,13 @@ impl Follower {
             return CheckedBlock::new(block, &parent, &self.proof, now).map(Some);
         }
         match inquiry.unwrap_or(Inquiry::from(height.plus(1))).read(&block, servers_tip, &standard)? {
-            Outcome::Open(inquiry) => self.inquiry = Some(inquiry),
+            Outcome::Open(inquiry) => {
+                if let Some(branch) = inquiry.leader(&standard) {
+                    self.note_winner(branch, !branch.begins_anew);
+                }
+                self.inquiry = Some(inquiry);
+            }
+            Outcome::Loses(tip) => self.weighed = Some(tip),
             Outcome::Wins(branch) => self.adopt(&branch),
             Outcome::Undecided => {}
         }
@@ -72,22 +108,22 @@ impl Follower {
             && height > standard.start.height
             && standard.header(height, hash).is_none();
         if may_be_heavier && self.weighed != Some(hash) {
-            (self.weighed, self.inquiry) = (Some(hash), Some(Inquiry::from(height)));
+            self.inquiry = Some(Inquiry::from(height));
         }
     }
 
     /// Takes the books back to where `branch` leaves them. They then read its blocks one by one.
     fn adopt(&mut self, branch: &Branch) {
+        if branch.begins_anew {
+            self.clear_headers();
+        }
         if self.books().is_some_and(|books| !branch.includes(books)) {
-            self.set_winner(Some(super::Winner { height: branch.end.height(), hash: branch.end.hash() }));
+            self.note_winner(branch, true);
         }
         while self.books().is_some_and(|books| !branch.includes(books)) {
             self.step_back();
         }
         self.weighed = None;
-        if branch.begins_anew {
-            headers::clear(&*self.store);
-        }
         branch.tips.iter().for_each(|tip| headers::put(&*self.store, tip));
     }
 }

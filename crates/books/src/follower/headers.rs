@@ -4,11 +4,15 @@
 //! left over from a reorg, and are never read.
 
 use basalt_headers::Tip;
-use bitcoin::BlockHash;
+use bitcoin::{BlockHash, Work};
 use primitives::BasaltHeight;
 use store::{Store, Table};
 
+use crate::ledger::Books;
+
 const HEADERS: Table<u64, Tip> = Table::new("books/headers");
+/// The work of the last branch that beat the books', least byte first. It counts from the same header as theirs.
+const WORK_TO_MATCH: Table<(), [u8; 32]> = Table::new("books/work_to_match");
 
 pub(super) fn get(store: &dyn Store, height: BasaltHeight, hash: BlockHash) -> Option<Tip> {
     HEADERS.get(store, &height.0.into()).filter(|tip| tip.hash() == hash)
@@ -16,6 +20,19 @@ pub(super) fn get(store: &dyn Store, height: BasaltHeight, hash: BlockHash) -> O
 
 pub(super) fn put(store: &dyn Store, tip: &Tip) {
     HEADERS.put(store, &tip.height().0.into(), tip);
+}
+
+/// `None` if `books` have matched it.
+pub(super) fn work_to_match(store: &dyn Store, books: Option<&Books>) -> Option<Work> {
+    let own = books.and_then(|it| get(store, it.height(), it.block())).map(|tip| tip.work());
+    WORK_TO_MATCH.get(store, &()).map(Work::from_le_bytes).filter(|&work| Some(work) > own)
+}
+
+pub(super) fn put_work_to_match(store: &dyn Store, work: Option<Work>) {
+    match work {
+        Some(work) => WORK_TO_MATCH.put(store, &(), &work.to_le_bytes()),
+        None => WORK_TO_MATCH.remove(store, &()),
+    }
 }
 
 /// Call it before the chain begins anew at a trusted header, since work that was counted from another would not compare.

@@ -54,7 +54,9 @@ pub(super) enum Outcome {
     Open(Inquiry),
     /// The branch has more work than the books'.
     Wins(Branch),
-    /// The server has no more of it, or has moved to another.
+    /// The branch ends at this block, with no more work than the books' and no more blocks.
+    Loses(BlockHash),
+    /// The server has moved to another branch.
     Undecided,
 }
 
@@ -124,8 +126,13 @@ impl Inquiry {
         } else if end > standard.books.height() {
             Err(Refusal { height: end, fault: Fault::LighterBranch })
         } else {
-            Ok(Outcome::Undecided)
+            Ok(Outcome::Loses(branch.end.hash()))
         }
+    }
+
+    /// What it has checked so far, if that already has more work than the books.
+    pub(super) fn leader(&self, standard: &Standard) -> Option<&Branch> {
+        self.branch.as_ref().filter(|branch| standard.is_beaten_by(branch))
     }
 
     /// `None` until the trail goes back far enough.

@@ -973,8 +973,8 @@ fn change_servers_in_the_middle_of_a_reorg(restarts: bool, gained: u32) {
         bench.run(TICK.times(blocks));
         bench.has_slow_blocks = false;
         let was_halted = bench.witness().is_halted_by_a_credit();
-        // It takes twelve blocks to check the winner. Until then it is only a server's claim, and must change nothing.
-        if blocks < 12 {
+        // The winner is only a server's claim, and must undo nothing, until as many of its blocks are checked as the loser will have.
+        if blocks < 9 + u64::from(gained) {
             assert!(!was_halted && bench.witness().basalt().block() == Some(stalled.tip()));
             continue;
         }
