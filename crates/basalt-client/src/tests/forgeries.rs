@@ -134,3 +134,17 @@ async fn a_command_takes_only_blocks_that_the_block_key_has_signed() {
     let foreign = basalt::genesis_block(&[output(COIN)]).block_hash();
     assert!(matches!(read(foreign, None, 0).await, Err(Error::OtherChain)));
 }
+
+/// Neither a block's hash nor its signature covers a witness. Only the commitment in its coinbase does.
+#[tokio::test]
+#[should_panic(expected = "it takes a false witness")]
+async fn a_block_whose_witness_a_server_has_altered_is_refused() {
+    let mut block = Block::clone(&basalt::Ledger::new(Default::default(), vec![output(COIN)]).mine());
+    block.txdata[0].input[0].witness = Witness::from_slice(&[[1; 32]]);
+    assert!(!block.check_witness_commitment());
+    let (hash, (settings, genesis)) = (block.block_hash(), server_of(vec![block], 1, None).await);
+
+    let reply = Client::for_node(&settings, &genesis).unwrap().serve(Request::StaleBlock(hash)).await;
+
+    assert!(matches!(reply, Reply::StaleBlock(None)), "it takes a false witness");
+}
