@@ -21,6 +21,7 @@ const VICTIM: NodeId = NodeId::Device(0);
 const GOSSIP_BLOCK: u8 = 0;
 const GOSSIP_REQUESTS: u8 = 2;
 const DIRECT_PRESENCE: u8 = 1;
+const ENVELOPE: u8 = 128;
 
 fn encode(tag: u8, message: impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(&(tag, message)).unwrap()
@@ -147,9 +148,8 @@ async fn a_peer_that_forges_a_block_a_request_or_a_key_is_dropped() {
 
     let mut block = trial.a_real_block().await;
     block.header.producer = trial.network.cluster.keyring().bystander().key();
-    trial
-        .convicts("block", Misbehaviour::Forged, async |it| _ = it.gossip(encode(GOSSIP_BLOCK, block)).await)
-        .await;
+    let forged = encode(ENVELOPE, (block.body.named_rules().unwrap(), GOSSIP_BLOCK, block));
+    trial.convicts("block", Misbehaviour::Forged, async |it| _ = it.gossip(forged).await).await;
 
     // It has the id of the true withdrawal, which must still go through afterwards.
     let request = Request { signature: Signature([1; 64]), ..trial.network.withdrawal() };
