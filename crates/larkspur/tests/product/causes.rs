@@ -272,6 +272,7 @@ async fn a_node_runs_any_released_genesis_says_that_its_peers_have_another_and_n
     let mut network = Network::founded().await;
     let mut genesis: Value = serde_json::from_str(&network.read("genesis.json")).unwrap();
     (genesis["version"], genesis["params"]["emergency_delay_blocks"]) = (json!(3), json!(499_999_999));
+    genesis.as_object_mut().unwrap().remove("extensions");
     network.write("other.json", &genesis.to_string());
     network.configure("producer-3", |config| config.genesis = "other.json".into());
     NODES.into_iter().for_each(|node| network.start(node));
