@@ -31,3 +31,10 @@ The case that first showed it now passes on real processes, with and without its
 ## Checked independently
 
 Another tester got the audit to accuse honest signers, but through [a fault of spare connectors](spare-connectors.md#what-we-got-wrong), which is mended. It also found the weakness of the closing check that is described above.
+
+## Following addresses, not sightings
+
+Thieves with both layers can seal no sighting. The audit now derives the address of every watch, and follows each payment that Basalt shows there. A sighting only names one more address, since an announced payment may have no watch.
+
+A map from keys to terms would take over 80 bytes an address, and a million addresses in each epoch would not fit. So the audit keeps 8 bytes of the key and 8 that lead to the terms, and derives a match again, since anyone can pay a key with the same start.
+It holds 2^23 addresses at once, which is 128 MB besides the watches themselves, and reads Basalt once for each such part. These sizes are computed, and an audit of that size was not timed. An address that no block records stays invisible.

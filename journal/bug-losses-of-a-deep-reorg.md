@@ -30,7 +30,16 @@ Only a running node remembers when its halt ended, so both took the halt for the
 
 The chain might supply that time. But the block of a rewind can be made long before operators let it be sealed, and we have not shown that every node and the audit would find the same first seal above it. We did not build that.
 
-`the_balance_sheet_counts_a_stuck_deposit_as_lost_too` is still expected to fail. It had read the payouts' figure, which must not change. It now reads the two reserves that `/vault` shows.
+`the_balance_sheet_counts_a_stuck_deposit_as_lost_too` had read the payouts' figure, which must not change. It now reads the two reserves that `/vault` shows.
+
+### The second attempt
+
+The harm of the first was that a guess about silent signers became a debt and a verdict. Now `stuck` is a figure of its own, which comes off the reserve and nothing else. `owed` stays as it is, and the audit passes with a warning, so a wrong guess calls no vault short.
+A node stores the last height of its halt, so a restart no longer changes its answer, or that of `recover`. The audit, and a node that missed the halt, still count the halt's blocks. They show too small a reserve, with the difference as `stuck`, until the sweep is mined.
+
+We also thought of counting from the first payout that relies on a block above the rewind, which both chains show. An idle vault may make none for an epoch, and would count the deposit as reserve for that long.
+
+The marked test passes. `a_long_halt_does_not_make_a_deposit_stuck_even_at_a_node_that_has_restarted` and `a_stuck_deposit_that_exceeds_the_reserve_does_not_make_the_vault_short` guard against the first attempt's two faults.
 
 ## The depositor keeps the money
 

@@ -140,10 +140,13 @@ pub struct VaultSummary {
     pub holdings: Sats,
     /// Balances, unpaid withdrawals, and deposits that are yet to be credited.
     pub owed: Sats,
-    /// What the vault holds beyond that. It pays Basalt's fees.
+    /// What the vault holds beyond that, less what is `stuck`. It pays Basalt's fees.
     pub reserve: Sats,
     /// The part of it that can pay them. The rest was paid to old addresses and awaits a sweep, and their signers may be gone.
     pub secure_reserve: Sats,
+    /// Undone deposits that lie at an old address whose signers do not sweep them. They count in `holdings`, but in neither reserve.
+    #[serde(default)]
+    pub stuck: Sats,
     /// What the reserve has sent to old addresses to pay for sweeps. What they do not need comes back.
     pub fee_outputs: Sats,
     /// This node's estimate of Basalt's market fee rate, in satoshis per 1,000 vB. It is null while its Basalt server gives none.

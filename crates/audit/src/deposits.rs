@@ -1,24 +1,21 @@
 //! What became of the payments to deposit addresses.
 //!
-//! Basalt does not show whose such an address is, so the audit starts from the sightings in Larkspur's blocks. Anyone can write a false
-//! one. So a sighting counts only if the transaction that it names pays its amount to its address, at whatever height.
+//! Basalt does not show whose such an address is, so the audit derives those that Larkspur's blocks name. An address commits to its
+//! account and its limit, so a false record names one that nobody has paid, and accuses nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Block, OutPoint, Txid};
 use books::basalt::{BasaltBlock, BasaltTx};
-use chain::Sighting;
 use policy::tx::deposit::Deposit;
-use primitives::Epoch;
-use vault::{DepositAddress, DepositAddresses, Vault};
+use vault::DepositAddress;
 
 use crate::Finding;
+use crate::address_index::AddressIndex;
 
-/// Follows the sighted payments through Basalt's blocks. Each may lie at its address, be forwarded, or be reclaimed by its owner.
-pub struct SightedPayments<'a> {
-    addresses: BTreeMap<Epoch, DepositAddresses>,
-    /// What the sightings say of the transactions that have yet to be read.
-    claimed: BTreeMap<Txid, BTreeSet<(Epoch, Deposit)>>,
+/// Follows every payment to some deposit addresses through Basalt's blocks. Each may lie at its address, be forwarded, or be reclaimed by its owner.
+pub struct DepositPayments<'a> {
+    addresses: AddressIndex,
     unspent: BTreeMap<OutPoint, Deposit>,
     forwards: &'a BTreeSet<Txid>,
 }
@@ -30,20 +27,9 @@ pub struct Departure {
     deposit: Deposit,
 }
 
-impl<'a> SightedPayments<'a> {
-    pub(crate) fn new(sightings: &[Sighting], vaults: &[Vault], forwards: &'a BTreeSet<Txid>) -> Self {
-        let mut claimed = BTreeMap::<_, BTreeSet<_>>::new();
-        for it in sightings {
-            let deposit = Deposit::new(it.outpoint, it.amount, it.terms());
-            claimed.entry(it.outpoint.txid).or_default().insert((it.epoch, deposit));
-        }
-        let addresses = vaults.iter().map(|vault| (vault.epoch(), vault.deposit_addresses())).collect();
-        Self { addresses, claimed, unspent: BTreeMap::new(), forwards }
-    }
-
-    /// Whether no later block can concern it.
-    pub fn is_done(&self) -> bool {
-        self.claimed.is_empty() && self.unspent.is_empty()
+impl<'a> DepositPayments<'a> {
+    pub(crate) fn new(addresses: AddressIndex, forwards: &'a BTreeSet<Txid>) -> Self {
+        Self { addresses, unspent: BTreeMap::new(), forwards }
     }
 
     /// Reads the next block of the history, and returns the spends that must be [checked](Departure::check) by their witnesses.
@@ -51,20 +37,14 @@ impl<'a> SightedPayments<'a> {
         let mut departures = Vec::new();
         for tx in &block.transactions {
             departures.extend(self.spend(tx)?);
-            for (epoch, deposit) in self.claimed.remove(&tx.txid).unwrap_or_default() {
-                if self.is_paid_by(tx, epoch, &deposit) {
-                    self.unspent.insert(deposit.outpoint, deposit);
+            for (vout, output) in (0..).zip(&tx.outputs) {
+                if let Some(terms) = self.addresses.terms_of(&output.script_pubkey) {
+                    let outpoint = OutPoint::new(tx.txid, vout);
+                    self.unspent.insert(outpoint, Deposit::new(outpoint, output.value.into(), terms));
                 }
             }
         }
         Ok(departures)
-    }
-
-    fn is_paid_by(&self, tx: &BasaltTx, epoch: Epoch, deposit: &Deposit) -> bool {
-        let output = tx.outputs.get(deposit.outpoint.vout as usize);
-        output.zip(self.addresses.get(&epoch)).is_some_and(|(output, set)| {
-            output.value == deposit.amount.into() && output.script_pubkey == set.script_of(deposit.terms())
-        })
     }
 
     fn spend(&mut self, tx: &BasaltTx) -> Result<Vec<Departure>, Finding> {
@@ -108,9 +88,9 @@ impl Departure {
 mod tests {
     use bitcoin::hashes::Hash;
     use bitcoin::{BlockHash, TxOut};
-    use chain::Sighted;
+    use chain::Watch;
     use chain::testing::{Setup, account};
-    use primitives::{BasaltHeight, Key, Sats};
+    use primitives::{Epoch, Key, Sats};
 
     use super::*;
 
@@ -123,31 +103,21 @@ mod tests {
     }
 
     /// A payment to the address of account 0 is spent beside a memo with `entry`. Returns how many spends need their witnesses checked.
-    fn follow(
-        sighted: impl Fn(Sighting) -> Sighting,
-        entry: (Key, Sats),
-        is_forward: bool,
-    ) -> Result<usize, Sats> {
+    fn follow(named: impl Fn(Watch) -> Watch, entry: (Key, Sats), is_forward: bool) -> Result<usize, Sats> {
         let vault = vault::testing::derived(&Setup::default().genesis().first_signers().unwrap());
         let payment =
             tx("payment", vec![], vec![vault.deposit_address(account(0).key(), LIMIT).output(PAID)]);
         let outpoint = OutPoint::new(payment.txid, 0);
         let memo = TxOut { value: bitcoin::Amount::ZERO, script_pubkey: chain::deposit_memo(&[entry]) };
         let spend = tx("spend", vec![OutPoint::null(), outpoint], vec![vault.output(PAID), memo]);
-        let sighting = Sighting {
-            height: BasaltHeight(7),
-            event: Sighted::Paid,
-            outpoint,
-            amount: PAID,
-            epoch: Epoch::ZERO,
-            account: account(0).key(),
-            max_fee: LIMIT,
-            customer: None,
-        };
+        let watch = Watch { epoch: Epoch::ZERO, account: account(0).key(), max_fee: LIMIT, customers: None };
+        let sets = [(Epoch::ZERO, vault.deposit_addresses())].into();
+        let addresses =
+            AddressIndex::in_parts([named(watch)].into_iter(), sets, 1).next().unwrap_or_default();
         let forwards = BTreeSet::from_iter(is_forward.then_some(spend.txid));
         let (hash, transactions) = (BlockHash::all_zeros(), vec![payment, spend]);
 
-        let mut payments = SightedPayments::new(&[sighted(sighting)], &[vault], &forwards);
+        let mut payments = DepositPayments::new(addresses, &forwards);
         match payments.connect_block(&BasaltBlock {
             hash,
             parent: hash,
@@ -174,31 +144,19 @@ mod tests {
         assert_eq!(follow(|it| it, (account(1).key(), PAID), true), Err(PAID));
     }
 
-    /// The only sighting is of another payment.
-    #[test]
-    #[should_panic(expected = "the audit passes the theft")]
-    fn the_theft_of_a_payment_without_a_sighting_is_found() {
-        let of_another = |it| Sighting { outpoint: OutPoint::new(Txid::hash(b"another"), 0), ..it };
-        assert_eq!(
-            follow(of_another, (account(1).key(), PAID), true),
-            Err(PAID),
-            "the audit passes the theft"
-        );
-    }
-
     #[test]
     fn a_memo_does_not_excuse_a_spend_that_the_books_do_not_take_for_a_forward() {
         assert_eq!(follow(|it| it, (account(0).key(), PAID), false), Ok(1));
     }
 
     #[test]
-    fn a_false_sighting_accuses_nobody() {
+    fn a_false_record_of_an_address_accuses_nobody() {
         let honest = (account(0).key(), PAID.saturating_sub(LIMIT));
-        let lies: [fn(Sighting) -> Sighting; 4] = [
-            |it| Sighting { account: account(1).key(), ..it },
-            |it| Sighting { max_fee: Sats(1), ..it },
-            |it| Sighting { amount: PAID + PAID, ..it },
-            |it| Sighting { epoch: Epoch(9), ..it },
+        let lies: [fn(Watch) -> Watch; 4] = [
+            |it| Watch { account: account(1).key(), ..it },
+            |it| Watch { max_fee: Sats(1), ..it },
+            |it| Watch { customers: Some((0..=0).into()), ..it },
+            |it| Watch { epoch: Epoch(9), ..it },
         ];
 
         assert_eq!(lies.map(|lie| follow(lie, honest, true)), [Ok(0); 4]);

@@ -365,12 +365,18 @@ impl Books {
     ///
     /// A reorg can put the handover ahead of a day's deposits. They then wait for a sweep, which waits for signing to resume. If they
     /// were owed both as advances and as deposits, the operators would have to pay for money that the vault still has.
-    /// The same goes for the deposits that [`Rescan::ahead`] has found.
-    pub fn loss(&self, chain: &Chain, on_the_way: impl Iterator<Item = Credit>, ahead: &Rescan) -> Sats {
-        self.loss_with(chain, on_the_way, &ahead.claims(), |_| true)
+    /// The same goes for the deposits that [`Rescan::ahead`] has found. One that waits for a sweep counts only if its address `will_sweep`.
+    pub fn loss(
+        &self,
+        chain: &Chain,
+        on_the_way: impl Iterator<Item = Credit>,
+        ahead: &Rescan,
+        will_sweep: impl Fn(Address) -> bool,
+    ) -> Sats {
+        self.loss_with(chain, on_the_way, &ahead.claims(), will_sweep)
     }
 
-    /// The same, given the buried deposits that are `ahead` of the buried baton, before their fee. One that waits for a sweep counts only if its address `will_sweep`.
+    /// The same, given the buried deposits that are `ahead` of the buried baton, before their fee.
     pub(crate) fn loss_with(
         &self,
         chain: &Chain,

@@ -12,7 +12,7 @@ mod timeouts;
 pub use custody::sweep_waits::LateSweeps;
 pub use custody::{
     Addresses, Awaits, Basalt, Coordination, Custody, Deposits, Event, Finality, Losses, Payouts, Recovery,
-    Reserve, World,
+    Reserve, World, is_stuck,
 };
 pub use status::addresses::{AddressStatus, SafeToForget};
 pub use status::recycle::Recycle;

@@ -5,14 +5,18 @@
 
 use books::coins::Address;
 use books::ledger::Books;
-use chain::Chain;
+use chain::{Chain, Genesis};
 use policy::tx::fee_outputs::Planner;
-use primitives::Sats;
+use primitives::{BasaltHeight, Sats};
+use store::Table;
 
 use super::{Custody, recovery};
 
 /// Signers that are there have used a fee output long before it has this many confirmations, even in a large recycle.
 const STUCK_AFTER_BLOCKS: u32 = 18;
+
+/// The last Basalt height at which this node was halted for an undone credit. Without it, a restart would take the halt for silent signers.
+pub(super) const RECOVERING_AT: Table<(), BasaltHeight> = Table::new("custody/recovering-at");
 
 /// What the reserve bears, and what the vault lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,21 +35,30 @@ impl Custody {
     /// See [`Losses`].
     pub fn losses(&self, chain: &Chain) -> Losses {
         let Some(books) = self.follower.books() else { return Losses::default() };
-        let loss = self.follower.loss_if(chain, |address| !self.is_stuck(books, address));
+        let stuck = self.stuck(chain);
+        let loss = self.follower.loss(chain) + stuck;
         Losses {
             loss,
-            stuck: loss.saturating_sub(self.follower.loss(chain)),
+            stuck,
             unswept: self.follower.loss_if(chain, |_| false).saturating_sub(loss),
             deficit: recovery::deficit(chain, books, loss),
         }
     }
 
-    /// Whether `address` has long had a fee output that pays for a sweep by the script. Nobody sweeps during a halt, so that time is left out.
-    fn is_stuck(&self, books: &Books, address: Address) -> bool {
-        let enough = Planner::as_posted(&self.genesis, books).by_script(1);
-        books.at(address).fee_outputs.values().any(|&(amount, output)| {
-            amount >= enough
-                && books.confirmations(output.height.max(self.recovering_at)) > STUCK_AFTER_BLOCKS
-        })
+    /// See [`Losses::stuck`].
+    pub(super) fn stuck(&self, chain: &Chain) -> Sats {
+        let Some(books) = self.follower.books() else { return Sats::ZERO };
+        let will_sweep = |address| !is_stuck(&self.genesis, books, address, self.recovering_at);
+        self.follower.loss_if(chain, will_sweep).saturating_sub(self.follower.loss(chain))
     }
+}
+
+/// Whether `address` has long had a fee output that pays for a sweep by the script. No rule reads this.
+///
+/// Nobody sweeps during a halt, so only the blocks from `halted_at` on count.
+pub fn is_stuck(genesis: &Genesis, books: &Books, address: Address, halted_at: BasaltHeight) -> bool {
+    let enough = Planner::as_posted(genesis, books).by_script(1);
+    books.at(address).fee_outputs.values().any(|&(amount, output)| {
+        amount >= enough && books.confirmations(output.height.max(halted_at)) > STUCK_AFTER_BLOCKS
+    })
 }

@@ -47,7 +47,7 @@ pub use self::basalt::Basalt;
 pub use self::coordination::Coordination;
 pub use self::deposit_answers::Deposits;
 pub use self::finality::Finality;
-pub use self::losses::Losses;
+pub use self::losses::{Losses, is_stuck};
 pub use self::payouts::Payouts;
 pub use self::recovery::{Awaits, Recovery};
 pub use self::reserve::Reserve;
@@ -134,7 +134,7 @@ pub struct Custody {
     /// An alarm that only a restart clears.
     alarm: Option<Alarm>,
     recovery: Option<Recovery>,
-    /// Basalt's height when this process last had a recovery under way.
+    /// Basalt's height when this node last had a recovery under way.
     recovering_at: BasaltHeight,
     /// Since when the server has lacked the branch that undid a credit.
     branch_doubted_since: Option<Slot>,
@@ -146,6 +146,7 @@ impl Custody {
         let signer = signer.into();
         let mut follower = Follower::open(genesis.clone(), store.clone());
         follower.newest_time = basalt::TIME.get(&*store, &());
+        let recovering_at = losses::RECOVERING_AT.get(&*store, &()).unwrap_or_default();
         Self {
             store: store.clone(),
             follower,
@@ -170,7 +171,7 @@ impl Custody {
             office: None,
             alarm: None,
             recovery: None,
-            recovering_at: BasaltHeight::default(),
+            recovering_at,
             branch_doubted_since: None,
             genesis,
         }
@@ -481,8 +482,11 @@ impl Custody {
         self.follower.follow_seals(chain);
         self.tracker.undone.follow_seals(chain, &self.tracker.records);
         self.recovery = Recovery::update(self.recovery.take(), chain, &self.follower);
-        if self.recovery.is_some() {
-            self.recovering_at = self.basalt().height().unwrap_or_default();
+        if self.recovery.is_some()
+            && let Some(height) = self.basalt().height().filter(|&it| it != self.recovering_at)
+        {
+            self.recovering_at = height;
+            losses::RECOVERING_AT.put(&*self.store, &(), &height);
         }
     }
 

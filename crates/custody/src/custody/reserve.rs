@@ -43,14 +43,20 @@ impl Reserve<'_> {
         Some(self.custody.follower.books()?.balance(self.loss(chain)))
     }
 
-    /// The same for a client. `None` while it might count a deposit behind an undone handover as lost.
-    pub fn known_balance(self, chain: &Chain) -> Option<Balance> {
-        self.balance(chain).filter(|_| self.custody.has_looked_ahead(chain))
+    /// See [`Losses::stuck`](crate::Losses::stuck).
+    pub fn stuck(self, chain: &Chain) -> Sats {
+        self.custody.stuck(chain)
     }
 
-    /// The reserve, less what was paid to an old address and has not been swept. Only this much can pay fees.
+    /// The balance sheet for a client, whose reserve leaves out what is [stuck](Self::stuck). `None` while it might count a deposit behind an undone handover as lost.
+    pub fn known_balance(self, chain: &Chain) -> Option<Balance> {
+        let balance = self.balance(chain).filter(|_| self.custody.has_looked_ahead(chain))?;
+        Some(Balance { reserve: balance.reserve.saturating_sub(self.stuck(chain)), ..balance })
+    }
+
+    /// That reserve, less what was paid to an old address and has not been swept. Only this much can pay fees.
     pub fn secure(self, chain: &Chain) -> Option<Sats> {
-        Some(self.custody.follower.books()?.secure_reserve(self.loss(chain)))
+        Some(self.custody.follower.books()?.secure_reserve(self.loss(chain) + self.stuck(chain)))
     }
 
     /// What is left of the daily limit: for the fees of payouts, and for sweeps.

@@ -99,7 +99,6 @@ fn nodes_answer_again_after_every_disk_and_every_server_has_lost_an_undone_forwa
 }
 
 #[test]
-#[should_panic(expected = "the stuck deposit counts as repaid")]
 fn the_balance_sheet_counts_a_stuck_deposit_as_lost_too() {
     let (mut bench, _, before) = with_an_undone_deposit_at_a_silent_address();
     let shown = |bench: &Bench| {
@@ -116,4 +115,22 @@ fn the_balance_sheet_counts_a_stuck_deposit_as_lost_too() {
         while_it_may_be_swept,
         "the stuck deposit counts as repaid"
     );
+    assert_eq!(bench.witness().reserve().stuck(&bench.chain), before.loss);
+}
+
+#[test]
+fn a_long_halt_does_not_make_a_deposit_stuck_even_at_a_node_that_has_restarted() {
+    let (mut bench, _, before) = with_an_undone_deposit_at_a_silent_address();
+    bench.mine_slowly(BURIED_DEPTH);
+    lose_a_deposit(&mut bench, COIN / 100);
+    bench.mine_slowly(4 * BURIED_DEPTH);
+    bench.save(&[]);
+    bench.run(Millis(1_000));
+
+    bench.restart_all(store::MemoryStore::after_crash);
+    bench.run(Millis(1_000));
+    assert_eq!(losses(&bench).stuck, Sats::ZERO, "the halt is taken for silence");
+
+    bench.mine_slowly(4 * BURIED_DEPTH);
+    assert_eq!(losses(&bench).stuck, before.loss);
 }

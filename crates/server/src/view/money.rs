@@ -77,6 +77,7 @@ impl View<'_> {
             owed: balance.owed + balance.uncredited,
             reserve: balance.reserve,
             secure_reserve: self.custody.reserve().secure(self.chain)?,
+            stuck: self.custody.reserve().stuck(self.chain),
             fee_outputs: balance.fee_outputs,
             market_rate: self.custody.basalt().market_rate(),
             deposit_fee: self.custody.basalt().baton()?.prices.deposit_fee,

@@ -123,7 +123,7 @@ async fn compare(
         (signed, unnamed) = (Some(WhoSigned { entries, totals }), finding);
     }
 
-    let stolen = sources.find_stolen(replay.sighted_payments(&later), &later).await?;
+    let stolen = sources.find_stolen(&replay, &later).await?;
     let theft = later.theft().or(stolen);
     let rescan = sources.read_again(replay.rescan_for(history)).await?;
     sources.progress.finish_and_clear();

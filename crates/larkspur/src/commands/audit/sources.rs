@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use api::{Client, PageQuery};
-use audit::{Departure, Finding, Replay, SightedPayments, Signed, SignerLog, VaultHistory};
+use audit::{Departure, DepositPayments, Finding, Replay, Signed, SignerLog, VaultHistory};
 use bitcoin::BlockHash;
 use books::basalt::BasaltBlock;
 use books::rescan::Rescan;
@@ -90,16 +90,28 @@ impl Sources {
         Ok(log.finish())
     }
 
-    /// Reads the blocks of `history` again, and returns the first theft of one of `payments`.
+    /// A theft from one of the deposit addresses that `replay` knows.
     pub(super) async fn find_stolen(
         &self,
-        mut payments: SightedPayments<'_>,
+        replay: &Replay,
+        history: &VaultHistory,
+    ) -> anyhow::Result<Option<Finding>> {
+        self.progress.set_message("deriving the deposit addresses");
+        for payments in replay.deposit_payments(history) {
+            if let Some(theft) = self.follow(payments, history).await? {
+                return Ok(Some(theft));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads the blocks of `history` again, and returns the first theft of one of `payments`.
+    async fn follow(
+        &self,
+        mut payments: DepositPayments<'_>,
         history: &VaultHistory,
     ) -> anyhow::Result<Option<Finding>> {
         for (height, hash) in history.blocks() {
-            if payments.is_done() {
-                break;
-            }
             let block = self.block_again(height).await?;
             anyhow::ensure!(block.hash == hash, Finding::BasaltMoved);
             let verdict = match payments.connect_block(&block) {

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use audit::{Finding, Report, Signed, SignerTotal};
 use chain::Genesis;
-use primitives::Bech32Key;
+use primitives::{Bech32Key, Sats};
 use serde_json::json;
 use vault::{Tier, Vault};
 
@@ -70,6 +70,12 @@ fn warnings(report: &Report, vaults: &[Vault]) -> Vec<String> {
         );
         warnings.push(warning);
     }
+    if report.stuck > Sats::ZERO {
+        warnings.push(format!(
+            "{} of undone deposits is stuck at an old address, and is left out of the reserve. Unless signing has only just resumed, its signers may be gone. `larkspur recover` shows what the vault then lacks.",
+            Amount(report.stuck)
+        ));
+    }
     warnings
 }
 
@@ -132,6 +138,7 @@ pub(super) fn show(
         ("owed", Amount(report.owed).to_string()),
         ("reserve", Amount(report.reserve).to_string()),
     ]);
+    rows.extend((report.stuck > Sats::ZERO).then(|| ("stuck", Amount(report.stuck).to_string())));
     rows.extend(audit::NOT_COVERED.map(|loss| ("not covered", loss.into())));
     let passed =
         "\nPassed: every payment is the recorded one, once and in order, and the money is all there.";
