@@ -107,6 +107,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 
 - [who-can-sign](who-can-sign.md): how a device learns which signers cannot sign and why, also beside release 0.3.0, and that elections go unseated.
 - [daemon](daemon.md): a signer's binary with no attack code in it, and a credential for every control.
+- [five-crates-for-custody](five-crates-for-custody.md): where the books, the policy, signing and the search for deposits were cut apart.
 - [operators](operators.md): a port for health checks, a node's role, names for the devices, and what following the runbook found.
 - [bitcoin-core](bitcoin-core.md): what a node assumes about its server, and how it checks that.
 - [basalt-failover](basalt-failover.md): several Basalt servers for one node.
