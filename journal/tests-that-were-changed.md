@@ -425,7 +425,7 @@ Someone who wrote none of these changes read every test and judge that lost or c
 | A stuck deposit in the audit (49d24cbb) | Its fix was undone, and two tests went with it. The balance sheet's test is an expected failure again, with its stricter demand. The audit's half of that bug has no test of its own. |
 | A higher fee beside a held payment (592e6d06) | A rerun that names no fee now keeps its old offer where it was refused, and the test demands that. **It had dropped the rerun with the same low fee,** which we put back. The tests of lists only gain cases. |
 
-## From 88e561aa to 368628ec
+## From 88e561aa to b2a20285
 
 Someone who wrote none of these changes read each change to the three judges, the attacks, the simulation's own code and the list of promises. No scenario lost a line.
 Of the Rust tests, the reader compared the names of those that were deleted with their successors, and read only a few bodies. The golden data were not compared.
@@ -448,7 +448,17 @@ Of the Rust tests, the reader compared the names of those that were deleted with
 | The hostile peer that answers `/meshsub/1.3.0` | As strict. It only accepts the node's own stream, and its attacks still go by 1.1.0. The fuzzer now opens with 1.3.0, and no longer with the 1.2.0 that release 0.3.0 speaks. |
 | The tests of our own Noise | They went with that code. The test of a malformed payload on a real node stays. |
 | The simulation's operators | **They can hide a little more.** They now force an override that a device which is ahead has held up for 10 s. They still name the true newest seal, so only the stories in `overriding.rs` try a wrong name. |
+| The conditions of a schema in `answers_match_openapi` | As strict. The only condition is in a signed request, whose own list of fields is still closed. |
+| The wallet's cancellations in `only_signed` | As strict. The harness reads them from the same file, but earlier. |
+| `wallet_once`, for promises 84 and 222 to 224 | The judge is unchanged. Its clients no longer run a payment without a reference on a second machine with any hope of paying it, since the wallet refuses that. `--new` on a second machine pays twice, as promise 319 says. |
 | The expected failures about false branches | Several became one, about a false deposit. The lasting halt that a longer false branch causes on a network without a block key is still a risk, and no longer has a test of its own. |
 
 The harness itself had two slips. It gave `--new` to the wallets of releases, which refuse that flag, so the act `upgrade` would have lost their payments without a reference. It also waited in vain for ids of three bare counts at the end of each run.
 The judge's own tests now also demand that each test which a promise names is in its file.
+
+The harness then made short runs on a development build of afecb0c6. These are their first verdicts. **Nobody has run a whole check.**
+
+| Seed | Acts | Verdict |
+|---|---|---|
+| 401 | `restored_quorum`, `restored_wallet`, `deep_reorg` and `dear_market` | None broken or undecided. 123 promises held wholly or in part, and 69 were not exercised. All 22 faults that were planted for events, formats, boundaries and dear markets were caught. |
+| 402 | `upgrade` from release 0.1.0, `separate_signers`, `other_machine`, `awaited_deposit` and `amendment` | None broken or undecided. 129 held wholly or in part, and 63 were not exercised. |
