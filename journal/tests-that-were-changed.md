@@ -462,3 +462,8 @@ The harness then made short runs on a development build of afecb0c6. These are t
 |---|---|---|
 | 401 | `restored_quorum`, `restored_wallet`, `deep_reorg` and `dear_market` | None broken or undecided. 123 promises held wholly or in part, and 69 were not exercised. All 22 faults that were planted for events, formats, boundaries and dear markets were caught. |
 | 402 | `upgrade` from release 0.1.0, `separate_signers`, `other_machine`, `awaited_deposit` and `amendment` | None broken or undecided. 129 held wholly or in part, and 63 were not exercised. |
+| 403 | `operators_pause`, `tight_limit`, `hostile_minority` and `robbery` | **Promises 130 and 264 broken,** by 36 of 63 answers in `pause_lasts`. 127 held wholly or in part, and 63 were not exercised. |
+
+In the last run, each pause stated an end 2.4 to 2.7 s too late, where the judge allows one second. That is how long the nodes had run before genesis's `start_ms`.
+`by_the_chain` in `replica/src/clock.rs` starts at the first block's time even while that is in the future, and then gains steady time, so it stays that far ahead until a restart. `until_ms` follows from it.
+By the code, the pause itself still ends on time, since its steady time is counted too. That file is the same in release 0.3.0, and a whole check restarts every node before it pauses one. The bug is open, and the judge is unchanged.
