@@ -347,7 +347,8 @@ async fn perform(wallet: Wallet, command: Command) -> anyhow::Result<()> {
         Command::Balance { account } => wallet.balance(account).await,
         Command::Quote { amount, address } => wallet.quote(amount, address).await,
         Command::Withdraw { amount, address, max_fee, options } => {
-            wallet.withdraw(amount, &address, max_fee, options.checked()?).await
+            // The address is decoded here: a node must have no say in who is paid.
+            wallet.withdraw(amount, address.parse()?, max_fee, options.checked()?).await
         }
         Command::Transfer { amount, account, options } => {
             wallet.transfer(amount, account.0, options.checked()?).await

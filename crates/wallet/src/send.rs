@@ -41,12 +41,10 @@ impl Wallet {
     pub(super) async fn withdraw(
         &self,
         how_much: HowMuch,
-        address: &str,
+        to: api::Recipient,
         max_fee: Option<Amount>,
         options: Options,
     ) -> anyhow::Result<()> {
-        // The address is decoded here: a node must have no say in who is paid.
-        let to: api::Recipient = address.parse()?;
         check_link(&to, if let HowMuch::Exactly(Amount(amount)) = how_much { Some(amount) } else { None })?;
         let script = to.script;
         Payee::Address(&script).check()?;
