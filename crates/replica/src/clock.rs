@@ -53,6 +53,8 @@ pub(crate) struct Clock {
     latest_tip: Millis,
     /// The time that the chain shows: that of a tip, plus the steady time since.
     by_the_chain: Millis,
+    /// The network's start, which is the time of genesis however early a node starts.
+    start: Millis,
     /// The steady time at which the ceilings held.
     at: Millis,
     /// Whether Basalt's time has about reached the wall clock's.
@@ -75,6 +77,7 @@ impl Clock {
             first_tip: tip,
             latest_tip: Millis::ZERO,
             by_the_chain: Millis::ZERO,
+            start: genesis.start_ms,
             at: now.steady,
             is_borne_out: false,
             is_in_doubt: false,
@@ -94,7 +97,9 @@ impl Clock {
         self.credible =
             self.credible.map(|it| (it + gain).max(after_the_seal).max(self.basalt_time + self.slack));
         self.is_borne_out = now.wall <= self.basalt_time + self.slack;
-        self.by_the_chain = (self.by_the_chain + now.steady.since(self.at)).max(tip).max(sealed);
+        let has_started = tip > self.start || now.wall > self.start;
+        let passed = if has_started { now.steady.since(self.at) } else { Millis::ZERO };
+        self.by_the_chain = (self.by_the_chain + passed).max(tip).max(sealed);
         self.at = now.steady;
         let doubt = now.wall.since(self.ceiling);
         let was_in_doubt = std::mem::replace(&mut self.is_in_doubt, doubt > Millis::ZERO);
@@ -154,5 +159,26 @@ impl Clock {
     /// The time whose tickets the node's rigs draw.
     pub(crate) fn for_mining(&self, now: Now) -> Now {
         Now { wall: self.believed(now).wall.min(self.mining_ceiling).max(self.floor(now)), ..now }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chain::testing::Network;
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_waited_for_the_networks_start_does_not_add_that_wait_to_the_chains_time() {
+        let mut genesis = Genesis::clone(&Network::default().genesis);
+        genesis.start_ms = Millis(1_000_000);
+        let (tip, start) = (genesis.header(), genesis.start_ms);
+        let at = |second: u64| Now { wall: Millis((900 + second) * 1_000), steady: Millis(second * 1_000) };
+        let mut clock = Clock::new(at(0), &genesis, tip, true);
+
+        (0..=130).for_each(|second| clock.advance(at(second), start, start));
+
+        let BelievedTime { earliest, latest, .. } = clock.bounds(at(130));
+        assert_eq!((earliest, latest), (at(130).wall, at(130).wall));
     }
 }
