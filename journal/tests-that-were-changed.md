@@ -467,3 +467,5 @@ The harness then made short runs on a development build of afecb0c6. These are t
 In the last run, each pause stated an end 2.4 to 2.7 s too late, where the judge allows one second. That is how long the nodes had run before genesis's `start_ms`.
 `by_the_chain` in `replica/src/clock.rs` starts at the first block's time even while that is in the future, and then gains steady time, so it stays that far ahead until a restart. `until_ms` follows from it.
 By the code, the pause itself still ends on time, since its steady time is counted too. That file is the same in release 0.3.0, and a whole check restarts every node before it pauses one. The bug is open, and the judge is unchanged.
+
+The pause that was stated too late has since been mended: no chain time passes before the network starts. A unit test of the clock failed without that. The act was not played again.
