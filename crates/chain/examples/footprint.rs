@@ -93,6 +93,10 @@ impl Store for Metered {
         self.sync()
     }
 
+    fn shelf(&self) -> store::SharedShelf {
+        self.inner.shelf()
+    }
+
     fn fail(&self, error: StoreError) {
         self.inner.fail(error);
     }

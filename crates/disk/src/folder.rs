@@ -44,6 +44,20 @@ impl Folder {
         self.sync()
     }
 
+    /// Adds a file durably and in one step, by way of the name `temporary`.
+    pub(super) fn add(&self, name: &str, temporary: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut file = self.file(temporary, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
+        file.write_all(bytes)?;
+        sync::data(&file)?;
+        rustix::fs::renameat(&self.0, temporary, &self.0, name)?;
+        self.sync()
+    }
+
+    pub(super) fn names(&self) -> io::Result<Vec<String>> {
+        let entries = rustix::fs::Dir::read_from(&self.0)?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
     pub(super) fn remove(&self, name: &str) -> io::Result<()> {
         Ok(rustix::fs::unlinkat(&self.0, name, AtFlags::empty())?)
     }

@@ -18,6 +18,7 @@ mod scrub;
 mod segment;
 #[cfg(feature = "faults")]
 mod shared;
+mod shelf;
 pub mod sync;
 mod timeouts;
 mod tree;

@@ -5,14 +5,15 @@ use std::mem::take;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use store::{PendingSync, SharedStore, Store, StoreError};
+use store::{PendingSync, SharedShelf, SharedStore, Store, StoreError};
 
 use super::archive::{Archive, BACKLOG_BYTES};
-use super::folder::disk;
+use super::folder::{Folder, disk};
 use super::layers::Frozen;
 use super::log::{self, LOG, Log, Place};
 use super::rows::{Entry, Rows};
 use super::scrub::Scrubber;
+use super::shelf::DiskShelf;
 use super::writes::Overlay;
 use crate::timeouts;
 
@@ -28,6 +29,7 @@ pub struct DiskStore {
     newest: Arc<Mutex<Newest>>,
     own_syncs: Syncer,
     pending_syncs: Arc<Syncer>,
+    shelf: Arc<DiskShelf>,
     _scrubber: Scrubber,
 }
 
@@ -66,7 +68,8 @@ impl DiskStore {
         let newest = Arc::new(Mutex::new(Newest { overlay, unlogged_bytes, log, start, gap: start }));
         let (own_syncs, pending_syncs) = (syncer(&newest)?, syncer(&newest)?.into());
         let _scrubber = Scrubber::start(&archive, timeouts::SCRUB).map_err(disk)?;
-        let store = Self { own_syncs, pending_syncs, newest, archive, _scrubber };
+        let shelf = DiskShelf::new(Folder::open(directory).map_err(disk)?, archive.failure.clone()).into();
+        let store = Self { own_syncs, pending_syncs, newest, archive, shelf, _scrubber };
         store.archive.freeze(Frozen { writes, bytes: 0 }, start)?;
         store.archive.wait_until_saved(start)?;
         lock(&store.newest).log.mark_durable(start)?;
@@ -104,6 +107,7 @@ impl DiskStore {
             layers: self.archive.layers(),
             overlay: newest.overlay.writes(only).clone(),
             failure: self.archive.failure.clone(),
+            shelf: self.shelf.clone(),
         }
     }
 }
@@ -174,6 +178,10 @@ impl Store for DiskStore {
         lock(&self.newest).unlogged_bytes > BACKLOG_BYTES
     }
 
+    fn shelf(&self) -> SharedShelf {
+        self.shelf.clone()
+    }
+
     fn fail(&self, error: StoreError) {
         self.archive.failure.latch(error);
     }
@@ -188,6 +196,7 @@ impl Drop for DiskStore {
     fn drop(&mut self) {
         self.fail(StoreError::Disk("the store is closed".into()));
         self.archive.wait_until_idle();
+        self.shelf.wait_until_idle();
         drop(lock(&self.pending_syncs.log));
     }
 }

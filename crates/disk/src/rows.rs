@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use store::{SharedStore, Store, StoreError};
+use store::{SharedShelf, SharedStore, Store, StoreError};
 
 use super::folder::Failure;
 use super::layers::Layers;
@@ -20,6 +20,7 @@ pub(super) struct Rows {
     pub(super) layers: Arc<Layers>,
     pub(super) overlay: Writes,
     pub(super) failure: Failure,
+    pub(super) shelf: SharedShelf,
 }
 
 impl Rows {
@@ -79,6 +80,10 @@ impl Store for Rows {
 
     fn snapshot(&self) -> SharedStore {
         Arc::new(self.clone())
+    }
+
+    fn shelf(&self) -> SharedShelf {
+        self.shelf.clone()
     }
 
     fn fail(&self, error: StoreError) {

@@ -6,13 +6,13 @@ use std::{fs, io};
 use super::directory::STORE;
 use super::file::EXTENSION;
 
-/// Gives the data directory `to` a copy of the store in `from` that takes almost no room. Segments never change, so links will do.
+/// Gives the data directory `to` a copy of the store in `from` that takes almost no room. Segments and chunks never change, so links will do.
 pub fn share(from: &Path, to: &Path) -> io::Result<()> {
     let (from, to) = (from.join(STORE), to.join(STORE));
     fs::create_dir_all(&to)?;
     for file in fs::read_dir(&from)? {
         let name = file?.file_name();
-        if name.to_string_lossy().ends_with(EXTENSION) {
+        if [EXTENSION, super::shelf::EXTENSION].iter().any(|it| name.to_string_lossy().ends_with(it)) {
             fs::hard_link(from.join(&name), to.join(&name))?;
         } else {
             fs::copy(from.join(&name), to.join(&name))?;

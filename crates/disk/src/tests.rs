@@ -830,3 +830,20 @@ fn a_step_that_wrote_to_several_tables_is_lost_whole_wherever_its_record_is_torn
         assert!(TABLES.iter().all(|table| store.get(table, &[1]) == Some(vec![value])), "byte {cut}");
     }
 }
+
+#[test]
+fn the_shelf_outlasts_a_kill_without_a_sync_and_a_closed_store_leaves_it_alone() {
+    let directory = TempDir::new().unwrap();
+    let store = DiskStore::open(directory.path()).unwrap();
+    let (shelf, [kept, removed]) = (store.snapshot().shelf(), [1, 2].map(|it| primitives::Digest([it; 32])));
+    shelf.put(kept, b"kept").unwrap();
+    shelf.put(removed, b"removed").unwrap();
+    shelf.remove(removed);
+    drop(store);
+    shelf.remove(kept);
+    assert!(shelf.put(removed, b"late").is_err());
+
+    let copy = after_kill(&directory);
+    let store = DiskStore::open(copy.path()).unwrap();
+    assert_eq!((store.shelf().names(), store.shelf().get(kept)), (vec![kept], Some(b"kept".to_vec())));
+}

@@ -105,6 +105,10 @@ impl Store for Counted {
         self.0.snapshot()
     }
 
+    fn shelf(&self) -> store::SharedShelf {
+        self.0.shelf()
+    }
+
     fn fail(&self, error: StoreError) {
         self.0.fail(error);
     }
