@@ -1,20 +1,17 @@
 //! A receipt: the proof that one Basalt output paid one request, for someone who trusts only genesis and one Basalt block.
 //!
-//! The trusted block's ancestors show which transactions were mined, and the [walk](crate::walk) shows which of those are the vault's payouts.
+//! The trusted block's ancestors show which transactions were mined, and the [walk](books::walk) shows which of those are the vault's payouts.
 //! A payout names a Larkspur block, whose ancestors give the request its number, and that number gives the output.
 //! No signature of the vault is read, because replaced payouts are signed too. Nor is Basalt's work, for which the trusted block vouches.
 
-use bitcoin::consensus::{Decodable, Encodable};
-use bitcoin::merkle_tree::PartialMerkleTree;
-use bitcoin::{Block, BlockHash, OutPoint, ScriptBuf, Transaction, TxOut, Witness, block};
-use books::commitment::Commitment;
+use bitcoin::{BlockHash, OutPoint, ScriptBuf, Transaction, TxOut, block};
 use books::records::PayoutRecord;
+use books::step::{Raw, Step};
+use books::walk::{NotGenuine, Passed, Walk};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Action, Body, Genesis, Header, Reference, Request};
 use primitives::{BasaltHeight, BlockId, GenesisHash, Height, Key, RequestId, Sats, Seq};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use crate::walk::{NotGenuine, Passed, Walk};
 
 /// The version of the receipts that this build writes and reads.
 pub const RECEIPT_VERSION: u32 = 1;
@@ -39,22 +36,6 @@ pub struct Receipt {
     pub walk: Vec<Step>,
     /// The headers of Basalt's blocks, from the one after the block that genesis names.
     pub basalt_headers: Vec<Raw<block::Header>>,
-}
-
-/// A payout, and the proof that it was mined.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Step {
-    /// The height of its block.
-    pub height: BasaltHeight,
-    /// The payout, which needs no witnesses.
-    pub payout: Raw<Transaction>,
-    /// The payout before it, unless that is the step before.
-    pub parent: Option<Raw<Transaction>>,
-    /// The block's coinbase. It fixes the depth of the Merkle tree, in which a mined transaction of 64 bytes could pass for a branch.
-    pub coinbase: Raw<Transaction>,
-    /// The Merkle branches of the coinbase and the payout.
-    pub proof: Raw<PartialMerkleTree>,
 }
 
 /// What a receipt proves.
@@ -129,7 +110,7 @@ impl Receipt {
         let mut last = None;
         for step @ &Step { height, .. } in &self.walk {
             let place = height.0.checked_sub(genesis.basalt.height.0).and_then(|it| it.checked_sub(1));
-            if !place.and_then(|it| headers.get(it as usize)).is_some_and(|it| step.is_in(&it.0)) {
+            if !place.and_then(|it| headers.get(it as usize)).is_some_and(|it| step.is_in(it.0.merkle_root)) {
                 return Err(Unproven::NotMined(height));
             }
             let passed = walk.pass(height, &step.payout.0, step.parent.as_ref().map(|it| &it.0));
@@ -186,65 +167,6 @@ impl Receipt {
         let (from_end, request) = (1..).zip(newest_first).find(|(_, it)| it.id() == self.request)?;
         request.clone().check(self.genesis).ok()?;
         Some((Seq(header.withdrawals.0.checked_sub(from_end)?), request.clone()))
-    }
-}
-
-impl Step {
-    /// The step for `payout`, which is in `block`. `None` if that block is empty.
-    pub fn new(
-        height: BasaltHeight,
-        block: &Block,
-        payout: &Transaction,
-        parent: Option<&Transaction>,
-    ) -> Option<Self> {
-        let (coinbase, txid) = (Raw::without_witnesses(block.coinbase()?), payout.compute_txid());
-        let txids = Vec::from_iter(block.txdata.iter().map(Transaction::compute_txid));
-        let matches = Vec::from_iter(txids.iter().enumerate().map(|(place, &it)| place == 0 || it == txid));
-        let proof = Raw(PartialMerkleTree::from_txids(&txids, &matches));
-        let (payout, parent) = (Raw::without_witnesses(payout), parent.map(Raw::without_witnesses));
-        Some(Self { height, payout, parent, coinbase, proof })
-    }
-
-    /// The height of the Larkspur block that its payout names.
-    pub fn relies_on(&self) -> Option<Height> {
-        Commitment::among(&self.payout.0.output).map(|it| it.relies_on.height)
-    }
-
-    fn is_in(&self, block: &block::Header) -> bool {
-        let (mut txids, mut places) = (Vec::new(), Vec::new());
-        self.proof.0.extract_matches(&mut txids, &mut places) == Ok(block.merkle_root)
-            && self.coinbase.0.is_coinbase()
-            && places.first() == Some(&0)
-            && txids == [self.coinbase.0.compute_txid(), self.payout.0.compute_txid()]
-    }
-}
-
-/// Something of Basalt's, written in hex as Bitcoin encodes it.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Raw<T>(pub T);
-
-impl<T: Encodable> Serialize for Raw<T> {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        hex::serialize(bitcoin::consensus::serialize(&self.0), to)
-    }
-}
-
-/// `bitcoin`'s own adapter for serde panics on a value that is cut short.
-impl<'de, T: Decodable> Deserialize<'de> for Raw<T> {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let bytes: Vec<u8> = hex::deserialize(from)?;
-        bitcoin::consensus::deserialize(&bytes).map(Self).map_err(|_| {
-            serde::de::Error::custom("a Basalt transaction, header or proof is cut short or damaged")
-        })
-    }
-}
-
-impl Raw<Transaction> {
-    /// All of `tx` that its id covers.
-    pub fn without_witnesses(tx: &Transaction) -> Self {
-        let mut tx = tx.clone();
-        tx.input.iter_mut().for_each(|input| input.witness = Witness::new());
-        Self(tx)
     }
 }
 

@@ -4,19 +4,22 @@
 //! only if it spends the last genuine baton, or spends from that baton's address while its signers still had to guard their keys.
 //! Honest signers put a commitment in nothing but a payout, and a later buyer of their keys cannot put a transaction into an old block.
 
-use std::iter;
 use std::ops::Range;
+use std::{io, iter};
 
 use bitcoin::{OutPoint, Script, ScriptBuf, Transaction};
-use books::coins::{FORWARDING_SETS, GUARD_KEYS_BLOCKS};
-use books::commitment::{Commitment, Handover};
+use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Genesis;
-use primitives::{BasaltHeight, BlockId, Epoch, Seq};
+use primitives::{BasaltHeight, BlockId, Epoch, Seq, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::coins::{FORWARDING_SETS, GUARD_KEYS_BLOCKS};
+use crate::commitment::{Commitment, Handover};
+
 /// How far a walk has come. The caller must know that each payout which it passes was mined at the height that it gives.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Walk {
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
     baton: OutPoint,
     /// The height of the block that holds it.
     height: BasaltHeight,
@@ -24,6 +27,7 @@ pub struct Walk {
     /// The epoch of the baton's address.
     holder: Epoch,
     /// The newest sets that may have taken office, oldest first, with their addresses where a handover has shown them. The last is the baton's.
+    #[borsh(serialize_with = "write_addresses", deserialize_with = "read_addresses")]
     addresses: Vec<Option<ScriptBuf>>,
 }
 
@@ -53,9 +57,14 @@ pub enum NotGenuine {
 impl Walk {
     /// Starts at the baton that `genesis` names, if `founding` is the transaction that made it.
     pub fn start(genesis: &Genesis, founding: &Transaction) -> Option<Self> {
+        let address = script_at(founding, genesis.basalt.baton)?.into();
+        Some(Self { addresses: vec![Some(address)], ..Self::from_genesis(genesis) })
+    }
+
+    /// The same without that transaction, which a pruned server lacks. The first payout that it passes must then spend that very baton.
+    pub fn from_genesis(genesis: &Genesis) -> Self {
         let (baton, height) = (genesis.basalt.baton, genesis.basalt.height);
-        let address = script_at(founding, baton)?.into();
-        Some(Self { baton, height, paid: Seq::ZERO, holder: Epoch::ZERO, addresses: vec![Some(address)] })
+        Self { baton, height, paid: Seq::ZERO, holder: Epoch::ZERO, addresses: vec![None] }
     }
 
     /// Moves on to the baton that `payout` makes. Unless it spends this walk's own baton, it needs the `parent` of its first input.
@@ -124,6 +133,16 @@ impl Walk {
         self.height
     }
 
+    /// The epoch of the baton's address.
+    pub fn holder(&self) -> Epoch {
+        self.holder
+    }
+
+    /// Whether a payout that spends the first output of `tx` could be jumped to, with `tx` as its parent.
+    pub fn may_jump_from(&self, tx: &Transaction) -> bool {
+        Self::may_pass(tx) && tx.output.first().is_some_and(|it| Some(&*it.script_pubkey) == self.address())
+    }
+
     fn address(&self) -> Option<&Script> {
         self.addresses.last()?.as_deref()
     }
@@ -138,4 +157,14 @@ impl Walk {
 fn script_at(tx: &Transaction, output: OutPoint) -> Option<&Script> {
     let made = tx.output.get(output.vout as usize).filter(|_| tx.compute_txid() == output.txid);
     made.map(|it| it.script_pubkey.as_script())
+}
+
+fn write_addresses(addresses: &[Option<ScriptBuf>], writer: &mut impl io::Write) -> io::Result<()> {
+    let scripts = Vec::from_iter(addresses.iter().map(|it| it.as_deref().map(Script::as_bytes)));
+    BorshSerialize::serialize(&scripts, writer)
+}
+
+fn read_addresses(reader: &mut impl io::Read) -> io::Result<Vec<Option<ScriptBuf>>> {
+    let scripts = codec::bounded::<FORWARDING_SETS, Option<Vec<u8>>, _>(reader)?;
+    Ok(scripts.into_iter().map(|it| it.map(ScriptBuf::from_bytes)).collect())
 }
