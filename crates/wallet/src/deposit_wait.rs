@@ -1,6 +1,6 @@
 //! Waiting until a deposit is saved. A payment does not say who made it, so the owner names its transaction or its amount.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use api::{ClientError, Deposit, DepositState, ErrorCode, PageQuery, SyncState};
@@ -52,16 +52,20 @@ impl Wallet {
         }
     }
 
-    /// Follows every payment of at least `least` that is on its way or is mined from now on, until one of them is saved. It fails once
-    /// all that are left have been reclaimed or lost.
+    /// Follows every payment of at least `least` that is on its way or is mined from now on, until one of them is saved. Of several,
+    /// it reports the earliest. It fails once all that are left have been reclaimed or lost.
     pub(super) async fn await_deposit(&self, account: Key, least: Sats) -> anyhow::Result<()> {
         let (mut progress, mut first) = (Progress::new(), None);
-        let (mut followed, mut too_small) = (BTreeSet::new(), BTreeSet::new());
+        let (mut followed, mut too_small) = (Vec::new(), BTreeSet::new());
         loop {
             let look = async {
-                for it in self.new_deposits(account, &mut first).await? {
+                let mut new = self.new_deposits(account, &mut first).await?;
+                new.sort_by_key(|it| (it.basalt_height.is_none(), it.basalt_height));
+                for it in new {
                     if size(&it) >= least {
-                        followed.insert(it.txid);
+                        if !followed.contains(&it.txid) {
+                            followed.push(it.txid);
+                        }
                     } else if too_small.insert((it.txid, it.vout)) {
                         progress.say(format!(
                             "passing over {}, which pays only {}",
@@ -75,9 +79,9 @@ impl Wallet {
             match look.await {
                 Ok(deposits) => {
                     let is_saved = |it: &Deposit| it.state == DepositState::Saved;
-                    let saved = deposits.values().find(|it| it.iter().all(is_saved));
-                    let moving = deposits.values().flatten().find(|it| !has_stopped(it));
-                    if let Some(ended) = saved.or(deposits.values().next().filter(|_| moving.is_none()))
+                    let saved = deposits.iter().find(|it| it.iter().all(is_saved));
+                    let moving = deposits.iter().flatten().find(|it| !has_stopped(it));
+                    if let Some(ended) = saved.or(deposits.first().filter(|_| moving.is_none()))
                         && let Some(txid) = ended.first().map(|it| it.txid)
                     {
                         drop(progress);
@@ -92,23 +96,24 @@ impl Wallet {
         }
     }
 
-    /// The account's deposits of at least `least` in those of these transactions that are still mined.
+    /// The account's deposits of at least `least` in those of these transactions that are still mined, in the same order.
     async fn deposits_in(
         &self,
-        txids: &BTreeSet<Txid>,
+        txids: &[Txid],
         account: Key,
         least: Sats,
-    ) -> Result<BTreeMap<Txid, Vec<Deposit>>, ClientError> {
-        let mut found = BTreeMap::<_, Vec<_>>::new();
-        for &txid in txids {
+    ) -> Result<Vec<Vec<Deposit>>, ClientError> {
+        let mut found = Vec::new();
+        // The latest is read first, or a seal between two reads would show it as saved before an earlier one.
+        for &txid in txids.iter().rev() {
             let deposits = match self.node.deposits(txid).await {
                 Err(error) if error.code() == Some(ErrorCode::NotFound) => continue,
                 deposits => deposits?,
             };
             let is_wanted = |it: &Deposit| it.account.is_some_and(|it| it.0 == account) && size(it) >= least;
-            deposits.into_iter().filter(is_wanted).for_each(|it| found.entry(txid).or_default().push(it));
+            found.push(Vec::from_iter(deposits.into_iter().filter(is_wanted)));
         }
-        Ok(found)
+        Ok(found.into_iter().rev().filter(|it| !it.is_empty()).collect())
     }
 
     /// Looks once for the deposits that are on their way, or are new since the `first` look.

@@ -78,6 +78,43 @@ async fn a_program_that_waits_once_for_each_deposit_is_told_of_the_smaller_one_f
     assert_eq!(told.unwrap()["txid"], json!(first));
 }
 
+/// The proxy holds back each payment until all are saved, so only the wallet's choice decides.
+#[tokio::test]
+async fn of_payments_that_are_saved_at_once_the_wait_reports_the_earliest() {
+    const PAYMENTS: usize = 8;
+    let network = with_basalt_paused().await;
+    let node = network.client("device-1");
+    let to = address(&node, network.key("wallet"), None).await.script;
+    let (release, released) = tokio::sync::watch::channel(false);
+    let (follows, mut followed) = tokio::sync::watch::channel(BTreeSet::new());
+    let hold = move |path: &str, _, answer: &mut Value| {
+        let Some(txid) = path.strip_prefix("/v1/deposits/") else { return };
+        let is_held = !*released.borrow();
+        for it in answer.as_array_mut().into_iter().flatten().filter(|_| is_held) {
+            it["state"] = "received".into();
+        }
+        follows.send_modify(|all| _ = all.insert(txid.to_owned()));
+    };
+    let mut waiting =
+        start_waiting(&network, &proxy::start(network.operator_url("device-1"), hold).await).await;
+    let mut txids = Vec::new();
+    for _ in 0..PAYMENTS {
+        let txid = pay(&network, &[(&to, COIN)]).await;
+        network.basalt().mine(1).await.unwrap();
+        followed.wait_for(|all| all.contains(&txid.to_string())).await.unwrap();
+        txids.push(txid);
+    }
+    network.basalt().resume().await.unwrap();
+    for &txid in &txids {
+        reaches(&node, txid, DepositState::Saved).await;
+    }
+
+    release.send_replace(true);
+
+    let (has_succeeded, said) = (waiting.succeeds().await, network.read("waiting.log"));
+    assert!(has_succeeded && said.contains(&format!("{}, output", txids[0])), "{said}");
+}
+
 /// The proxy plays a forward that never comes.
 #[tokio::test]
 async fn a_strangers_smaller_payment_that_is_late_does_not_prolong_the_wait() {
