@@ -8,6 +8,7 @@ use std::io;
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Script, ScriptBuf, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{Arrival, Payment};
 use hashbrown::HashTable;
 use itertools::Itertools;
 use primitives::{BasaltHeight, Key, Sats, codec};
@@ -49,9 +50,8 @@ impl From<&Vault> for Address {
 }
 
 /// An unspent output.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Coin {
-    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
     pub outpoint: OutPoint,
     pub address: Address,
     pub amount: Sats,
@@ -62,6 +62,35 @@ pub struct Coin {
     /// Whether a payout sent it here to pay for a sweep.
     pub(crate) fee_output: Option<FeeOutput>,
     pub(crate) is_connector: bool,
+    /// Whether a forward that spends it first may [name its payments](chain::ForwardMemo). That is so for a connector or a spare that
+    /// descends from a payout, or a genesis, whose rules allow it. It stays so, because a forward can be kept back.
+    pub(crate) names_payments: bool,
+}
+
+/// The bits of a stored coin's last byte.
+const IS_CONNECTOR: u8 = 1;
+const NAMES_PAYMENTS: u8 = 2;
+
+impl BorshSerialize for Coin {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let bits =
+            u8::from(self.is_connector) * IS_CONNECTOR + u8::from(self.names_payments) * NAMES_PAYMENTS;
+        codec::write(&self.outpoint, writer)?;
+        (self.address, self.amount, &self.claims, self.surplus, self.fee_output, bits).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Coin {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let outpoint = codec::read(reader)?;
+        let (address, amount, claims, surplus, fee_output) = BorshDeserialize::deserialize_reader(reader)?;
+        let bits = u8::deserialize_reader(reader)?;
+        if bits & !(IS_CONNECTOR | NAMES_PAYMENTS) != 0 {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a coin of an unknown kind"));
+        }
+        let (is_connector, names_payments) = (bits & IS_CONNECTOR != 0, bits & NAMES_PAYMENTS != 0);
+        Ok(Self { outpoint, address, amount, claims, surplus, fee_output, is_connector, names_payments })
+    }
 }
 
 /// When a fee output was mined, and where its payout sent the baton.
@@ -81,21 +110,29 @@ pub struct Claim {
     pub amount: Sats,
     /// See [`chain::Credit::arrived_at`].
     pub arrived_at: Option<BasaltHeight>,
+    /// See [`chain::Credit::payment`].
+    pub payment: Option<Payment>,
 }
 
-/// A claim of the first rules keeps the bytes that the releases have stored.
+impl Claim {
+    /// See [`chain::Credit::origin`].
+    pub fn origin(&self) -> OutPoint {
+        self.payment.map_or(self.deposit, |payment| payment.outpoint)
+    }
+}
+
 impl BorshSerialize for Claim {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        codec::write_extended(&self.deposit, self.arrived_at.map(|it| it.0), writer)?;
+        Arrival(self.arrived_at, self.payment).write_after(&self.deposit, writer)?;
         (self.account, self.amount).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Claim {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (deposit, arrived_at) = codec::read_extended::<36, _, _>(reader)?;
+        let (deposit, Arrival(arrived_at, payment)) = Arrival::read_after(reader)?;
         let (account, amount) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { deposit, account, amount, arrived_at: arrived_at.map(BasaltHeight) })
+        Ok(Self { deposit, account, amount, arrived_at, payment })
     }
 }
 
@@ -110,6 +147,7 @@ impl Coin {
             surplus: Sats::ZERO,
             fee_output: None,
             is_connector: false,
+            names_payments: false,
         }
     }
 
@@ -251,7 +289,7 @@ impl Coins {
         })
     }
 
-    /// The coins that carry a claim or a surplus, the fee outputs, the connectors, and the few coins of over 42 BTC.
+    /// The coins that carry a claim or a surplus, the fee outputs, the connectors with their spares, and the few coins of over 42 BTC.
     pub(crate) fn special(&self) -> &BTreeMap<OutPoint, Coin> {
         &self.special
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Memo, Rules};
+use chain::{ForwardMemo, Memo, Rules};
 use primitives::Sats;
 
 use super::baton::SMALLEST_COIN;
@@ -87,6 +87,9 @@ pub(crate) fn coins_made(
     deposit_fee: Sats,
     rules: Rules,
 ) -> Vec<Coin> {
+    if let Some(coins) = forwarded(tx, spent, addresses) {
+        return coins;
+    }
     match swept(tx, spent, addresses) {
         Some(coin) => vec![coin],
         // Only signers can spend a coin of the vault. Their forward has taken its fee, within limits that today's fee may be above.
@@ -94,6 +97,37 @@ pub(crate) fn coins_made(
         None if !spent.is_empty() => paid(tx, addresses, Sats::ZERO, Rules::FIRST),
         None => paid(tx, addresses, deposit_fee, rules),
     }
+}
+
+/// The outputs of `tx`, if it is a forward that names its payments. The first backs them all, and if it cannot, nobody is credited.
+///
+/// What decides is the coin that it spends first, and not the height, since a reorg can mine a forward at any. No stranger can make such a
+/// coin. Nor does one exist before a payout has posted the rules, so until then these books agree with those of every older build.
+fn forwarded(tx: &BasaltTx, spent: &[Coin], addresses: &Addresses) -> Option<Vec<Coin>> {
+    naming_connector(tx, spent)?;
+    let memo = ForwardMemo::of(&tx.outputs)?;
+    let deposit = OutPoint::new(tx.txid, 0);
+    let claims = memo.payments(&tx.inputs)?.into_iter().map(|(account, payment)| Claim {
+        deposit,
+        account,
+        amount: payment.paid.saturating_sub(memo.charge),
+        arrived_at: None,
+        payment: Some(payment),
+    });
+    let claims = Vec::from_iter(claims.filter(|claim| claim.amount > Sats::ZERO));
+    let mut coins = unclaimed_outputs(tx, addresses);
+    if let Some(merged) = coins.first_mut().filter(|coin| coin.outpoint == deposit)
+        && claims.iter().map(|claim| claim.amount).sum::<Sats>() <= merged.amount
+    {
+        merged.claims = claims;
+        merged.surplus = merged.unclaimed();
+    }
+    Some(coins)
+}
+
+/// The first input of `tx`, if that lets it name its payments.
+pub(crate) fn naming_connector<'a>(tx: &BasaltTx, spent: &'a [Coin]) -> Option<&'a Coin> {
+    spent.first().filter(|coin| coin.names_payments && tx.inputs.first() == Some(&coin.outpoint))
 }
 
 /// The one output of `tx`, if it is a sweep.
@@ -144,19 +178,24 @@ pub(crate) fn stolen(
     }
 }
 
-/// Deposits and plain payments to `addresses`. Outputs too small to be relayed are left out: only a miner can make
+/// What `tx` pays to `addresses`. Outputs too small to be relayed are left out: only a miner can make
 /// them, and they would let it fill every node's memory for nothing.
-///
-/// A shared memo is backed by the largest of them alone, so the amounts that it names travel with one coin, and the order of
-/// the outputs does not matter. If that coin cannot cover them all, nobody is credited.
-fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats, rules: Rules) -> Vec<Coin> {
+fn unclaimed_outputs(tx: &BasaltTx, addresses: &Addresses) -> Vec<Coin> {
     let outputs = (0..).map(|index| OutPoint::new(tx.txid, index)).zip(&tx.outputs);
     let coins = outputs.filter_map(|(outpoint, output)| {
         let address = Address::of(&output.script_pubkey).filter(|&address| addresses.contains(address))?;
         let amount = Some(Sats::from(output.value)).filter(|&amount| amount >= SMALLEST_COIN)?;
         Some(Coin { surplus: amount, ..Coin::new(outpoint, address, amount) })
     });
-    let mut coins: Vec<Coin> = coins.collect();
+    coins.collect()
+}
+
+/// Deposits and plain payments to `addresses`.
+///
+/// A shared memo is backed by the largest of them alone, so the amounts that it names travel with one coin, and the order of
+/// the outputs does not matter. If that coin cannot cover them all, nobody is credited.
+fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats, rules: Rules) -> Vec<Coin> {
+    let mut coins = unclaimed_outputs(tx, addresses);
     let largest = coins.iter().max_by_key(|coin| (coin.amount, addresses.place(coin.address)));
     let Some(largest) = largest.map(|coin| coin.outpoint) else { return coins };
     let memo = Memo::of(&tx.outputs, rules);
@@ -168,6 +207,7 @@ fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats, rules: Rules) -
                 account,
                 amount: share.saturating_sub(deposit_fee),
                 arrived_at: None,
+                payment: None,
             };
             coin.claims = shares.into_iter().map(claim).filter(|claim| claim.amount > Sats::ZERO).collect();
             coin.surplus = coin.unclaimed();

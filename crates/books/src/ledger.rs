@@ -147,7 +147,8 @@ impl Books {
             if outpoint != baton.outpoint && Address::of(&output.script_pubkey) == Some(baton.address) {
                 let coin = Coin::new(outpoint, baton.address, output.value.into());
                 let is_connector = outpoint == after_baton && coin.amount == CONNECTOR;
-                coins.insert(Coin { is_connector, ..coin });
+                let names_payments = is_connector && genesis.first_rules().names_payments();
+                coins.insert(Coin { is_connector, names_payments, ..coin });
             }
         }
         let summary = Summary {
@@ -406,11 +407,12 @@ impl Books {
                 Change::Spent(coin) => left_out.extend(coin.claims.iter().map(|claim| claim.deposit)),
             }
         }
-        let logged = on_the_way.map(|Credit { deposit, account, amount, arrived_at, .. }| Claim {
+        let logged = on_the_way.map(|Credit { deposit, account, amount, arrived_at, payment, .. }| Claim {
             deposit,
             account,
             amount,
             arrived_at,
+            payment,
         });
         let waiting = self
             .coins
@@ -678,6 +680,11 @@ impl Books {
         spares.filter(|_| holding.connector.is_some()).collect()
     }
 
+    /// Whether the books would read the payments that a forward names, if it spent `connector` first.
+    pub fn names_payments(&self, connector: &OutPoint) -> bool {
+        self.coins.special().get(connector).is_some_and(|coin| coin.names_payments)
+    }
+
     /// Whether a payout may make another.
     pub fn has_room_for_a_spare(&self, address: Address) -> bool {
         self.at(address).connector.is_some() && self.spare_connectors(address).len() < MAX_SPARE_CONNECTORS
@@ -803,7 +810,7 @@ impl BlockConnector<'_> {
         };
         self.entries.thefts.extend((stolen > Sats::ZERO).then_some((tx.txid, stolen)));
         if stolen > Sats::ZERO {
-            let name = |claim: &Claim| (claim.deposit, claim.account);
+            let name = |claim: &Claim| (claim.origin(), claim.account);
             let kept = BTreeSet::from_iter(made.iter().flat_map(|coin| &coin.claims).map(name));
             let lost = spent.iter().flat_map(|coin| &coin.claims).filter(|it| !kept.contains(&name(it)));
             self.entries.lost.extend(lost.map(|&claim| (tx.txid, claim)));
@@ -811,8 +818,13 @@ impl BlockConnector<'_> {
         self.entries.batons.extend(is_payout.then_some(baton));
         let is_forward = !is_payout && !spent.is_empty() && tx.outputs.len() > 1;
         self.entries.forwards.extend(is_forward.then_some(tx.txid));
-        for coin in made.into_iter().filter(|coin| coin.outpoint != baton.outpoint) {
+        let continued = flow::naming_connector(tx, &spent).filter(|_| is_forward).map(|it| it.address);
+        for mut coin in made.into_iter().filter(|coin| coin.outpoint != baton.outpoint) {
             let follows_payments = coin.outpoint.vout as usize >= first_fee_output;
+            // A payout's own posting counts for its connectors, since it may also be the handover to the first set that needs them.
+            coin.names_payments = coin.amount == CONNECTOR
+                && ((follows_payments && self.books.rules().names_payments())
+                    || (coin.outpoint.vout == 1 && continued == Some(coin.address)));
             let was_connector = |it: &Coin| it.is_connector && it.address == coin.address;
             let is_next_connector = coin.amount == CONNECTOR && spent.iter().any(was_connector);
             if follows_payments && coin.amount != CONNECTOR {
@@ -831,8 +843,11 @@ impl BlockConnector<'_> {
 
     /// Takes a coin that is new to the vault.
     fn make_deposit(&mut self, mut coin: Coin) {
-        let arrived_at = self.entries.rules.dates_credits().then_some(self.books.summary.height);
-        coin.claims.iter_mut().for_each(|claim| claim.arrived_at = arrived_at);
+        for claim in &mut coin.claims {
+            if self.entries.rules.dates_credits() || claim.payment.is_some() {
+                claim.arrived_at = Some(self.books.summary.height);
+            }
+        }
         self.entries.deposits.push(coin.clone());
         self.make(coin);
     }
@@ -948,7 +963,7 @@ impl BlockConnector<'_> {
         let summary = &mut self.books.summary;
         if coin.address == summary.baton.address && !must_mature {
             coin.surplus = Sats::ZERO;
-            for Claim { deposit, account, amount, arrived_at } in std::mem::take(&mut coin.claims) {
+            for Claim { deposit, account, amount, arrived_at, payment } in std::mem::take(&mut coin.claims) {
                 let (number, basalt_height, basalt_block) = (summary.credits, summary.height, summary.block);
                 let previous = summary.last_credit;
                 let credit = Credit {
@@ -960,6 +975,7 @@ impl BlockConnector<'_> {
                     basalt_height,
                     basalt_block,
                     arrived_at,
+                    payment,
                 };
                 summary.last_credit = credit.digest();
                 self.entries.credits.push(credit);

@@ -34,25 +34,18 @@ pub fn read_at_most<const MAX_BYTES: usize, T: Decodable, R: Read>(reader: &mut 
     consensus::deserialize(&bytes).map_err(|error| Error::new(ErrorKind::InvalidData, error))
 }
 
-/// Writes `value`, followed by `extra` within the same length. Without one, the bytes are those of [`write()`].
-pub fn write_extended<T: Encodable, W: Write>(value: &T, extra: Option<u32>, writer: &mut W) -> Result<()> {
-    match extra {
-        Some(extra) => write(&(value, extra), writer),
-        None => write(value, writer),
-    }
+/// Writes `value`, followed by `extra` within the same length. If that is empty, the bytes are those of [`write()`].
+pub fn write_extended<T: Encodable, W: Write>(value: &T, extra: &[u8], writer: &mut W) -> Result<()> {
+    [&consensus::serialize(value), extra].concat().serialize(writer)
 }
 
-/// Reads what [`write_extended`] wrote of a value that always takes `BYTES`.
-pub fn read_extended<const BYTES: usize, T: Decodable, R: Read>(reader: &mut R) -> Result<(T, Option<u32>)> {
-    let (length, bytes) = <(u32, [u8; BYTES])>::deserialize_reader(reader)?;
-    let extra = match (length as usize).checked_sub(BYTES) {
-        Some(0) => None,
-        Some(4) => Some(u32::deserialize_reader(reader)?),
-        _ => {
-            return Err(Error::new(ErrorKind::InvalidData, format!("{length} bytes for a value of {BYTES}")));
-        }
-    };
-    Ok((consensus::deserialize(&bytes).map_err(|error| Error::new(ErrorKind::InvalidData, error))?, extra))
+/// Reads what [`write_extended`] wrote, if both parts together take no more than `MAX_BYTES`.
+pub fn read_extended<const MAX_BYTES: usize, T: Decodable, R: Read>(reader: &mut R) -> Result<(T, Vec<u8>)> {
+    let mut bytes = vec![0; length_up_to(MAX_BYTES, reader)?];
+    reader.read_exact(&mut bytes)?;
+    let (value, length) =
+        consensus::deserialize_partial(&bytes).map_err(|error| Error::new(ErrorKind::InvalidData, error))?;
+    Ok((value, bytes.split_off(length)))
 }
 
 /// Reads a `Vec` of no more than `MAX` items. Memory is taken as items arrive, never on the sender's word.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use primitives::{Height, SecretKey};
+use primitives::{Epoch, Height, SecretKey};
 use vault::Seat;
 
 use super::Chain;
@@ -61,6 +61,12 @@ impl Chain {
     /// The rules for a payout that relies on the best chain's block at `height`, and for the block after that one.
     pub fn rules_at(&self, height: Height) -> Rules {
         self.tip_state.rules_at(height).extended()
+    }
+
+    /// The rules under which the set of `epoch` was elected, or those of genesis for the first. Its forwards keep to them for good, since
+    /// one can be signed long before it is mined.
+    pub fn rules_of_set(&self, epoch: Epoch) -> Rules {
+        self.tip_state.rules_of_set(&self.genesis.params, epoch)
     }
 
     /// The newest rules that this node can follow.

@@ -37,9 +37,17 @@ impl Chain {
         self.tip_state.advances.values().sum()
     }
 
-    /// The first credit for `account`'s part of `deposit` that a sealed rewind has undone.
-    pub fn undone_credit(&self, deposit: OutPoint, account: Key) -> Option<UndoneCredit> {
-        advances::undone_credit(&*self.store, deposit, account)
+    /// The first credit for `account`'s part of the output `origin` that a sealed rewind has undone. See [`Credit::origin`].
+    pub fn undone_credit(&self, origin: OutPoint, account: Key) -> Option<UndoneCredit> {
+        advances::undone_credit(&*self.store, origin, account)
+    }
+
+    /// Whether an earlier block has credited the same payment as `credit`, which the sealed block at `height` holds.
+    ///
+    /// A branch of Basalt spends a payment once. So the log names it again only after a rewind has undone its first credit, whichever
+    /// forward spends it then. A customer would be paid twice for a repeat.
+    pub fn is_repeat(&self, credit: &Credit, height: Height) -> bool {
+        self.undone_credit(credit.origin(), credit.account).is_some_and(|it| it.undone_at <= height)
     }
 
     /// The same for every deposit and account.

@@ -11,7 +11,7 @@ use store::{Store, Table};
 use super::snapshot::Delta;
 use crate::types::{Block, Credit};
 
-/// By deposit and account. A credit that is undone again keeps its first row.
+/// By [origin](Credit::origin) and account. A credit that is undone again keeps its first row.
 const UNDONE: Table<DepositKey, UndoneCredit> = Table::new("chain/undone");
 /// By the digest of the credit.
 const REPAID: Table<[u8; 32], Sats> = Table::new("chain/repaid");
@@ -29,20 +29,20 @@ pub struct UndoneCredit {
     pub undone_at: Height,
 }
 
-fn key(deposit: OutPoint, account: Key) -> DepositKey {
-    ((deposit.txid.to_byte_array(), deposit.vout.into()), account.0)
+fn key(origin: OutPoint, account: Key) -> DepositKey {
+    ((origin.txid.to_byte_array(), origin.vout.into()), account.0)
 }
 
 /// Indexes a newly sealed block. Its `delta` changes an advance once for each undone credit, and then for each credit that repays one.
 pub(crate) fn seal(store: &dyn Store, block: &Block, delta: &Delta) {
     let undone = block.body.rewind.as_ref().map_or(&[][..], |rewind| &rewind.undone);
-    for credit in undone.iter().filter(|it| undone_credit(store, it.deposit, it.account).is_none()) {
+    for credit in undone.iter().filter(|it| undone_credit(store, it.origin(), it.account).is_none()) {
         let row = UndoneCredit {
             credit: credit.clone(),
             repaid: repaid_by(store, credit),
             undone_at: block.header.height,
         };
-        UNDONE.put(store, &key(credit.deposit, credit.account), &row);
+        UNDONE.put(store, &key(credit.origin(), credit.account), &row);
     }
     let mut repayments = delta.advances.iter().skip(undone.len()).peekable();
     for credit in &block.body.credits {
@@ -52,8 +52,8 @@ pub(crate) fn seal(store: &dyn Store, block: &Block, delta: &Delta) {
     }
 }
 
-pub(crate) fn undone_credit(store: &dyn Store, deposit: OutPoint, account: Key) -> Option<UndoneCredit> {
-    UNDONE.get(store, &key(deposit, account))
+pub(crate) fn undone_credit(store: &dyn Store, origin: OutPoint, account: Key) -> Option<UndoneCredit> {
+    UNDONE.get(store, &key(origin, account))
 }
 
 pub(crate) fn all_undone_credits(store: &dyn Store) -> Vec<UndoneCredit> {

@@ -61,6 +61,9 @@ pub enum InvalidBlock {
     /// The credit is from above the block's own Basalt height.
     #[error("a credit is not buried")]
     CreditNotBuried,
+    /// Builds that lack the rules for such a credit could not read the block.
+    #[error("a credit names its payment before the rules allow that")]
+    CreditTooNew,
     /// A balance would not fit in 64 bits.
     #[error("a credit overflows its account")]
     CreditOverflows,

@@ -109,7 +109,7 @@ fn read_wrapped_memo(script: &Script) -> Option<Vec<(Key, Sats)>> {
     read_entries(data_in(Script::from_bytes(data)).or(decoded.as_deref())?)
 }
 
-fn data_in(script: &Script) -> Option<&[u8]> {
+pub(super) fn data_in(script: &Script) -> Option<&[u8]> {
     let mut script = script.instructions();
     match (script.next(), script.next(), script.next()) {
         (Some(Ok(Instruction::Op(OP_RETURN))), Some(Ok(Instruction::PushBytes(data))), None) => {

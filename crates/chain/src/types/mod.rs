@@ -7,6 +7,7 @@ mod block;
 mod credit;
 mod device_change;
 mod extension;
+mod forward_memo;
 mod genesis;
 mod genesis_extensions;
 mod invalid_block;
@@ -32,9 +33,10 @@ pub use block::{
     Block, Body, Header, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, MAX_BLOCK_REQUESTS,
     SignedHeader,
 };
-pub use credit::{Credit, MAX_UNDONE_CREDITS, Peg, Rewind};
+pub use credit::{Arrival, Credit, MAX_UNDONE_CREDITS, PaidAddress, Payment, Peg, Rewind};
 pub use device_change::{ApprovedChange, DeviceChange, DeviceProposal};
 pub use extension::{Extension, MAX_BLOCK_SIGHTINGS, MAX_BLOCK_WATCHES, MAX_BURIED_HEIGHTS};
+pub use forward_memo::{ForwardMemo, forward_entries};
 pub use genesis::{BasaltStart, CHAIN_VERSION, Genesis, GenesisError, OLDEST_CHAIN_VERSION, first_vault};
 pub use genesis_extensions::GenesisExtensions;
 pub use invalid_block::InvalidBlock;

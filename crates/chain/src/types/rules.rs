@@ -85,6 +85,12 @@ impl Rules {
         self.includes(Self::THIRD)
     }
 
+    /// Whether a credit can name its [payment](super::Payment). That of a depositor's own memo does if the books read it under these rules.
+    /// That of a forward does if its set was elected under them, since only such a set writes a [memo](super::ForwardMemo) that says enough.
+    pub fn names_payments(self) -> bool {
+        self.includes(Self::THIRD)
+    }
+
     /// Whether every block has an [annex](super::Annex), and blocks and requests travel in an envelope that names the rules.
     pub fn requires_annex(self) -> bool {
         self.includes(Self::THIRD)

@@ -31,7 +31,9 @@ fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
         ..Request::withdraw(net.id(), &account(0), 0, ScriptBuf::from(vec![0; bytes]), Sats(1))
     };
     let credit = FixedPeg::default().deposit(account(0).key(), Sats(1));
-    let credit = chain::Credit { arrived_at: Some(credit.basalt_height), ..credit };
+    let address = chain::PaidAddress { epoch: primitives::Epoch(1), max_fee: Sats(1), customer: Some(7) };
+    let payment = chain::Payment { outpoint: credit.deposit, paid: Sats(2), address: Some(address) };
+    let credit = chain::Credit { arrived_at: Some(credit.basalt_height), payment: Some(payment), ..credit };
     let orphan = net.block(&net.genesis.header(), 1, Body::default()).signed_header();
     let rewind = |undone| Rewind { undone: vec![credit.clone(); undone], kept: Some(credit.clone()) };
     let annex = |fields, bytes| chain::Annex {

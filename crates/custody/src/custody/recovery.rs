@@ -84,7 +84,7 @@ impl Recovery {
         let (credit, sealed) = &self.cause;
         let older = chain.last_firm_credit().filter(|it| it.basalt_height <= credit.basalt_height);
         follower.holds(older)
-            && chain.undone_credit(credit.deposit, credit.account).is_some_and(|it| it.undone_at > *sealed)
+            && chain.undone_credit(credit.origin(), credit.account).is_some_and(|it| it.undone_at > *sealed)
     }
 
     pub(super) fn alarm(&self) -> Option<&Alarm> {

@@ -49,6 +49,7 @@ pub struct DepositStatus {
 
 /// Where a deposit is.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a status lives for one answer")]
 pub enum DepositState {
     /// It is in the mempool.
     Unconfirmed {
