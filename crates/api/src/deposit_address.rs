@@ -55,7 +55,7 @@ pub struct DepositAddress {
     pub good_for_seconds: u64,
     /// Whether this node looks for payments to it. If not, announce each one with `POST /deposits`.
     pub watched: bool,
-    /// Whether a sealed watch covers it, so that every node looks for them. If this node loses its disk before that, announce each payment.
+    /// Whether a sealed watch covers it, so that every node looks for them. Only then is it safe to give out. Announce a payment that is made sooner.
     #[schema(required = false)]
     pub copied: bool,
     /// The Taproot internal key, both of this address and of the set's own.

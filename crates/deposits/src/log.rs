@@ -7,14 +7,13 @@ use chain::{Chain, Extension, Sighting, Watch};
 use primitives::{BasaltHeight, Epoch, Height, Sender};
 use store::{SharedStore, Table};
 
+use super::coverage;
 use super::feed::Feed;
-use super::fresh::FreshBlocks;
 use super::hearsay::Teller;
 use super::judge::Judge;
 use super::sightings::{self, Subject};
 use super::tracker::Tracker;
 use super::unsealed_blocks::UnsealedBlocks;
-use super::{coverage, kept};
 
 /// The last sealed block whose watches and sightings have been taken in.
 const READ: Table<(), Height> = Table::new("deposits/log-read");
@@ -36,7 +35,6 @@ pub struct DepositLog {
     awaited: Option<(Epoch, Vec<Watch>)>,
     pub judge: Judge,
     pub feed: Feed,
-    pub fresh: FreshBlocks,
 }
 
 impl DepositLog {
@@ -47,7 +45,6 @@ impl DepositLog {
             unsealed: UnsealedBlocks::default(),
             awaited: None,
             feed: Feed::open(store.clone()),
-            fresh: FreshBlocks::default(),
             judge: Judge::open(store.clone()),
             store,
         }
@@ -168,8 +165,7 @@ impl DepositLog {
         let own = tracker.watchlist.offers(&self.unsealed);
         let is_needed =
             |it: &_| !self.unsealed.watches.contains_key(it) && tracker.watchlist.sealed.lacks(it);
-        let mut watches = self.judge.hearsay.watches(own, chain.tip().height.0 as usize, is_needed);
-        kept::fill(&*self.store, &mut watches, &self.unsealed, &tracker.watchlist.sealed);
+        let watches = self.judge.hearsay.watches(own, chain.tip().height.0 as usize, is_needed);
         let sightings = tracker.unsighted(chain, books, &self.unsealed);
         Extension::fill(watches, sightings, buried, |epoch| chain.sealed_set(epoch).is_some())
     }

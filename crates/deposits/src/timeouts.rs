@@ -6,5 +6,3 @@ use primitives::Millis;
 pub(crate) const STALE_BLOCK_RETRY_AFTER: Millis = Millis(10_000);
 /// After a false sighting from a peer, no offer is judged for this long. That bounds the blocks that liars can have a node read.
 pub(crate) const FALSE_OFFER_PAUSE: Millis = Millis(250);
-/// How long a sighting takes to reach every node. Each that has it tells a peer four times a second, which takes 17 rounds for 1,000 nodes.
-pub(crate) const SIGHTING_SPREADS: Millis = Millis(5_000);

@@ -38,9 +38,6 @@ pub(crate) const SHARED_ROLL_CALL: Duration = Duration::from_millis(100);
 /// How long an announced deposit waits for the node to read the block that Basalt has just shown as its tip.
 pub(crate) const BASALT_TIP_RETRY: Duration = Duration::from_millis(100);
 
-/// How long a call waits for a peer to keep the watch of its address. That is time to try every device.
-pub(crate) const KEEPING: Duration = Duration::from_secs(8);
-
 /// How long an answer about deposits waits for the node to judge the sealed sightings that bear on it.
 pub(crate) const JUDGING: Duration = Duration::from_secs(2);
 

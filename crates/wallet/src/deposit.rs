@@ -119,7 +119,7 @@ impl Wallet {
         let unwatched = format!("This node cannot watch the address. After each payment, {announce}.");
         rows.extend((!to.watched).then_some(("", unwatched)));
         let alone = format!(
-            "Other nodes normally watch the address within minutes. If a payment does not show, {announce}."
+            "Only this node looks for payments so far. Run this again in a few minutes before you give the address to anyone, or after each payment {announce}."
         );
         rows.extend((to.watched && !to.copied).then_some(("", alone)));
         let outputs =

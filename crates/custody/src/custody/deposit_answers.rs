@@ -7,7 +7,6 @@ use books::basalt::BasaltTx;
 use books::coins::Address;
 use books::follower::Follower;
 use chain::{BURIED_DEPTH, Chain, Credit, Watch};
-use deposits::kept;
 use deposits::log::DepositLog;
 use deposits::status::deposits::{
     self as status, DepositPage, DepositState, DepositStatus, Reader, forwards,
@@ -90,9 +89,9 @@ impl<'a> Deposits<'a> {
         self.log.has_indexed(chain, self.tracker)
     }
 
-    /// How many of this node's watches and sightings no sealed block holds yet, with those that it keeps for peers. They may be lost with its disk.
+    /// How many of this node's watches and sightings no sealed block holds yet. They may be lost with its disk.
     pub fn unsealed(self) -> usize {
-        (self.tracker.unsealed() + kept::count(self.store)) as usize
+        self.tracker.unsealed() as usize
     }
 
     /// A page of the addresses that this node has given out and still offers as free watches, and where the next page starts.
@@ -188,11 +187,6 @@ impl<'a> Deposits<'a> {
     /// The same for the outputs of a transaction.
     pub fn has_judged_transaction(self, chain: &Chain, txid: Txid) -> bool {
         self.log.has_judged(*txid.as_ref(), chain, self.tracker)
-    }
-
-    /// Whether a transaction has just been mined, and may pay an address that only a peer watches.
-    pub fn may_soon_hear_of(self, txid: Txid) -> bool {
-        self.follower.books().is_some_and(|books| self.log.fresh.may_hold_a_payment(books, txid))
     }
 
     /// Whether it has judged all sealed sightings, derived all sealed watches, and looked for their payments in the last week's blocks.

@@ -2,11 +2,10 @@
 
 use bitcoin::{BlockHash, OutPoint, Transaction};
 use books::coins::{Address, FORWARDING_SETS};
-use chain::{Chain, Extension, Peg, Watch};
+use chain::{Chain, Extension, Peg};
 use cosign::protocol::context::{Action, Context};
 use cosign::protocol::job::{Job, Task};
 use deposits::guesses::Guess;
-use deposits::kept;
 use deposits::records::Payment;
 use deposits::status::deposits::forwards;
 use policy::priority::Priority;
@@ -83,15 +82,6 @@ impl Custody {
         }
     }
 
-    /// Keeps a peer's free watches until they are sealed. Returns false, and keeps none, unless a block could record each.
-    pub fn keep_watches(&mut self, chain: &Chain, is_known: bool, watches: &[Watch]) -> bool {
-        let are_free = watches.iter().all(|it| it.addresses() == 1 && chain.sealed_set(it.epoch).is_some());
-        if are_free {
-            kept::add(&*self.store, is_known, watches);
-        }
-        are_free
-    }
-
     /// Drops the offer of a peer that has gone.
     pub fn forget_offer(&mut self, from: Sender) {
         self.log.judge.hearsay.forget(from);
@@ -100,7 +90,6 @@ impl Custody {
     /// Does a bounded part of [reading the log](super::Deposits::has_read_log).
     pub(super) fn read_deposit_log(&mut self, cx: &mut Context) {
         let Self { log, tracker, vaults, follower, .. } = self;
-        log.fresh.expire(cx.now);
         log.feed.follow(cx.chain, &tracker.records);
         let Some(books) = follower.books() else { return };
         log.follow(cx.chain, books, tracker);

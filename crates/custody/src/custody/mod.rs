@@ -321,7 +321,6 @@ impl Custody {
         {
             let forwards = |epoch| forwards(cx.chain, books, epoch);
             self.tracker.block_connected(books, &block, &entries, forwards);
-            self.log.fresh.add(block.clone(), cx.now);
             self.log.judge.block_connected(block, books, &self.tracker);
             self.log.block_connected(cx.chain, books, &self.tracker);
             self.note_recycle();

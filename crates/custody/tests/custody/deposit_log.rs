@@ -520,30 +520,3 @@ fn a_node_does_not_deny_a_watch_that_was_bought_ahead_while_it_derives_that_for_
     let known = |node| bench.nodes[&node].deposits().known_coverage(&bench.chain, &watch);
     assert_eq!([peer(), shop()].map(known), [Some(true), None]);
 }
-
-/// Operators wipe a node once that count is zero.
-#[test]
-fn the_watches_that_a_node_keeps_for_peers_count_as_unsealed() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    let node = bench.nodes.get_mut(&shop()).unwrap();
-    assert!(node.keep_watches(&bench.chain, true, &[watch_with_limit(1)]));
-    assert!(node.keep_watches(&bench.chain, false, &[2, 3].map(watch_with_limit)));
-    assert_eq!(node.deposits().unsealed(), 3);
-
-    seal_offers(&mut bench, shop());
-    assert_eq!(
-        (offer(&mut bench, shop()), bench.nodes[&shop()].deposits().unsealed()),
-        (Extension::default(), 0)
-    );
-}
-
-#[test]
-#[should_panic(expected = "nobody looks for it")]
-fn a_payment_is_forwarded_although_its_node_and_its_keepers_have_lost_the_watch() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    let deposit = pay(&mut bench, 0, 1, COIN, Sats(30_000));
-    wipe_all(&mut bench);
-    mine(&mut bench, 3);
-
-    assert!(bench.ledger.coin(&deposit.outpoint).is_none(), "nobody looks for it");
-}

@@ -84,6 +84,6 @@ async fn the_python_example_offers_more_for_a_payment_that_is_held_up() {
 }
 
 #[tokio::test]
-async fn the_python_example_announces_a_payment_to_an_address_that_is_not_watched() {
+async fn the_python_example_pays_no_address_before_its_watch_is_sealed() {
     run_python(&Network::running().await, "unwatched").await;
 }

@@ -1,31 +1,22 @@
-//! What other nodes know of an address, and of its payments, before any watch of it is sealed.
+//! What a node says of an address before and after its watch is sealed.
 
-use api::{Client, DepositAddress, DepositAddressQuery, DepositState, ErrorCode};
+use api::DepositAddressQuery;
 use primitives::Sats;
 
-use crate::deposits::{address, alice, pay, reaches, unwatched, with_basalt_paused};
+use crate::deposits::{address, alice, pay, with_basalt_paused};
 use crate::http::answer;
 use crate::network::{NODES, until};
 
 const COIN: Sats = Sats(1_000_000);
 
-/// Has `node` give out more addresses than the next blocks can record, and returns the last.
-async fn last_of_many(node: &Client) -> DepositAddress {
-    let give_out = async |customer| {
-        let query = DepositAddressQuery { epoch: None, max_fee: None, customer: Some(customer) };
-        answer(async || node.deposit_address(alice(), query).await).await.unwrap()
-    };
-    for first in (1..2_000).step_by(100) {
-        futures::future::join_all((first..first + 100).map(give_out)).await;
-    }
-    give_out(5_000).await
-}
-
 #[tokio::test]
-async fn a_payment_is_found_although_the_node_that_gave_out_its_address_lost_its_disk_at_once() {
+async fn a_payment_is_found_although_its_node_lost_its_disk_as_soon_as_it_called_the_address_safe() {
     let mut network = with_basalt_paused().await;
-    let to = last_of_many(&Client::new(network.operator_url("producer-3"))).await;
-    // Its peers' processes die with it.
+    let shop = network.client("producer-3");
+    let query = DepositAddressQuery { epoch: None, max_fee: None, customer: Some(5_000) };
+    assert!(!answer(async || shop.deposit_address(alice(), query).await).await.unwrap().copied);
+    let is_safe = async || shop.deposit_address(alice(), query).await.ok().filter(|it| it.copied);
+    let to = until("its watch is sealed", is_safe).await;
     NODES.into_iter().for_each(|node| network.kill(node));
     std::fs::remove_dir_all(network.path("producer-3")).unwrap();
     NODES.into_iter().for_each(|node| network.start(node));
@@ -36,25 +27,6 @@ async fn a_payment_is_found_although_the_node_that_gave_out_its_address_lost_its
     let other = network.client("device-1");
     let found = until("another node finds it", async || other.deposits(txid).await.ok()).await;
     assert_eq!(found[0].customer, to.customer);
-}
-
-#[tokio::test]
-async fn a_node_waits_for_its_peers_before_it_denies_a_payment_that_has_just_been_mined() {
-    let network = with_basalt_paused().await;
-    let shop = Client::new(network.operator_url("producer-3"));
-    let to = last_of_many(&shop).await;
-    let known = pay(&network, &[(&to.script, COIN)]).await;
-    let unknown = pay(&network, &[(&unwatched(&to), COIN)]).await;
-    network.basalt().mine(1).await.unwrap();
-    reaches(&shop, known, DepositState::Received).await;
-
-    let error_at = async |name, txid| {
-        let node = network.client(name);
-        answer(async || node.deposits(txid).await).await.err().and_then(|it| it.code())
-    };
-    let others = ["device-1", "device-2", "device-3", "producer-1", "producer-2"];
-    assert_eq!(futures::future::join_all(others.map(|name| error_at(name, known))).await, [None; 5]);
-    assert_eq!(error_at("device-1", unknown).await, Some(ErrorCode::NotFound));
 }
 
 #[tokio::test]

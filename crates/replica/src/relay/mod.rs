@@ -7,7 +7,6 @@
 
 mod blocks;
 mod express;
-mod keepers;
 pub(crate) mod lingering;
 mod offers;
 mod polkas;
@@ -19,7 +18,6 @@ mod undone;
 mod unsent;
 
 pub(crate) use blocks::BlockRelay;
-pub(crate) use keepers::Keepers;
 pub(crate) use offers::OfferRelay;
 pub(crate) use polkas::PolkaRelay;
 pub(crate) use requests::RequestRelay;
@@ -37,6 +35,5 @@ pub(crate) struct Relay {
     pub(crate) settlements: SettlementRelay,
     pub(crate) requests: RequestRelay,
     pub(crate) offers: OfferRelay,
-    pub(crate) keepers: Keepers,
     pub(crate) undone: UndoneRelay,
 }

@@ -36,16 +36,6 @@ impl Replica {
         self.cx.custody.watch(&self.cx.chain, vault, terms)
     }
 
-    /// Has a peer keep these free watches, so that they outlast this node's disk. Give out their addresses only once they [are kept](Self::are_kept).
-    pub fn have_kept(&mut self, watches: impl IntoIterator<Item = chain::Watch>) {
-        watches.into_iter().for_each(|it| self.relay.keepers.add(it));
-    }
-
-    /// Whether a peer has confirmed those of `watches` that it was [to keep](Self::have_kept).
-    pub fn are_kept(&self, watches: &[chain::Watch]) -> bool {
-        self.relay.keepers.have_all(watches)
-    }
-
     /// Looks for a forwarded payment whose address it does not know. See [`custody::Custody::trace`].
     pub fn trace_deposit(
         &mut self,

@@ -151,8 +151,7 @@ impl Replica {
                 relay.settlements.handle(cx, &relay.polkas.preferred, from, settlement, now)
             }
             Direct::Offer(offer) => OfferRelay::handle(cx, from, offer, now),
-            Direct::KeepWatches(watches) => relay.keepers.handle_watches(cx, from, watches, now),
-            Direct::KeptWatches(digest) => relay.keepers.handle_answer(cx, from, digest),
+            Direct::KeepWatches(_) | Direct::KeptWatches(_) => {}
             Direct::Undone(message) => UndoneRelay::handle(cx, from, message, now),
             Direct::RollCall(message) => {
                 roll_calls.handle(cx, &|cx, challenge| word(cx, sealing, challenge), from, message, now)

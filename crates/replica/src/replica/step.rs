@@ -19,8 +19,7 @@ impl Replica {
         self.step(now);
         // The routine write waits for a step in which it delays nothing, unless none comes.
         let slack = if self.cx.outbox.is_empty() { Millis::ZERO } else { WRITE_INTERVAL };
-        let has_promised = std::mem::take(&mut self.relay.keepers.needs_write);
-        if has_promised || now.steady >= self.write_at + slack || self.store.has_backlog() {
+        if now.steady >= self.write_at + slack || self.store.has_backlog() {
             self.write_at = now.steady + WRITE_INTERVAL;
             self.store.write_out()?;
         }
@@ -84,7 +83,6 @@ impl Replica {
         }
 
         self.equivocations.step(&mut self.cx, now);
-        self.relay.keepers.step(&mut self.cx, now);
         self.relay.seals.step(&mut self.cx, now);
         self.relay.settlements.step(&mut self.cx, &self.relay.polkas.preferred, now);
         self.downloader.step(&mut self.cx, &self.tracker, &self.rejoining.lost_blocks, now);

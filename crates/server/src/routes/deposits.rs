@@ -1,8 +1,6 @@
 //! Giving out deposit addresses, and following what is paid to them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Instant;
 
 use api::{
     AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositState, ErrorCode, MAX_PAGE, Page,
@@ -11,10 +9,8 @@ use api::{
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use bitcoin::{OutPoint, TxOut, Txid};
-use chain::Watch;
 use policy::view::announcement::Announcement;
 use primitives::{Bech32Key, Epoch, Key};
-use replica::Replica;
 use vault::{AddressTerms, OWN_NUMBER, RECLAIM_AFTER_BLOCKS, Vault};
 
 use crate::App;
@@ -33,8 +29,8 @@ const TRACK_ATTEMPTS: usize = 10;
 
 /// Get an account's own deposit address, and have this node watch it.
 ///
-/// By the time that it answers, the node and a peer have stored the address, and they offer a free watch until a block records one. Calling again is
-/// harmless, and shows whether that watch is sealed.
+/// The node offers a free watch until a block records one. The address is safe to give out once `copied` is true, which means that the watch is
+/// sealed. Calling again is harmless.
 #[utoipa::path(post, path = "/accounts/{key}/deposit-address", tag = "deposits", params(("key" = String, Path)), request_body = DepositAddressQuery, responses((status = OK, body = DepositAddress)))]
 pub(super) async fn deposit_address(
     State(app): State<App>,
@@ -51,33 +47,9 @@ pub(super) async fn deposit_address(
     let (vault, terms, mut address) = chosen.await?;
     if !address.copied {
         quota.spend_on(ADDRESS_COST)?;
-        let watch = Watch::of(vault.epoch(), terms);
-        address.watched = app.mutate(move |replica, _| watch_and_share(replica, &vault, terms)).await?;
-        until_kept(&app, vec![watch]).await?;
+        address.watched = app.mutate(move |replica, _| replica.watch_deposit_address(&vault, terms)).await?;
     }
     Ok(Json(address))
-}
-
-/// Returns false if this node watches too many addresses.
-fn watch_and_share(replica: &mut Replica, vault: &Vault, terms: AddressTerms) -> bool {
-    let is_watched = replica.watch_deposit_address(vault, terms);
-    replica.have_kept(is_watched.then(|| Watch::of(vault.epoch(), terms)));
-    is_watched
-}
-
-/// Waits until a peer has these watches. Without that, payments to their addresses would never be found if this node lost its disk.
-async fn until_kept(app: &App, watches: Vec<Watch>) -> Result<()> {
-    let (watches, began) = (Arc::new(watches), Instant::now());
-    loop {
-        let watches = watches.clone();
-        if app.node.read_unsynced(move |replica, _| replica.are_kept(&watches)).await? {
-            return Ok(());
-        }
-        if began.elapsed() > timeouts::KEEPING {
-            return Err(HttpError::new(ErrorCode::NotReady, "no peer has taken a copy of the address yet"));
-        }
-        tokio::time::sleep((began.elapsed() / 2).min(timeouts::JUDGING_POLL_INTERVAL)).await;
-    }
 }
 
 /// Answers where release 0.3.0 gave out the vault's own address. A payment there could not be reclaimed.
@@ -149,11 +121,6 @@ pub(super) async fn announce(
     for batch in payments.chunks(MAX_PAGE) {
         track(&app, batch.to_vec()).await?;
     }
-    until_kept(
-        &app,
-        addresses_of(&payments).into_keys().map(|(epoch, terms)| Watch::of(epoch, terms)).collect(),
-    )
-    .await?;
 
     let mut deposits = find(&app, &quota, asked.txid).await?;
     deposits.retain(|deposit| deposit.account == Some(asked.account));
@@ -244,7 +211,7 @@ async fn track(app: &App, payments: Vec<(Vault, Announcement)>) -> Result<()> {
     let by_outpoint = BTreeMap::from_iter(payments.iter().map(|&(_, it)| (it.deposit.outpoint, it)));
     let watched = app.mutate(move |replica, _| {
         let addresses = addresses_of(&payments);
-        let watch = |((_, terms), vault)| watch_and_share(replica, vault, terms);
+        let watch = |((_, terms), vault)| replica.watch_deposit_address(vault, terms);
         addresses.into_iter().map(watch).filter(|&watched| !watched).count() == 0
     });
     let (is_watched, outpoints) = (watched.await?, Vec::from_iter(by_outpoint.keys().copied()));

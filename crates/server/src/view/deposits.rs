@@ -72,10 +72,6 @@ impl View<'_> {
         if !self.replica.may_list_outputs(txid) {
             return lacks_payments();
         }
-        if self.custody.deposits().may_soon_hear_of(txid) {
-            let message = "that transaction has just been mined, and a peer may yet tell of a deposit in it";
-            return HttpError::new(ErrorCode::NotReady, message);
-        }
         HttpError::advise(
             ErrorCode::NotFound,
             "neither the two chains nor this node know a deposit in that transaction, but a payment to an address that nobody watches must first be announced",

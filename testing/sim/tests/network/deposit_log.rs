@@ -321,17 +321,3 @@ fn nor_is_it_if_four_devices_help_the_nodes_peers_to_hide_it() {
     run_until(cluster, |it| it.is_ready(victim) && binding(it, victim, txid) == 1);
     assert!(answers(cluster));
 }
-
-/// They are far more than the next blocks hold, and the node's peers are strangers.
-#[test]
-fn addresses_that_a_peer_keeps_are_sealed_although_their_node_loses_its_disk_at_once() {
-    let cluster = &mut ring_around(FederationSize::FOUR);
-    let shop = cluster.followers().nth(8).unwrap();
-    let watches = give_out(cluster, shop, 0..300);
-    cluster.call(shop, |replica, _| replica.have_kept(watches.clone()));
-    run_until(cluster, |it| it.replica(shop).unwrap().are_kept(&watches));
-
-    wipe(cluster, shop);
-
-    run_until(cluster, |it| it.hosts().all(|host| covers(it, host, &watches)));
-}
