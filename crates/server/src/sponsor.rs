@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use chain::{Action, Chain, DAY_SLOTS, Request, Watch};
 use primitives::{Epoch, Height, Key, Now, RequestId, Sats, SecretKey};
-use replica::{Replica, Scope};
+use replica::{Needs, Replica};
 
 use crate::Handle;
 
@@ -65,7 +65,7 @@ impl Sponsor {
     /// Returns whether there may be more to do at once.
     fn step(&mut self, replica: &mut Replica, now: Now) -> bool {
         // A node that is behind knows neither the price, nor what it has bought.
-        if replica.check_sync(Scope::Larkspur, now).is_err() {
+        if !replica.standing(now).meets(Needs::LARKSPUR.without_a_roll_call()) {
             return false;
         }
         let due = replica.chain().tip().height.plus(PATIENCE_BLOCKS);

@@ -16,6 +16,7 @@ use super::monitor::StatusEvent;
 use super::queue_feed;
 use super::stream_position::{self, StreamPosition};
 use crate::timeouts;
+use crate::view::need::BOTH_CHAINS;
 
 /// The size of an event with its script and its address, rounded up.
 const EVENT_BYTES: usize = size_of::<Event>() + 256;
@@ -56,7 +57,7 @@ impl Subscriber {
         after: Option<EventId>,
         topics: Topics,
     ) -> Result<Self> {
-        let present = app.look(|view| {
+        let present = app.look(BOTH_CHAINS, |view| {
             let queue = view.queue();
             let now = stream_position::end(queue.counts);
             // A reader that begins now has heard of no undone payout.
@@ -141,7 +142,7 @@ impl Subscriber {
 
     async fn read(&mut self) {
         let Self { app, position, topics, .. } = self;
-        let page = app.look(|it| queue_feed::page(it, position, topics.account, &app.owners));
+        let page = app.look(BOTH_CHAINS, |it| queue_feed::page(&it, position, topics.account, &app.owners));
         let Ok(page) = page.await else {
             // A newer status says whether to read again. The last one is then dropped, since it may still say `ready`.
             tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
@@ -159,7 +160,7 @@ impl Subscriber {
         // Only the replica's thread can describe a deposit, and nearly all accounts have none under way.
         let feed = self.topics.deposits.as_mut()?;
         if let Some(mark) = feed.quiet_since()
-            && let Ok(true) = self.app.look(|it| it.is_quiet_since(account, mark)).await
+            && let Ok(true) = self.app.look(BOTH_CHAINS, |it| it.is_quiet_since(account, mark)).await
         {
             feed.skip_round();
             return Some(());

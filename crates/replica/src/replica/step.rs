@@ -104,7 +104,7 @@ impl Replica {
         }
         self.relay.requests.step(&mut self.cx, &self.presence, self.miner.rigs(), now);
         if is_tick && self.rejoining.standing.needs_roll_call {
-            self.call_roll(now);
+            self.roll_calls.issue_ticket(now);
         }
         let speak = |cx: &Context, challenge| word(cx, &self.sealing, challenge);
         self.roll_calls.step(&mut self.cx, &speak, now);

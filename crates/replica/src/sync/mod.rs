@@ -22,9 +22,9 @@ pub(crate) use download::Downloader;
 pub(crate) use heartbeat::{Heartbeat, LocalStatus, match_claims, record_status};
 pub use pipeline::Spawn;
 pub(crate) use roll_call::RollCalls;
-pub use roll_call::Ticket;
+pub(crate) use roll_call::Ticket;
 #[cfg(test)]
 pub(crate) use roll_call::parent;
 pub(crate) use serve::serve;
-pub(crate) use tally::{Locks, do_roll_calls_meet};
+pub(crate) use tally::do_roll_calls_meet;
 pub(crate) use tracker::SyncTracker;

@@ -7,7 +7,7 @@ use crate::context::Context;
 
 /// What the devices may have precommitted, for their words to count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Locks {
+pub(super) enum Locks {
     /// Blocks that are final here.
     Sealed,
     /// Any block of this node's best chain.

@@ -159,7 +159,7 @@ impl Handle {
     /// Returns when the roll call has an outcome, or its time is up.
     async fn wait_for(&self, awaited: Awaited) {
         let mut confirmed = self.confirmed.subscribe();
-        let outcome = confirmed.wait_for(|&so_far| awaited.outcome(so_far).is_some());
+        let outcome = confirmed.wait_for(|&so_far| awaited.has_ended(so_far));
         _ = tokio::time::timeout(self.clock.until(awaited.until), outcome).await;
     }
 

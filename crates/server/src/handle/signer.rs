@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use primitives::Now;
-use replica::{Replica, Scope};
+use replica::{Needs, Replica};
 
 use crate::bulletin::{Bulletin, DepositRecords};
 use crate::handle::{Handle, Stopped};
@@ -28,7 +28,11 @@ impl Bulletin {
         let (view, absence) = (Unchecked::new(replica, now), replica.signers().absence());
         Self {
             status: view.status(node),
-            refusal: replica.check_sync(Scope::Larkspur, now).err().map(|it| it.to_string()),
+            refusal: replica
+                .standing(now)
+                .check(Needs::LARKSPUR.without_a_roll_call())
+                .err()
+                .map(|it| it.to_string()),
             signers: view.signers(),
             needs_operator: absence.as_ref().is_some_and(|it| it.needs_operator),
             absence: absence.map(|it| format!("this node {it}")),

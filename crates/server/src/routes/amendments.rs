@@ -7,12 +7,13 @@ use axum::extract::State;
 use super::operator::set_approval;
 use crate::App;
 use crate::error::{HttpError, Result};
+use crate::view::need::LARKSPUR;
 
 /// The fee settings and the version of the rules in force, the amendments that both layers have approved, those that are gathering approvals, and
 /// how ready the signers are for new rules.
 #[utoipa::path(get, path = "/amendments", tag = "signers", responses((status = OK, body = Amendments)))]
 pub(super) async fn amendments(State(app): State<App>) -> Result<Json<Amendments>> {
-    let amendments = app.read_larkspur(|view| view.amendments()).await?;
+    let amendments = app.read(LARKSPUR, |view| view.amendments()).await?;
     let readiness = app.node.bulletin().await?.and_then(|it| it.rules_readiness.clone());
     Ok(Json(Amendments { readiness, ..amendments }))
 }

@@ -8,6 +8,7 @@ use chain::Block;
 use crate::App;
 use crate::error::{HttpError, Result};
 use crate::limits::ClientQuota;
+use crate::view::need::LARKSPUR;
 
 /// The best chain's headers and request ids, by height from 1.
 #[utoipa::path(get, path = "/blocks", tag = "blocks", params(PageQuery, BehindQuery), responses((status = OK, body = Page<BlockSummary>)))]
@@ -18,8 +19,9 @@ pub(super) async fn blocks(
     Query(query): Query<BehindQuery>,
 ) -> Result<Json<Page<BlockSummary>>> {
     quota.spend_on(page.length())?;
-    let (blocks, sealed) =
-        app.look_at_larkspur_as_asked(query, move |view| (view.blocks(page), view.sealed())).await?;
+    let (blocks, sealed) = app
+        .look(LARKSPUR.unless_waived(query.even_if_behind), move |view| (view.blocks(page), view.sealed()))
+        .await?;
     Ok(Json(blocks.map(|block| BlockSummary::of(&block, app.node.genesis(), sealed))))
 }
 
@@ -33,7 +35,7 @@ pub(super) async fn raw_blocks(
 ) -> Result<Json<Page<Encoded>>> {
     quota.spend_on(page.length())?;
     Ok(Json(
-        app.look_at_larkspur_as_asked(query, move |view| view.blocks(page))
+        app.look(LARKSPUR.unless_waived(query.even_if_behind), move |view| view.blocks(page))
             .await?
             .map(|block| Encoded::of(&block)),
     ))
@@ -49,8 +51,8 @@ pub(super) async fn raw_seals(
 ) -> Result<Json<Page<Encoded>>> {
     quota.spend_on(page.length())?;
     Ok(Json(
-        app.look_at_larkspur_as_asked(query, move |view| view.seals(page, query))
-            .await??
+        app.look(LARKSPUR.and_the_office().unless_waived(query.even_if_behind), move |view| view.seals(page))
+            .await?
             .map(|seal| Encoded::of(&seal)),
     ))
 }

@@ -12,6 +12,7 @@ use super::deposits::check_account;
 use crate::App;
 use crate::error::{HttpError, Result};
 use crate::limits::ClientQuota;
+use crate::view::need::BOTH_CHAINS;
 
 /// The deposit addresses of up to 1,000 consecutive customers.
 ///
@@ -57,5 +58,5 @@ pub(super) async fn watch_price(
     State(app): State<App>,
     Query(query): Query<WatchPriceQuery>,
 ) -> Result<Json<WatchPrice>> {
-    app.read(move |view| view.watch_price(query)).await?.map(Json)
+    app.read(BOTH_CHAINS, move |view| view.watch_price(query)).await?.map(Json)
 }

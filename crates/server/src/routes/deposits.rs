@@ -17,6 +17,7 @@ use crate::App;
 use crate::error::{HttpError, Result};
 use crate::limits::ClientQuota;
 use crate::timeouts;
+use crate::view::need::BOTH_CHAINS;
 
 /// A watched address takes room on disk for a week, so it is charged like a page of this many items.
 const ADDRESS_COST: usize = 200;
@@ -108,7 +109,7 @@ pub(super) async fn announce(
     quota.spend_on(MAX_PAGE)?;
     let is_forwarded = trace_forwarded(&app, asked).await?;
     // The set of a forwarded payment may have retired since.
-    let vaults = app.read(move |view| view.forwarding_payments(asked.epoch)).await?;
+    let vaults = app.read(BOTH_CHAINS, move |view| view.forwarding_payments(asked.epoch)).await?;
     let vaults = if is_forwarded { vaults.unwrap_or_default() } else { vaults? };
     let outputs = app.node.basalt.outputs(asked.txid, asked.vout).await?;
     let needs_vout = outputs.is_empty() && asked.vout.is_none();
@@ -252,7 +253,7 @@ async fn find(app: &App, quota: &ClientQuota, txid: Txid) -> Result<Vec<Deposit>
     }
     quota.owe_for(LOOKUP_COST);
     let (pending, tip) = app.node.basalt.in_mempool(txid).await?;
-    let found = app.read(move |view| {
+    let found = app.read(BOTH_CHAINS, move |view| {
         let reader = view.deposits()?;
         let found = match (reader.mined(txid)?, pending) {
             (mined, _) if !mined.is_empty() => Ok(mined),

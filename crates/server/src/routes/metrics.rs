@@ -20,6 +20,7 @@ use crate::App;
 use crate::Usage;
 use crate::error::{HttpError, Result};
 use crate::handle::BlockMetrics;
+use crate::view::need::NOTHING;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -51,10 +52,9 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     metrics.traffic(app.node.traffic());
     Usage::of(std::process::id()).inspect(|&usage| metrics.usage(usage));
     metrics.block_metrics(app.node.block_metrics.clone());
-    let sample = app.read_unchecked(|view| view.telling_sample()).await?;
+    let sample = app.read(NOTHING, |view| view.telling_sample()).await?;
     sample.inspect(|sample| metrics.queue(&status, sample));
-    let (election, vault) =
-        app.read_unchecked(|view| (view.telling_election(), view.telling_vault())).await?;
+    let (election, vault) = app.read(NOTHING, |view| (view.telling_election(), view.telling_vault())).await?;
     election.inspect(|election| metrics.elections(election));
     vault.inspect(|vault| metrics.vault(vault, &status));
     let withdrawn = withdrawn_in_a_day(&app).await?;

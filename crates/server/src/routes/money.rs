@@ -9,6 +9,7 @@ use primitives::{Bech32Key, Epoch};
 use crate::App;
 use crate::error::Result;
 use crate::limits::ClientQuota;
+use crate::view::need::{BOTH_CHAINS, LARKSPUR};
 
 /// An account's balance and nonce.
 #[utoipa::path(get, path = "/accounts/{key}", tag = "accounts", params(("key" = String, Path)), responses((status = OK, body = Account)))]
@@ -16,7 +17,7 @@ pub(super) async fn account(
     State(app): State<App>,
     Path(Bech32Key(key)): Path<Bech32Key>,
 ) -> Result<Json<Account>> {
-    app.look_at_larkspur(move |view| view.account(key)).await.map(Json)
+    app.look(LARKSPUR, move |view| view.account(key)).await.map(Json)
 }
 
 /// The present fee and the expected wait of a withdrawal.
@@ -25,8 +26,8 @@ pub(super) async fn quote(State(app): State<App>, Query(query): Query<QuoteQuery
     let script = query.address.as_deref().map(api::script_of).transpose()?;
     // Only custody can tell whether a Taproot address is the vault's.
     let taproot = script.clone().filter(|script| script.is_p2tr());
-    let check = taproot.map(|it| app.read_larkspur(move |view| view.check_recipient(&it)));
-    let quote = app.look_at_larkspur(|view| view.quote(query.amount, script));
+    let check = taproot.map(|it| app.read(LARKSPUR, move |view| view.check_recipient(&it)));
+    let quote = app.look(LARKSPUR, |view| view.quote(query.amount, script));
     let (quote, check) = tokio::join!(quote, OptionFuture::from(check));
     let quote = quote??;
     check.transpose()?.transpose()?;
@@ -39,13 +40,8 @@ pub(super) async fn vault(
     State(app): State<App>,
     Query(query): Query<VaultQuery>,
 ) -> Result<Json<VaultSummary>> {
-    let summary = app.read(move |view| {
-        if query.even_if_behind != Some(true) {
-            view.check_offices()?;
-        }
-        view.vault()
-    });
-    summary.await?.map(Json)
+    let need = if query.even_if_behind == Some(true) { BOTH_CHAINS } else { BOTH_CHAINS.and_the_office() };
+    app.read(need, |view| view.vault()).await?.map(Json)
 }
 
 /// The coins at one epoch's address, largest first.
@@ -59,7 +55,7 @@ pub(super) async fn coins(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Coin>>> {
     quota.spend_on(page.length())?;
-    app.read(move |view| view.coins(epoch, page)).await?.map(Json)
+    app.read(BOTH_CHAINS, move |view| view.coins(epoch, page)).await?.map(Json)
 }
 
 /// The Basalt blocks that a walk of the baton must read, oldest first.
@@ -73,5 +69,5 @@ pub(super) async fn waypoints(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Waypoint>>> {
     quota.spend_on(page.length())?;
-    app.look(|view| view.waypoints(page)).await.map(Json)
+    app.look(BOTH_CHAINS, |view| view.waypoints(page)).await.map(Json)
 }

@@ -6,13 +6,14 @@ use axum::extract::State;
 use chain::RequestError;
 use p2p::inbox::Priority;
 use primitives::Sats;
-use replica::{Operator, Replica, VoteError};
+use replica::{Needs, Operator, Replica, VoteError};
 use tokio::time::Instant;
 
 use crate::App;
 use crate::error::{HttpError, Result};
 use crate::timeouts;
 use crate::view::Unchecked;
+use crate::view::need::LARKSPUR;
 
 /// Vote to lower the usual rate of elections.
 ///
@@ -35,7 +36,7 @@ pub(super) async fn vote(
         VoteError::Refused(refusal) => refused(refusal, "Check `keep` and the voters against /v1/election."),
     })?;
     tracing::warn!(%keep, force, "the operator voted to drop the elections before this one");
-    Ok(Json(app.read_larkspur(|view| view.election()).await?))
+    Ok(Json(app.read(LARKSPUR, |view| view.election()).await?))
 }
 
 /// The change of device that this node approves, until it or another with its number is complete.
@@ -100,21 +101,26 @@ pub(super) async fn accept_loss(
 ///
 /// An acceptance is a limit and is safe on any node, so it does not wait. It is repeated in the step that answers, since the alarm may be new.
 async fn current_recovery(app: &App, most: Option<Sats>) -> Result<Recovery> {
-    let ticket = app.node.call(|replica, now| replica.call_roll(now)).await?;
+    let accept = move |replica: &mut Replica| {
+        let is_news = |most| replica.custody().recovery().is_some_and(|it| it.accepted != Some(most));
+        if let Some(most) = most.filter(|&most| is_news(most)) {
+            replica.operator().accept_loss(most);
+            tracing::warn!(%most, "the operator accepted the loss from undone credits");
+        }
+    };
+    app.node.call(move |replica, _| accept(replica)).await?;
     let give_up_at = Instant::now() + replica::ROLL_CALL_PATIENCE.into();
     loop {
-        let recovery = app.node.call(move |replica, now| {
-            let is_news = |most| replica.custody().recovery().is_some_and(|it| it.accepted != Some(most));
-            if let Some(most) = most.filter(|&most| is_news(most)) {
-                replica.operator().accept_loss(most);
-                tracing::warn!(%most, "the operator accepted the loss from undone credits");
-            }
-            Unchecked::new(replica, now).recovery_since(ticket)
+        let recovery = app.attempt(Priority::Client, Needs::RECOVERY, move |replica, now, standing| {
+            accept(replica);
+            Unchecked::new(replica, now).recovery(standing)
         });
-        match recovery.await? {
-            Some(recovery) => return Ok(recovery),
-            None if Instant::now() < give_up_at => tokio::time::sleep(timeouts::RECOVERY_POLL_INTERVAL).await,
-            None => {
+        match recovery.await?.if_current() {
+            Ok(recovery) => return Ok(recovery),
+            Err(_) if Instant::now() < give_up_at => {
+                tokio::time::sleep(timeouts::RECOVERY_POLL_INTERVAL).await
+            }
+            Err(_) => {
                 return Err(HttpError::advise(
                     ErrorCode::NotReady,
                     "this node may be behind its peers or Basalt, so it cannot tell what the vault lacks",

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::future::{Either, select_ok};
 use p2p::inbox::Priority;
 use primitives::{Bech32Key, Now, RequestId, Seq};
-use replica::{Read, Replica, Scope, Unready};
+use replica::{Needs, Replica, Standing, Unready};
 
 use crate::App;
 use crate::error::{HttpError, Result};
@@ -20,6 +20,7 @@ use crate::limits::ClientQuota;
 use crate::signatures::{self, Checked};
 use crate::timeouts;
 use crate::view::Unchecked;
+use crate::view::need::{BEST_CHAIN, BOTH_CHAINS, LARKSPUR};
 
 /// Submit a signed request.
 ///
@@ -102,14 +103,14 @@ async fn by_the_seal(app: &App, requests: &[&CheckedRequest]) -> Result<Vec<Verd
         Some(refusal) => Verdict::Ended(explain(chain, request, refusal)),
         None => Verdict::Open,
     };
-    app.look_at_larkspur(|view| requests.iter().map(|it| judge(view.chain(), it.request())).collect()).await
+    app.look(LARKSPUR, |view| requests.iter().map(|it| judge(view.chain(), it.request())).collect()).await
 }
 
 /// For when the devices have stopped in the middle of a seal.
 async fn by_the_best_chain(app: &App, requests: &[&CheckedRequest]) -> Result<Vec<Verdict>> {
     tokio::time::sleep(timeouts::SHARED_ROLL_CALL).await;
-    let are_open = app.are_open(requests.iter().map(|it| it.request().clone()).collect()).await?;
-    Ok(are_open.into_iter().map(|is_open| if is_open { Verdict::Open } else { Verdict::Unsure }).collect())
+    let judge = |is_open| if is_open { Verdict::Open } else { Verdict::Unsure };
+    app.look(BEST_CHAIN, |view| requests.iter().map(|it| judge(view.is_open(it.request()))).collect()).await
 }
 
 /// Taking a withdrawal to a Taproot address may need a roll call, and most refusals do. The first
@@ -118,22 +119,24 @@ async fn submit_all(app: &App, priority: Priority, requests: &[Checked]) -> Resu
     if !app.node.inbox.accepts(Priority::Requests, Instant::now()) {
         return Err(signatures::busy());
     }
+    let in_sync = Needs::LARKSPUR.without_a_roll_call();
     let all = requests.to_vec();
-    let sure = app.mutate_at(priority, move |replica, now| {
-        let outcomes = all.into_iter().map(|it| submit_one(replica, it, false, now));
+    let sure = app.attempt(priority, in_sync, move |replica, now, standing| {
+        standing.check(in_sync)?;
+        let outcomes = all.into_iter().map(|it| submit_one(replica, it, standing, now));
         let sure = outcomes.take_while(|it| !it.as_ref().is_err_and(|no| no.0.code == ErrorCode::NotReady));
-        Vec::from_iter(sure)
+        Ok(Vec::from_iter(sure))
     });
-    let mut outcomes = sure.await?;
+    let mut outcomes = sure.await?.if_current()?;
     let rest = Vec::from_iter(requests.iter().skip(outcomes.len()).cloned());
     if !rest.is_empty() {
-        let submit = Read::anyway(move |replica, now, is_current| {
-            replica.check_sync(Scope::Larkspur, now)?;
+        let answer = app.attempt(priority, Needs::LARKSPUR, move |replica, now, standing| {
+            standing.check(in_sync)?;
             Ok::<_, Unready>(Vec::from_iter(
-                rest.into_iter().map(|it| submit_one(replica, it, is_current, now)),
+                rest.into_iter().map(|it| submit_one(replica, it, standing, now)),
             ))
         });
-        let answer = app.node.read(priority, submit).await?;
+        let answer = answer.await?;
         let (is_current, more) = (answer.is_current(), answer.value);
         let withhold = |no: HttpError| if no.0.is_final && !is_current { Unready::NoWord.into() } else { no };
         outcomes.extend(more?.into_iter().map(|outcome| outcome.map_err(withhold)));
@@ -141,12 +144,12 @@ async fn submit_all(app: &App, priority: Priority, requests: &[Checked]) -> Resu
     Ok(outcomes)
 }
 
-fn submit_one(replica: &mut Replica, checked: Checked, is_current: bool, now: Now) -> Result<Submitted> {
+fn submit_one(replica: &mut Replica, checked: Checked, standing: &Standing, now: Now) -> Result<Submitted> {
     let checked = checked?;
     let (id, request) = (checked.id(), checked.request().clone());
     // One that this node already holds came from a peer. It will be paid, so refusing it would mislead its sender.
     if let Action::Withdraw { script, .. } = &request.action
-        && let Err(failure) = Unchecked::new(replica, now).check_recipient(script, is_current)
+        && let Err(failure) = Unchecked::new(replica, now).check_recipient(script, standing)
         && replica.chain().request_status(id).is_none()
     {
         return Err(failure);
@@ -165,22 +168,8 @@ fn submit_one(replica: &mut Replica, checked: Checked, is_current: bool, now: No
         }
         (Err(refusal), _) => refusal,
     };
-    let may_be_stale = match refusal {
-        // A later seal may have used its nonce too.
-        RequestError::ReferenceUsed if request.nonce().is_some() => true,
-        // In an emergency, the rival may be settled by a Basalt block that other nodes have yet to read.
-        RequestError::NonceUsed | RequestError::ReferenceUsed => replica.is_emergency(),
-        // These get their roll call in `confirm`.
-        RequestError::NonceContested | RequestError::ReferenceContested => false,
-        // These say nothing of the request.
-        RequestError::MempoolFull | RequestError::AccountFull | RequestError::TooManySignatures => false,
-        // A node that is behind may have missed the request's cancellation, or the very deposit that pays for it.
-        _ => true,
-    };
-    if may_be_stale && !is_current {
-        return Err(Unready::NoWord.into());
-    }
-    Err(if replica.has_lease(now) { explain(chain, &request, refusal) } else { Unready::NoWord.into() })
+    standing.check_refusal(&request, &refusal)?;
+    Err(explain(chain, &request, refusal))
 }
 
 fn explain(chain: &Chain, request: &Request, refusal: RequestError) -> HttpError {
@@ -206,7 +195,7 @@ pub(super) async fn request(
     State(app): State<App>,
     Path(id): Path<RequestId>,
 ) -> Result<Json<RequestStatus>> {
-    let status = app.look(move |view| match view.queue().request(id) {
+    let status = app.look(BOTH_CHAINS, move |view| match view.queue().request(id) {
         Some(status) => Ok(Json(status)),
         None => Err(HttpError(match view.ending(id) {
             Some(Ending::NonceCancelled) => api::Error::cancelled(),
@@ -229,7 +218,7 @@ pub(super) async fn lookup(
     Json(Lookup { ids }): Json<Lookup>,
 ) -> Result<Json<Vec<Option<RequestStatus>>>> {
     quota.spend_on(ids.len())?;
-    let statuses = app.look(|view| {
+    let statuses = app.look(BOTH_CHAINS, |view| {
         let queue = view.queue();
         ids.into_iter().map(|id| queue.request(id)).collect()
     });
@@ -249,13 +238,13 @@ pub(super) async fn signed_request(
 ) -> Result<Json<Option<Request>>> {
     // It may read a whole block.
     quota.spend_on(PageQuery::default().length())?;
-    app.look_at_larkspur(move |view| view.signed_request(key, query)).await?.map(Json)
+    app.look(LARKSPUR, move |view| view.signed_request(key, query)).await?.map(Json)
 }
 
 /// The withdrawal at one place in the queue.
 #[utoipa::path(get, path = "/withdrawals/{seq}", tag = "requests", params(("seq" = u64, Path)), responses((status = OK, body = RequestStatus)))]
 pub(super) async fn withdrawal(State(app): State<App>, Path(seq): Path<Seq>) -> Result<Json<RequestStatus>> {
-    let status = app.look(move |view| view.queue().withdrawals(seq, 1).pop()).await?;
+    let status = app.look(BOTH_CHAINS, move |view| view.queue().withdrawals(seq, 1).pop()).await?;
     status.map(Json).ok_or_else(|| HttpError::new(ErrorCode::NotFound, "the queue is not that long"))
 }
 
@@ -267,7 +256,7 @@ pub(super) async fn withdrawals(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<RequestStatus>>> {
     quota.spend_on(page.length())?;
-    let page = app.look(move |view| {
+    let page = app.look(BOTH_CHAINS, move |view| {
         let queue = view.queue();
         Page::new(queue.withdrawals(Seq(page.start()), page.length()), page.start(), queue.counts.recorded)
     });

@@ -12,6 +12,7 @@ use crate::error::{HttpError, Result};
 use crate::index::{Index, last_position, recipient_term, reference_term};
 use crate::limits::ClientQuota;
 use crate::view::View;
+use crate::view::need::{BOTH_CHAINS, LARKSPUR};
 
 /// A page of a history is read from a snapshot, so it delays no signing, and counts as this many times shorter. See journal/long-statements.md.
 const HISTORY_DISCOUNT: usize = 10;
@@ -30,7 +31,7 @@ pub(super) async fn account_history(
     let page = PageQuery { from: page.from.into_iter().chain(last_height.map(last_position)).min(), ..page };
     quota.spend_on(page.length().div_ceil(HISTORY_DISCOUNT))?;
     if app.index.is_some()
-        && let Some(found) = app.look(|it| it.history(key, page)).await?
+        && let Some(found) = app.look(BOTH_CHAINS, |it| it.history(key, page)).await?
     {
         return Ok(Json(found));
     }
@@ -52,11 +53,13 @@ pub(super) async fn account_requests(
 ) -> Result<Json<Page<AccountRequest>>> {
     quota.spend_on(page.length().max(PageQuery::default().length()))?;
     if unsaved == Some(true) {
-        return app.read_larkspur(move |view| view.unsaved_requests(key, page)).await?.map(Json);
+        return app.read(LARKSPUR, move |view| view.unsaved_requests(key, page)).await?.map(Json);
     }
     let index = app.index.clone();
-    let list = move |view: &View| view.account_requests(key, page, Some(complete(view, index.as_ref())));
-    app.read(list).await?.map(Json)
+    let list = app.read(BOTH_CHAINS, move |view| {
+        view.account_requests(key, page, Some(complete(&view, index.as_ref())))
+    });
+    list.await?.map(Json)
 }
 
 /// Whether each of up to 1,000 references is used, by a request of the account that is recorded or waits in this node's mempool.
@@ -70,7 +73,7 @@ pub(super) async fn used_references(
     Json(References { references }): Json<References>,
 ) -> Result<Json<Vec<bool>>> {
     quota.spend_on_references(references.len())?;
-    app.look_at_larkspur(move |view| view.used_references(key, &references)).await.map(Json)
+    app.look(LARKSPUR, move |view| view.used_references(key, &references)).await.map(Json)
 }
 
 /// Find saved requests and deposits by reference, recipient or Basalt transaction, newest first.
@@ -105,7 +108,7 @@ async fn read(
     read: impl FnOnce(&View, &Index) -> Page<Entry> + Send + 'static,
 ) -> Result<Json<Page<Entry>>> {
     let index = app.index.clone();
-    app.read(move |view| Ok(Json(read(view, complete(view, index.as_ref())?)))).await?
+    app.read(BOTH_CHAINS, move |view| Ok(Json(read(&view, complete(&view, index.as_ref())?)))).await?
 }
 
 fn complete<'a>(view: &View, index: Option<&'a Index>) -> Result<&'a Index> {

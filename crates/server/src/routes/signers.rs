@@ -10,6 +10,7 @@ use crate::app::{App, Port};
 use crate::bulletin::Bulletin;
 use crate::error::Result;
 use crate::limits::ClientQuota;
+use crate::view::need::{BOTH_CHAINS, LARKSPUR, NOTHING};
 
 /// Each layer's live weight against its threshold, and each signer's last answer.
 ///
@@ -18,7 +19,7 @@ use crate::limits::ClientQuota;
 pub(super) async fn signers(State(app): State<App>) -> Result<Json<Signers>> {
     let heard =
         |bulletin: Option<Arc<Bulletin>>| bulletin.map(|it| it.signers.clone()).filter(|it| it.hears_all);
-    let signers = match app.read(|view| view.check_offices().map(|()| view.signers())).await.flatten() {
+    let signers = match app.read(BOTH_CHAINS.and_the_office(), |view| view.signers()).await {
         Ok(own) => {
             let of_signer = heard(app.node.gateway.as_ref().and_then(|it| it.bulletin()));
             of_signer.filter(|it| it.epoch == own.epoch).unwrap_or(own)
@@ -31,7 +32,7 @@ pub(super) async fn signers(State(app): State<App>) -> Result<Json<Signers>> {
 /// The devices in office, the changes that both layers have approved, and those that are gathering approvals.
 #[utoipa::path(get, path = "/federation", tag = "signers", responses((status = OK, body = Federation)))]
 pub(super) async fn federation(State(app): State<App>) -> Result<Json<Federation>> {
-    app.read(|view| view.check_offices().map(|()| view.federation())).await?.map(Json)
+    app.read(BOTH_CHAINS.and_the_office(), |view| view.federation()).await.map(Json)
 }
 
 /// The committees that took office, oldest first.
@@ -44,9 +45,9 @@ pub(super) async fn committees(
 ) -> Result<Json<Page<Committee>>> {
     quota.spend_on(page.length())?;
     let list = if query.even_if_behind == Some(true) {
-        app.read_unchecked(move |view| view.known_committees(page)).await
+        app.read(NOTHING, move |view| view.known_committees(page)).await
     } else {
-        app.read_larkspur(move |view| view.committees(page)).await
+        app.read(LARKSPUR.and_the_office(), move |view| view.committees(page)).await
     };
     list?.map(Json)
 }
@@ -57,7 +58,7 @@ pub(super) async fn election(
     State(app): State<App>,
     Query(query): Query<BehindQuery>,
 ) -> Result<Json<Election>> {
-    let mut election = app.read_larkspur_as_asked(query, |view| view.election()).await?;
+    let mut election = app.read(LARKSPUR.unless_waived(query.even_if_behind), |view| view.election()).await?;
     // Only a member has these, and an objection counts its blocks.
     if let Some(void) = election.void.as_mut().filter(|_| app.port == Port::Public) {
         (void.self_vote_ms, void.objection) = (None, None);

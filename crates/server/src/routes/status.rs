@@ -7,12 +7,13 @@ use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use replica::Report;
+use replica::{Needs, Report, Unready};
 use tokio::time::{Instant, timeout_at};
 
 use crate::App;
 use crate::error::{HttpError, Result};
 use crate::timeouts;
+use crate::view::need::NOTHING;
 use crate::view::with_doubt_of_the_office;
 
 /// Where this node stands.
@@ -41,7 +42,7 @@ pub(super) async fn history(
 ) -> Result<Json<Vec<Sample>>> {
     let samples = app.monitor.samples_after(query.after_ms.unwrap_or_default());
     // Samples are taken without waiting for the disk, so that a node which nobody asks never has to.
-    app.read_unchecked(|_| ()).await?;
+    app.read(NOTHING, |_| ()).await?;
     Ok(Json(samples))
 }
 
@@ -54,7 +55,7 @@ pub(super) async fn genesis(State(app): State<App>) -> impl IntoResponse {
 
 /// Succeeds if the replica's thread is running and its disk works.
 pub(super) async fn health(State(app): State<App>) -> Result<&'static str> {
-    app.read_unchecked(|_| "ok\n").await
+    app.read(NOTHING, |_| "ok\n").await
 }
 
 /// Succeeds if the node is up to date, holds the seat that its settings call for, and has all that it needs to stand in for another.
@@ -72,10 +73,10 @@ pub(super) async fn why_not_ready(app: &App, status: &Status) -> Result<Option<S
         return Ok(Some(reason.into()));
     }
     // An operator who restarts or wipes one node after another must not go on while this one cannot vouch for the next, or lacks its addresses.
-    let (absence, has_read) =
-        app.node.call(|replica, _| (replica.signers().absence(), replica.has_read_deposits())).await?;
-    let of_signer = app.node.gateway.as_ref().and_then(|it| it.bulletin()?.absence.clone());
-    let reading = (!has_read)
-        .then(|| "this node is still reading deposit addresses, their payments or undone deposits".into());
-    Ok(absence.map(|it| format!("this node {it}")).or(of_signer).or(reading))
+    let own = app.node.call(|replica, now| match replica.signers().absence() {
+        Some(why) => Err(Unready::Absent(why.to_string())),
+        None => replica.standing(now).check(Needs::NOTHING.and_deposits()),
+    });
+    let own = own.await?.err().map(|it| it.to_string());
+    Ok(app.node.gateway.as_ref().and_then(|it| it.bulletin()?.absence.clone()).or(own))
 }

@@ -91,7 +91,7 @@ impl View<'_> {
     }
 }
 
-impl super::OnLarkspur<'_, View<'_>> {
+impl super::need::OnLarkspur<View<'_>> {
     /// A wallet reads these before it signs, so it must get them wherever it can send a request.
     pub(crate) fn unsaved_requests(&self, key: Key, page: PageQuery) -> Result<Page<AccountRequest>> {
         self.0.account_requests(key, page, None)

@@ -72,7 +72,7 @@ impl Snapshot {
             (self.progress.counts, withdrawal_fee(&self.chain, script.as_ref().unwrap_or(&largest)));
         let (ahead, delay) = (counts.recorded.saturating_sub(counts.paid), self.progress.delay.clone());
         // The fee follows Larkspur's own headers, so a node that has lost Basalt can still quote that.
-        let expected_seconds = (delay.is_none() && self.on_both_chains.is_ok())
+        let expected_seconds = (delay.is_none() && self.standing.meets(replica::Needs::BOTH_CHAINS.lately()))
             .then(|| expected_seconds(self.chain.genesis(), 0, ahead));
         Ok(Quote {
             amount,

@@ -41,7 +41,7 @@ impl View<'_> {
     /// A buyer polls this while a new watch is derived. Only a node that has just started may have said yes before.
     fn watches_all(&self, watch: &Watch) -> Result<bool> {
         let known = self.custody.deposits().known_coverage(self.chain, watch);
-        known.or(self.replica.has_read_deposits().then_some(false)).ok_or_else(still_deriving)
+        known.or(self.has_read_deposits().then_some(false)).ok_or_else(still_deriving)
     }
 
     /// `address` is `None` if it is not Taproot.

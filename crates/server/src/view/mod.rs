@@ -1,7 +1,7 @@
 //! The replica at one instant, in the API's types.
 //!
 //! A [`View`] shows all of it, on the replica's thread. A [`Snapshot`] holds what users ask most, and any thread can read it.
-//! No route can make either. `reads` hands them out, after the checks of readiness.
+//! No route can make either. `reads` hands them out, once the node has shown what the route declares in `need`.
 
 mod account_requests;
 mod accounts;
@@ -16,6 +16,7 @@ mod federation;
 mod feed;
 mod money;
 mod narrow;
+pub(crate) mod need;
 mod outflow;
 mod queue;
 mod reads;
@@ -32,10 +33,10 @@ use std::sync::Arc;
 
 use chain::{Chain, Genesis};
 use custody::Custody;
-pub(crate) use narrow::{OnLarkspur, Unchecked};
+pub(crate) use need::Unchecked;
 pub(crate) use outflow::Outflow;
 use primitives::{Key, Now};
-use replica::{Replica, Unready};
+use replica::{Needs, Replica, Standing};
 pub(crate) use snapshot::{for_the_public, with_doubt_of_the_office};
 pub(crate) use snapshots::Snapshots;
 
@@ -45,6 +46,8 @@ pub(crate) struct View<'a> {
     chain: &'a Chain,
     custody: &'a Custody,
     live: &'a BTreeSet<Key>,
+    /// It has no roll call behind it.
+    standing: Standing,
     now: Now,
 }
 
@@ -53,10 +56,8 @@ pub(crate) struct Snapshot {
     progress: queue::Progress,
     pub(crate) status: api::Status,
     chain_time: primitives::Millis,
-    has_read_deposits: bool,
-    on_larkspur: Result<(), Unready>,
-    on_both_chains: Result<(), Unready>,
-    on_the_office: Result<(), Unready>,
+    /// It has no roll call behind it.
+    standing: Standing,
 }
 
 impl<'a> View<'a> {
@@ -68,7 +69,12 @@ impl<'a> View<'a> {
             chain,
             custody: replica.custody(),
             live: replica.signers().live(),
+            standing: replica.standing(now),
             now,
         }
+    }
+
+    fn has_read_deposits(&self) -> bool {
+        self.standing.meets(Needs::NOTHING.and_deposits())
     }
 }

@@ -7,7 +7,7 @@ use api::{AddressRole, Coin, ErrorCode, Page, PageQuery, VaultAddress, VaultSumm
 use bitcoin::Script;
 use books::coins::Address;
 use primitives::{BasaltHeight, Epoch, Sats};
-use replica::Unready;
+use replica::Needs;
 use vault::Vault;
 
 use super::{Snapshot, View};
@@ -29,14 +29,11 @@ impl Snapshot {
 
 impl View<'_> {
     /// The sender of a withdrawal to the vault would lose the money to the reserve. Any Taproot address could be
-    /// the vault's until this node knows every office's address. If it may have missed an office, a roll call must show that it `is_current`.
-    pub(crate) fn check_recipient(&self, script: &Script, is_current: bool) -> Result<(), HttpError> {
+    /// the vault's until this node knows every office's address.
+    pub(crate) fn check_recipient(&self, script: &Script) -> Result<(), HttpError> {
         let Some(address) = Address::of(script) else { return Ok(()) };
         if self.custody.addresses().is_vault(address) {
             return Err(HttpError::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
-        }
-        if !is_current && self.replica.may_have_missed_an_office(self.now) {
-            return Err(Unready::NoWord.into());
         }
         let knows_all = self.custody.addresses().of_offices(self.chain).len() == self.chain.offices().len();
         knows_all.then_some(()).ok_or_else(HttpError::no_address)
@@ -113,7 +110,7 @@ impl View<'_> {
     fn office_address(&self, epoch: Epoch) -> Result<Address, HttpError> {
         let place = self.chain.offices().iter().position(|office| office.epoch() == epoch);
         if place.is_none() {
-            self.check_offices()?;
+            self.standing.check(Needs::NOTHING.and_the_office())?;
         }
         let place = place
             .ok_or_else(|| HttpError::new(ErrorCode::NotFound, format!("{epoch} has not been in office")))?;

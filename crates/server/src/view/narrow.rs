@@ -1,25 +1,20 @@
 //! What a node may show although it is not current on both chains. Whatever is not listed here needs both.
 
 use api::{
-    Account, Amendments, BehindQuery, Committee, Election, Page, PageQuery, Quote, Recovery, RequestQuery,
-    Sample, Signers, Status, VaultSummary,
+    Account, Amendments, Committee, Election, Page, PageQuery, Quote, Recovery, RequestQuery, Sample,
+    Signers, Status, VaultSummary,
 };
 use bitcoin::{Script, ScriptBuf};
 use chain::{Block, Chain, Reference, Request, Seal};
 use primitives::{Height, Key, Now, Sats};
-use replica::{Replica, Ticket};
+use replica::{Needs, Replica, Standing, Unready};
 
+use super::need::{OnBestChain, OnLarkspur, Unchecked};
 use super::{Snapshot, View};
 use crate::Handle;
 use crate::error::Result;
 
-/// The part of a [`View`] or a [`Snapshot`] that rests on Larkspur alone.
-pub(crate) struct OnLarkspur<'a, T>(pub(super) &'a T);
-
-/// The part of a [`View`] that says how the node stands, or makes a check of its own.
-pub(crate) struct Unchecked<'a>(View<'a>);
-
-impl OnLarkspur<'_, Snapshot> {
+impl OnLarkspur<&Snapshot> {
     pub(crate) fn chain(&self) -> &Chain {
         &self.0.chain
     }
@@ -48,21 +43,24 @@ impl OnLarkspur<'_, Snapshot> {
         self.0.blocks(page)
     }
 
-    pub(crate) fn seals(&self, page: PageQuery, query: BehindQuery) -> Result<Page<Seal>> {
-        if query.even_if_behind != Some(true) {
-            self.0.on_the_office.clone()?;
-        }
-        Ok(self.0.seals(page))
+    pub(crate) fn seals(&self, page: PageQuery) -> Page<Seal> {
+        self.0.seals(page)
     }
 }
 
-impl OnLarkspur<'_, View<'_>> {
+impl OnBestChain<&Snapshot> {
+    /// See [`Chain::is_open`].
+    pub(crate) fn is_open(&self, request: &Request) -> bool {
+        self.0.chain.is_open(request)
+    }
+}
+
+impl OnLarkspur<View<'_>> {
     pub(crate) fn amendments(&self) -> Amendments {
         self.0.amendments()
     }
 
     pub(crate) fn committees(&self, page: PageQuery) -> Result<Page<Committee>> {
-        self.0.check_offices()?;
         self.0.committees(page)
     }
 
@@ -71,13 +69,13 @@ impl OnLarkspur<'_, View<'_>> {
     }
 
     pub(crate) fn check_recipient(&self, script: &Script) -> Result<()> {
-        self.0.check_recipient(script, true)
+        self.0.check_recipient(script)
     }
 }
 
 impl<'a> Unchecked<'a> {
     pub(crate) fn new(replica: &'a Replica, now: Now) -> Self {
-        Self(View::new(replica, now))
+        Self::of(View::new(replica, now))
     }
 
     pub(crate) fn status(&self, node: &Handle) -> Status {
@@ -94,9 +92,13 @@ impl<'a> Unchecked<'a> {
         self.0.committees(page)
     }
 
-    /// See [`View::check_recipient`].
-    pub(crate) fn check_recipient(&self, script: &Script, is_current: bool) -> Result<()> {
-        self.0.check_recipient(script, is_current)
+    /// See [`View::check_recipient`]. `standing` may have a roll call behind it.
+    pub(crate) fn check_recipient(&self, script: &Script, standing: &Standing) -> Result<()> {
+        self.0.check_recipient(script)?;
+        if script.is_p2tr() {
+            standing.check(Needs::NO_MISSED_OFFICE)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn sample_if_ready(&self) -> Option<Sample> {
@@ -115,8 +117,7 @@ impl<'a> Unchecked<'a> {
         self.0.telling_vault()
     }
 
-    /// `None` until the node knows that it is no older than `ticket`.
-    pub(crate) fn recovery_since(&self, ticket: Ticket) -> Option<Recovery> {
-        self.0.replica.knows_the_recovery(ticket, self.0.now).then(|| self.0.recovery())
+    pub(crate) fn recovery(&self, standing: &Standing) -> std::result::Result<Recovery, Unready> {
+        standing.check(Needs::RECOVERY).map(|()| self.0.recovery())
     }
 }

@@ -1,89 +1,59 @@
-//! The only ways in which a route gets at a view. Each makes the checks that its view needs, so no route chooses any.
-//!
-//! | A route gets | After the node has shown |
-//! |---|---|
-//! | [`View`], [`Snapshot`] | that it is current on both chains |
-//! | [`OnLarkspur`] | that it is current on Larkspur |
-//! | [`Unchecked`] | nothing |
+//! The only ways in which a route gets at the replica. It names what it [needs](super::need), and gets a view that has passed those checks.
 
 use std::time::Instant;
 
-use api::{BehindQuery, ErrorCode};
+use api::ErrorCode;
 use p2p::inbox::Priority;
 use primitives::Now;
-use replica::{Read, Replica, Scope, Unready};
+use replica::{Answer, Needs, Read, Replica, Standing};
 use tokio::sync::SemaphorePermit;
 
-use super::{OnLarkspur, Snapshot, Unchecked, View};
+use super::need::{BOTH_CHAINS, Need, Shown};
+use super::{Snapshot, View};
 use crate::app::Shared;
 use crate::error::{HttpError, Result};
 use crate::{bulletin, timeouts};
 
 impl Shared {
-    /// Reads both chains from a snapshot. It costs the replica's thread nothing, so prefer it to [`read`](Self::read).
-    pub(crate) async fn look<T>(&self, look: impl FnOnce(&Snapshot) -> T) -> Result<T> {
-        self.look_within(Scope::BothChains, look).await
-    }
-
-    /// The same for Larkspur alone, which a node without Basalt still shows.
-    pub(crate) async fn look_at_larkspur<T>(
+    /// Reads a snapshot. It costs the replica's thread nothing, so prefer it to [`read`](Self::read).
+    pub(crate) async fn look<P, T>(
         &self,
-        look: impl FnOnce(OnLarkspur<Snapshot>) -> T,
+        need: Need<P>,
+        look: impl FnOnce(Shown<P, &Snapshot>) -> T,
     ) -> Result<T> {
-        self.look_within(Scope::Larkspur, |it| look(OnLarkspur(it))).await
+        self.check_signer(need.needs)?;
+        let snapshot = self.snapshots.take(need.needs).await?;
+        snapshot.standing.check(need.needs)?;
+        snapshot.value.read(|it| look(Shown::of(it)))
     }
 
-    /// The same, without a roll call if the client has waived that.
-    pub(crate) async fn look_at_larkspur_as_asked<T>(
+    /// Reads the replica on its own thread.
+    pub(crate) async fn read<P, T: Send + 'static>(
         &self,
-        query: BehindQuery,
-        look: impl FnOnce(OnLarkspur<Snapshot>) -> T,
+        need: Need<P>,
+        look: impl FnOnce(Shown<P, View>) -> T + Send + 'static,
     ) -> Result<T> {
-        if query.even_if_behind != Some(true) {
-            return self.look_at_larkspur(look).await;
-        }
-        self.check_signer()?;
-        let snapshot = self.snapshots.recent().await?;
-        snapshot.check_sync(Scope::Larkspur)?;
-        snapshot.read(|it| look(OnLarkspur(it)))
+        self.run(need.needs, |replica, now| look(Shown::of(View::new(replica, now)))).await
     }
 
-    /// Reads both chains on the replica's thread.
-    pub(crate) async fn read<T: Send + 'static>(
+    /// Changes the replica, unless it is behind on Larkspur, where it might refuse for a reason that no longer holds.
+    pub(crate) async fn mutate<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&View) -> T + Send + 'static,
+        mutate: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
     ) -> Result<T> {
-        Ok(self.node.read(Priority::Client, self.begin(Scope::BothChains, look)?).await?.if_current()?)
+        self.run(Needs::LARKSPUR.without_a_roll_call(), mutate).await
     }
 
-    /// The same for Larkspur alone.
-    pub(crate) async fn read_larkspur<T: Send + 'static>(
+    /// Holds the roll calls that `needs` take, and then acts whether or not they have succeeded. This is for what the node must do even
+    /// while it cannot vouch for the outcome. The caller checks the standing before it says anything.
+    pub(crate) async fn attempt<T: Send + 'static>(
         &self,
-        look: impl FnOnce(OnLarkspur<View>) -> T + Send + 'static,
-    ) -> Result<T> {
-        let read = self.begin(Scope::Larkspur, |it| look(OnLarkspur(it)))?;
-        Ok(self.node.read(Priority::Client, read).await?.if_current()?)
-    }
-
-    /// The same, without a roll call if the client has waived that.
-    pub(crate) async fn read_larkspur_as_asked<T: Send + 'static>(
-        &self,
-        query: BehindQuery,
-        look: impl FnOnce(OnLarkspur<View>) -> T + Send + 'static,
-    ) -> Result<T> {
-        if query.even_if_behind != Some(true) {
-            return self.read_larkspur(look).await;
-        }
-        self.mutate(|replica, now| look(OnLarkspur(&View::new(replica, now)))).await
-    }
-
-    /// Whether each request is [open](chain::Chain::is_open), once the node has shown that its best chain holds every final block.
-    pub(crate) async fn are_open(&self, requests: Vec<chain::Request>) -> Result<Vec<bool>> {
-        self.check_signer()?;
-        let read = Read::of_best_chain(|replica, _| {
-            requests.into_iter().map(|it| replica.chain().is_open(&it)).collect()
-        });
-        Ok(self.node.read(Priority::Client, read).await?.if_current()?)
+        priority: Priority,
+        needs: Needs,
+        act: impl FnOnce(&mut Replica, Now, &Standing) -> T + Send + 'static,
+    ) -> Result<Answer<T>> {
+        self.check_signer(needs)?;
+        Ok(self.node.read(priority, Read::anyway(needs, act)).await?)
     }
 
     /// Like [`read`](Self::read), for an answer about deposits. It gives the node a moment to judge the sightings of a new seal.
@@ -91,7 +61,11 @@ impl Shared {
         &self,
         read: impl FnOnce(&View) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
-        once_judged(|| self.read(read.clone())).await
+        once_judged(|| {
+            let read = read.clone();
+            self.read(BOTH_CHAINS, |view| read(&view))
+        })
+        .await
     }
 
     /// The same for a page of a stream. Keep the permit until the page is charged, and never while waiting for the client.
@@ -104,7 +78,8 @@ impl Shared {
         once_judged(|| {
             let read = read.clone();
             async {
-                let read = self.begin(Scope::BothChains, read)?;
+                self.check_signer(Needs::BOTH_CHAINS)?;
+                let read = Read::of(Needs::BOTH_CHAINS, |replica, now| read(&View::new(replica, now)));
                 let (answer, permit) = self.node.read_with_permit(&self.uncharged_pages, read).await?;
                 Ok(answer.if_current()?.map(|page| (page, permit)))
             }
@@ -112,61 +87,24 @@ impl Shared {
         .await
     }
 
-    /// Reads what a node shows in any state.
-    pub(crate) async fn read_unchecked<T: Send + 'static>(
+    async fn run<T: Send + 'static>(
         &self,
-        look: impl FnOnce(Unchecked) -> T + Send + 'static,
+        needs: Needs,
+        look: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
     ) -> Result<T> {
-        Ok(self.node.call(|replica, now| look(Unchecked::new(replica, now))).await?)
-    }
-
-    /// Changes the replica, unless it is behind on Larkspur, where it might refuse for a reason that no longer holds.
-    pub(crate) async fn mutate<T: Send + 'static>(
-        &self,
-        mutate: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
-    ) -> Result<T> {
-        self.mutate_at(Priority::Client, mutate).await
-    }
-
-    /// The same, through the queue for `priority`.
-    pub(crate) async fn mutate_at<T: Send + 'static>(
-        &self,
-        priority: Priority,
-        mutate: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
-    ) -> Result<T> {
-        self.check_signer()?;
-        let guarded = |replica: &mut Replica, now| {
-            replica.check_sync(Scope::Larkspur, now).map(|()| mutate(replica, now))
-        };
-        Ok(self.node.call_at(priority, guarded).await??)
-    }
-
-    async fn look_within<T>(&self, scope: Scope, look: impl FnOnce(&Snapshot) -> T) -> Result<T> {
-        self.check_signer()?;
-        let snapshot = self.snapshots.fresh().await?;
-        snapshot.value.check_sync(scope)?;
-        if !snapshot.is_current_in(scope) {
-            return Err(Unready::NoWord.into());
-        }
-        snapshot.value.read(look)
-    }
-
-    fn begin<T>(
-        &self,
-        scope: Scope,
-        look: impl FnOnce(&View) -> T + Send + 'static,
-    ) -> Result<Read<std::result::Result<T, Unready>>> {
-        self.check_signer()?;
-        Ok(Read::of(scope, |replica, now| look(&View::new(replica, now))))
+        self.check_signer(needs)?;
+        Ok(self.node.read(Priority::Client, Read::of(needs, look)).await?.if_current()?)
     }
 
     /// The replica beside a separate signer has no keys, so it cannot tell that its device is cold.
-    fn check_signer(&self) -> Result<()> {
-        let Some(gateway) = &self.node.gateway else { return Ok(()) };
-        match bulletin::refusal(gateway.bulletin().as_deref()) {
-            Some(reason) => Err(HttpError::new(ErrorCode::NotReady, reason)),
-            None => Ok(()),
+    fn check_signer(&self, needs: Needs) -> Result<()> {
+        if let Some(gateway) = &self.node.gateway
+            && needs.includes_larkspur()
+            && let Some(reason) = bulletin::refusal(gateway.bulletin().as_deref())
+        {
+            return Err(HttpError::new(ErrorCode::NotReady, reason));
         }
+        Ok(())
     }
 }
 

@@ -8,6 +8,7 @@ use cosign::coordinator::answers::{Duty, LastAnswer, Response};
 use policy::tx::refusal::Refusal;
 use primitives::{Key, Weight};
 use replica::Hindrance;
+use replica::Needs;
 use vault::{Member, SignerSet, Tier, Vault};
 
 use super::View;
@@ -19,7 +20,7 @@ const RUNNERS_UP: usize = 5;
 
 impl View<'_> {
     pub(super) fn alarm_about_a_seating(&self) -> Option<Alarm> {
-        self.replica.check_office().err().map(|doubt| Alarm {
+        self.standing.check(Needs::NOTHING.and_the_office()).err().map(|doubt| Alarm {
             name: Status::SEATING_UNDECIDED.into(),
             message: doubt.to_string(),
             stops_signing: false,
@@ -43,11 +44,6 @@ impl View<'_> {
             office.deadline().0,
         );
         Some(Alarm { name: "election_unseated".into(), message, stops_signing: false })
-    }
-
-    /// Call it before an answer that would deny a change of office.
-    pub(crate) fn check_offices(&self) -> Result<()> {
-        Ok(self.replica.check_office()?)
     }
 
     pub(crate) fn committees(&self, page: PageQuery) -> Result<Page<Committee>> {

@@ -7,7 +7,7 @@ use api::{Alarm, RoleKind, Status, SyncState};
 use books::undone::UndonePayouts;
 use chain::Ending;
 use primitives::{Key, RequestId, Seq};
-use replica::{Scope, Unready};
+use replica::{Needs, Unready};
 
 use super::queue::Queue;
 use super::{Snapshot, View};
@@ -26,10 +26,7 @@ impl View<'_> {
             progress: self.progress(),
             status: self.status_of(node),
             chain_time: self.replica.waits().chain_time(self.now),
-            has_read_deposits: self.replica.has_read_deposits(),
-            on_larkspur: self.replica.check_sync(Scope::Larkspur, self.now),
-            on_both_chains: self.replica.check_sync(Scope::BothChains, self.now),
-            on_the_office: self.replica.check_office(),
+            standing: self.standing.clone(),
         }
     }
 
@@ -50,15 +47,6 @@ impl View<'_> {
 }
 
 impl Snapshot {
-    /// What [the replica said](replica::Replica::check_sync) when this was taken.
-    pub(super) fn check_sync(&self, scope: Scope) -> std::result::Result<(), Unready> {
-        match scope {
-            Scope::Node => Ok(()),
-            Scope::Larkspur => self.on_larkspur.clone(),
-            Scope::BothChains => self.on_both_chains.clone(),
-        }
-    }
-
     /// What `look` finds. A row that could not be read looks like a missing one, so nothing is given out after a failure.
     pub(crate) fn read<T>(&self, look: impl FnOnce(&Self) -> T) -> Result<T> {
         let found = look(self);
@@ -84,7 +72,7 @@ impl Snapshot {
 
     /// Whether it is sure that no deposit of `account` has changed since `mark`.
     pub(crate) fn is_quiet_since(&self, account: Key, Mark { height, block }: Mark) -> bool {
-        self.has_read_deposits
+        self.standing.meets(Needs::NOTHING.and_deposits())
             && self.status.basalt_height >= Some(height)
             && deposits::records::has_no_deposit_since(self.chain.store(), account, height, block)
     }

@@ -5,7 +5,7 @@ use chain::{BURIED_DEPTH, Header, MAX_CLOCK_SKEW, SAVED_DEPTH};
 use p2p::Identity;
 use p2p::Traffic;
 use primitives::{Millis, Seq};
-use replica::{Scope, Unready};
+use replica::{Needs, Unready};
 
 use super::View;
 use super::delay::BLOCKS_OF_GRACE;
@@ -22,11 +22,11 @@ impl From<Unready> for HttpError {
 
 impl View<'_> {
     pub(crate) fn unready(&self) -> Option<Unready> {
-        self.replica.check_sync(Scope::BothChains, self.now).err()
+        self.standing.check(Needs::BOTH_CHAINS.lately()).err()
     }
 
     pub(super) fn is_ready_on_larkspur(&self) -> bool {
-        self.replica.check_sync(Scope::Larkspur, self.now).is_ok()
+        self.standing.meets(Needs::LARKSPUR.without_a_roll_call())
     }
 
     /// A call that failed counts only once the node lacks what it was for, payments are late, or it keeps failing at every server.
@@ -49,7 +49,7 @@ impl View<'_> {
     pub(crate) fn knows_why_it_is_late(&self) -> bool {
         self.is_ready_on_larkspur()
             && self.custody.basalt().is_followed(self.now)
-            && (self.replica.is_device() || self.replica.has_lease(self.now))
+            && (self.replica.is_device() || self.standing.meets(Needs::LARKSPUR.lately()))
     }
 
     pub(crate) fn status(
@@ -292,7 +292,9 @@ fn sync_state(unready: &Unready) -> SyncState {
     match unready {
         Unready::Halted(_) => SyncState::Halted,
         Unready::CutOff | Unready::NoWord | Unready::SeatingUndecided => SyncState::CutOff,
-        Unready::BehindBasalt | Unready::Absent(_) | Unready::CatchingUp => SyncState::CatchingUp,
+        Unready::BehindBasalt | Unready::Absent(_) | Unready::CatchingUp | Unready::ReadingDeposits => {
+            SyncState::CatchingUp
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use chain::testing::{Network, account};
 use chain::{Amended, Amendment, Chain, FeeSettings, Hashrate, Params, Request, Rules};
 use primitives::{FeeRate, Height, Millis, Sats, Seq, Slot};
 use rayon::prelude::*;
-use replica::{Read, Scope, Unapprovable, Unready};
+use replica::{Needs, Read, Unapprovable, Unready};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 
 use crate::replacing::{observer, work_until};
@@ -188,7 +188,7 @@ fn new_rules_come_node_by_node_with_no_pause_in_payments_and_stragglers_stop_and
     });
 
     for host in stragglers {
-        let answer = await_answer(&mut trial.cluster, host, Read::of(Scope::Larkspur, |_, _| ()));
+        let answer = await_answer(&mut trial.cluster, host, Read::of(Needs::LARKSPUR, |_, _| ()));
         let says_why = |why: &str| why.contains(&Rules::NEWEST.to_string()) && why.contains("upgrade");
         assert!(matches!(&answer, Err(Unready::Halted(why)) if says_why(why)), "{answer:?}");
         assert_eq!(

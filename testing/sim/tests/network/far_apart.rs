@@ -1,7 +1,7 @@
 //! Two round trips between nodes take longer than a read may wait, and one does not.
 
 use primitives::Millis;
-use replica::{Read, Scope};
+use replica::{Needs, Read};
 use sim::{FederationSize, LinkConditions, Topology};
 
 use crate::lost_disks::quiet_network;
@@ -19,7 +19,7 @@ fn a_member_and_a_follower_answer_by_calling_the_devices_themselves() {
         cluster.run_for(seconds(20));
 
         for host in [cluster.producers().next().unwrap(), cluster.followers().next().unwrap()] {
-            let ask = |_| await_answer(cluster, host, Read::of(Scope::Larkspur, |_, _| ())).err();
+            let ask = |_| await_answer(cluster, host, Read::of(Needs::LARKSPUR, |_, _| ())).err();
             assert_eq!(Vec::from_iter((0..40).filter_map(ask)), [], "{host} has refused calls");
         }
     }

@@ -3,7 +3,7 @@
 use chain::testing::{device, producer};
 use chain::{Block, Body, Hashrate, Header, Request, RequestStatus};
 use primitives::{BlockId, Height, Millis, Sats, SecretKey, Slot};
-use replica::{Read, Scope};
+use replica::{Needs, Read};
 use sim::{Cluster, FederationSize, HostId, LinkConditions, Operators, Topology, Trial};
 use store::MemoryStore;
 
@@ -111,14 +111,15 @@ fn in_the_middle_of_a_seal_a_node_vouches_for_its_best_chain() {
     let (Trial { mut cluster, .. }, _) = with_a_seal_undecided();
     let height = cluster.ledger().height() + 1;
     cluster.hosts().for_each(|host| cluster.hold_server_at(host, Some(height)));
-    let vouches =
-        |cluster: &mut Cluster, host| await_answer(cluster, host, Read::of_best_chain(|_, _| ())).is_ok();
+    let vouches = |cluster: &mut Cluster, host| {
+        await_answer(cluster, host, Read::of(Needs::LARKSPUR.despite_an_open_seal(), |_, _| ())).is_ok()
+    };
 
     // The leases have ended by the second time.
     for _ in 0..2 {
         for host in [LOCKED, PRODUCER] {
             assert!(vouches(&mut cluster, host), "{host} cannot tell that a request is open");
-            assert!(await_answer(&mut cluster, host, Read::of(Scope::Larkspur, |_, _| ())).is_err());
+            assert!(await_answer(&mut cluster, host, Read::of(Needs::LARKSPUR, |_, _| ())).is_err());
         }
         cluster.run_for(seconds(10));
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chain::{BURIED_DEPTH, Chain, Hashrate, RequestStatus};
 use primitives::{BlockId, Millis, RequestId, Sats, SealNumber};
-use replica::{Read, Scope};
+use replica::{Needs, Read, Unready};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial, Users};
 use store::MemoryStore;
 use vault::Tier;
@@ -269,8 +269,13 @@ fn two_of_four_devices_that_go_round_a_seating_call_it_undecided() {
 }
 
 fn expect_answers_but_none_about_the_office(cluster: &mut Cluster, host: HostId) {
-    let read = Read::of(Scope::BothChains, |replica, _| replica.is_seating_undecided());
-    assert_eq!(await_answer(cluster, host, read), Ok(true), "it denies a change of office");
+    assert!(answers(cluster, host));
+    let read = Read::of(Needs::BOTH_CHAINS.and_the_office(), |_, _| ());
+    assert_eq!(
+        await_answer(cluster, host, read),
+        Err(Unready::SeatingUndecided),
+        "it denies a change of office"
+    );
 }
 
 /// Of five devices, four decide a seating, and only `holders` of those learn that. Returns these, and one of the others.
@@ -318,7 +323,10 @@ fn a_seating_that_a_majority_can_go_round_is_shown_to_nobody() {
 fn the_one_survivor_with_a_seating_is_replaced() -> (Trial, [HostId; 3]) {
     let (mut trial, tellers, unaware) = seat_behind_the_backs_of_all_but(3);
     let cluster = &mut trial.cluster;
-    assert!(answers(cluster, tellers[0]) && !cluster.replica(tellers[0]).unwrap().is_seating_undecided());
+    assert_eq!(
+        await_answer(cluster, tellers[0], Read::of(Needs::BOTH_CHAINS.and_the_office(), |_, _| ())),
+        Ok(())
+    );
 
     cluster.cut_off(&tellers[..2], true);
     Loss::Machine.strike(cluster, tellers[2], &MemoryStore::default());

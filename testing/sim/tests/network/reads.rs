@@ -1,7 +1,7 @@
 //! Clients read at every host all the time, by the same rules as over HTTP. None may be told less than one before it.
 
 use primitives::{BasaltHeight, Height, Millis};
-use replica::{Progress, Read, Scope, Unready};
+use replica::{Needs, Progress, Read, Unready};
 use sim::{Cluster, FederationSize, HostId, Topology};
 
 use crate::{await_answer, busy_network, run_until, seconds};
@@ -10,7 +10,7 @@ use crate::{await_answer, busy_network, run_until, seconds};
 type Heights = (Height, Option<BasaltHeight>);
 
 fn read_heights() -> Read<Result<Heights, Unready>> {
-    Read::of(Scope::BothChains, |replica, _| {
+    Read::of(Needs::BOTH_CHAINS, |replica, _| {
         (replica.chain().sealed().height, replica.custody().basalt().height())
     })
 }
@@ -154,7 +154,7 @@ fn a_later_client_can_share_a_read_only_until_its_roll_call_has_begun() {
 
     run_until(cluster, |it| !awaited.is_yet_to_begin(so_far(it)));
 
-    assert_eq!(awaited.outcome(so_far(cluster)), None, "a client could join after the devices had spoken");
+    assert!(!awaited.has_ended(so_far(cluster)), "a client could join after the devices had spoken");
 }
 
 #[test]
@@ -162,7 +162,7 @@ fn a_node_that_loses_its_server_during_a_call_gives_no_answer_from_a_block_that_
     let cluster = &mut busy_network(Topology { epoch_blocks: 10_000, ..Topology::default() }).cluster;
     let (host, height) = (cluster.followers().next().unwrap(), hold_all_servers(cluster));
     let of_basalt = begin(cluster, host, read_heights());
-    let of_larkspur = begin(cluster, host, Read::of(Scope::Larkspur, |_, _| ()));
+    let of_larkspur = begin(cluster, host, Read::of(Needs::LARKSPUR, |_, _| ()));
     cluster.run_for(seconds(1));
     cluster.hold_server_at(host, Some(height + 1));
     run_until(cluster, |it| basalt_height(it, host) == Some(BasaltHeight(height + 1)));

@@ -1,7 +1,7 @@
 //! Which device a busy node asks for the words, and how often devices call.
 
 use super::*;
-use crate::{Progress, Read, Scope};
+use crate::{Needs, Progress, Read};
 
 /// The seats that a node with an eager client asks, if each device answers after the time that `delay` gives for its seat.
 fn seats_asked(harness: &mut Harness, steps: u64, delay: impl Fn(u8) -> Millis) -> Vec<u8> {
@@ -71,7 +71,7 @@ fn a_node_whose_roll_calls_take_over_three_seconds_still_answers() {
     let (mut harness, delay) = (latecomer(), Millis(3_200));
     seats_asked(&mut harness, 700, |_| delay);
 
-    let read = Read::of(Scope::Larkspur, |_, _| ()).advance(&mut harness.replica, harness.now);
+    let read = Read::of(Needs::LARKSPUR, |_, _| ()).advance(&mut harness.replica, harness.now);
 
     let Progress::Waits(_, awaited) = read else { panic!("it holds no roll call") };
     assert!(awaited.until > harness.now.steady + delay, "every read gives up first");

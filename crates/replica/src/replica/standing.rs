@@ -3,8 +3,8 @@
 use primitives::{Key, Now};
 
 use super::Replica;
-use crate::SyncState;
-use crate::sync::Ticket;
+use crate::needs::{Proof, Scope};
+use crate::{Standing, SyncState, Unready};
 
 impl Replica {
     /// Whether the node is in sync. A pause shows here even before the node has taken a step after it.
@@ -30,54 +30,53 @@ impl Replica {
         self.tracker.alarm(&self.cx)
     }
 
-    /// Asks the devices whether this node lacks a seal. See [`confirmed`](Self::confirmed).
-    pub fn call_roll(&mut self, now: Now) -> Ticket {
-        self.roll_calls.issue_ticket(now)
+    /// What the node can show without a roll call.
+    pub fn standing(&self, now: Now) -> Standing {
+        let Self { cx, roll_calls, .. } = self;
+        Standing {
+            on_larkspur: self.check_sync(Scope::Larkspur, now),
+            on_both_chains: self.check_sync(Scope::BothChains, now),
+            has_lease: roll_calls.has_lease(now),
+            is_seating_undecided: roll_calls.doubted_office() == Some(cx.chain.office().epoch()),
+            may_have_missed_an_office: self.may_have_missed_an_office(now),
+            has_read_deposits: self.has_read_deposits,
+            knows_its_loss: self.tracker.is_caught_up()
+                && !self.was_paused(now)
+                && cx.custody.reserve().knows_its_loss(&cx.chain, now),
+            is_emergency: cx.is_emergency(),
+            proved: (Proof::None, Scope::Node),
+        }
     }
 
-    /// The newest ticket that the devices have confirmed. The node holds every seal that was decided before it was
-    /// [issued](Self::call_roll), so only then may its client be told that something is unknown or unsaved.
-    pub fn confirmed(&self) -> Ticket {
-        self.roll_calls.confirmed()
+    /// A replica that has lost Basalt or the devices stays [ready](SyncState::Ready), so that Larkspur goes on recording requests.
+    /// After a start or a pause it is not ready without Basalt, but is still in sync with Larkspur.
+    fn check_sync(&self, scope: Scope, now: Now) -> Result<(), Unready> {
+        let is_behind_basalt = !self.custody().basalt().is_followed(now);
+        match (scope, self.sync_state(now)) {
+            (Scope::Node, _) | (Scope::Larkspur, SyncState::Ready) => Ok(()),
+            (_, SyncState::Halted) => Err(Unready::Halted(self.halt_reason().unwrap_or_default())),
+            (Scope::Larkspur, _) if self.lacks_only_basalt(now) => Ok(()),
+            (_, SyncState::CutOff) => Err(Unready::CutOff),
+            _ if is_behind_basalt => Err(Unready::BehindBasalt),
+            (_, SyncState::Ready) => Ok(()),
+            (_, SyncState::CatchingUp | SyncState::Behind) => Err(self
+                .signers()
+                .absence()
+                .map_or(Unready::CatchingUp, |why| Unready::Absent(why.to_string()))),
+        }
     }
 
-    /// Whether a roll call of the devices has lately succeeded. Seals may have been decided since.
-    pub fn has_lease(&self, now: Now) -> bool {
-        self.roll_calls.has_lease(now)
+    fn lacks_only_basalt(&self, now: Now) -> bool {
+        self.tracker.lacks_only_basalt(&self.cx) && !self.was_paused(now) && !self.signers().is_cold()
     }
 
     /// Whether a later set could have taken office by `now`, in seals that this node has missed.
     ///
     /// Money is lost if the wall clock alone rules that out. A machine can boot with the time of its shutdown, and a clock can be put back.
-    pub fn may_have_missed_an_office(&self, now: Now) -> bool {
+    fn may_have_missed_an_office(&self, now: Now) -> bool {
         let chain = &self.cx.chain;
         let by = |wall| chain.may_have_missed_an_office(chain.genesis().slot_at(wall));
         by(now.wall) || self.roll_calls.reckon_wall(now).is_none_or(by)
-    }
-
-    /// Whether the survivors of an emergency are locked on a change of office, which devices out of their reach may have decided.
-    /// Roll calls then vouch for everything else, so **no client must be told that a set has not taken office.**
-    pub fn is_seating_undecided(&self) -> bool {
-        self.roll_calls.doubted_office() == Some(self.cx.chain.office().epoch())
-    }
-
-    /// Whether what custody says of a [recovery](custody::Custody::recovery) is no older than `ticket`. A halted node can be sure of that, although
-    /// its sync state does not show it.
-    pub fn knows_the_recovery(&self, ticket: Ticket, now: Now) -> bool {
-        self.tracker.is_caught_up()
-            && !self.was_paused(now)
-            && self.cx.custody.reserve().knows_its_loss(&self.cx.chain, now)
-            && self.roll_calls.abreast() >= ticket
-    }
-
-    /// Whether the deadline of the set in office has passed, so that Basalt can make blocks final with no seal.
-    pub fn is_emergency(&self) -> bool {
-        self.cx.is_emergency()
-    }
-
-    /// Whether this node has, since it started, caught up on the sealed watches and sightings and on the transactions of undone credits.
-    pub fn has_read_deposits(&self) -> bool {
-        self.has_read_deposits
     }
 
     /// Whether it may say that `account` has no more deposits than it knows, apart from provisional ones.
