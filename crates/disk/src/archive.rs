@@ -18,6 +18,7 @@ use super::folder::{Failure, Folder, checked, disk, failed_read, with_checksum};
 use super::layers::{Frozen, Layers, due_for_merge};
 use super::log::Place;
 use super::page::Cache;
+use super::runs::Runs;
 use super::segment::{self, Listing, Segment, Tables};
 
 pub(super) const MANIFEST: &str = "manifest";
@@ -36,6 +37,7 @@ type Manifest = (Place, Vec<Listing>);
 pub(super) struct Archive {
     pub(super) folder: Folder,
     pub(super) failure: Failure,
+    pub(super) runs: Arc<Runs>,
     cache: Arc<Cache>,
     /// Nobody waits for the disk while holding this.
     state: Mutex<State>,
@@ -71,7 +73,8 @@ impl Archive {
         let state =
             Mutex::new(State { layers: Layers::of(&segments?, &[]).into(), saved, ..State::default() });
         let (failure, changed, manifest_turn) = Default::default();
-        Ok(Arc::new(Self { folder, failure, cache, state, changed, manifest_turn }))
+        let runs = Runs::new(Folder::open(directory).map_err(disk)?, Failure::clone(&failure));
+        Ok(Arc::new(Self { folder, failure, runs, cache, state, changed, manifest_turn }))
     }
 
     /// Whether `directory` holds a manifest and segments that pass this format's checksums. It writes nothing.
@@ -139,6 +142,7 @@ impl Archive {
 
     pub(super) fn wait_until_idle(&self) {
         drop(self.changed.wait_while(self.state(), |state| state.threads > 0));
+        self.runs.wait_until_idle();
     }
 
     /// Starts any merge that scans have made worthwhile.

@@ -15,7 +15,7 @@ use super::sync;
 pub(super) const EXTENSION: &str = ".segment";
 
 /// A long merge syncs as it goes, so that a vote's sync never queues behind more than this.
-const UNSYNCED_BYTES: u64 = 16 << 20;
+pub(super) const UNSYNCED_BYTES: u64 = 16 << 20;
 
 pub(super) fn file_name(id: u64) -> String {
     format!("{id:016x}{EXTENSION}")
@@ -55,11 +55,16 @@ impl PageFile {
 }
 
 fn failure(id: u64, error: io::Error) -> StoreError {
+    lost(&file_name(id), error)
+}
+
+/// The failure to read a file that must be there.
+pub(super) fn lost(name: &str, error: io::Error) -> StoreError {
     match error.kind() {
         io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
-            StoreError::Corrupt(format!("{} is missing or was cut short", file_name(id)))
+            StoreError::Corrupt(format!("{name} is missing or was cut short"))
         }
-        _ => failed_read(&file_name(id), error),
+        _ => failed_read(name, error),
     }
 }
 

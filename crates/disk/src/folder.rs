@@ -40,7 +40,7 @@ impl Folder {
         file.write_all(bytes)?;
         sync::data(&file)?;
         self.sync()?;
-        rustix::fs::renameat(&self.0, temporary, &self.0, name)?;
+        self.rename(&temporary, name)?;
         self.sync()
     }
 
@@ -49,13 +49,17 @@ impl Folder {
         let mut file = self.file(temporary, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
         file.write_all(bytes)?;
         sync::data(&file)?;
-        rustix::fs::renameat(&self.0, temporary, &self.0, name)?;
+        self.rename(temporary, name)?;
         self.sync()
     }
 
     pub(super) fn names(&self) -> io::Result<Vec<String>> {
         let entries = rustix::fs::Dir::read_from(&self.0)?;
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    pub(super) fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        Ok(rustix::fs::renameat(&self.0, from, &self.0, to)?)
     }
 
     pub(super) fn remove(&self, name: &str) -> io::Result<()> {

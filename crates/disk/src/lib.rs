@@ -1,7 +1,7 @@
 //! The store on a real disk: sorted segments that never change, and the newest writes in memory and in a log.
 //!
 //! `live.rs` takes the writes, keeps them in `writes.rs` and appends them to `log.rs`. In the background, `archive.rs` turns them into segments and merges those.
-//! `rows.rs` reads through all the layers, and `scrub.rs` looks for damage. `directory.rs` opens a node's store, and has `released/` convert one of release 0.1.0.
+//! `rows.rs` reads through all the layers, `runs/` keeps the list that is too long for a table, and `scrub.rs` looks for damage. `directory.rs` opens a node's store, and has `released/` convert one of release 0.1.0.
 
 mod archive;
 mod directory;
@@ -13,6 +13,7 @@ mod log;
 mod page;
 mod released;
 mod rows;
+mod runs;
 mod schema;
 mod scrub;
 mod segment;

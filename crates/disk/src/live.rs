@@ -2,10 +2,11 @@
 
 use std::fs::File;
 use std::mem::take;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use store::{PendingSync, SharedShelf, SharedStore, Store, StoreError};
+use store::{PendingSync, RUN_COUNT, RUN_ENTRIES, RunEntry, SharedShelf, SharedStore, Store, StoreError};
 
 use super::archive::{Archive, BACKLOG_BYTES};
 use super::folder::{Folder, disk};
@@ -73,6 +74,8 @@ impl DiskStore {
         store.archive.freeze(Frozen { writes, bytes: 0 }, start)?;
         store.archive.wait_until_saved(start)?;
         lock(&store.newest).log.mark_durable(start)?;
+        let runs = RUN_COUNT.get(&store, &()).unwrap_or(0);
+        store.archive.failure.attempt(|| store.archive.runs.open(runs))?;
         Ok(store)
     }
 
@@ -84,6 +87,8 @@ impl DiskStore {
     pub(super) fn append_and_freeze_from(&self, least_bytes: u64) -> Result<Place, StoreError> {
         self.archive.failure.attempt(|| {
             let Newest { overlay, unlogged_bytes, log, start, gap } = &mut *lock(&self.newest);
+            // No row that counts a run may reach the disk before that run.
+            self.archive.runs.sync()?;
             let unlogged_bytes = take(unlogged_bytes);
             let is_logged = unlogged_bytes == 0
                 || (unlogged_bytes <= BACKLOG_BYTES
@@ -106,6 +111,7 @@ impl DiskStore {
         Rows {
             layers: self.archive.layers(),
             overlay: newest.overlay.writes(only).clone(),
+            runs: self.archive.runs.clone(),
             failure: self.archive.failure.clone(),
             shelf: self.shelf.clone(),
         }
@@ -157,6 +163,20 @@ impl Store for DiskStore {
         let mut newest = lock(&self.newest);
         newest.unlogged_bytes += ROW_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Vec::len);
         newest.overlay.put(table, (&key, value.as_deref()));
+    }
+
+    fn push_run(&self, run: &[RunEntry; RUN_ENTRIES]) {
+        if let Ok(count) = self.archive.failure.attempt(|| self.archive.runs.push(run)) {
+            RUN_COUNT.put(self, &(), &count);
+        }
+    }
+
+    fn run(&self, number: u64) -> Option<Vec<RunEntry>> {
+        self.rows(Some(RUN_COUNT.name())).run(number)
+    }
+
+    fn find_in_runs(&self, key: [u8; 16], runs: Range<u64>) -> Vec<[u8; 16]> {
+        self.archive.runs.find(key, runs)
     }
 
     fn sync(&self) -> Result<(), StoreError> {

@@ -1,11 +1,13 @@
 //! Reading the tables, from the newest writes and the layers under them.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use store::{SharedShelf, SharedStore, Store, StoreError};
+use store::{RUN_COUNT, RunEntry, SharedShelf, SharedStore, Store, StoreError};
 
 use super::folder::Failure;
 use super::layers::Layers;
+use super::runs::Runs;
 use super::walk::Span;
 use super::writes::Writes;
 
@@ -19,6 +21,7 @@ pub(super) type Entry = (Vec<u8>, Vec<u8>);
 pub(super) struct Rows {
     pub(super) layers: Arc<Layers>,
     pub(super) overlay: Writes,
+    pub(super) runs: Arc<Runs>,
     pub(super) failure: Failure,
     pub(super) shelf: SharedShelf,
 }
@@ -68,6 +71,15 @@ impl Store for Rows {
 
     fn put(&self, table: &'static str, _: Vec<u8>, _: Option<Vec<u8>>) {
         self.fail(StoreError::Unreadable(format!("a snapshot of {table} was written to")));
+    }
+
+    fn run(&self, number: u64) -> Option<Vec<RunEntry>> {
+        RUN_COUNT.get(self, &()).filter(|&count| number < count)?;
+        self.failure.attempt(|| self.runs.read(number)).ok()
+    }
+
+    fn find_in_runs(&self, key: [u8; 16], runs: Range<u64>) -> Vec<[u8; 16]> {
+        self.runs.find(key, runs)
     }
 
     fn sync(&self) -> Result<(), StoreError> {

@@ -1,4 +1,4 @@
-//! Reading the manifest and every segment in the background, so that damage comes to light while peers still have what it has spoiled.
+//! Reading the manifest, the runs and every segment in the background, so that damage comes to light while peers still have what it has spoiled.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -44,6 +44,7 @@ impl Scrubber {
 /// It takes the segments in random order, so that frequent restarts leave none unread. `None` if the store has failed.
 pub(super) fn round(archive: &Archive, rest: impl Fn() -> bool) -> Option<()> {
     archive.failure.attempt(|| archive.check_manifest()).ok()?;
+    archive.failure.attempt(|| archive.runs.scrub(&rest)).ok()?;
     let mut listings = Vec::from_iter(archive.layers().segments.iter().map(|it| it.listing));
     listings.shuffle(&mut rand::rng());
     listings.into_iter().try_for_each(|listing| {

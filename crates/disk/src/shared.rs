@@ -12,7 +12,9 @@ pub fn share(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir_all(&to)?;
     for file in fs::read_dir(&from)? {
         let name = file?.file_name();
-        if [EXTENSION, super::shelf::EXTENSION].iter().any(|it| name.to_string_lossy().ends_with(it)) {
+        if [EXTENSION, super::shelf::EXTENSION].iter().any(|it| name.to_string_lossy().ends_with(it))
+            || super::runs::is_final(&from.join(&name))?
+        {
             fs::hard_link(from.join(&name), to.join(&name))?;
         } else {
             fs::copy(from.join(&name), to.join(&name))?;

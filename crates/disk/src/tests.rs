@@ -50,7 +50,7 @@ fn files(directory: &Path) -> Vec<PathBuf> {
 }
 
 /// The files as `kill -9` would leave them: nothing gets to close.
-fn after_kill(directory: &TempDir) -> TempDir {
+pub(crate) fn after_kill(directory: &TempDir) -> TempDir {
     let copy = TempDir::new().unwrap();
     for file in files(directory.path()) {
         fs::copy(&file, copy.path().join(file.file_name().unwrap())).unwrap();
