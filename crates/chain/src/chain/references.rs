@@ -1,13 +1,23 @@
 //! Which references are used at a block, and what a waiting request is judged against.
 
-use primitives::{BlockId, Height};
+use primitives::{BlockId, Key};
 
 use super::Chain;
 use crate::mempool::Mempool;
 use crate::rules::Admission;
 use crate::state::UsedReferences;
-use crate::state::tables::{self, BLOCKS};
-use crate::types::{Once, Request, RequestError};
+use crate::state::reference_list::{CANCELLED, Half, entry_of};
+use crate::state::tables::{self, BLOCKS, REFERENCES};
+use crate::types::{Action, Once, Reference, ReferenceKey, Request, RequestError};
+
+/// What a sealed block has done with a reference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReferenceUse {
+    /// It records a payment, or another request that is no cancellation.
+    CarriedOut,
+    /// It records the cancellation, so nothing will ever be paid under it.
+    Cancelled,
+}
 
 /// The references at the last block that was asked about off the best chain, so that a long rival branch costs one read a block.
 pub(super) struct SideReferences {
@@ -18,10 +28,10 @@ pub(super) struct SideReferences {
 }
 
 impl Chain {
-    /// The references that are used after a block of the tree, under the old rules or the new. Use them before the tip moves.
+    /// The references that are used after a block of the tree, under the old rules or the new.
     pub(super) fn references_at(&mut self, block: BlockId) -> UsedReferences {
         if self.tree.on_best(block) {
-            return self.references_up_to(block.height);
+            return self.references.up_to(block.height);
         }
         let known = self.side_references.take().filter(|known| self.on_best_chain(known.fork));
         let is_known = |id| known.as_ref().is_some_and(|known| known.block == id);
@@ -34,7 +44,7 @@ impl Chain {
         }
         let (fork, mut used) = match known.filter(|known| known.block == base) {
             Some(known) => (known.fork, known.used),
-            None => (base, self.references_up_to(base.height)),
+            None => (base, self.references.up_to(base.height)),
         };
         for block in unread.into_iter().filter_map(|id| tables::required(&*self.store, &BLOCKS, id)) {
             block.body.requests.iter().for_each(|request| used.insert(request));
@@ -43,8 +53,29 @@ impl Chain {
         used
     }
 
-    pub(super) fn references_up_to(&self, height: Height) -> UsedReferences {
-        UsedReferences::up_to(self.store.clone(), height)
+    /// What the sealed list says of a reference whose block this node does not have. It is empty for any other.
+    fn uses_without_block(&self, key: Option<ReferenceKey>) -> Vec<Half> {
+        let Some(key) = key else { return Vec::new() };
+        let uses = self.references.up_to(self.sealed().height).shared_uses(key);
+        if !uses.is_empty() && REFERENCES.get(&*self.store, &key).is_some() { Vec::new() } else { uses }
+    }
+
+    /// Whether this very request is sealed in a block that this node does not have. Only one with a reference leaves a trace.
+    pub fn is_saved_without_block(&self, request: &Request) -> bool {
+        // All cancellations leave the same trace, which is enough only for one that has no nonce to use up.
+        let is_traced = request.action != Action::Cancel || request.nonce().is_none();
+        let entry = entry_of(request).filter(|_| is_traced);
+        entry.is_some_and(|[_, value]| self.uses_without_block(request.reference_key()).contains(&value))
+    }
+
+    /// What became of a reference that was used in a block that this node does not have.
+    pub fn use_without_block(&self, account: Key, reference: &Reference) -> Option<ReferenceUse> {
+        match self.uses_without_block(Some(reference.key(account))) {
+            uses if uses.is_empty() => None,
+            // A client refunds what is cancelled, and release 0.1.0 could pay a reference after its cancellation.
+            uses if uses.iter().all(|it| *it == CANCELLED) => Some(ReferenceUse::Cancelled),
+            _ => Some(ReferenceUse::CarriedOut),
+        }
     }
 
     /// Why no block above the sealed one can ever hold these bytes, if none can.
@@ -54,7 +85,9 @@ impl Chain {
             Once::Nonce(nonce) => {
                 (nonce < self.sealed_account(request.account).nonce).then_some(RequestError::NonceUsed)
             }
-            _ if self.references_up_to(sealed).contains(request) => Some(RequestError::ReferenceUsed),
+            _ if self.references.up_to(sealed).contains(request, self.sealed_state.rules()) => {
+                Some(RequestError::ReferenceUsed)
+            }
             Once::Named { last_height } => {
                 (last_height <= sealed).then_some(RequestError::Expired(last_height))
             }
@@ -67,7 +100,7 @@ impl Chain {
         Admission {
             genesis: &self.genesis,
             state: &self.tip_state,
-            references: &self.tip_references,
+            references: self.references.at_tip(),
             tariff,
             height,
         }
@@ -76,7 +109,7 @@ impl Chain {
     /// The mempool, to be changed according to that.
     pub(super) fn mempool_at_tip(&mut self) -> (&mut Mempool, Admission<'_>) {
         let (tariff, height) = (self.tariff(), self.tip().height.next());
-        let Self { mempool, genesis, tip_state: state, tip_references: references, .. } = self;
-        (mempool, Admission { genesis, state, references, tariff, height })
+        let Self { mempool, genesis, tip_state: state, references, .. } = self;
+        (mempool, Admission { genesis, state, references: references.at_tip(), tariff, height })
     }
 }

@@ -25,9 +25,14 @@ impl Admission<'_> {
         self.tariff.fee(&self.genesis.params, &request.action, |to| self.state.accounts.get(to).is_some())
     }
 
+    /// Whether the request has a reference, and its account has used it.
+    pub(crate) fn repeats_reference(&self, request: &Request) -> bool {
+        self.references.contains(request, self.state.rules())
+    }
+
     /// The form in which a block would record a waiting request.
     pub(crate) fn as_recorded<'r>(&self, request: &'r Request) -> Cow<'r, Request> {
-        if request.nonce().is_some() && self.references.contains(request) {
+        if request.nonce().is_some() && self.repeats_reference(request) {
             Cow::Owned(request.clone().into_duplicate())
         } else {
             Cow::Borrowed(request)
@@ -68,7 +73,7 @@ impl Admission<'_> {
             return Err(RequestError::Expiring(last_height));
         }
         // An account uses a reference once. Clients sign again whenever they are in doubt, and would otherwise pay twice.
-        match (self.references.contains(request), request.is_duplicate()) {
+        match (self.repeats_reference(request), request.is_duplicate()) {
             (true, false) => Err(RequestError::ReferenceContested),
             (false, true) => Err(RequestError::FalseDuplicate),
             _ => Ok(()),

@@ -1,16 +1,20 @@
-//! The checks of a block that need no state. They are most of its cost, and any thread can make them ahead of time.
+//! The checks of a block that need no state, or only state that never changes. They are most of its cost, and any thread can make them ahead of time.
 
 use std::sync::Arc;
 
+use store::SharedStore;
+
 use super::lottery::Lottery;
 use super::validate::WonBlock;
+use crate::state::Searched;
 use crate::state::tables::RequestKeys;
 use crate::types::{Block, CheckedRequest, Genesis, InvalidBlock};
 
-/// Checks the signatures in one network's blocks.
+/// Checks the signatures in one chain's blocks, and searches its old references for theirs.
 pub struct Prechecker {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) lottery: Lottery,
+    pub(crate) store: SharedStore,
 }
 
 /// A block whose ticket and signature are good, with those of its first requests that have been checked.
@@ -18,6 +22,7 @@ pub struct Prechecked {
     pub(crate) won: WonBlock,
     pub(crate) requests: Vec<CheckedRequest>,
     pub(crate) keys: Vec<RequestKeys>,
+    pub(crate) searched: Searched,
 }
 
 impl Prechecker {
@@ -27,7 +32,8 @@ impl Prechecker {
         let requests =
             won.block().body.requests.iter().map_while(|it| it.clone().check(self.lottery.network()).ok());
         let keys = won.block().body.requests.iter().map(RequestKeys::of).collect();
-        Ok(Prechecked { requests: requests.collect(), keys, won })
+        let searched = Searched::for_block(&*self.store, won.block());
+        Ok(Prechecked { requests: requests.collect(), keys, searched, won })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod accounts;
 pub(crate) mod advances;
+pub mod reference_list;
 mod references;
 mod seal_log;
 mod snapshot;
@@ -11,7 +12,7 @@ mod tree;
 pub use accounts::Account;
 pub(crate) use accounts::Accounts;
 pub use advances::UndoneCredit;
-pub(crate) use references::UsedReferences;
+pub(crate) use references::{BestReferences, Searched, UsedReferences};
 pub(crate) use seal_log::SealLog;
 pub use snapshot::Candidacy;
 pub(crate) use snapshot::{Change, Delta, ExtensionDelta, State};

@@ -60,6 +60,11 @@ impl Rules {
         self.includes(Self::FIRST)
     }
 
+    /// Whether two references are the same if the first 16 bytes of their keys are, which is all that a snapshot keeps.
+    pub fn shortens_reference_keys(self) -> bool {
+        self.includes(Self::THIRD)
+    }
+
     /// Whether a memo for one account credits all that was paid, and a wrapped memo counts.
     pub fn credits_whole_memo(self) -> bool {
         self.includes(Self::SECOND)
