@@ -121,6 +121,14 @@ impl Error {
         Self { code: ErrorCode::ReferenceUsed, what_to_do, ..Self::cancelled() }
     }
 
+    /// The answer to a search for a reference that was not cancelled, from a node that lacks its block. It ends no request, so it is not final.
+    pub fn carried_out_long_ago() -> Self {
+        let message = "a saved request has this reference and is no cancellation, but this node does not have its block";
+        let what_to_do =
+            "Do not pay it again or refund it. A node that has the old blocks can show it.".into();
+        Self { is_final: false, what_to_do, ..Self::new(ErrorCode::ReferenceUsed, message) }
+    }
+
     /// The error for a request whose nonce a sealed block has used, and whose reference is another request's.
     pub fn duplicate() -> Self {
         let message = "another request has used this one's reference, and its nonce is used too, so it will never be paid";

@@ -2,7 +2,7 @@
 
 use api::{Entry, EntryKind, ErrorCode, Page, PageQuery, RequestQuery, RequestStatus};
 use bitcoin::Txid;
-use chain::{Action, Request};
+use chain::{Action, ReferenceUse, Request};
 use primitives::{Bech32Key, Height, Key, Millis, Sats, Seq};
 
 use super::queue::Queue;
@@ -22,7 +22,12 @@ impl Snapshot {
     /// It reads the chain's own tables, so it needs no index.
     pub(crate) fn signed_request(&self, key: Key, query: RequestQuery) -> Result<Option<Request>> {
         match (query.reference, query.id, query.like, query.last_nonce) {
-            (Some(reference), None, None, None) => Ok(self.chain.request_named(key, &reference)),
+            (Some(reference), None, None, None) => match self.chain.use_without_block(key, &reference) {
+                None => Ok(self.chain.request_named(key, &reference)),
+                // Null would say that the reference is free.
+                Some(ReferenceUse::Cancelled) => Err(HttpError(api::Error::reference_cancelled())),
+                Some(ReferenceUse::CarriedOut) => Err(HttpError(api::Error::carried_out_long_ago())),
+            },
             (None, Some(id), None, None) => Ok(self.chain.request_of(key, id)),
             (None, None, Some(terms), last) => {
                 Ok(self.chain.request_like(key, terms, last.unwrap_or(u64::MAX)))
