@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock};
 
+use bitcoin::hashes::{Hash, sha256};
+use bitcoin::secp256k1::{self, Parity, Scalar};
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, Transaction, TxOut, Witness};
 use primitives::{BasaltHeight, Digest, Epoch, SecretKey, Signature, Weight};
 
 use crate::musig::{AggregateKey, AggregateNonce, MusigError, NonceSource};
-use crate::{Federation, Group, Leaf, Member, Seat, SignerSet, SpendPath, Tier, Vault};
+use crate::{DepositAddress, Federation, Group, Leaf, Member, Seat, SignerSet, SpendPath, Tier, Vault};
 
 /// Twenty members with shares like those of Bitcoin's pools: the first two hold just over half.
 pub const POOL_WEIGHTS: [u32; 20] =
@@ -148,6 +150,34 @@ impl Keyring {
         signed
     }
 
+    /// Signs a forward by the key path, given the address of each input after the connector.
+    ///
+    /// It adds up the signers' secrets, which is fifty times as quick as a round of MuSig2 for each deposit.
+    pub fn sign_forward(
+        &self,
+        forward: &Transaction,
+        spent: &[TxOut],
+        addresses: &[DepositAddress],
+    ) -> Transaction {
+        let spend = self.vault.expand(SpendPath::KeyPath).expect("the spend path exists");
+        let group = spend.groups().first().expect("the key path has a group");
+        let secrets = Vec::from_iter(group.seats.iter().map(|&seat| self.secret(seat)));
+        let (sum, mut signed) = (aggregate_secret(&secrets), forward.clone());
+        let sighashes = spend.sighashes(forward, spent).expect("each input has its spent output");
+        for (index, (input, sighash)) in signed.input.iter_mut().zip(sighashes).enumerate() {
+            let signature = match index.checked_sub(1) {
+                None => sign_together(&group.key, &secrets, &sighash).expect("the whole group signs"),
+                Some(deposit) => {
+                    let tweak = Scalar::from_be_bytes(addresses[deposit].tweak()).expect(IS_A_SCALAR);
+                    let secret = sum.add_tweak(&tweak).expect(IS_A_SCALAR).secret_bytes();
+                    SecretKey::from_bytes(secret).expect(IS_A_SCALAR).sign(&sighash)
+                }
+            };
+            input.witness = spend.witness(&[signature]).expect("the group has signed");
+        }
+        signed
+    }
+
     /// Signs every input with exactly `seats`, be they too few or too many.
     pub fn sign_unchecked(
         &self,
@@ -165,6 +195,30 @@ impl Keyring {
         }
         signed
     }
+}
+
+const IS_A_SCALAR: &str = "all but 2⁻¹²⁸ of hashes and sums are valid scalars";
+
+/// The secret of the x-only key that BIP 327's `KeyAgg` makes of these signers.
+fn aggregate_secret(secrets: &[&SecretKey]) -> secp256k1::SecretKey {
+    let even = |secret: secp256k1::SecretKey| match secret.x_only_public_key(&primitives::SECP).1 {
+        Parity::Even => secret,
+        Parity::Odd => secret.negate(),
+    };
+    let tagged = |tag: &str, data: &[u8]| {
+        let tag = sha256::Hash::hash(tag.as_bytes()).to_byte_array();
+        sha256::Hash::hash(&[&tag, &tag, data].concat()).to_byte_array()
+    };
+    let points = Vec::from_iter(secrets.iter().map(|it| [&[2][..], &it.key().0].concat()));
+    let list = tagged("KeyAgg list", &points.concat());
+    let weighted = secrets.iter().zip(&points).enumerate().map(|(index, (secret, point))| {
+        let hash = tagged("KeyAgg coefficient", &[&list[..], point].concat());
+        let coefficient =
+            if index == 1 { Scalar::ONE } else { Scalar::from_be_bytes(hash).expect(IS_A_SCALAR) };
+        let secret = secp256k1::SecretKey::from_slice(&secret.to_bytes()).expect(IS_A_SCALAR);
+        even(secret).mul_tweak(&coefficient).expect(IS_A_SCALAR)
+    });
+    even(weighted.reduce(|sum, it| sum.add_tweak(&it.into()).expect(IS_A_SCALAR)).expect("there are signers"))
 }
 
 /// Plays both rounds of MuSig2 with `secrets`. The nonces are not fresh, so this is for known secrets only.

@@ -29,6 +29,12 @@ enum Command {
         /// How many accounts there are.
         #[arg(long, value_name = "N", default_value_t = 50_000, value_parser = value_parser!(u64).range(1..=100_000))]
         accounts: u64,
+        /// Give each day 100,000 withdrawals with references and 20,000 deposits by address. It takes about 70 MB.
+        #[arg(long)]
+        busy: bool,
+        /// Found the network under the last release's rules, so that its nodes can be measured too.
+        #[arg(long)]
+        released_rules: bool,
     },
     /// Start 15 devices and 6 producers on a history, and measure payouts, memory, restarts and a node that starts empty.
     Measure {
@@ -42,18 +48,24 @@ enum Command {
         // Turn it on when you need only the other figures. See journal/history.md.
         #[arg(long)]
         no_sync: bool,
+        /// Run the nodes with this `larkspur` of the last release, on a history with `--released-rules`.
+        #[arg(long, value_name = "FILE")]
+        release_binary: Option<PathBuf>,
     },
 }
 
 pub(crate) fn run(Args { command }: Args) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Write { dir, epochs, epoch_blocks, accounts } => {
+        Command::Write { dir, epochs, epoch_blocks, accounts, busy, released_rules } => {
             let began = Instant::now();
-            history::write(&dir, Size { epochs, epoch_blocks, accounts }, |it| print_progress(it, began))?;
+            history::write(&dir, Size { epochs, epoch_blocks, accounts, busy, released_rules }, |it| {
+                print_progress(it, began)
+            })?;
         }
-        Command::Measure { dir, blocks, no_sync } => {
+        Command::Measure { dir, blocks, no_sync, release_binary } => {
             let (binary, derivation) = (std::env::current_exe()?, Derivation::default());
-            let measuring = history::measure(&dir, Trial { binary, blocks, sync: !no_sync, derivation });
+            let measuring =
+                history::measure(&dir, Trial { binary, release_binary, blocks, sync: !no_sync, derivation });
             print_costs(&tokio::runtime::Runtime::new()?.block_on(measuring)?);
         }
     }

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::Context;
 use chain::testing::Network;
 use chain::{Attestation, Chain, Genesis, Peg, RigId, SAVED_DEPTH, Seal, Statement, precommit_digest};
-use primitives::{BasaltHeight, GenesisHash, Height, Key, SecretKey, Weight};
+use primitives::{BasaltHeight, Epoch, GenesisHash, Height, Key, SecretKey, Weight};
 use rayon::prelude::*;
+use vault::testing::Keyring;
 use vault::{SignerSet, Tier};
 
 use super::Size;
+use super::addresses::Addresses;
 use super::plan::PlannedBlock;
 
 /// Everyone who mines or signs.
@@ -30,12 +33,32 @@ impl Signers {
         }
     }
 
+    /// What signs for a set that has taken office.
+    pub(super) fn keyring(&self, chain: &Chain, epoch: Epoch) -> anyhow::Result<Keyring> {
+        let office =
+            chain.offices().iter().rfind(|office| office.epoch() == epoch).context("no such office")?;
+        Ok(Keyring::without_secrets(office.signers.clone()).knowing(self.by_key.values().cloned()))
+    }
+
     /// Builds a block from the mempool and Basalt's credits, and validates it, as a producer does.
-    pub(super) fn mine(&self, chain: &mut Chain, planned: PlannedBlock, peg: &dyn Peg) -> anyhow::Result<()> {
+    pub(super) fn mine(
+        &self,
+        chain: &mut Chain,
+        planned: PlannedBlock,
+        peg: &dyn Peg,
+        addresses: Option<&mut Addresses>,
+    ) -> anyhow::Result<()> {
         planned.requests.into_iter().try_for_each(|request| chain.submit_new(request).map(drop))?;
         let rig = planned.ticket.rig.0 as usize;
-        let block =
+        let mut block =
             chain.build_block(planned.ticket, chain.genesis().advertised[rig], &self.owners[rig], peg)?;
+        if let Some(Addresses { watches, sightings, .. }) = addresses {
+            let (offered, sighted) = (watches.iter().copied(), sightings.iter().copied());
+            block = chain.with_address_records(block, &self.owners[rig], offered, sighted);
+            let recorded = block.body.extension.as_deref().context("the block has no extension")?;
+            watches.retain(|it| !recorded.watches.contains(it));
+            sightings.retain(|it| !recorded.sightings.contains(it));
+        }
         chain.add_block(block, Network::LATE, peg)?;
         Ok(())
     }

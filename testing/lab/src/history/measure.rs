@@ -9,7 +9,7 @@ use primitives::{Digest, Height};
 use serde::Serialize;
 
 use super::Size;
-use super::traffic::{self, Users};
+use super::traffic::Users;
 use crate::cluster::{Cluster, Derivation, NodeId, Options, Past, ProcessId, Usage, cores};
 
 const PRODUCER_NODES: usize = 6;
@@ -30,6 +30,8 @@ const SYNC_CORES: usize = 4;
 pub struct Trial {
     /// The `larkspur` binary.
     pub binary: PathBuf,
+    /// The last release's `larkspur`, to run the nodes in its place. The history must have that release's rules.
+    pub release_binary: Option<PathBuf>,
     /// For how many Larkspur blocks withdrawals are sent.
     pub blocks: u64,
     /// Whether a producer also starts from an empty disk.
@@ -95,10 +97,11 @@ pub struct Sync {
 /// Starts a cluster on the history in `dir`, and measures it. The processes' logs stay in `dir/cluster`.
 pub async fn measure(dir: &Path, trial: Trial) -> anyhow::Result<Costs> {
     let (size, past) = (Size::load(dir)?, Past(dir));
+    ensure!(size.released_rules || trial.release_binary.is_none(), "the release cannot read this history");
     let options = Options {
+        release_binary: Some(trial.release_binary.unwrap_or_else(|| trial.binary.clone())),
         binary: trial.binary,
         node_binary: None,
-        release_binary: None,
         dir: dir.join("cluster"),
         nodes: PRODUCER_NODES,
         speed: Size::SPEED,
@@ -145,7 +148,7 @@ async fn pay(cluster: &mut Cluster, size: Size, blocks: u64) -> anyhow::Result<P
     let (payouts_before, cpu_before) = (accepted(cluster)?, usage_of(cluster, is_device).cpu);
     let (first, mut checks, mut sent) = (client.status().await?.tip.height, Vec::new(), 0);
     for block in 1..=blocks {
-        let numbers = traffic::withdrawals_at(Height(size.blocks() + block));
+        let numbers = users.withdrawals_at(Height(size.blocks() + block));
         sent = numbers.end;
         for request in numbers.map(|number| users.withdrawal(network, number)) {
             while let Err(error) = client.submit(&request).await {

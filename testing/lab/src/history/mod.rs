@@ -3,6 +3,7 @@
 //! [`write()`] plays every part in one process, with the builders and the rules that nodes use. It leaves a node's store and
 //! Basalt's. [`measure()`] starts a cluster that goes on from them, and changes neither.
 
+mod addresses;
 mod basalt;
 mod larkspur;
 mod measure;

@@ -7,7 +7,7 @@ use primitives::{BasaltHeight, Epoch, Height, Slot};
 use rayon::prelude::*;
 use vault::SignerSet;
 
-use super::traffic::{self, Users};
+use super::traffic::Users;
 
 /// One block to be.
 pub(super) struct PlannedBlock {
@@ -39,7 +39,7 @@ impl<'a> Planner<'a> {
         let tickets = self.draw(params.epoch_blocks as usize);
         let before = Height(params.closing_height(epoch).0 - params.epoch_blocks);
         let plan = |(place, &ticket): (usize, &Ticket)| {
-            let numbers = traffic::withdrawals_at(before.plus(1 + place as u64));
+            let numbers = self.users.withdrawals_at(before.plus(1 + place as u64));
             let requests = numbers.map(|number| self.users.withdrawal(network, number).check(network));
             Ok(PlannedBlock { ticket, requests: requests.collect::<Result<_, _>>()? })
         };

@@ -19,8 +19,8 @@ const PRODUCER_KEYS: usize = 32;
 const COINS: usize = 144;
 const COIN: Sats = Sats(20_000_000_000);
 
-/// How long a history is. The traffic in each block is the same for every size.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// How long a history is, and how much happens in each of its blocks.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Size {
     /// The history ends with the block that closes this many elections.
     pub epochs: u32,
@@ -28,6 +28,12 @@ pub struct Size {
     pub epoch_blocks: u32,
     /// The accounts, which take turns to withdraw and to deposit.
     pub accounts: u64,
+    /// Whether a day has 100,000 withdrawals with references and 20,000 deposits by address. Otherwise it has 15,000 with nonces and 5,500 by memo.
+    #[serde(default)]
+    pub busy: bool,
+    /// Whether the network is under the last release's rules, so that its nodes can go on from the history too.
+    #[serde(default)]
+    pub released_rules: bool,
 }
 
 impl Size {
@@ -43,7 +49,8 @@ impl Size {
     pub(crate) fn scenario(self) -> Scenario {
         let scale = Scale { keys: PRODUCER_KEYS, epoch_blocks: self.epoch_blocks, ..Scale::default() };
         let quiet = generate(Preset::Quiet, scale, Self::KEYRING.seed).scenario;
-        Scenario { name: "history".into(), vault_outputs: vec![COIN; COINS], events: Vec::new(), ..quiet }
+        let (vault_outputs, from_release) = (vec![COIN; COINS], self.released_rules);
+        Scenario { name: "history".into(), vault_outputs, events: Vec::new(), from_release, ..quiet }
     }
 
     /// Marks the history in `dir` as complete.

@@ -13,6 +13,7 @@ use serde::Serialize;
 use store::SharedStore;
 
 use super::Size;
+use super::addresses::Addresses;
 use super::basalt::Basalt;
 use super::larkspur::Signers;
 use super::plan::{PlannedBlock, Planner, basalt_height_at};
@@ -51,7 +52,13 @@ pub fn write(dir: &Path, size: Size, mut progress: impl FnMut(Written)) -> anyho
     let store: SharedStore = Arc::new(DataDir::lock(&past.node_dir())?.open(genesis.hash())?);
     let chain = Chain::open(genesis.clone(), store.clone())?;
     let custody = Custody::open(genesis.clone(), store.clone(), Vec::new());
-    let basalt = Basalt::found(&past.basalt_dir(), basalt_outputs, custody, &chain)?;
+    let basalt = Basalt::found(
+        &past.basalt_dir(),
+        basalt_outputs,
+        custody,
+        &chain,
+        size.busy.then(Addresses::default),
+    )?;
     let mut writer = Writer { signers: Signers::new(&genesis), users: &users, chain, basalt, store };
 
     let threads = rayon::ThreadPoolBuilder::new().num_threads(PLANNER_THREADS).build()?;
@@ -95,7 +102,10 @@ impl Writer<'_> {
                 let deposits = users.deposits(basalt.height());
                 basalt.mine(chain, signers, &deposits).with_context(|| format!("after {}", chain.tip()))?;
             }
-            signers.mine(chain, block, basalt.custody.peg())?;
+            signers.mine(chain, block, basalt.custody.peg(), basalt.addresses.as_mut())?;
+            if store.has_backlog() {
+                store.write_out()?;
+            }
         }
         signers.seal(chain, BasaltHeight(basalt.height()))?;
         basalt.save()?;

@@ -44,8 +44,9 @@ impl<'a> Stage<'a> {
     /// Returns once every node is ready.
     pub(super) async fn start(part: Part, trial: &'a Trial) -> anyhow::Result<Self> {
         let accounts = ACCOUNTS.max(trial.streams) as u64 + LEAST_ACCOUNTS;
-        let no_history = Size { epochs: 0, epoch_blocks: DEFAULT_EPOCH_BLOCKS, accounts };
+        let no_history = Size { epochs: 0, epoch_blocks: DEFAULT_EPOCH_BLOCKS, accounts, ..Size::default() };
         let size = trial.history.as_deref().map_or(Ok(no_history), Size::load)?;
+        anyhow::ensure!(!size.busy, "the balances after a busy history cannot be checked; write a usual one");
         ensure!(size.accounts >= LEAST_ACCOUNTS, "the history needs at least {LEAST_ACCOUNTS} accounts");
         let options = Options {
             binary: trial.binary.clone(),

@@ -41,11 +41,12 @@ pub(super) struct Users {
 
 impl Users {
     pub(super) fn after(history: Size, network: GenesisHash) -> Self {
-        let in_history = traffic::withdrawals_at(Height(history.blocks())).end;
+        let accounts = traffic::Users::new(history);
+        let in_history = accounts.withdrawals_at(Height(history.blocks())).end;
         let nonce = |account| in_history.saturating_sub(account).div_ceil(history.accounts);
         Self {
             network,
-            accounts: traffic::Users::new(history),
+            accounts,
             nonces: (0..history.accounts).map(nonce).collect(),
             in_history,
             signed: in_history,
