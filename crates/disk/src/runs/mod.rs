@@ -205,7 +205,7 @@ fn checksum(number: u64, page: &[u8]) -> [u8; 4] {
 }
 
 /// A page without its checksum, if that is right.
-fn checked<'a>(name: impl Fn() -> String, number: u64, stored: &'a [u8]) -> Result<&'a [u8], StoreError> {
+fn checked(name: impl Fn() -> String, number: u64, stored: &[u8]) -> Result<&[u8], StoreError> {
     match stored.split_last_chunk() {
         Some((page, &sum)) if sum == checksum(number, page) => Ok(page),
         _ => Err(StoreError::Corrupt(format!("a checksum fails in {}", name()))),
