@@ -101,6 +101,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [segments](segments.md): a store for five years, in sorted files that never change.
 - [replaying-history](replaying-history.md): which signatures a new node may skip, and what else made catching up slow.
 - [history](history.md): what a long history costs, what only seemed to, and how we wrote a year of it.
+- [audit-in-constant-memory](audit-in-constant-memory.md): an audit on disk, which goes on from the last one.
 - [versions](versions.md): an upgrade must not look like a damaged disk or a forger.
 
 ### Operators
@@ -608,3 +609,4 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [stream-keeps-an-undone-loss](bug-stream-keeps-an-undone-loss.md): a stream did not report that a deep reorg had undone a final `lost`.
 - [early-deposit-names-the-handover](bug-early-deposit-names-the-handover.md): a deposit that is mined ahead of its handover shows that block's height. This is open.
 - [first-release-forgets-a-payment](bug-first-release-forgets-a-payment.md): a final deposit of 0.1.0 can have null fields that are filled in later. This is open.
+- [wait-reports-any-saved-deposit](bug-wait-reports-any-saved-deposit.md): of deposits that were saved at once, the wait reported the one with the least txid.

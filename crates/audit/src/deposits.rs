@@ -4,21 +4,36 @@
 //! account and its limit, so a false record names one that nobody has paid, and accuses nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use bitcoin::{Block, OutPoint, Txid};
+use bitcoin::{Block, OutPoint, Script, Txid};
 use books::basalt::{BasaltBlock, BasaltTx};
 use policy::tx::deposit::Deposit;
-use vault::DepositAddress;
+use primitives::BasaltHeight;
+use store::{Paged, SharedStore};
+use vault::{AddressTerms, DepositAddress};
 
-use crate::Finding;
-use crate::address_index::AddressIndex;
+use crate::addresses::{Addresses, SEARCHED};
+use crate::{Finding, VaultHistory};
 
-/// Follows every payment to some deposit addresses through Basalt's blocks. Each may lie at its address, be forwarded, or be reclaimed by its owner.
+/// Those that were unspent when the search last [kept](DepositPayments::keep) its place. A search that goes back finds some of them again.
+const UNSPENT: Paged<Vec<Deposit>> = Paged::new("audit/unspent");
+
+/// The search keeps its place after this many blocks, so that an audit which is interrupted loses little.
+const KEEP_EVERY_BLOCKS: u32 = 1_008;
+
+/// Follows every payment to the deposit addresses through Basalt's blocks. Each may lie at its address, be forwarded, or be reclaimed by its owner.
 pub struct DepositPayments<'a> {
-    addresses: AddressIndex,
-    unspent: BTreeMap<OutPoint, Deposit>,
-    forwards: &'a BTreeSet<Txid>,
+    store: SharedStore,
+    basalt: &'a VaultHistory,
+    addresses: Addresses,
+    unspent: Unspent,
+    next: BasaltHeight,
 }
+
+/// The payments that lie at their addresses.
+#[derive(Default)]
+struct Unspent(BTreeMap<OutPoint, Deposit>);
 
 /// A spend that is no forward, and is a theft unless its witness is the owner's.
 #[must_use = "a theft would go unnoticed"]
@@ -28,33 +43,66 @@ pub struct Departure {
 }
 
 impl<'a> DepositPayments<'a> {
-    pub(crate) fn new(addresses: AddressIndex, forwards: &'a BTreeSet<Txid>) -> Self {
-        Self { addresses, unspent: BTreeMap::new(), forwards }
+    pub(crate) fn open(store: SharedStore, addresses: Addresses, basalt: &'a VaultHistory) -> Self {
+        let unspent = UNSPENT.get(&*store).into_iter().flatten().map(|it| (it.outpoint, it)).collect();
+        let next = SEARCHED.get(&*store, &()).unwrap_or(basalt.genesis.basalt.height);
+        Self { store, basalt, addresses, unspent: Unspent(unspent), next }
     }
 
-    /// Reads the next block of the history, and returns the spends that must be [checked](Departure::check) by their witnesses.
+    /// The heights of the blocks that have yet to be read.
+    pub fn wanted(&self) -> RangeInclusive<u32> {
+        self.next.0..=self.basalt.height().0
+    }
+
+    /// Reads the first of them, and returns the spends that must be [checked](Departure::check) by their witnesses before the next call.
     pub fn connect_block(&mut self, block: &BasaltBlock) -> Result<Vec<Departure>, Finding> {
+        if self.basalt.hash_at(self.next) != Some(block.hash) {
+            return Err(Finding::BasaltMoved);
+        }
+        let unburied = self.basalt.buried_height().plus(1);
+        if self.next == unburied || (self.next < unburied && self.next.0.is_multiple_of(KEEP_EVERY_BLOCKS)) {
+            self.keep();
+        }
+        let forwards = self.basalt.forwards_at(self.next);
+        self.next = self.next.plus(1);
+        self.unspent.connect_block(block, &forwards, |script| self.addresses.terms_of(script))
+    }
+
+    /// Has the next audit go on from here. Every block before is buried, and shows no theft.
+    fn keep(&self) {
+        self.basalt.rest_on(self.basalt.buried_height());
+        UNSPENT.put(&*self.store, &self.unspent.0.values().copied().collect());
+        SEARCHED.put(&*self.store, &(), &self.next);
+    }
+}
+
+impl Unspent {
+    fn connect_block(
+        &mut self,
+        block: &BasaltBlock,
+        forwards: &BTreeSet<Txid>,
+        terms_of: impl Fn(&Script) -> Option<AddressTerms>,
+    ) -> Result<Vec<Departure>, Finding> {
         let mut departures = Vec::new();
         for tx in &block.transactions {
-            departures.extend(self.spend(tx)?);
+            departures.extend(self.spend(tx, forwards.contains(&tx.txid))?);
             for (vout, output) in (0..).zip(&tx.outputs) {
-                if let Some(terms) = self.addresses.terms_of(&output.script_pubkey) {
+                if let Some(terms) = terms_of(&output.script_pubkey) {
                     let outpoint = OutPoint::new(tx.txid, vout);
-                    self.unspent.insert(outpoint, Deposit::new(outpoint, output.value.into(), terms));
+                    self.0.insert(outpoint, Deposit::new(outpoint, output.value.into(), terms));
                 }
             }
         }
         Ok(departures)
     }
 
-    fn spend(&mut self, tx: &BasaltTx) -> Result<Vec<Departure>, Finding> {
+    fn spend(&mut self, tx: &BasaltTx, is_forward: bool) -> Result<Vec<Departure>, Finding> {
         let mut departures = Vec::new();
         // A forward's memo has an entry for each input after the first.
         let mut entries = std::iter::once(None).chain(chain::memo_entries(&tx.outputs).map(Some));
-        let is_forward = self.forwards.contains(&tx.txid);
         for input in &tx.inputs {
             let entry = if is_forward { entries.next().flatten() } else { None };
-            let Some(deposit) = self.unspent.remove(input) else { continue };
+            let Some(deposit) = self.0.remove(input) else { continue };
             let Some((account, named)) = entry else {
                 departures.push(Departure { by: tx.txid, deposit });
                 continue;
@@ -111,21 +159,22 @@ mod tests {
         let memo = TxOut { value: bitcoin::Amount::ZERO, script_pubkey: chain::deposit_memo(&[entry]) };
         let spend = tx("spend", vec![OutPoint::null(), outpoint], vec![vault.output(PAID), memo]);
         let watch = Watch { epoch: Epoch::ZERO, account: account(0).key(), max_fee: LIMIT, customers: None };
-        let sets = [(Epoch::ZERO, vault.deposit_addresses())].into();
-        let addresses =
-            AddressIndex::in_parts([named(watch)].into_iter(), sets, 1).next().unwrap_or_default();
+        let store = store::MemoryStore::shared();
+        crate::addresses::note(&*store, &named(watch));
+        let addresses = Addresses::derive(store, &Setup::default().genesis(), &[vault], &[], drop);
         let forwards = BTreeSet::from_iter(is_forward.then_some(spend.txid));
         let (hash, transactions) = (BlockHash::all_zeros(), vec![payment, spend]);
 
-        let mut payments = DepositPayments::new(addresses, &forwards);
-        match payments.connect_block(&BasaltBlock {
+        let block = BasaltBlock {
             hash,
             parent: hash,
             time: 0,
             bits: Default::default(),
             signature: None,
             transactions,
-        }) {
+        };
+
+        match Unspent::default().connect_block(&block, &forwards, |script| addresses.terms_of(script)) {
             Ok(departures) => Ok(departures.len()),
             Err(Finding::DepositStolen(.., taken)) => Err(taken),
             Err(other) => panic!("{other}"),

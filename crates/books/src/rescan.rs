@@ -46,14 +46,18 @@ pub struct Rescan {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reorganized;
 
+/// The first block in which someone who knows the address of `vault` may have paid it, allowing for reorgs.
+pub fn first_payable(genesis: &Genesis, vault: &Vault) -> BasaltHeight {
+    let elected_at = vault.signers().deadline().0.saturating_sub(genesis.params.emergency_delay_blocks);
+    BasaltHeight(elected_at.saturating_sub(MARGIN)).max(genesis.basalt.height)
+}
+
 impl Rescan {
     /// For the deposits to `vaults`, oldest first, up to the block `end`. It reads the same blocks as their handover's own rescan will.
     pub fn ahead(genesis: &Genesis, vaults: &[&Vault], rules: Rules, end: (BasaltHeight, BlockHash)) -> Self {
-        let next = vaults.first().map_or(end.0.plus(1), |first| {
-            let elected_at =
-                first.signers().deadline().0.saturating_sub(genesis.params.emergency_delay_blocks);
-            BasaltHeight(elected_at.saturating_sub(MARGIN)).max(genesis.basalt.height.plus(1))
-        });
+        let next = vaults
+            .first()
+            .map_or(end.0.plus(1), |it| first_payable(genesis, it).max(genesis.basalt.height.plus(1)));
         let mut addresses = Addresses::default();
         addresses.extend(vaults.iter().copied().map(Address::from));
         let (coins, deposit_fee) = (Coins::default(), Sats::ZERO);
@@ -85,6 +89,11 @@ impl Rescan {
     /// The height of the next block to [`read`](Self::read), until there is none.
     pub fn wanted(&self) -> Option<BasaltHeight> {
         (self.next <= self.end.0).then_some(self.next)
+    }
+
+    /// The heights of that block and of all that follow it.
+    pub fn all_wanted(&self) -> std::ops::RangeInclusive<u32> {
+        self.next.0..=self.end.0.0
     }
 
     /// Reads the block at the height that is [`wanted`](Self::wanted).

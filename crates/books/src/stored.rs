@@ -26,6 +26,16 @@ pub fn deposit_rules_at(store: &dyn Store, height: BasaltHeight) -> Rules {
     Postings::load(store).rules_at(height)
 }
 
+/// Stores `books` whole, for a reader that has no [follower](crate::follower) to keep them.
+pub fn save(store: SharedStore, books: &Books) {
+    StoredBooks { store, later: Vec::new() }.replace(Some(books));
+}
+
+/// What [`save`] has stored. The vault began at the height `first`.
+pub fn load(store: SharedStore, first: BasaltHeight) -> Option<Books> {
+    StoredBooks::open(store, first).1
+}
+
 pub(super) struct StoredBooks {
     store: SharedStore,
     /// The height and the size of each entry of [`LATER`], oldest first.

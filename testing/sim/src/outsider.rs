@@ -4,8 +4,9 @@ use audit::{Finding, Replay, Report, VaultHistory};
 use basalt_headers::Tip;
 use books::basalt::BasaltBlock;
 use books::rescan::Rescan;
-use chain::Seal;
+use chain::{BURIED_DEPTH, Seal};
 use primitives::{BasaltHeight, Height, Millis};
+use store::{MemoryStore, SharedStore};
 
 use crate::{Cluster, HostId};
 
@@ -16,10 +17,25 @@ impl Cluster {
     /// Audits Basalt's best chain against the blocks and seals of `host`, which withholds its newest `withheld` seals. It is `None` if
     /// that host is down, or lacks the blocks.
     pub fn audit_at(&self, host: HostId, withheld: usize) -> Option<Result<Report, Finding>> {
+        self.audit_from(&mut (MemoryStore::shared() as SharedStore), host, withheld)
+    }
+
+    /// The same, going on from what earlier audits have left in `memory`. That is replaced if a reorg has undone what it rests on.
+    pub fn audit_from(
+        &self,
+        memory: &mut SharedStore,
+        host: HostId,
+        withheld: usize,
+    ) -> Option<Result<Report, Finding>> {
         let chain = self.replica(host)?.chain();
         let basalt = (0..).map_while(|height| self.ledger().block_at(height));
         let basalt = Vec::from_iter(basalt.map(|block| BasaltBlock::from(&**block)));
-        let history = match self.vault_history(&basalt) {
+        let is_undone =
+            |(height, hash): (BasaltHeight, _)| basalt.get(height.0 as usize).map(|it| it.hash) != Some(hash);
+        if VaultHistory::foundation(&**memory).is_some_and(is_undone) {
+            *memory = MemoryStore::shared();
+        }
+        let history = match self.vault_history(&basalt, memory) {
             Ok(history) => history,
             Err(finding) => return Some(Err(finding)),
         };
@@ -29,24 +45,36 @@ impl Cluster {
             Vec::from_iter(wanted.into_iter().filter_map(|(office, number)| chain.seal_of(office, number)));
 
         let end = seals.iter().map(Seal::block).fold(history.relies_on(), Ord::max).height;
-        let blocks: Vec<_> =
-            (1..=end.0).map(|height| chain.block_at(Height(height))).collect::<Option<_>>()?;
-        let mut replay = Replay::new(self.genesis().clone(), seals).expect("genesis is sound");
-        let replayed = blocks.into_iter().try_for_each(|it| replay.connect_block(it, &history, LONG_AFTER));
-        let verdict = replayed
-            .and_then(|()| replay.reconcile(&history, &read_again(replay.rescan_for(&history), &basalt)?));
+        let mut replay = Replay::open(self.genesis().clone(), memory.clone()).expect("genesis is sound");
+        let blocks: Vec<_> = (replay.height().next().0..=end.0)
+            .map(|height| chain.block_at(Height(height)))
+            .collect::<Option<_>>()?;
+        let precheck = replay.prechecker();
+        let replayed = replay.expect(seals).and_then(|()| {
+            blocks.into_iter().try_for_each(|it| replay.connect_block(precheck(it)?, &history, LONG_AFTER))
+        });
+        let verdict = replayed.and_then(|()| {
+            let replayed = replay.finish(|_, _| ());
+            replayed.reconcile(&history, &read_again(replayed.rescan_for(&history), &basalt)?)
+        });
         Some(verdict.map_err(|finding| history.theft().unwrap_or(finding)))
     }
 
-    fn vault_history(&self, blocks: &[BasaltBlock]) -> Result<VaultHistory, Finding> {
+    fn vault_history(&self, blocks: &[BasaltBlock], memory: &SharedStore) -> Result<VaultHistory, Finding> {
         let tip = Tip::trusted(BasaltHeight::ZERO, &[blocks[0].header()]).expect("block 0 needs no history");
-        let mut history = VaultHistory::open(self.genesis().clone(), &blocks[0], tip)?;
-        for block in &blocks[1..] {
+        let mut history = match VaultHistory::resume(self.genesis().clone(), memory.clone()) {
+            Some(history) => history,
+            None => VaultHistory::open(self.genesis().clone(), memory.clone(), &blocks[0], tip)?,
+        };
+        for block in &blocks[history.height().0 as usize + 1..] {
             history.connect_block(
                 &block.clone().into(),
                 &read_again(history.rescan_for(block), blocks)?,
                 LONG_AFTER,
             )?;
+            if history.height().plus(BURIED_DEPTH).0 as usize == blocks.len() {
+                history.keep();
+            }
         }
         Ok(history)
     }

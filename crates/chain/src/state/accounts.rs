@@ -111,6 +111,18 @@ impl Accounts {
         self.different.get(&words(key)).copied().unwrap_or_else(|| self.sealed.get(key))
     }
 
+    /// The sum of their balances. It reads every sealed account.
+    pub(crate) fn total(&self) -> Sats {
+        let store = &*self.sealed.store;
+        let stored = ACCOUNTS.under(store, ()).map(|(key, account)| (key, account.balance));
+        let untouched =
+            self.sealed.genesis.accounts.iter().filter(|it| ACCOUNTS.get(store, &it.0.0).is_none());
+        let unchanged =
+            stored.chain(untouched.copied()).filter(|it| !self.different.contains_key(&words(&it.0)));
+        let changed = self.different.values().flatten().map(|it| it.balance);
+        unchanged.map(|(_, balance)| balance).chain(changed).sum()
+    }
+
     pub(crate) fn set(&mut self, key: Key, account: Option<Account>) {
         self.different.insert(words(&key), account);
     }

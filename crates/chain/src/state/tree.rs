@@ -239,6 +239,12 @@ impl BlockTree {
         subtree
     }
 
+    /// Removes every block above the root, which must be the tip, and returns them.
+    pub(crate) fn cut_all(&mut self) -> Vec<BlockId> {
+        let children = Vec::from_iter(self.level(self.root.height.next()).map(|(id, _)| id));
+        children.into_iter().flat_map(|id| self.cut(id)).collect()
+    }
+
     /// Moves the root one block up the best chain. Returns the blocks that do not descend from the new root.
     pub(crate) fn advance_root(&mut self) -> Vec<BlockId> {
         debug_assert!(

@@ -26,12 +26,12 @@ async fn audit(network: &Network) -> (i32, String) {
     verdict_at(network, &network.url("device-1")).await
 }
 
-async fn verdict_at(network: &Network, node: &str) -> (i32, String) {
+pub(crate) async fn verdict_at(network: &Network, node: &str) -> (i32, String) {
     let verdict = async || Some(audit_at(network, node).await).filter(|it| it.0 != 1);
     until("the audit has a verdict", verdict).await
 }
 
-async fn audit_at(network: &Network, node: &str) -> (i32, String) {
+pub(crate) async fn audit_at(network: &Network, node: &str) -> (i32, String) {
     let mut command = network.command(&["audit", "--genesis", "genesis.json", "--node", node]);
     let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap();
     (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
@@ -344,7 +344,7 @@ async fn an_audit_passes_an_emergency_without_seals_unless_the_node_hides_its_ne
 }
 
 /// A network whose Basalt mines only when told to, and whose first set stays in office for longer than a test takes.
-async fn in_its_first_epoch() -> Network {
+pub(crate) async fn in_its_first_epoch() -> Network {
     with_a_first_deadline_after(10_000).await
 }
 

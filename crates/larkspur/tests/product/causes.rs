@@ -63,7 +63,7 @@ async fn the_node_the_wallet_and_the_audit_name_each_state_of_bitcoin_core_and_n
         until_it_warns(&network, "device-1", node).await;
         for (arguments, expected) in [
             (&["wallet", "reclaim", RECIPIENT, "--scan"][..], wallet),
-            (&["audit", "--genesis", "genesis.json"], audit),
+            (&["audit", "--genesis", "genesis.json", "--from-genesis"], audit),
         ] {
             let text = said(arguments).await;
             assert!(text.contains(expected), "{condition:?}: {text}");

@@ -320,6 +320,7 @@ impl Network {
             ("LARKSPUR_NODE", self.url(NODES[0])),
             ("LARKSPUR_BASALT", format!("127.0.0.1:{}", self.basalt_port)),
             ("LARKSPUR_BASALT_CREDENTIAL", CREDENTIAL.into()),
+            ("XDG_CACHE_HOME", self.path("cache").display().to_string()),
         ]);
         command
     }

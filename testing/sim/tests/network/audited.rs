@@ -1,8 +1,12 @@
 //! `larkspur audit` passes whatever honest signers do, and a node that withholds seals cannot make it accuse them.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use chain::Hashrate;
 use primitives::Sats;
 use sim::{Topology, Trial};
+use store::{MemoryStore, SharedStore};
 
 use crate::{chain, forwarding_network, seconds};
 
@@ -37,4 +41,29 @@ fn an_audit_passes_forwards_renewals_and_the_sweeps_of_late_deposits_and_dust() 
     let summary = trial.finish().unwrap();
     assert!(summary.recycles > 1 && summary.forwarded > 0, "{summary:?}");
     assert_nobody_is_accused(&trial);
+}
+
+/// Each audit follows one at a node that withheld its newest seal, and so left blocks that were not final.
+#[test]
+fn an_audit_that_goes_on_from_earlier_ones_says_what_one_from_genesis_says() {
+    let mut trial = forwarding_network(Topology { epoch_blocks: 100, ..Topology::default() });
+    let (host, mut memory) =
+        (trial.cluster.followers().next().unwrap(), MemoryStore::shared() as SharedStore);
+    let mut paid = BTreeSet::new();
+    for reorg in [0, 0, 2, 0, 4, 0, 0, 3, 0, 0] {
+        trial.work_for(seconds(12)).unwrap();
+        let before = memory.clone();
+        let finding = trial.cluster.audit_from(&mut memory, host, 1).and_then(Result::err);
+        assert_eq!(finding.filter(|it| it.is_conclusive()), None);
+
+        let resumed = trial.cluster.audit_from(&mut memory, host, 0);
+
+        assert_eq!(resumed, trial.cluster.audit_at(host, 0));
+        assert!(Arc::ptr_eq(&before, &memory), "a shallow reorg made it start again");
+        paid.extend(resumed.and_then(Result::ok).map(|report| report.paid));
+        if reorg > 0 {
+            trial.cluster.reorg_basalt(reorg);
+        }
+    }
+    assert!(paid.len() > 4 && trial.checker.offices().count() > 2, "{paid:?}");
 }

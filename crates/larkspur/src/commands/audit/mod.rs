@@ -1,5 +1,7 @@
 //! `larkspur audit`: fetches the two chains for the `audit` crate, and prints its verdict.
 
+mod memory;
+mod progress;
 mod sources;
 mod verdict;
 
@@ -9,11 +11,13 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use api::{Client, Committee};
-use audit::{Finding, Replay, SignerLog, VaultHistory};
+use audit::{Finding, Replay, Report, SignerLog, VaultHistory};
 use chain::{Genesis, Seal};
-use indicatif::ProgressBar;
+use store::SharedStore;
 use vault::Vault;
 
+use self::memory::Memory;
+use self::progress::Progress;
 use self::sources::{Sources, blame_basalt, with_retries};
 use self::verdict::{WhoSigned, fail, show};
 use wallet::output::Output;
@@ -50,11 +54,26 @@ pub(crate) struct Args {
     // theft or a shortfall. See journal/operators.md.
     #[arg(long)]
     signers: bool,
+    /// Where to keep what has been checked, so that the next audit reads only what is new. The default is the user's cache.
+    #[arg(long, env = "LARKSPUR_AUDIT_MEMORY", value_name = "FOLDER")]
+    memory: Option<PathBuf>,
+    /// Forget what earlier audits have checked.
+    #[arg(long)]
+    from_genesis: bool,
     #[command(flatten)]
     output: Output,
 }
 
-#[tokio::main(flavor = "current_thread")]
+/// What the two chains show.
+struct Verdict {
+    outcome: Result<Report, Finding>,
+    /// A theft, which no other finding may hide.
+    theft: Option<Finding>,
+    offices: Vec<Vault>,
+    signed: Option<WhoSigned>,
+}
+
+#[tokio::main]
 pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let outcome = audit(&args).await;
     let Some(finding) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Finding>()) else {
@@ -70,11 +89,12 @@ async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
     // The list of committees takes a roll call, and comes before the blocks and the seals.
     let node = Client::new(&args.node).even_if_behind();
     let sources = Sources {
-        node: node.with_tls(args.ca_cert.as_deref()).context("reading --ca-cert")?,
+        node: node.with_tls(args.ca_cert.as_deref()).context("reading --ca-cert")?.into(),
         basalt: basalt_client::Client::connect_trusting(&args.basalt, args.ca_cert.clone())
             .await
-            .map_err(blame_basalt)?,
-        progress: ProgressBar::new_spinner(),
+            .map_err(blame_basalt)?
+            .into(),
+        progress: Progress::new(),
     };
     let genesis = Arc::new(match &args.genesis {
         Some(file) => read_genesis(file)?,
@@ -87,56 +107,15 @@ async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
         );
     }
 
-    let mut history = sources.open_history(&genesis).await?;
-    sources.read_basalt(&mut history).await?;
-    // A theft is a verdict even if the node then refuses to answer, or serves nonsense.
-    compare(args, &sources, genesis, &history).await.map_err(|error| {
-        let is_conclusive = error.downcast_ref().is_some_and(Finding::is_conclusive);
-        history.theft().filter(|_| !is_conclusive).map_or(error, Into::into)
-    })
-}
-
-async fn compare(
-    args: &Args,
-    sources: &Sources,
-    genesis: Arc<Genesis>,
-    history: &VaultHistory,
-) -> anyhow::Result<ExitCode> {
-    if history.theft().is_none() {
-        sources.await_seal(&genesis, history).await?;
+    let mut memory = Memory::open(args.memory.as_deref(), genesis.hash())?;
+    if args.from_genesis || !is_of_these_chains(&sources, &genesis, memory.store()).await? {
+        memory = memory.emptied()?;
     }
-    // Both chains grow meanwhile. Each thing is fetched after those that it must account for.
-    let claimed = with_retries(|| sources.node.working_committees()).await?;
-    let seals = sources.seals().await?;
-    let mut later = history.clone();
-    sources.read_basalt(&mut later).await?;
+    let verdict = judge(args, &sources, &genesis, memory.store()).await;
+    sources.progress.finish();
+    memory.close()?;
 
-    let end = seals.iter().map(Seal::block).fold(history.relies_on(), Ord::max).height;
-    let mut replay = Replay::new(genesis.clone(), seals)?;
-    sources.read_larkspur(&mut replay, end, &later).await?;
-
-    let (mut signed, mut unnamed) = (None, None);
-    if args.signers {
-        let log = SignerLog::new(replay.vaults().iter().cloned());
-        let (entries, finding) = sources.read_signers(log, history).await?;
-        let totals = audit::signer_totals(&entries, replay.vaults().iter().map(Vault::signers));
-        (signed, unnamed) = (Some(WhoSigned { entries, totals }), finding);
-    }
-
-    let stolen = sources.find_stolen(&replay, &later).await?;
-    let theft = later.theft().or(stolen);
-    let rescan = sources.read_again(replay.rescan_for(history)).await?;
-    sources.progress.finish_and_clear();
-    let offices = Vec::from_iter(replay.offices().cloned());
-    let agrees = |(index, claim)| offices.get(index).is_some_and(|vault| is_the_same(claim, vault));
-    let false_claim = (!claimed.iter().enumerate().all(agrees)).then_some(Finding::FalseCommittees);
-    let outcome = match (replay.reconcile(history, &rescan), unnamed) {
-        (Err(finding), _) if finding.is_conclusive() => Err(finding),
-        (_, Some(finding)) | (Err(finding), None) => Err(finding),
-        (Ok(report), None) => {
-            false_claim.map_or_else(|| replay.check_is_up_to_date(history), Err).map(|()| report)
-        }
-    };
+    let Verdict { outcome, theft, offices, signed } = verdict?;
     // After a theft, the operators must learn whose keys were used before they make the vault whole.
     match (outcome, theft) {
         (Ok(report), None) => {
@@ -148,6 +127,93 @@ async fn compare(
         }
         (Err(finding), Some(theft)) => fail(args.output, &theft, Some(&finding), signed),
     }
+}
+
+/// Whether what earlier audits have left in `store` is part of the chains that the sources show.
+async fn is_of_these_chains(
+    sources: &Sources,
+    genesis: &Arc<Genesis>,
+    store: SharedStore,
+) -> anyhow::Result<bool> {
+    if !sources.bears_out(&store).await? {
+        eprintln!(
+            "warning: this Basalt server lacks a block that was buried at the last audit, so this one starts from genesis."
+        );
+        return Ok(false);
+    }
+    let Ok(last) = Replay::open(genesis.clone(), store).map(|replay| replay.tip()) else { return Ok(false) };
+    if sources.contradicts(last).await {
+        eprintln!(
+            "warning: this node has another block in place of {last}, which the last audit took as final, so this one starts from genesis."
+        );
+        return Ok(false);
+    }
+    Ok(true)
+}
+
+async fn judge(
+    args: &Args,
+    sources: &Sources,
+    genesis: &Arc<Genesis>,
+    store: SharedStore,
+) -> anyhow::Result<Verdict> {
+    let mut history = sources.open_history(genesis, &store).await?;
+    sources.read_basalt(&mut history, &store).await?;
+    // A theft is a verdict even if the node then refuses to answer, or serves nonsense.
+    compare(args, sources, genesis, &history, &store).await.map_err(|error| {
+        let is_conclusive = error.downcast_ref().is_some_and(Finding::is_conclusive);
+        history.theft().filter(|_| !is_conclusive).map_or(error, Into::into)
+    })
+}
+
+async fn compare(
+    args: &Args,
+    sources: &Sources,
+    genesis: &Arc<Genesis>,
+    history: &VaultHistory,
+    store: &SharedStore,
+) -> anyhow::Result<Verdict> {
+    if history.theft().is_none() {
+        sources.await_seal(genesis, history).await?;
+    }
+    // Both chains grow meanwhile. Each thing is fetched after those that it must account for.
+    let claimed = with_retries(|| sources.node.working_committees()).await?;
+    let seals = sources.seals().await?;
+    let mut later = history.clone();
+    sources.read_basalt(&mut later, store).await?;
+
+    let end = seals.iter().map(Seal::block).fold(history.relies_on(), Ord::max).height;
+    let mut replay = Replay::open(genesis.clone(), store.clone())?;
+    replay.expect(seals)?;
+    sources.read_larkspur(&mut replay, end, &later, store).await?;
+    let replay = replay.finish(|done, all| {
+        sources.progress.show(format!("deriving the vault's addresses: {done} of {all}"))
+    });
+
+    let (mut signed, mut unnamed) = (None, None);
+    if args.signers {
+        let vaults = replay.whole_vaults();
+        let (entries, finding) =
+            sources.read_signers(SignerLog::new(vaults.iter().cloned()), genesis, history).await?;
+        let totals = audit::signer_totals(&entries, vaults.iter().map(Vault::signers));
+        (signed, unnamed) = (Some(WhoSigned { entries, totals }), finding);
+    }
+
+    let stolen = sources.find_stolen(&replay, &later).await?;
+    let theft = later.theft().or(stolen);
+    let rescan = sources.read_again(replay.rescan_for(history)).await?;
+    sources.progress.show("comparing the two chains".into());
+    let offices = Vec::from_iter(replay.offices().cloned());
+    let agrees = |(index, claim)| offices.get(index).is_some_and(|vault| is_the_same(claim, vault));
+    let false_claim = (!claimed.iter().enumerate().all(agrees)).then_some(Finding::FalseCommittees);
+    let outcome = match (replay.reconcile(history, &rescan), unnamed) {
+        (Err(finding), _) if finding.is_conclusive() => Err(finding),
+        (_, Some(finding)) | (Err(finding), None) => Err(finding),
+        (Ok(report), None) => {
+            false_claim.map_or_else(|| replay.check_is_up_to_date(history), Err).map(|()| report)
+        }
+    };
+    Ok(Verdict { outcome, theft, offices, signed })
 }
 
 fn is_the_same(claim: &Committee, vault: &Vault) -> bool {

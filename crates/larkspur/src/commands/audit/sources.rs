@@ -1,18 +1,24 @@
 //! Reading the two chains for an audit: Basalt from a trusted server, and Larkspur from a node that may lie.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
-use api::{Client, PageQuery};
-use audit::{Departure, DepositPayments, Finding, Replay, Signed, SignerLog, VaultHistory};
+use api::{Client, ClientError, ErrorCode, PageQuery};
+use audit::{Departure, Finding, Replay, Replayed, Signed, SignerLog, VaultHistory};
 use bitcoin::BlockHash;
 use books::basalt::BasaltBlock;
 use books::rescan::Rescan;
-use chain::{Genesis, Seal};
-use indicatif::ProgressBar;
-use primitives::{BasaltHeight, Height};
+use chain::{BURIED_DEPTH, Block, Genesis, Prechecked, Seal};
+use futures::{Stream, StreamExt, stream};
+use primitives::{BasaltHeight, BlockId, Height};
+use rayon::prelude::*;
+use store::SharedStore;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 
+use super::progress::Progress;
 use wallet::output::advise;
 
 /// A block is sealed when it is 12 deep. The chance that so many blocks' time brings fewer than that is under one in a million.
@@ -21,60 +27,111 @@ const BLOCKS_TO_WAIT: u64 = 40;
 const LEAST_WAIT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A node that has only just started, or has lost its peers for a moment, is ready well within this.
+const UNREADY_PATIENCE: Duration = Duration::from_secs(120);
+const BASALT_BLOCKS_AT_ONCE: usize = 8;
+/// An audit that is interrupted reads at most so many of Basalt's blocks again.
+const KEEP_EVERY_BLOCKS: u32 = 1_008;
+
 pub(super) struct Sources {
-    pub(super) node: Client,
-    pub(super) basalt: basalt_client::Client,
-    pub(super) progress: ProgressBar,
+    pub(super) node: Arc<Client>,
+    pub(super) basalt: Arc<basalt_client::Client>,
+    pub(super) progress: Progress,
 }
 
+/// A page of Larkspur's blocks, whose signatures other threads are checking.
+type Checking = JoinHandle<Vec<Result<Prechecked, Finding>>>;
+
 impl Sources {
-    /// The history up to the block that genesis names.
-    pub(super) async fn open_history(&self, genesis: &Arc<Genesis>) -> anyhow::Result<VaultHistory> {
+    /// Whether Basalt's best chain has the block on which all that is in `store` rests.
+    pub(super) async fn bears_out(&self, store: &SharedStore) -> anyhow::Result<bool> {
+        let Some((height, hash)) = VaultHistory::foundation(&**store) else { return Ok(true) };
+        let found = self.basalt.block_at(height).await.map_err(blame_basalt)?;
+        Ok(found.is_some_and(|(block, _)| block.hash == hash))
+    }
+
+    /// Whether the node shows another block in place of `block`. One that does not answer is asked again by the audit itself.
+    pub(super) async fn contradicts(&self, block: BlockId) -> bool {
+        let page = self.node.raw_blocks(PageQuery { from: Some(block.height.0), limit: Some(1) }).await;
+        let shown = page.into_iter().flat_map(|page| page.items).map(|it| it.id()).next();
+        shown.is_some_and(|it| it.height == block.height && it != block)
+    }
+
+    /// The history that `store` has kept, or else that up to the block that genesis names.
+    pub(super) async fn open_history(
+        &self,
+        genesis: &Arc<Genesis>,
+        store: &SharedStore,
+    ) -> anyhow::Result<VaultHistory> {
+        if let Some(history) = VaultHistory::resume(genesis.clone(), store.clone()) {
+            return Ok(history);
+        }
         let start = genesis.basalt;
-        let (block, _) =
-            self.block_and_tip(start.height).await?.context("Basalt is shorter than genesis says")?;
+        let block = self.basalt.block_at(start.height).await.map_err(blame_basalt)?;
+        let (block, _) = block.context("Basalt is shorter than genesis says")?;
         // The books refuse any other block than the one that genesis names.
         let tip = self.basalt.trusted_tip(start.height, block.hash).await.map_err(blame_basalt)?;
-        Ok(VaultHistory::open(genesis.clone(), &block, tip)?)
+        Ok(VaultHistory::open(genesis.clone(), store.clone(), &block, tip)?)
     }
 
-    async fn block_and_tip(
+    /// The blocks at heights that the server has shown before, in order. Later ones are fetched while the caller reads.
+    fn blocks(
+        &self,
+        heights: RangeInclusive<u32>,
+    ) -> impl Stream<Item = anyhow::Result<Arc<BasaltBlock>>> + Unpin {
+        let fetch = |height| {
+            let basalt = self.basalt.clone();
+            tokio::spawn(async move { basalt.block_at(BasaltHeight(height)).await })
+        };
+        let fetched = stream::iter(heights).map(fetch).buffered(BASALT_BLOCKS_AT_ONCE);
+        fetched.map(|fetched| Ok(fetched?.map_err(blame_basalt)?.ok_or(Finding::BasaltMoved)?.0))
+    }
+
+    async fn whole_block(
         &self,
         height: BasaltHeight,
-    ) -> anyhow::Result<Option<(Arc<BasaltBlock>, BasaltHeight)>> {
-        self.progress.set_message(format!("reading {height}"));
-        Ok(self.basalt.block_at(height).await.map_err(blame_basalt)?)
-    }
-
-    /// The block at a height that the server has shown before.
-    async fn block_again(&self, height: BasaltHeight) -> anyhow::Result<Arc<BasaltBlock>> {
-        Ok(self.block_and_tip(height).await?.ok_or(Finding::BasaltMoved)?.0)
-    }
-
-    async fn whole_block(&self, height: BasaltHeight, hash: BlockHash) -> anyhow::Result<bitcoin::Block> {
-        self.progress.set_message(format!("reading the witnesses of {height}"));
+        hash: Option<BlockHash>,
+    ) -> anyhow::Result<bitcoin::Block> {
         let block = self.basalt.whole_block(height).await.map_err(blame_basalt)?;
-        anyhow::ensure!(block.block_hash() == hash, Finding::BasaltMoved);
+        anyhow::ensure!(Some(block.block_hash()) == hash, Finding::BasaltMoved);
         Ok(block)
     }
 
-    /// Reads up to the server's tip.
-    pub(super) async fn read_basalt(&self, history: &mut VaultHistory) -> anyhow::Result<()> {
-        let last = self.block_and_tip(history.height()).await?;
-        let (_, mut tip) = last.ok_or(Finding::BasaltMoved)?;
-        while history.height() < tip {
-            let next = self.block_and_tip(history.height().plus(1)).await?;
-            let (block, tip_now) = next.ok_or(Finding::BasaltMoved)?;
-            let rescan = self.read_again(history.rescan_for(&block)).await?;
-            history.connect_block(&block, &rescan, SystemTime::now().duration_since(UNIX_EPOCH)?.into())?;
-            tip = tip.max(tip_now);
+    /// Reads up to the server's tip, and keeps what is buried.
+    pub(super) async fn read_basalt(
+        &self,
+        history: &mut VaultHistory,
+        store: &SharedStore,
+    ) -> anyhow::Result<()> {
+        loop {
+            let last = self.basalt.block_at(history.height()).await.map_err(blame_basalt)?;
+            let (_, tip) = last.ok_or(Finding::BasaltMoved)?;
+            if tip <= history.height() {
+                return Ok(());
+            }
+            let mut blocks = self.blocks(history.height().plus(1).0..=tip.0);
+            while let Some(block) = blocks.next().await.transpose()? {
+                let rescan = self.read_again(history.rescan_for(&block)).await?;
+                history.connect_block(
+                    &block,
+                    &rescan,
+                    SystemTime::now().duration_since(UNIX_EPOCH)?.into(),
+                )?;
+                let (height, depth) = (history.height().0, tip.0 - history.height().0 + 1);
+                if depth == BURIED_DEPTH || (depth > BURIED_DEPTH && height.is_multiple_of(KEEP_EVERY_BLOCKS))
+                {
+                    history.keep();
+                }
+                audit::relieve(&**store);
+                self.progress.show(format!("reading Basalt: block {height} of {}", tip.0));
+            }
         }
-        Ok(())
     }
 
     pub(super) async fn read_again(&self, mut rescan: Rescan) -> anyhow::Result<Rescan> {
-        while let Some(height) = rescan.wanted() {
-            rescan.read(&*self.block_again(height).await?).map_err(|_| Finding::BasaltMoved)?;
+        let mut blocks = self.blocks(rescan.all_wanted());
+        while let Some(block) = blocks.next().await.transpose()? {
+            rescan.read(&block).map_err(|_| Finding::BasaltMoved)?;
         }
         Ok(rescan)
     }
@@ -82,41 +139,34 @@ impl Sources {
     pub(super) async fn read_signers(
         &self,
         mut log: SignerLog,
+        genesis: &Genesis,
         history: &VaultHistory,
     ) -> anyhow::Result<(Vec<Signed>, Option<Finding>)> {
-        for (height, hash) in history.blocks() {
-            log.connect(height, &self.whole_block(height, hash).await?)?;
+        for height in (genesis.basalt.height.0..=history.height().0).map(BasaltHeight) {
+            self.progress.show(format!("reading witnesses: block {} of {}", height.0, history.height().0));
+            log.connect(height, &self.whole_block(height, history.hash_at(height)).await?)?;
         }
         Ok(log.finish())
     }
 
-    /// A theft from one of the deposit addresses that `replay` knows.
+    /// The first theft from one of the deposit addresses that `replayed` knows. It reads blocks of `history` again.
     pub(super) async fn find_stolen(
         &self,
-        replay: &Replay,
+        replayed: &Replayed,
         history: &VaultHistory,
     ) -> anyhow::Result<Option<Finding>> {
-        self.progress.set_message("deriving the deposit addresses");
-        for payments in replay.deposit_payments(history) {
-            if let Some(theft) = self.follow(payments, history).await? {
-                return Ok(Some(theft));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Reads the blocks of `history` again, and returns the first theft of one of `payments`.
-    async fn follow(
-        &self,
-        mut payments: DepositPayments<'_>,
-        history: &VaultHistory,
-    ) -> anyhow::Result<Option<Finding>> {
-        for (height, hash) in history.blocks() {
-            let block = self.block_again(height).await?;
-            anyhow::ensure!(block.hash == hash, Finding::BasaltMoved);
-            let verdict = match payments.connect_block(&block) {
+        let progress = |done| self.progress.show(format!("deriving deposit addresses: {done} so far"));
+        let mut payments = replayed.deposit_payments(history, progress);
+        let mut blocks =
+            stream::iter(payments.wanted().map(BasaltHeight)).zip(self.blocks(payments.wanted()));
+        while let Some((height, block)) = blocks.next().await {
+            self.progress.show(format!("following deposits: block {} of {}", height.0, history.height().0));
+            let verdict = match payments.connect_block(&*block?) {
                 Ok(departures) if departures.is_empty() => Ok(()),
-                Ok(departures) => Departure::check(&departures, &self.whole_block(height, hash).await?),
+                Ok(departures) => {
+                    Departure::check(&departures, &self.whole_block(height, history.hash_at(height)).await?)
+                }
+                Err(Finding::BasaltMoved) => anyhow::bail!(Finding::BasaltMoved),
                 Err(theft) => Err(theft),
             };
             if let Err(theft) = verdict {
@@ -130,8 +180,8 @@ impl Sources {
     pub(super) async fn await_seal(&self, genesis: &Genesis, history: &VaultHistory) -> anyhow::Result<()> {
         let patience = genesis.real_time(genesis.params.block_seconds.saturating_mul(BLOCKS_TO_WAIT));
         let began = Instant::now();
-        self.progress.set_message("waiting for a seal that is as new as Basalt's buried blocks");
         while began.elapsed() < LEAST_WAIT.max(patience.into()) {
+            self.progress.show("waiting for a seal that is as new as Basalt's buried blocks".into());
             let sealed = with_retries(|| self.node.status()).await?.sealed.height;
             let page = PageQuery { from: Some(sealed.max(history.relies_on().height).0), limit: Some(1) };
             let newest = with_retries(|| self.node.raw_blocks(page)).await?.items.pop();
@@ -158,23 +208,53 @@ impl Sources {
         }
     }
 
+    /// One page is fetched while the one before it has its signatures checked, and the one before that is replayed.
     pub(super) async fn read_larkspur(
         &self,
         replay: &mut Replay,
         end: Height,
         basalt: &VaultHistory,
+        store: &SharedStore,
     ) -> anyhow::Result<()> {
+        let (sender, mut pages) = mpsc::channel(1);
+        tokio::spawn(fetch_pages(self.node.clone(), replay.height(), end, replay.prechecker(), sender));
         while replay.height() < end {
             let from = replay.height();
-            self.progress.set_message(format!("replaying Larkspur: block {from} of {end}"));
-            let page = with_retries(|| self.node.raw_blocks(PageQuery::starting_at(from.next().0))).await?;
+            self.progress.show(format!("replaying Larkspur: block {from} of {end}"));
+            let blocks = pages.recv().await.ok_or(Finding::BlocksWithheld(from, end))??.await?;
             let now = SystemTime::now().duration_since(UNIX_EPOCH)?.into();
-            for block in page.items.into_iter().take_while(|block| block.header.height <= end) {
-                replay.connect_block(block, basalt, now)?;
+            for block in blocks {
+                replay.connect_block(block?, basalt, now)?;
+                audit::relieve(&**store);
             }
+            store.health()?;
             anyhow::ensure!(replay.height() > from, Finding::BlocksWithheld(from, end));
         }
         Ok(())
+    }
+}
+
+/// Sends the blocks above `last` up to `end`, until the node fails or has no more, or nobody listens.
+async fn fetch_pages(
+    node: Arc<Client>,
+    mut last: Height,
+    end: Height,
+    precheck: impl Fn(Block) -> Result<Prechecked, Finding> + Send + Sync + 'static,
+    pages: mpsc::Sender<Result<Checking, ClientError>>,
+) {
+    let precheck = Arc::new(precheck);
+    while last < end
+        && let Ok(place) = pages.reserve().await
+    {
+        let page = match with_retries(|| node.raw_blocks(PageQuery::starting_at(last.next().0))).await {
+            Ok(page) => page,
+            Err(error) => return place.send(Err(error)),
+        };
+        let blocks = Vec::from_iter(page.items.into_iter().take_while(|block| block.header.height <= end));
+        let Some(newest) = blocks.last() else { return };
+        last = newest.header.height;
+        let precheck = precheck.clone();
+        place.send(Ok(tokio::task::spawn_blocking(move || blocks.into_par_iter().map(&*precheck).collect())));
     }
 }
 
@@ -182,16 +262,19 @@ pub(super) fn blame_basalt(error: basalt_client::Error) -> api::Error {
     advise(error, "Run the audit again once that server is well, or name another with --basalt.")
 }
 
-/// Retries a call that is rate limited, since a long history takes more pages than a public node serves in a second.
-pub(super) async fn with_retries<T, F: Future<Output = Result<T, api::ClientError>>>(
+/// Retries a call that is rate limited, since a long history takes more pages than a public node serves in a second. It also gives a node
+/// that is not ready some time.
+pub(super) async fn with_retries<T, F: Future<Output = Result<T, ClientError>>>(
     call: impl Fn() -> F,
-) -> Result<T, api::ClientError> {
+) -> Result<T, ClientError> {
+    let began = Instant::now();
     loop {
-        match call().await {
-            Err(error) if error.code() == Some(api::ErrorCode::RateLimited) => {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-            }
-            answer => return answer,
+        let answer = call().await;
+        match answer.as_ref().err().and_then(ClientError::code) {
+            Some(ErrorCode::RateLimited) => {}
+            Some(ErrorCode::NotReady) if began.elapsed() < UNREADY_PATIENCE => {}
+            _ => return answer,
         }
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }

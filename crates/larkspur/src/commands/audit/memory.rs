@@ -1,0 +1,94 @@
+//! The folder in which an audit keeps what it has checked, so that the next one reads only what is new.
+//!
+//! All of it follows from the two chains. So whatever is wrong with it, the audit empties it and starts from genesis.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{env, fs};
+
+use anyhow::Context;
+use disk::{DataDir, DataDirError, DiskStore};
+use primitives::GenesisHash;
+use store::{SharedStore, Store, StoreError, Table};
+use tempfile::TempDir;
+
+/// Another release may check more, or store it otherwise.
+const RELEASE: Table<(), String> = Table::new("audit/release");
+
+/// The folder is locked while this lives.
+pub(super) struct Memory {
+    store: Arc<DiskStore>,
+    path: PathBuf,
+    lock: DataDir,
+    temporary: Option<TempDir>,
+}
+
+impl Memory {
+    /// Opens this network's folder under `parent`. Without one it uses the user's cache, or else a folder that lasts for this audit.
+    pub(super) fn open(parent: Option<&Path>, genesis: GenesisHash) -> anyhow::Result<Self> {
+        let under = |parent: &Path| {
+            let path = parent.join(format!("audit-{genesis}"));
+            Self::in_folder(path.clone()).with_context(|| format!("opening {}", path.display()))
+        };
+        if let Some(parent) = parent {
+            return under(parent);
+        }
+        let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+        let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache"))).context("this user has no home");
+        cache.and_then(|cache| under(&cache.join("larkspur"))).or_else(|error| {
+            eprintln!("warning: {error:#}. This audit starts from genesis, and keeps nothing for the next.");
+            let temporary = TempDir::new().context("making a temporary folder")?;
+            under(temporary.path()).map(|memory| Self { temporary: Some(temporary), ..memory })
+        })
+    }
+
+    fn in_folder(path: PathBuf) -> anyhow::Result<Self> {
+        let lock = DataDir::lock(&path).map_err(|error| match error {
+            DataDirError::InUse => anyhow::anyhow!("another audit is using it"),
+            other => other.into(),
+        })?;
+        let is_ours =
+            |store: &DiskStore| RELEASE.get(store, &()).as_deref() == Some(env!("CARGO_PKG_VERSION"));
+        let kept = DiskStore::open(&store_in(&path)).ok().filter(is_ours);
+        let store = kept.map_or_else(|| empty_store(&path), Ok)?.into();
+        Ok(Self { store, path, lock, temporary: None })
+    }
+
+    pub(super) fn store(&self) -> SharedStore {
+        self.store.clone()
+    }
+
+    /// Forgets all that earlier audits have checked. Nothing else may still hold the store.
+    pub(super) fn emptied(self) -> anyhow::Result<Self> {
+        let Self { store, path, lock, temporary } = self;
+        drop(store);
+        let store = empty_store(&path).with_context(|| format!("emptying {}", path.display()))?.into();
+        Ok(Self { store, path, lock, temporary })
+    }
+
+    /// Saves what has been checked. If this fails, a read may have failed too and looked like a missing row, so no verdict may be given.
+    pub(super) fn close(self) -> anyhow::Result<()> {
+        let Err(error) = self.store.sync() else { return Ok(()) };
+        let place = self.path.display().to_string();
+        if matches!(error, StoreError::Disk(_)) {
+            anyhow::bail!("{place}: {error}. Make room there, or name another folder with --memory.");
+        }
+        self.emptied()?;
+        anyhow::bail!("{place}: {error}. It has been emptied, so run the audit again.")
+    }
+}
+
+fn store_in(folder: &Path) -> PathBuf {
+    folder.join("store")
+}
+
+fn empty_store(folder: &Path) -> anyhow::Result<DiskStore> {
+    let path = store_in(folder);
+    if path.try_exists()? {
+        fs::remove_dir_all(&path)?;
+    }
+    fs::create_dir(&path)?;
+    let store = DiskStore::open(&path)?;
+    RELEASE.put(&store, &(), &env!("CARGO_PKG_VERSION").into());
+    Ok(store)
+}
