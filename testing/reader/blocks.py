@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from .basalt import Outpoint
 from .encoding import Reader, digest
 from .requests import Request
+from .snapshots import FIELD_TAG, SignedSnapshot
 from .watches import Sighting, Watch, within_quotas
 
 # By the `version` in genesis, whether the first block must have the extension.
@@ -96,6 +97,16 @@ class Annex:
     def read(reader: Reader) -> "Annex":
         return Annex(reader.number(4), reader.borsh_list(lambda each: (each.number(2), each.borsh_bytes())))
 
+    def snapshot(self) -> SignedSnapshot | None:
+        """The snapshot that it commits to, if it has that field and that is well formed."""
+        try:
+            return next((SignedSnapshot.decode(value) for tag, value in self.fields if tag == FIELD_TAG), None)
+        except ValueError:
+            return None
+
+    def is_under(self, rules: int) -> bool:
+        return self.rules == rules >= 3 and len(self.fields) == (1 if self.snapshot() else 0)
+
 
 @dataclass
 class Block(Header):
@@ -148,7 +159,9 @@ def format_errors(version: int, chain: Iterable[Block], amended: Mapping[int, in
     `amended` has each later version of the rules, by the height of the block that brought it into force.
     """
     must_extend, rules = STARTS_EXTENDED.get(version), FIRST_RULES.get(version, 0)
+    known: dict[int, tuple[str, int]] = {}
     for block in chain:
+        snapshot = block.annex.snapshot() if block.annex else None
         if version not in STARTS_EXTENDED:
             yield block, "is of an unknown version"
         elif not block.intact:
@@ -157,11 +170,14 @@ def format_errors(version: int, chain: Iterable[Block], amended: Mapping[int, in
             yield block, "has bytes or flags that mean nothing"
         elif must_extend and block.extension is None:
             yield block, "lacks the extension"
-        elif block.annex != (Annex(rules) if rules >= 3 else None):
+        elif not (block.annex.is_under(rules) if block.annex else rules < 3):
             yield block, f"has another annex than version {rules} of the rules requires"
+        elif snapshot and known.get(snapshot.height) != (snapshot.block, snapshot.basalt_height):
+            yield block, "commits to a snapshot of no earlier block"
         elif block.extension and not within_quotas(block.extension.watches, block.extension.sightings, block.basalt_height):
             yield block, "has watches or sightings beyond its quota"
         else:
             yield block, None
+        known[block.height] = block.hash, block.basalt_height
         must_extend = must_extend or block.extension is not None
         rules = amended.get(block.height, rules)

@@ -64,6 +64,12 @@ impl Coinbases {
         }
     }
 
+    /// Only those that cannot be spent after the block at `height`, since nodes differ in how many others they remember. `None` while some are unread.
+    pub(super) fn immature_at(mut self, height: BasaltHeight) -> Option<Self> {
+        self.mature_at.retain(|_, at| *at > height);
+        self.unread.is_none().then_some(self)
+    }
+
     /// The height of the next block to [read again](Self::read_again).
     pub(super) fn wanted(&self) -> Option<BasaltHeight> {
         self.unread.map(|unread| unread.height)

@@ -8,6 +8,7 @@ mod headers;
 mod in_step;
 mod inquiry;
 mod old_coinbases;
+mod snapshots;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use vault::Vault;
 use self::doubt::Doubt;
 use self::inquiry::Inquiry;
 use self::old_coinbases::OldCoinbases;
+pub use self::snapshots::{Draft, NoDraft, load_snapshot};
 use super::ahead::Ahead;
 use super::alarm::Alarm;
 use super::baton::Baton;

@@ -43,6 +43,7 @@ use crate::basalt::{BasaltBlock, BasaltTx};
 use crate::checked::CheckedBlock;
 use crate::reorgs::UNDO_DEPTH;
 
+mod canonical;
 mod redo;
 mod undo;
 

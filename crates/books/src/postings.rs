@@ -1,6 +1,7 @@
 //! The rules by which the books read each Basalt block. They know nothing of Larkspur's amendments, so their rules change only after
 //! the block in which a payout has *posted* a new version.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Genesis, Rules};
 use primitives::BasaltHeight;
 use store::{Store, Table};
@@ -10,7 +11,7 @@ const SECOND: Table<(), BasaltHeight> = Table::new("books/second-rules");
 const LATER: Table<(), Vec<BasaltHeight>> = Table::new("books/later-rules");
 
 /// For each version after the first, the block after which it holds. A posting also brings the versions that it skips.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Postings(Vec<BasaltHeight>);
 
 impl Postings {

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use chain::{Amendment, Attestation, Chain, DeviceProposal, Request, Statement};
+use chain::{Amendment, Attestation, Chain, DeviceProposal, Request, SnapshotSignature, Statement};
 use primitives::{BlockId, Digest, Epoch, GenesisHash, Key, SealNumber, SecretKey, Signature};
+use snapshot::Commitment;
 
 use crate::hot_key::{Certificate, HotKey, Term};
 use crate::meter::Purpose;
@@ -35,6 +36,20 @@ impl Signer {
         let (secret, number) =
             (self.keys.get(member).filter(|_| !self.is_paused())?, chain.last_seal_number());
         Some(self.meter.operate(Purpose::Vote, || Attestation::sign(chain.network(), secret, block, number)))
+    }
+
+    /// The word of each of its keys that is asked to sign a snapshot which this node has made itself.
+    ///
+    /// It states a fact about sealed blocks and binds no vote, so a cold device gives it too.
+    pub fn sign_snapshot(&self, chain: &Chain, commitment: Commitment) -> Vec<SnapshotSignature> {
+        let Some(set) = chain.snapshot_signers(commitment.block) else { return Vec::new() };
+        let sign = |secret: &SecretKey| {
+            let seat = set.seat_of(&secret.key())?;
+            let signature =
+                self.meter.operate(Purpose::Request, || secret.sign(&commitment.digest(chain.network())));
+            Some(SnapshotSignature { commitment, seat, signature })
+        };
+        self.keys.0.iter().filter_map(sign).collect()
     }
 
     /// The request that lets blocks earn weight for `key`.

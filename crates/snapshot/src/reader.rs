@@ -1,19 +1,18 @@
 //! Reading a snapshot back. Each chunk is checked against the manifest as it is read, so a damaged shelf yields an error and no false row.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use store::Shelf;
 
-use crate::{Chunk, Manifest, SnapshotError};
+use crate::{Chunk, Manifest, Part, SnapshotError};
 
 /// A snapshot whose chunks are on a shelf.
-#[derive(Clone, Copy)]
 pub struct Reader<'a> {
-    /// Its manifest.
-    pub manifest: &'a Manifest,
-    /// Where its chunks are.
-    pub shelf: &'a dyn Shelf,
+    manifest: &'a Manifest,
+    shelf: &'a dyn Shelf,
+    unread: BTreeSet<&'a str>,
 }
 
 /// The bytes of one part.
@@ -24,15 +23,34 @@ pub struct PartReader<'a> {
     missing: Option<Chunk>,
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
+    /// The caller has checked `manifest` against a root that it trusts.
+    pub fn new(manifest: &'a Manifest, shelf: &'a dyn Shelf) -> Self {
+        Self { manifest, shelf, unread: manifest.parts().iter().map(|part| part.name.as_str()).collect() }
+    }
+
+    /// A part whose chunks the caller will read by itself.
+    pub fn unopened(&mut self, name: &str) -> Result<&'a Part, SnapshotError> {
+        self.unread.remove(name);
+        self.manifest.part(name).ok_or_else(|| SnapshotError::Unusable(format!("it has no part {name}")))
+    }
+
+    /// Fails if a part was left unread. A node that went on without some state would give wrong answers.
+    pub fn finish(self) -> Result<(), SnapshotError> {
+        match self.unread.first() {
+            Some(name) => Err(SnapshotError::Unusable(format!("this build does not know its part {name}"))),
+            None => Ok(()),
+        }
+    }
+
     /// Runs `read` on a part, all of which it must use.
     pub fn part<T>(
-        &self,
+        &mut self,
         name: &str,
         read: impl FnOnce(&mut PartReader) -> io::Result<T>,
     ) -> Result<T, SnapshotError> {
         let unusable = |why: &dyn std::fmt::Display| SnapshotError::Unusable(format!("{name}: {why}"));
-        let unread = &self.manifest.part(name).ok_or_else(|| unusable(&"there is no such part"))?.chunks;
+        let unread = &self.unopened(name)?.chunks;
         let mut part = PartReader { shelf: self.shelf, unread, chunk: io::Cursor::default(), missing: None };
         match (read(&mut part), part.missing) {
             (_, Some(chunk)) => Err(SnapshotError::MissingChunk(chunk.digest)),
@@ -43,13 +61,13 @@ impl Reader<'_> {
     }
 
     /// Reads what [`Writer::value`](crate::Writer::value) wrote.
-    pub fn value<T: BorshDeserialize>(&self, name: &str) -> Result<T, SnapshotError> {
+    pub fn value<T: BorshDeserialize>(&mut self, name: &str) -> Result<T, SnapshotError> {
         self.part(name, |part| T::deserialize_reader(part))
     }
 
     /// Hands `take` each value that [`Writer::rows`](crate::Writer::rows) wrote.
     pub fn rows<T: BorshDeserialize>(
-        &self,
+        &mut self,
         name: &str,
         mut take: impl FnMut(T),
     ) -> Result<(), SnapshotError> {

@@ -21,13 +21,15 @@ fn what_is_written_is_read_back_across_chunks() {
     let manifest = Manifest::read(&*shelf, root).unwrap();
     assert_eq!(manifest.part("rows").unwrap().chunks.len(), 3);
 
-    let (reader, mut rows) = (Reader { manifest: &manifest, shelf: &*shelf }, Vec::new());
+    let (mut reader, mut rows) = (Reader::new(&manifest, &*shelf), Vec::new());
     reader.rows("rows", |row: u64| rows.push(row)).unwrap();
     reader.rows("none", |row: u64| rows.push(row)).unwrap();
     assert_eq!(rows, Vec::from_iter(0..ROWS));
     assert_eq!(reader.value("a value"), Ok((7_u8, String::from("seven"))));
     assert!(matches!(reader.value::<u8>("a value"), Err(SnapshotError::Unusable(_))));
     assert!(matches!(reader.value::<u8>("another"), Err(SnapshotError::Unusable(_))));
+    assert_eq!(reader.finish(), Ok(()));
+    assert!(Reader::new(&manifest, &*shelf).finish().is_err(), "its parts are unread");
 }
 
 #[test]
@@ -46,7 +48,7 @@ fn a_damaged_chunk_is_missing_until_the_snapshot_is_written_again() {
     let chunk = manifest.part("rows").unwrap().chunks[1];
     shelf.put(chunk.digest, &vec![0; chunk.len as usize]).unwrap();
 
-    let reader = Reader { manifest: &manifest, shelf: &*shelf };
+    let mut reader = Reader::new(&manifest, &*shelf);
     assert_eq!(reader.rows("rows", |_: u64| {}), Err(SnapshotError::MissingChunk(chunk.digest)));
     write(Some(&*shelf), None);
     assert_eq!(reader.rows("rows", |_: u64| {}), Ok(()));

@@ -9,16 +9,16 @@ use crate::{Chunk, MAX_CHUNK_BYTES, Manifest, Part, SnapshotError};
 
 /// Gathers the parts of one snapshot, in any order.
 pub struct Writer<'a> {
+    /// It is given up at its first failure.
     shelf: Option<&'a dyn Shelf>,
     parts: Vec<Part>,
 }
 
 /// Cuts the bytes of one part into chunks.
-pub struct PartWriter<'a> {
-    shelf: Option<&'a dyn Shelf>,
+struct PartWriter<'a, 'b> {
+    writer: &'b mut Writer<'a>,
     buffer: Vec<u8>,
     chunks: Vec<Chunk>,
-    is_shelf_broken: bool,
 }
 
 impl<'a> Writer<'a> {
@@ -27,26 +27,9 @@ impl<'a> Writer<'a> {
         Self { shelf, parts: Vec::new() }
     }
 
-    /// Adds a part with the bytes that `write` writes.
-    pub fn part(
-        &mut self,
-        name: &str,
-        write: impl FnOnce(&mut PartWriter) -> io::Result<()>,
-    ) -> Result<(), SnapshotError> {
-        let (buffer, chunks, is_shelf_broken) = Default::default();
-        let mut part = PartWriter { shelf: self.shelf, buffer, chunks, is_shelf_broken };
-        write(&mut part).map_err(|error| SnapshotError::Unusable(format!("{name}: {error}")))?;
-        part.end_chunk();
-        if part.is_shelf_broken {
-            self.shelf = None;
-        }
-        self.add(Part { name: name.into(), chunks: part.chunks });
-        Ok(())
-    }
-
     /// Adds a part that is one value.
     pub fn value(&mut self, name: &str, value: &impl BorshSerialize) -> Result<(), SnapshotError> {
-        self.part(name, |part| value.serialize(part))
+        self.rows(name, [value])
     }
 
     /// Adds a part that is a run of values, with no count.
@@ -55,12 +38,34 @@ impl<'a> Writer<'a> {
         name: &str,
         rows: impl IntoIterator<Item: BorshSerialize>,
     ) -> Result<(), SnapshotError> {
-        self.part(name, |part| rows.into_iter().try_for_each(|row| row.serialize(part)))
+        let mut part = PartWriter { writer: self, buffer: Vec::new(), chunks: Vec::new() };
+        for row in rows {
+            row.serialize(&mut part).map_err(|error| SnapshotError::Unusable(format!("{name}: {error}")))?;
+        }
+        part.end_chunk();
+        let chunks = part.chunks;
+        self.parts.push(Part { name: name.into(), chunks });
+        Ok(())
     }
 
-    /// Adds a part whose chunks were digested earlier, and are kept by its owner.
-    pub fn add(&mut self, part: Part) {
+    /// Adds a part whose owner has digested its chunks and keeps them, but for the bytes of the `last`, if there are any.
+    pub fn add(&mut self, part: Part, last: &[u8]) {
+        if let Some(&chunk) = part.chunks.last()
+            && !last.is_empty()
+        {
+            self.keep(chunk, last);
+        }
         self.parts.push(part);
+    }
+
+    /// A chunk that an earlier snapshot has too is written only if it is damaged.
+    fn keep(&mut self, chunk: Chunk, bytes: &[u8]) {
+        if let Some(shelf) = self.shelf
+            && shelf.get(chunk.digest).as_deref() != Some(bytes)
+            && shelf.put(chunk.digest, bytes).is_err()
+        {
+            self.shelf = None;
+        }
     }
 
     /// The manifest. It goes on the shelf last, and only if all the chunks did. A full disk thus loses the copy and not the root.
@@ -75,25 +80,18 @@ impl<'a> Writer<'a> {
     }
 }
 
-impl PartWriter<'_> {
-    /// Begins a new chunk, unless the last is empty.
-    pub fn end_chunk(&mut self) {
-        if self.buffer.is_empty() {
-            return;
+impl PartWriter<'_, '_> {
+    fn end_chunk(&mut self) {
+        if !self.buffer.is_empty() {
+            let chunk = Chunk::of(&self.buffer);
+            self.writer.keep(chunk, &self.buffer);
+            self.chunks.push(chunk);
+            self.buffer.clear();
         }
-        let chunk = Chunk::of(&self.buffer);
-        if let Some(shelf) = self.shelf
-            && !self.is_shelf_broken
-            && shelf.get(chunk.digest).as_ref() != Some(&self.buffer)
-        {
-            self.is_shelf_broken = shelf.put(chunk.digest, &self.buffer).is_err();
-        }
-        self.chunks.push(chunk);
-        self.buffer.clear();
     }
 }
 
-impl Write for PartWriter<'_> {
+impl Write for PartWriter<'_, '_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.buffer.len() == MAX_CHUNK_BYTES {
             self.end_chunk();

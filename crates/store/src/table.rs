@@ -98,6 +98,12 @@ impl<K: TableKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
             .map_while(move |(_, bytes)| self.decode(store, &bytes))
     }
 
+    /// The values from the key `from` upwards, read as they are needed.
+    pub fn from<'a>(&'a self, store: &'a dyn Store, from: &K) -> impl Iterator<Item = V> + use<'a, K, V> {
+        crate::rows_from(store, self.name, from.to_key_bytes())
+            .map_while(move |(_, bytes)| self.decode(store, &bytes))
+    }
+
     /// The value with the greatest key that is not above `key`.
     pub fn floor(&self, store: &dyn Store, key: &K) -> Option<V> {
         self.decode(store, &store.floor(self.name, &key.to_key_bytes())?.1)

@@ -9,7 +9,7 @@ use p2p::{Control, Frame, Purpose};
 
 use crate::{Outcome, encode, replica};
 
-const FORMATS: [fn(&[u8]) -> bool; 12] = [
+const FORMATS: [fn(&[u8]) -> bool; 14] = [
     decodes::<Block>,
     decodes::<Seal>,
     decodes::<Request>,
@@ -22,6 +22,8 @@ const FORMATS: [fn(&[u8]) -> bool; 12] = [
     decodes::<vault::SignerSet>,
     decodes::<Control>,
     holds_frames,
+    decodes::<snapshot::Manifest>,
+    decodes::<chain::SignedSnapshot>,
 ];
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
@@ -36,8 +38,12 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let named = Request { once: Once::Named { last_height: primitives::Height(9) }, ..request.clone() };
     bodies.extend([&request, &named, &request.clone().into_duplicate()].map(encode));
     bodies.push(encode(&network.chain().office().signers));
-    bodies
-        .extend(["wire-chain.hex", "wire-cosign.hex"].into_iter().flat_map(golden::recorded).map(|it| it.1));
+    bodies.extend(
+        ["wire-chain.hex", "wire-cosign.hex", "snapshot.hex"]
+            .into_iter()
+            .flat_map(golden::recorded)
+            .map(|it| it.1),
+    );
     bodies.extend(controls.iter().map(encode));
     let frames = controls.map(Frame::Control).into_iter().chain([Frame::Message([7; 40].into())]);
     bodies.push(frames.flat_map(|frame| written(&frame)).collect());

@@ -134,6 +134,11 @@ impl Trial {
         }
     }
 
+    /// From now on half of the withdrawals have references.
+    pub fn use_references(&mut self, seed: u64) {
+        self.users.references = Some(stream(seed, 20));
+    }
+
     /// Lets `span` pass while users withdraw, deposit and ask.
     pub fn work_for(&mut self, span: Millis) -> Result<(), Violation> {
         (0..span.0.div_ceil(TICK.0)).try_for_each(|_| {

@@ -5,7 +5,7 @@ use vault::SignerSet;
 
 use super::Chain;
 use crate::rules::watches;
-use crate::state::tables::{FIRST_EXTENDED, WATCHES_AND_SIGHTINGS};
+use crate::state::tables::{FIRST_EXTENDED, WATCHES, WATCHES_AND_SIGHTINGS};
 use crate::types::{Block, Body, Credit, Extension, Header, RequestError, Sighting, Watch};
 
 /// What one block records about deposit addresses.
@@ -27,12 +27,15 @@ impl Chain {
         WATCHES_AND_SIGHTINGS.scan(&*self.store, &after.next(), 1).pop()
     }
 
-    /// What that block and the later ones record.
+    /// What that block and the later ones record. Of those up to the [first height](Self::first_height) it knows only the live watches.
     pub fn address_records(&self, after: Height) -> impl Iterator<Item = AddressRecords> {
         let heights =
             std::iter::successors(self.next_address_records(after), |&it| self.next_address_records(it));
         heights.map_while(|height| {
-            let block = self.block_at(height)?;
+            let Some(block) = self.block_at(height) else {
+                let (basalt_height, watches) = WATCHES.get(&*self.store, &height)?;
+                return Some(AddressRecords { height, basalt_height, watches, sightings: Vec::new() });
+            };
             let (watches, basalt_height) = (block.body.watches().collect(), block.header.basalt_height);
             Some(AddressRecords {
                 height,

@@ -11,6 +11,7 @@ pub mod lottery;
 pub(crate) mod planted;
 mod precheck;
 pub(crate) mod seal;
+pub(crate) mod snapshots;
 pub(crate) mod supply;
 pub(crate) mod turnout;
 mod validate;

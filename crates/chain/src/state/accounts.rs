@@ -5,14 +5,15 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
+use itertools::{EitherOrBoth, Itertools};
 use primitives::{Key, Sats};
 use serde::{Deserialize, Serialize};
-use store::{SharedStore, Table};
+use store::{SharedStore, Store, Table};
 
 use crate::types::Genesis;
 
 /// Each account that a sealed block has changed.
-const ACCOUNTS: Table<[u8; 32], (Key, Account)> = Table::new("chain/accounts");
+pub(super) const ACCOUNTS: Table<[u8; 32], (Key, Account)> = Table::new("chain/accounts");
 
 /// The mempool looks at the senders and payees of its requests at every block. This many cover a full one, in 3.6 MiB.
 const CACHED_ACCOUNTS: usize = 57_000;
@@ -145,6 +146,14 @@ impl Accounts {
     fn set_over(&mut self, sealed: Option<Account>, key: Key, account: Option<Account>) {
         if account == sealed { _ = self.different.remove(&words(&key)) } else { self.set(key, account) }
     }
+}
+
+/// Every account at the sealed block of `store`, in the order of their keys.
+pub(super) fn all_sealed(store: &dyn Store, genesis: &Genesis) -> impl Iterator<Item = (Key, Account)> {
+    let mut opening = Vec::from_iter(&genesis.accounts);
+    opening.sort_unstable_by_key(|(key, _)| key.0);
+    let opening = opening.into_iter().map(|&(key, balance)| (key, Account { balance, nonce: 0 }));
+    ACCOUNTS.under(store, ()).merge_join_by(opening, |a, b| a.0.0.cmp(&b.0.0)).map(EitherOrBoth::into_left)
 }
 
 impl Sealed {

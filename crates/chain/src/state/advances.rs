@@ -12,9 +12,9 @@ use super::snapshot::Delta;
 use crate::types::{Block, Credit};
 
 /// By [origin](Credit::origin) and account. A credit that is undone again keeps its first row.
-const UNDONE: Table<DepositKey, UndoneCredit> = Table::new("chain/undone");
+pub(super) const UNDONE: Table<DepositKey, UndoneCredit> = Table::new("chain/undone");
 /// By the digest of the credit.
-const REPAID: Table<[u8; 32], Sats> = Table::new("chain/repaid");
+pub(super) const REPAID: Table<[u8; 32], Sats> = Table::new("chain/repaid");
 
 type DepositKey = (([u8; 32], u64), [u8; 32]);
 

@@ -2,6 +2,8 @@
 
 mod accounts;
 pub(crate) mod advances;
+mod cut;
+mod loader;
 pub mod reference_list;
 mod references;
 mod seal_log;
@@ -12,6 +14,8 @@ mod tree;
 pub use accounts::Account;
 pub(crate) use accounts::Accounts;
 pub use advances::UndoneCredit;
+pub use cut::Cut;
+pub use loader::Loader;
 pub(crate) use references::{BestReferences, Searched, UsedReferences};
 pub(crate) use seal_log::SealLog;
 pub use snapshot::Candidacy;

@@ -16,7 +16,7 @@ pub(crate) type SealKey = (Epoch, SealNumber);
 
 const SEALS: Table<SealKey, Seal> = Table::new("chain/seals");
 const SEAL_AT_HEIGHT: Table<Height, SealKey> = Table::new("chain/seal-at-height");
-const OFFICES: Table<Epoch, Office> = Table::new("chain/offices");
+pub(super) const OFFICES: Table<Epoch, Office> = Table::new("chain/offices");
 const CONFLICT: Table<(), Conflict> = Table::new("chain/conflict");
 
 /// The part of the log that is in memory. Older seals are read from the store.
@@ -106,6 +106,15 @@ impl SealLog {
         if epoch == self.office().epoch() {
             SEAL_AT_HEIGHT.put(store, &block.height, &key_of(&seal));
             self.last = Some(seal);
+        }
+    }
+
+    /// Records the valid seating of an office that it has already.
+    pub(crate) fn restore(&mut self, store: &dyn Store, seal: Seal) {
+        if self.last.is_none() {
+            self.insert(store, seal, None);
+        } else {
+            SEALS.put(store, &key_of(&seal), &seal);
         }
     }
 

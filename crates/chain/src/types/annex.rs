@@ -6,14 +6,19 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::codec;
 use serde::{Deserialize, Serialize};
+use snapshot::Commitment;
 
 use super::rules::Rules;
+use super::signed_snapshot::SignedSnapshot;
 
 /// The most fields in an annex.
 pub const MAX_ANNEX_FIELDS: usize = 8;
 
 /// The most bytes in one of them.
-pub const MAX_FIELD_BYTES: usize = 4_096;
+pub const MAX_FIELD_BYTES: usize = 8_192;
+
+/// The tag of a [`SignedSnapshot`].
+const SNAPSHOT: u16 = 1;
 
 /// Every block has one if its rules [require it](Rules::requires_annex), and no other block does.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -36,8 +41,29 @@ pub struct Field {
 }
 
 impl Annex {
-    /// What a block under `rules` must have. No version defines a field yet.
+    /// What a block under `rules` must have, if it has no field.
     pub fn under(rules: Rules) -> Option<Box<Self>> {
         rules.requires_annex().then(|| Box::new(Self { version: rules.version(), fields: Vec::new() }))
+    }
+
+    /// The same, with `snapshot` if there is one and `rules` allow it.
+    pub fn with(rules: Rules, snapshot: Option<&SignedSnapshot>) -> Option<Box<Self>> {
+        let mut annex = Self::under(rules)?;
+        if let Some(snapshot) = snapshot
+            && rules.commits_to_snapshots()
+        {
+            annex.fields.push(Field { tag: SNAPSHOT, value: borsh::to_vec(snapshot).ok()? });
+        }
+        Some(annex)
+    }
+
+    /// The snapshot that it carries, with its signatures. They are good if the block is valid.
+    pub fn signed_snapshot(&self) -> Option<SignedSnapshot> {
+        borsh::from_slice(&self.fields.iter().find(|field| field.tag == SNAPSHOT)?.value).ok()
+    }
+
+    /// The same without them.
+    pub fn snapshot(&self) -> Option<Commitment> {
+        self.signed_snapshot().map(|signed| signed.commitment)
     }
 }

@@ -25,6 +25,9 @@ pub enum InvalidBlock {
     /// It lacks the annex or has a needless one, or its annex names other rules or has a field that they do not define.
     #[error("its annex is not what its rules require")]
     WrongAnnex,
+    /// A new node would start from a state that one layer, or one miner, has made up.
+    #[error("it commits to a snapshot that is not a recent one which both layers have signed")]
+    UnsignedSnapshot,
     /// They cost their producer nothing, so the work that they cause must be bounded.
     #[error("it holds a free watch or a sighting that it has no right to")]
     OverQuota,

@@ -22,6 +22,7 @@ mod rules;
 mod seal;
 mod seal_error;
 mod sighting;
+mod signed_snapshot;
 mod tariff;
 mod turnout;
 mod watch;
@@ -55,6 +56,7 @@ pub use seal::{
 };
 pub use seal_error::{Never, NotYet, SealError};
 pub use sighting::{Sighted, Sighting};
+pub use signed_snapshot::{SignedSnapshot, SnapshotSignature};
 pub use tariff::Tariff;
 pub use turnout::Turnout;
 pub use watch::{Customers, MAX_EPOCHS_AHEAD, Watch, price_of_addresses};

@@ -96,6 +96,11 @@ impl Rules {
         self.includes(Self::THIRD)
     }
 
+    /// Whether nodes make a snapshot at the close of each election, and a later block may commit to it.
+    pub fn commits_to_snapshots(self) -> bool {
+        self.includes(Self::THIRD)
+    }
+
     /// Whether every block has an [annex](super::Annex), and blocks and requests travel in an envelope that names the rules.
     pub fn requires_annex(self) -> bool {
         self.includes(Self::THIRD)

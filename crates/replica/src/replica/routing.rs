@@ -84,6 +84,7 @@ impl Replica {
             Gossip::Requests { requests, .. } => {
                 relay.requests.handle_gossip(cx, presence, from, requests, is_as_ours, now)
             }
+            Gossip::SnapshotSignature { signature, .. } => self.snapshots.handle(cx, signature),
             Gossip::Deposits { announcements, .. } => {
                 self.tell_custody(custody::Event::Announced(primitives::Sender(from.0), announcements), now);
                 Ok(Verdict::Ignore)

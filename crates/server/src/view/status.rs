@@ -227,7 +227,7 @@ alarm("key_in_use_elsewhere", message, false)
         [self.unconfirmed_settlement(), self.alarm_about_a_seating(), self.alarm_about_unseated_winners()]
     }
 
-    fn alarms_about_this_build(&self) -> [Option<Alarm>; 2] {
+    fn alarms_about_this_build(&self) -> [Option<Alarm>; 3] {
         let supply = self.chain.imbalance().map(|it| Alarm {
             name: "supply_mismatch".into(),
             message: format!("this build has a bug, and has refused its own result: {it}"),
@@ -238,7 +238,15 @@ alarm("key_in_use_elsewhere", message, false)
             message: it.to_string(),
             stops_signing: self.chain.unknown_rules().is_some(),
         });
-        [supply, rules]
+        let snapshot = custody::snapshots::disputed(self.chain).map(|it| Alarm {
+            name: "snapshot_mismatch".into(),
+            message: format!(
+                "this node's state at height {} differs from the one that both layers have signed",
+                it.block.height.0
+            ),
+            stops_signing: false,
+        });
+        [supply, rules, snapshot]
     }
 
     fn seal_from_the_future(&self) -> Option<String> {

@@ -5,6 +5,7 @@
 #![cfg(test)]
 
 mod golden_basalt;
+mod golden_snapshot;
 mod golden_store;
 mod golden_text;
 mod golden_wire;

@@ -9,6 +9,8 @@ use crate::{Cluster, Users};
 
 pub(super) fn check(cluster: &Cluster, users: &Users) -> Result<(), Violation> {
     let hosts = cluster.honest_hosts().filter_map(|host| Some((host, cluster.replica(host)?)));
+    // One that has started from a snapshot cannot tell what the blocks that it lacks have sighted.
+    let hosts = hosts.filter(|(_, it)| it.chain().first_height().0 == 0);
     let hosts =
         Vec::from_iter(hosts.filter(|(_, it)| it.custody().basalt().block() == Some(cluster.ledger().tip())));
     for payment in &users.depositors.payments {
@@ -47,7 +49,10 @@ pub(super) fn check_feeds(cluster: &Cluster, users: &Users) -> Result<(), Violat
         for (host, replica) in cluster.honest_hosts().filter_map(|host| Some((host, cluster.replica(host)?)))
         {
             let (custody, chain) = (replica.custody(), replica.chain());
-            if !custody.basalt().backs_credits(chain) || custody.deposits().lacks_one_of(account) {
+            if chain.first_height().0 > 0
+                || !custody.basalt().backs_credits(chain)
+                || custody.deposits().lacks_one_of(account)
+            {
                 continue;
             }
             let mut named = BTreeSet::new();

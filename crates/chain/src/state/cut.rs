@@ -1,0 +1,172 @@
+//! The chain's parts of a snapshot. `loader.rs` reads them back.
+//!
+//! **Every byte must follow from the sealed blocks and seatings alone,** whether a node has replayed them, was upgraded or has started from
+//! the last snapshot. Signers that differ reach no quorum, and the epoch then has no snapshot.
+
+use std::sync::Arc;
+
+use ::snapshot::{SnapshotError, Writer};
+use primitives::{BasaltHeight, BlockId, Epoch, Height, Seq};
+use store::{SharedStore, Store};
+
+use super::accounts;
+use super::advances::{REPAID, UNDONE};
+use super::reference_list;
+use super::snapshot::State;
+use super::tables::{BEST, BLOCKS, FIRST_EXTENDED, WATCHES, WATCHES_AND_SIGHTINGS, WITHDRAWALS};
+use crate::types::{Credit, Genesis, Header, MAX_EPOCHS_AHEAD, Office, Watch};
+
+/// The chain as it stood when the last block of an election was sealed. Any thread can read it, and later seals do not change it.
+pub struct Cut {
+    genesis: Arc<Genesis>,
+    /// Its indexes reach above `header`.
+    store: SharedStore,
+    header: Header,
+    state: State,
+    offices: Vec<Office>,
+}
+
+fn lacks(what: &str) -> SnapshotError {
+    SnapshotError::Unusable(format!("this node lacks {what} that it must hold"))
+}
+
+impl Cut {
+    /// `store` is a snapshot whose sealed state is `state`, after the block of `header`.
+    pub(crate) fn new(
+        genesis: Arc<Genesis>,
+        store: SharedStore,
+        header: Header,
+        state: &State,
+        offices: &[Office],
+    ) -> Self {
+        // Nodes may yet differ on a seating at the block itself.
+        let seated = offices.iter().skip(1).filter(|office| office.block.height < header.height);
+        Self { genesis, header, state: state.frozen_in(&store), offices: seated.cloned().collect(), store }
+    }
+
+    /// The network's founding file.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The header of its block.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// The newest credit that is recorded by then.
+    pub fn last_credit(&self) -> Option<&Credit> {
+        self.state.last_credit.as_ref()
+    }
+
+    /// Adds its parts. The books say how many withdrawals are `paid`, which block the baton `relies_on`, and how many of the oldest
+    /// elected sets are `retired`, so that nobody watches their addresses any more.
+    pub fn write(
+        &self,
+        writer: &mut Writer,
+        paid: Seq,
+        relies_on: BlockId,
+        retired: usize,
+    ) -> Result<(), SnapshotError> {
+        self.write_state(writer)?;
+        let store = &*self.store;
+        writer.rows("offices", &self.offices)?;
+        writer.rows("undone-credits", store::rows_from(store, UNDONE.name(), Vec::new()))?;
+        writer.rows("repayments", store::rows_from(store, REPAID.name(), Vec::new()))?;
+        let (references, newest) =
+            reference_list::part(store, self.header.height).ok_or_else(|| lacks("a reference"))?;
+        writer.add(references, &newest);
+        self.write_queue(writer, self.last_block_left_out(paid, relies_on)?)?;
+        self.write_watches(writer, self.state.elections.get(retired).map_or(Epoch::ZERO, |set| set.epoch()))?;
+        Ok(store.health()?)
+    }
+
+    fn write_state(&self, writer: &mut Writer) -> Result<(), SnapshotError> {
+        // It names every field, so that a new one does not compile until it has a part.
+        let State {
+            accounts: _,
+            producers,
+            tally,
+            counted,
+            votes,
+            approvals,
+            device_changes,
+            amenders,
+            amendments,
+            turnouts,
+            elections,
+            last_credit,
+            advances,
+            watched,
+            unamended: _,
+        } = &self.state;
+        writer.rows("accounts", accounts::all_sealed(&*self.store, &self.genesis))?;
+        writer.rows("producers", producers)?;
+        writer.rows("tally", tally)?;
+        writer.rows("counted", counted)?;
+        writer.rows("votes", votes)?;
+        writer.rows("approvals", approvals)?;
+        writer.rows("device-changes", device_changes)?;
+        writer.rows("amenders", amenders)?;
+        writer.rows("amendments", amendments)?;
+        writer.rows("turnouts", turnouts)?;
+        writer.rows("elections", elections.iter().skip(1))?;
+        writer.rows("last-credit", last_credit)?;
+        writer.rows("advances", advances)?;
+        writer.rows("watched", watched)?;
+        writer.rows("first-extended", FIRST_EXTENDED.get(&*self.store, &()))
+    }
+
+    /// The newest block whose withdrawals the snapshot leaves out. It has the headers from this one on.
+    ///
+    /// It reaches back an epoch further than payouts read, so that a node can still sign after a reorg has undone some of those.
+    fn last_block_left_out(&self, paid: Seq, relies_on: BlockId) -> Result<Header, SnapshotError> {
+        let store = &*self.store;
+        // Members count their blocks in all the elections that have been void.
+        let void = self.state.turnouts.iter().rev().take_while(|it| it.is_void()).count();
+        let earlier = self.state.turnouts.iter().rev().nth(void.max(1));
+        let (closed, paid_then) =
+            earlier.map_or((Height::ZERO, Seq::ZERO), |it| (it.closing.height, it.paid));
+        let (first, mut height) = (paid.min(paid_then), closed.min(relies_on.height));
+        if first < self.header.withdrawals {
+            height = height
+                .min(WITHDRAWALS.get(store, &first).ok_or_else(|| lacks("a withdrawal"))?.height.minus(1));
+        }
+        BEST.get(store, &height).ok_or_else(|| lacks("a header"))
+    }
+
+    fn write_queue(&self, writer: &mut Writer, before: Header) -> Result<(), SnapshotError> {
+        let store = &*self.store;
+        // See `Chain::buried_before_the_upgrade`.
+        let unextended =
+            FIRST_EXTENDED.get(store, &()).map(|it| it.height.minus(1)).filter(|&it| it < before.height);
+        let recent = BEST.from(store, &before.height).take_while(|it| it.height <= self.header.height);
+        writer.rows("headers", unextended.and_then(|it| BEST.get(store, &it)).into_iter().chain(recent))?;
+        let queue = WITHDRAWALS.from(store, &before.withdrawals);
+        writer.rows("withdrawals", queue.take_while(|it| it.seq < self.header.withdrawals))
+    }
+
+    /// The watches of the sets from `oldest` on, by the blocks that record them.
+    fn write_watches(&self, writer: &mut Writer, oldest: Epoch) -> Result<(), SnapshotError> {
+        let store = &*self.store;
+        let first = self.genesis.params.closing_height(Epoch(oldest.0.saturating_sub(MAX_EPOCHS_AHEAD + 1)));
+        let heights = WATCHES_AND_SIGHTINGS.from(store, &first).take_while(|&it| it <= self.header.height);
+        let mut is_whole = true;
+        let rows = heights.filter_map(|height| {
+            let row = watches_at(store, height);
+            is_whole &= row.is_some();
+            let (basalt_height, mut watches) = row?;
+            watches.retain(|watch| watch.epoch >= oldest);
+            (!watches.is_empty()).then_some((height, basalt_height, watches))
+        });
+        writer.rows("watches", rows)?;
+        if is_whole { Ok(()) } else { Err(lacks("a watch")) }
+    }
+}
+
+fn watches_at(store: &dyn Store, height: Height) -> Option<(BasaltHeight, Vec<Watch>)> {
+    WATCHES.get(store, &height).or_else(|| {
+        let block = BLOCKS.get(store, &BEST.get(store, &height)?.id())?;
+        Some((block.header.basalt_height, block.body.watches().collect()))
+    })
+}

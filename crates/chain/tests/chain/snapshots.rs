@@ -1,0 +1,122 @@
+//! Which snapshots a block may commit to, and when a producer does.
+
+use bitcoin::hashes::Hash;
+use chain::testing::{Network, Setup, device, producer};
+use chain::{
+    Annex, BlockError, Body, CHAIN_VERSION, Chain, Genesis, InvalidBlock, Pooled, Rules, SignedSnapshot,
+    SnapshotSignature,
+};
+use primitives::{Digest, Height};
+use snapshot::Commitment;
+use vault::Seat;
+
+use crate::{offer, run};
+
+const UNSIGNED: Result<(), BlockError> = Err(BlockError::Invalid(InvalidBlock::UnsignedSnapshot));
+
+/// A chain just past its first election. The members of genesis weigh 8, 6, 4 and 2.
+fn closed() -> (Network, Chain) {
+    let net = Network::with(Genesis { version: CHAIN_VERSION, ..Setup::default().genesis() });
+    let mut chain = net.chain();
+    net.grow(&mut chain, run(0, 22));
+    (net, chain)
+}
+
+fn commitment(chain: &Chain, height: u64) -> Commitment {
+    let header = chain.header_at(Height(height)).unwrap();
+    let (basalt_block, root) = (bitcoin::BlockHash::all_zeros(), Digest([1; 32]));
+    Commitment { block: header.id(), basalt_height: header.basalt_height, basalt_block, root }
+}
+
+fn signed(net: &Network, commitment: Commitment, devices: u8, members: &[u8]) -> SignedSnapshot {
+    let digest = commitment.digest(net.id());
+    let devices = (0..devices).map(|it| (Seat::Device(it), device(it.into()).sign(&digest)));
+    let members = members.iter().map(|&it| (Seat::Member(it), producer(it.into()).sign(&digest)));
+    SignedSnapshot { commitment, signatures: devices.chain(members).collect() }
+}
+
+fn carry(net: &Network, chain: &mut Chain, snapshot: &SignedSnapshot) -> Result<(), BlockError> {
+    let body = Body { annex: Annex::with(Rules::THIRD, Some(snapshot)), ..Body::default() };
+    offer(net, chain, &net.block(&chain.tip_header(), 0, body)).map(drop)
+}
+
+fn pool(chain: &mut Chain, snapshot: &SignedSnapshot) -> Vec<Pooled> {
+    let commitment = snapshot.commitment;
+    let each = snapshot.signatures.iter().map(|&(seat, signature)| SnapshotSignature {
+        commitment,
+        seat,
+        signature,
+    });
+    each.map(|it| chain.add_snapshot_signature(it)).collect()
+}
+
+#[test]
+fn a_snapshot_needs_the_threshold_of_devices_and_over_half_the_weight() {
+    let (net, mut chain) = closed();
+    let it = commitment(&chain, 20);
+    let good = signed(&net, it, 11, &[0, 2]);
+    let mut repeated = signed(&net, it, 10, &[0, 1]);
+    repeated.signatures.insert(0, repeated.signatures[0]);
+    let forged = SignedSnapshot { commitment: Commitment { root: Digest([2; 32]), ..it }, ..good.clone() };
+
+    for bad in [signed(&net, it, 10, &[0, 1, 2, 3]), signed(&net, it, 15, &[0, 3]), repeated, forged] {
+        assert_eq!(carry(&net, &mut chain, &bad), UNSIGNED);
+    }
+    assert_eq!(carry(&net, &mut chain, &good), Ok(()));
+    assert_eq!(chain.commitment_at(Height(20)), Some(it));
+}
+
+#[test]
+fn a_snapshot_stands_at_the_close_of_one_of_the_last_two_elections() {
+    let (net, mut chain) = closed();
+    let it = commitment(&chain, 20);
+    let elsewhere = Commitment { basalt_height: it.basalt_height.plus(1), ..it };
+    for bad in [commitment(&chain, 21), commitment(&chain, 0), elsewhere] {
+        assert_eq!(carry(&net, &mut chain, &signed(&net, bad, 11, &[0, 1])), UNSIGNED);
+    }
+    net.grow(&mut chain, run(0, 37));
+    assert_eq!(carry(&net, &mut chain, &signed(&net, it, 11, &[0, 1])), Ok(()));
+    assert_eq!(chain.tip().height, Height(60));
+    assert_eq!(carry(&net, &mut chain, &signed(&net, it, 11, &[0, 1])), UNSIGNED);
+}
+
+#[test]
+fn a_producer_carries_a_quorum_once_and_again_after_a_reorg_whatever_a_liar_signs() {
+    let (net, mut chain) = closed();
+    let it = commitment(&chain, 20);
+    let carried = |chain: &mut Chain| net.grow(chain, [1])[0].body.annex.as_ref().unwrap().snapshot();
+    let lie = signed(&net, Commitment { root: Digest([0; 32]), ..it }, 4, &[3]);
+    assert_eq!(pool(&mut chain, &SignedSnapshot { commitment: it, ..lie.clone() }), [Pooled::Forged; 5]);
+    assert_eq!(pool(&mut chain, &lie), [Pooled::New; 5]);
+    pool(&mut chain, &signed(&net, it, 14, &[0, 1]));
+    assert_eq!(carried(&mut chain), None, "four of those seats are used up");
+
+    pool(&mut chain, &signed(&net, it, 15, &[]));
+    let fork = chain.tip_header();
+    assert_eq!([carried(&mut chain), carried(&mut chain)], [Some(it), None]);
+    assert_eq!(chain.commitments().count(), 0, "it is not sealed");
+
+    net.feed(&mut chain, &net.branch(&fork, run(2, 3)));
+    assert_eq!(carried(&mut chain), Some(it));
+    let carrier = chain.tip();
+    chain.add_seal(net.seal(&chain, carrier)).unwrap();
+    assert_eq!(Vec::from_iter(chain.commitments()), [(carrier, it)]);
+}
+
+#[test]
+fn a_cut_is_made_only_of_a_sealed_block_and_later_seals_leave_it_alone() {
+    let root = |chain: &mut Chain| {
+        let (cut, mut writer) = (chain.take_cut().unwrap(), snapshot::Writer::new(None));
+        cut.write(&mut writer, primitives::Seq::ZERO, chain.genesis().header().id(), 0).unwrap();
+        writer.finish().unwrap().root()
+    };
+    let [(net, mut early), (_, mut late)] = [closed(), closed()];
+    assert!(early.take_cut().is_none());
+    early.settle(early.id_at(Height(20)).unwrap()).unwrap();
+
+    late.submit(net.withdrawal(0, 0, primitives::Sats(50_000))).unwrap();
+    net.grow(&mut late, [0]);
+    late.add_seal(net.seal(&late, late.tip())).unwrap();
+    assert_eq!(late.sealed_account(chain::testing::account(0).key()).nonce, 1);
+    assert_eq!(root(&mut early), root(&mut late));
+}

@@ -1,0 +1,92 @@
+//! The snapshots that a node keeps for others, and loading one.
+
+use std::collections::BTreeSet;
+
+use basalt_headers::Tip;
+use books::follower::{Draft, load_snapshot};
+use chain::{Chain, Genesis, reference_list};
+use primitives::{Digest, Height};
+use snapshot::{Commitment, Manifest, SnapshotError};
+use store::{SharedStore, Store, Table};
+
+/// By the height of their blocks. Their manifests and chunks are on the shelf, unless the disk was full.
+const KEPT: Table<Height, Commitment> = Table::new("snapshots/kept");
+
+/// With ten million accounts, each takes half a gigabyte.
+const MOST_KEPT: usize = 6;
+
+/// Those that this node has made or loaded, oldest first. No block may have committed to one yet.
+pub fn kept(store: &dyn Store) -> Vec<Commitment> {
+    KEPT.under(store, ()).collect()
+}
+
+/// The manifest of one of them.
+pub fn manifest(store: &dyn Store, root: Digest) -> Option<Manifest> {
+    Manifest::read(&*store.shelf(), root)
+}
+
+/// The bytes of one of their chunks. They are not checked, so a damaged disk can yield others.
+pub fn chunk(store: &dyn Store, digest: Digest) -> Option<Vec<u8>> {
+    reference_list::chunk(store, digest).or_else(|| store.shelf().get(digest))
+}
+
+/// What both layers have signed, if this node has made another snapshot of the same two blocks. Only the newest such pair counts.
+///
+/// They outweigh this node, as in a seal, so it goes on. But its store or its build is wrong.
+pub fn disputed(chain: &Chain) -> Option<Commitment> {
+    let (own, signed) = kept(chain.store()).into_iter().rev().find_map(|own| {
+        let signed = chain.commitment_at(own.block.height)?;
+        (signed.basalt_block == own.basalt_block).then_some((own, signed))
+    })?;
+    (own != signed).then_some(signed)
+}
+
+/// Notes a snapshot that has been [made](make).
+pub fn keep(store: &dyn Store, commitment: &Commitment) {
+    KEPT.put(store, &commitment.block.height, commitment);
+}
+
+/// Gives up the snapshots that no new node will ask for, and returns the others. The buried baton relies on the block at `anchored`.
+///
+/// A new node can prove only a snapshot that is carried at or below that block. The one before stays for those who are still fetching it.
+pub fn trim(store: &dyn Store, chain: &Chain, anchored: Height) -> Vec<Commitment> {
+    let provable = chain.commitments().filter(|(carrier, _)| carrier.height <= anchored);
+    let oldest = provable.map(|(_, it)| it.block.height).nth(1).unwrap_or_default();
+    let (mut all, mut stay) = (kept(store), Vec::new());
+    while let Some(commitment) = all.pop() {
+        let is_of_use = chain.snapshot_signers(commitment.block).is_some()
+            || chain.commitment_at(commitment.block.height).is_some();
+        // One more is about to be made.
+        if commitment.block.height >= oldest && is_of_use && stay.len() + 1 < MOST_KEPT {
+            stay.push(commitment);
+        } else {
+            KEPT.remove(store, &commitment.block.height);
+        }
+    }
+    stay
+}
+
+/// Clears the shelf of all but the snapshots that `stay`, and makes the next. It takes seconds, so run it on another thread.
+pub fn make(draft: Draft, store: &dyn Store, stay: &[Commitment]) -> Result<Commitment, SnapshotError> {
+    let (shelf, mut needed) = (store.shelf(), BTreeSet::new());
+    for Commitment { root, .. } in stay {
+        needed.insert(*root);
+        needed.extend(manifest(store, *root).iter().flat_map(Manifest::chunks).map(|chunk| chunk.digest));
+    }
+    shelf.names().into_iter().filter(|name| !needed.contains(name)).for_each(|name| shelf.remove(name));
+    draft.make(Some(&*shelf)).map(|(commitment, _)| commitment)
+}
+
+/// See [`load_snapshot`]. The store then keeps the snapshot for others.
+pub fn load(
+    genesis: &Genesis,
+    store: &SharedStore,
+    commitment: &Commitment,
+    manifest: &Manifest,
+    tip: Option<&Tip>,
+) -> Result<(), SnapshotError> {
+    load_snapshot(genesis, store, commitment, manifest, tip)?;
+    manifest.keep(&*store.shelf())?;
+    keep(&**store, commitment);
+    Ok(store.sync()?)
+}
