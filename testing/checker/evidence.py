@@ -18,6 +18,8 @@ from reader.encoding import Reader
 from reader.op_returns import Commitment
 
 CONNECTOR = 330
+# The most that a set has.
+CONNECTORS = 4
 FORWARDING_SETS = 7
 # How long a node may take to read a block of Basalt.
 READING_MS = 2_000
@@ -321,9 +323,9 @@ class Evidence:
 
     @cached_property
     def first_connectors(self):
-        """The connector that the founders have paid for, if they have."""
-        after = self.first_baton._replace(vout=self.first_baton.vout + 1)
-        return [after] if self.owner(after) and self.coin(after).sats == CONNECTOR else []
+        """The connectors that the founders have paid for, if they have."""
+        after = (self.first_baton._replace(vout=self.first_baton.vout + 1 + number) for number in range(CONNECTORS))
+        return [each for each in after if self.owner(each) and self.coin(each).sats == CONNECTOR]
 
     @cached_property
     def payouts(self):

@@ -1,14 +1,14 @@
 //! The coins that the books follow, kept by address and by size.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Script, ScriptBuf, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Arrival, Payment};
+use chain::{Arrival, Payment, Rules};
 use hashbrown::HashTable;
 use itertools::Itertools;
 use primitives::{BasaltHeight, Key, Sats, codec};
@@ -16,12 +16,15 @@ use vault::Vault;
 
 use super::packed::PackedSet;
 
-/// What a connector holds: the least that Basalt relays, and less than any fee output. Each forward spends its set's connector, and makes the next.
+/// What a connector holds: the least that Basalt relays, and less than any fee output. Each forward spends one of its set's connectors, and makes the next.
 pub const CONNECTOR: Sats = Sats(330);
-/// A payout makes a set a spare connector only while it has fewer than this.
-pub const MAX_SPARE_CONNECTORS: usize = 4;
-/// How many sets have a connector. Making one more turns the oldest into an ordinary coin, which is swept like any dust.
+/// How many sets have connectors. When one more gets some, the oldest set's become ordinary coins, which are swept like any dust.
 pub const FORWARDING_SETS: usize = 7;
+
+/// How many connectors a set has under `rules`. A forward that Basalt does not mine holds one, and other deposits then go by the rest.
+pub fn connectors_of_a_set(rules: Rules) -> usize {
+    if rules.gives_lasting_connectors() { 4 } else { 1 }
+}
 
 /// For how many blocks a set guards its keys after it has stopped forwarding. A deposit that came at the last moment can be reclaimed
 /// after half of them, so its owner has a week to do that.
@@ -183,16 +186,21 @@ impl BareCoin {
 pub struct Holding {
     by_size: PackedSet<(Reverse<Sats>, OutPoint)>,
     pub fee_outputs: BTreeMap<OutPoint, (Sats, FeeOutput)>,
-    /// The coin that each of this set's forwards must spend and make again. Payouts and sweeps leave it alone.
-    pub connector: Option<OutPoint>,
-    /// Fee outputs and the connector included.
+    /// Each of this set's forwards must spend one of these, and make it again. Payouts and sweeps leave them alone.
+    pub connectors: BTreeSet<OutPoint>,
+    /// Fee outputs and connectors included.
     pub value: Sats,
     pub(crate) claimed: Sats,
     pub(crate) surplus: Sats,
 }
 
 impl Holding {
-    /// The coins other than fee outputs and the connector. Every node must pick the same ones, so equal amounts go by outpoint.
+    /// Whether a forward can pay this address.
+    pub fn has_connector(&self) -> bool {
+        !self.connectors.is_empty()
+    }
+
+    /// The coins other than fee outputs and connectors. Every node must pick the same ones, so equal amounts go by outpoint.
     pub fn largest_first(&self) -> impl ExactSizeIterator<Item = (OutPoint, Sats)> {
         self.by_size.iter().map(|(Reverse(amount), outpoint)| (outpoint, amount))
     }
@@ -254,7 +262,7 @@ impl Coins {
         static EMPTY: Holding = Holding {
             by_size: PackedSet::new(),
             fee_outputs: BTreeMap::new(),
-            connector: None,
+            connectors: BTreeSet::new(),
             value: Sats::ZERO,
             claimed: Sats::ZERO,
             surplus: Sats::ZERO,
@@ -317,7 +325,7 @@ impl Coins {
         let holding = self.by_address.entry(coin.address).or_default();
         match coin.fee_output {
             Some(output) => drop(holding.fee_outputs.insert(coin.outpoint, (coin.amount, output))),
-            None if coin.is_connector => holding.connector = Some(coin.outpoint),
+            None if coin.is_connector => drop(holding.connectors.insert(coin.outpoint)),
             None => holding.by_size.insert((Reverse(coin.amount), coin.outpoint)),
         }
         holding.value += coin.amount;
@@ -350,8 +358,8 @@ impl Coins {
         holding.claimed = holding.claimed.saturating_sub(coin.claimed());
         holding.surplus = holding.surplus.saturating_sub(coin.surplus);
         holding.fee_outputs.remove(outpoint);
-        holding.connector.take_if(|connector| connector == outpoint);
-        if holding.by_size.is_empty() && holding.fee_outputs.is_empty() && holding.connector.is_none() {
+        holding.connectors.remove(outpoint);
+        if holding.by_size.is_empty() && holding.fee_outputs.is_empty() && !holding.has_connector() {
             self.by_address.remove(&coin.address);
         }
         Some(coin)

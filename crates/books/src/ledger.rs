@@ -28,7 +28,7 @@ use super::alarm::Alarm;
 use super::baton::{Baton, FIRST_PAYMENT};
 use super::coinbases::Coinbases;
 use super::coins::{
-    Address, CONNECTOR, Claim, Coin, Coins, FeeOutput, GUARD_KEYS_BLOCKS, Holding, MAX_SPARE_CONNECTORS,
+    Address, CONNECTOR, Claim, Coin, Coins, FeeOutput, GUARD_KEYS_BLOCKS, Holding, connectors_of_a_set,
 };
 use super::commitment::{Commitment, Skipped};
 use super::dust::DustSchedule;
@@ -45,10 +45,8 @@ use crate::reorgs::UNDO_DEPTH;
 
 mod canonical;
 mod redo;
+mod released;
 mod undo;
-
-/// A spare connector can be used while its payout's baton was the newest in one of so many blocks. That is well within what every node can still undo.
-const SPARE_LASTS_BLOCKS: usize = 12;
 
 /// The vault as it stands after some Basalt block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -133,8 +131,8 @@ pub struct Entries {
 impl Books {
     /// Opens the books with the block that genesis names. What it pays to the vault is the opening balance.
     ///
-    /// The output after the baton is the first set's connector, if it holds as much as one. No reorg can undo it and leave a network,
-    /// so the baton's set always has one for joint forwards.
+    /// The outputs after the baton are the first set's connectors, if they hold as much as one. No reorg can undo them and leave a network,
+    /// so the baton's set always has some for joint forwards.
     pub fn open(genesis: &Genesis, block: &BasaltBlock) -> Result<Self, Alarm> {
         let start = &genesis.basalt;
         let outputs = || block.transactions.iter().flat_map(outputs_of);
@@ -142,12 +140,16 @@ impl Books {
             .find(|(outpoint, _)| *outpoint == start.baton && block.hash == start.block)
             .and_then(|(outpoint, output)| Baton::first(outpoint, output, genesis))
             .ok_or(Alarm::WrongBasalt)?;
-        let after_baton = OutPoint { vout: baton.outpoint.vout.saturating_add(1), ..baton.outpoint };
+        let after_baton = 1..=connectors_of_a_set(genesis.first_rules()) as u32;
+        let follows_baton = |coin: OutPoint| {
+            coin.txid == baton.outpoint.txid
+                && after_baton.contains(&coin.vout.saturating_sub(baton.outpoint.vout))
+        };
         let mut coins = Coins::default();
         for (outpoint, output) in outputs() {
             if outpoint != baton.outpoint && Address::of(&output.script_pubkey) == Some(baton.address) {
                 let coin = Coin::new(outpoint, baton.address, output.value.into());
-                let is_connector = outpoint == after_baton && coin.amount == CONNECTOR;
+                let is_connector = follows_baton(outpoint) && coin.amount == CONNECTOR;
                 let names_payments = is_connector && genesis.first_rules().names_payments();
                 coins.insert(Coin { is_connector, names_payments, ..coin });
             }
@@ -494,7 +496,7 @@ impl Books {
     /// One without a connector may have been safe to forget, and its keys could take a gift back. Anyone can get lapsed winners a
     /// connector, and they may be gone.
     fn takes_gifts(&self, address: Address) -> bool {
-        self.at(address).connector.is_some() && !self.has_lapsed(address)
+        self.at(address).has_connector() && !self.has_lapsed(address)
     }
 
     fn unburied_coins(&self) -> BTreeSet<&OutPoint> {
@@ -556,7 +558,7 @@ impl Books {
                 Change::SpentBare(address, _) => add(*address, Sats::ZERO),
             }
         }
-        // A skipped address has no coin until it gets a connector, and a shallow reorg can bring it back among the newest.
+        // A skipped address may have no coin, and a shallow reorg can bring it back among the newest.
         let buried = self.baton_at_depth(BURIED_DEPTH as usize).map_or(0, |baton| self.place_of(baton));
         let ended = self.unburied_changes().filter_map(|change| match change {
             Change::Spent(coin) if coin.is_connector => Some(self.addresses.place(coin.address) as usize),
@@ -614,6 +616,11 @@ impl Books {
         self.addresses.has_lapsed(address)
     }
 
+    /// The place of `address` among [`addresses`](Self::addresses). One that is not there yet comes after all that are.
+    pub fn place(&self, address: Address) -> usize {
+        self.addresses.place(address) as usize
+    }
+
     /// The place of a baton's address among [`addresses`](Self::addresses).
     pub fn place_of(&self, baton: &Baton) -> usize {
         self.addresses.place(baton.address) as usize
@@ -634,7 +641,7 @@ impl Books {
         self.holdings().map(|(address, _)| self.addresses.place(address) as usize)
     }
 
-    /// The places of the newest addresses. Each is forwarded, and a payout makes its connector if it has none.
+    /// The places of the newest addresses. Each is forwarded, by a joint forward if it has no connector.
     ///
     /// That goes for a skipped address too. It may have been given out before a reorg undid the handover to it.
     fn newest_places(&self) -> RangeInclusive<usize> {
@@ -652,43 +659,24 @@ impl Books {
     }
 
     fn connected_places(&self) -> impl Iterator<Item = usize> {
-        let connected = self.holdings().filter(|(_, holding)| holding.connector.is_some());
+        let connected = self.holdings().filter(|(_, holding)| holding.has_connector());
         connected.map(|(address, _)| self.addresses.place(address) as usize)
-    }
-
-    /// Whether a first connector at `new` would end the forwarding of the set at `address`.
-    pub fn connector_ends(&self, new: Address, address: Address) -> bool {
-        let connected = self.connected_places().map(|it| it as u32).chain([self.addresses.place(new)]);
-        let oldest_kept = self.addresses.oldest_to_forward(connected.sorted());
-        oldest_kept.is_some_and(|oldest| self.addresses.place(address) < oldest)
     }
 
     /// Whether `address` has a connector or is among the newest.
     fn is_recent(&self, address: Address) -> bool {
-        self.at(address).connector.is_some()
+        self.at(address).has_connector()
             || self.newest_places().contains(&(self.addresses.place(address) as usize))
     }
 
-    /// The coins that a forward of the set at `address` may spend in place of its connector: those that the last blocks' payouts made as spares.
-    ///
-    /// A spare keeps the set from being safe to forget, just as its connector does. Deposits are lost if a stranger's coin counts too, since
-    /// a reorg could then put the forward ahead of the handover that names the address. The books know a payout only by its baton.
-    pub fn spare_connectors(&self, address: Address) -> Vec<OutPoint> {
-        let holding = self.at(address);
-        let payouts = (1..=SPARE_LASTS_BLOCKS).filter_map(|depth| self.baton_at_depth(depth));
-        let payouts = payouts.filter(|baton| baton.number > 0).map(|baton| baton.outpoint.txid).dedup();
-        let spares = payouts.flat_map(|txid| holding.like_connectors(txid));
-        spares.filter(|_| holding.connector.is_some()).collect()
+    /// The coins of which a forward that pays `address` must spend one: its connectors, and then any [spares](released).
+    pub fn connectors_for(&self, address: Address) -> Vec<OutPoint> {
+        self.at(address).connectors.iter().copied().chain(self.spare_connectors(address)).collect()
     }
 
     /// Whether the books would read the payments that a forward names, if it spent `connector` first.
     pub fn names_payments(&self, connector: &OutPoint) -> bool {
         self.coins.special().get(connector).is_some_and(|coin| coin.names_payments)
-    }
-
-    /// Whether a payout may make another.
-    pub fn has_room_for_a_spare(&self, address: Address) -> bool {
-        self.at(address).connector.is_some() && self.spare_connectors(address).len() < MAX_SPARE_CONNECTORS
     }
 
     /// The same as [`forwards`](Self::forwards) for the address at `place`, or whether the baton has yet to reach it.
@@ -853,21 +841,26 @@ impl BlockConnector<'_> {
         self.make(coin);
     }
 
-    /// No address gets a second one, and only the [newest](Addresses::oldest_to_forward) keep theirs.
+    /// No address gets more than its number, and only the [newest](Addresses::oldest_to_forward) keep theirs.
+    ///
+    /// The number rises with the payout that posts the rules, and not with its block. Every later connector descends from that payout,
+    /// so no reorg can turn one into dust.
     fn make_connector(&mut self, coin: Coin) {
-        let is_connector = self.books.at(coin.address).connector.is_none();
+        let most = connectors_of_a_set(self.books.rules());
+        let is_connector = self.books.at(coin.address).connectors.len() < most;
         let surplus = if is_connector { Sats::ZERO } else { coin.surplus };
         self.make(Coin { is_connector, surplus, ..coin });
-        let place = |address| self.books.addresses.place(address);
-        let connectors =
-            self.books.holdings().filter_map(|(address, it)| Some((place(address), it.connector?)));
-        let connectors = BTreeMap::from_iter(connectors);
-        let oldest_kept = self.books.addresses.oldest_to_forward(connectors.keys().copied()).unwrap_or(0);
-        for (&place, oldest) in connectors.range(..oldest_kept) {
-            let Some(oldest) = self.books.coins.remove(oldest) else { continue };
+        let connected = self.books.holdings().filter(|(_, holding)| holding.has_connector());
+        let connected =
+            BTreeMap::from_iter(connected.map(|(address, _)| (self.books.addresses.place(address), address)));
+        let oldest_kept = self.books.addresses.oldest_to_forward(connected.keys().copied()).unwrap_or(0);
+        for (&place, &address) in connected.range(..oldest_kept) {
             self.books.stopped_forwarding.push((place, self.books.summary.height));
-            self.undo.spend(&oldest);
-            self.make(Coin { is_connector: false, ..oldest });
+            for connector in self.books.at(address).connectors.clone() {
+                let Some(connector) = self.books.coins.remove(&connector) else { continue };
+                self.undo.spend(&connector);
+                self.make(Coin { is_connector: false, ..connector });
+            }
         }
     }
 

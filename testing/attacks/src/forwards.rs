@@ -49,7 +49,7 @@ pub(crate) fn attempt(
         Attack::UnderpayForward => (real, view.genesis.params.replacement_rate.fee_for(size)),
         _ => (real, fair),
     };
-    let mut terms = ForwardTerms { from, deposits: vec![said], spend_path, fee, spare: None };
+    let mut terms = ForwardTerms { from, deposits: vec![said], spend_path, fee, connector: None };
     let mut spend = forward::build(view, &terms).ok()?;
     if matches!(attack, Attack::Overcharge | Attack::BurnLimit | Attack::Redirect) {
         let (connector, mut outputs) = (spend.tx.input.first()?.previous_output, spend.tx.output);

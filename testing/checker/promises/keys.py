@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from evidence import CONNECTOR
+from evidence import CONNECTOR, CONNECTORS
 from reader.basalt import Outpoint
 
 from .deposits import CONFIRMATIONS
@@ -38,7 +38,7 @@ def forwarded_lately(run, epoch, tip):
 def safe_to_forget(run):
     """An answer is true of some Basalt height between the client's `Larkspur-Seen` and the tip.
 
-    Few runs last until a set loses its connector. So a set that is said to have nothing else at risk is held to that.
+    Few runs last until a set loses its connectors. So a set that is said to have nothing else at risk is held to that.
     """
     safe, idle, judged, judged_idle = safe_heights(run), safe_heights(run, confirmations=1, above=CONNECTOR), 0, 0
     for line in (line for line in run.recorded("vault") if "safe_to_forget" in line):
@@ -52,8 +52,8 @@ def safe_to_forget(run):
                 yield "not safe to forget", f"epoch {epoch}: {line}"
             elif forwarded_lately(run, epoch, heights.stop - 1):
                 yield "no time to reclaim", f"epoch {epoch}: {line}"
-        for epoch in idle.keys() & {each["epoch"] for each in said["except"] if each["value"] <= CONNECTOR}:
+        for epoch in idle.keys() & {each["epoch"] for each in said["except"] if each["value"] in range(0, CONNECTORS * CONNECTOR + 1, CONNECTOR)}:
             judged_idle += 1
             if idle[epoch].isdisjoint(heights):
                 yield "more at risk than was said", f"epoch {epoch}: {line}"
-    return f"{judged} times that a set was called so, and {judged_idle} that one had only its connector at risk"
+    return f"{judged} times that a set was called so, and {judged_idle} that one had only its connectors at risk"

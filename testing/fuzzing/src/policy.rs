@@ -180,7 +180,7 @@ impl Scene {
                 deposits,
                 spend_path,
                 fee: Sats(3_000),
-                spare: None,
+                connector: None,
             }));
             all.push(Terms::Sweep(SweepTerms {
                 from: Epoch::ZERO,

@@ -29,6 +29,6 @@ pub use credits::Credits;
 pub use elections::{Election, committees, elect};
 pub use federations::devices;
 pub use records::{AddressDeposit, Books, Records, Submitted, Totals};
-pub use vault_history::{CONNECTOR, Coin, Forwarded, Payment, Spend, VaultHistory};
+pub use vault_history::{CONNECTOR, CONNECTORS, Coin, Forwarded, Payment, Spend, VaultHistory};
 pub use verdict::{Promise, Verdict};
 pub use withdrawals::Withdrawal;

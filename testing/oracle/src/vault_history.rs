@@ -1,6 +1,6 @@
 //! The vault's UTXOs, followed through Basalt's blocks. It shares no code with the books that the nodes keep.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bitcoin::constants::COINBASE_MATURITY;
@@ -14,6 +14,8 @@ use crate::Commitment;
 
 /// What a connector holds.
 pub const CONNECTOR: Sats = Sats(330);
+/// The most connectors that a set has.
+pub const CONNECTORS: usize = 4;
 
 /// An output at one of the vault's addresses.
 #[derive(Clone, Debug)]
@@ -38,7 +40,7 @@ pub struct Coin {
     pub is_fee_output: bool,
     /// Whether its transaction spends from the vault. If it backs a memo, that is a forward, which has taken its fee already.
     pub is_from_signers: bool,
-    /// Whether it is the output after the first baton.
+    /// Whether it is one of the outputs after the first baton that can be connectors.
     pub is_beside_first_baton: bool,
 }
 
@@ -170,10 +172,14 @@ impl VaultHistory {
         self.coins.values().filter(|coin| coin.spent_by.is_none())
     }
 
-    /// The same, without the one connector that each address may keep.
+    /// The same, without the connectors that each address may keep.
     pub fn unspent_but_connectors(&self) -> impl Iterator<Item = &Coin> + Clone {
-        let mut have_one = BTreeSet::new();
-        self.unspent().filter(move |coin| !(coin.is_connector() && have_one.insert(coin.epoch)))
+        let mut seen = BTreeMap::<Epoch, usize>::new();
+        self.unspent().filter(move |coin| {
+            let connectors = seen.entry(coin.epoch).or_default();
+            *connectors += usize::from(coin.is_connector());
+            !coin.is_connector() || *connectors > CONNECTORS
+        })
     }
 
     /// Whether this is a mined Taproot output outside the vault that nobody has spent.
@@ -317,7 +323,8 @@ impl VaultHistory {
                 baton_then,
                 is_fee_output,
                 is_from_signers: taken.is_some(),
-                is_beside_first_baton: txid == self.baton.txid && vout == self.baton.vout as usize + 1,
+                is_beside_first_baton: txid == self.baton.txid
+                    && (1..=CONNECTORS).contains(&vout.saturating_sub(self.baton.vout as usize)),
             };
             self.coins.insert(OutPoint::new(txid, vout as u32), coin);
             kept += value;

@@ -340,12 +340,12 @@ def nothing_stranded(record):
     vault = record.vault
     handovers = [height for height in vault.held.values() if 0 < height <= len(record.basalt) - 5]
     funding, baton = record.genesis["basalt"]["baton"].split(":")
-    first_connector = funding, int(baton) + 1
+    first_connectors = [(funding, int(baton) + 1 + number) for number in range(4)]
     for _ in vault.sweeps:
         yield True, ""
     for (txid, vout), (value, script) in vault.utxos.items():
         tx = vault.txs[txid]
-        is_connector = value == CONNECTOR_SATS and (tx.from_vault or (txid, vout) == first_connector) and script in vault.connected
+        is_connector = value == CONNECTOR_SATS and (tx.from_vault or (txid, vout) in first_connectors) and script in vault.connected
         due = vault.stopped_forwarding_at(script) if is_connector else vault.left_at(script)
         waited = sum(height > max(due, tx.height) for height in handovers)
         yield (

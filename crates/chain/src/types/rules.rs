@@ -101,6 +101,11 @@ impl Rules {
         self.includes(Self::THIRD)
     }
 
+    /// Whether a set gets several connectors with the baton, and none on request.
+    pub fn gives_lasting_connectors(self) -> bool {
+        self.includes(Self::THIRD)
+    }
+
     /// Whether every block has an [annex](super::Annex), and blocks and requests travel in an envelope that names the rules.
     pub fn requires_annex(self) -> bool {
         self.includes(Self::THIRD)

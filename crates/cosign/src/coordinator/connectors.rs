@@ -1,72 +1,105 @@
-//! Which of a set's connectors each of its deposits goes by.
+//! Which of a set's connectors each deposit goes by.
 //!
-//! A forward that the market has left behind holds its connector, and to evict it takes its whole fee. Its own deposits may be unable
-//! to pay that, and a newcomer should not have to. So newcomers that can pay for a forward of their own go by a spare connector.
-//!
-//! Only those may use a spare. To hold one as well therefore takes a rise of the market by several times, and not by a hair.
+//! A forward that Basalt does not mine holds its connector, and to evict it takes its whole fee. Its own deposits may be unable to pay
+//! that, and a newcomer should not have to. So only [two](OPEN) of the connectors are *open* to new forwards, and the next one opens when
+//! a forward is left behind. Devices keep each other to that, so that a hostile one cannot split a block's deposits among them all.
 
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use books::basalt::PendingSweep;
 use policy::tx::deposit::Deposit;
+use policy::view::chains::View;
 use primitives::Sats;
+use vault::Vault;
 
 use super::forward_market::ForwardMarket;
+
+/// Two full forwards bring in 2,048 deposits a block, and take under a sixth of it.
+const OPEN: usize = 2;
 
 /// The pending transaction that spends each coin.
 pub(super) type Spenders<'a> = BTreeMap<&'a OutPoint, &'a PendingSweep>;
 
-/// A set's connectors, and what Basalt's mempool does with them.
-pub(super) struct Connectors<'a> {
-    pub(super) main: OutPoint,
-    /// Those that no sweep is taking away.
-    pub(super) spares: Vec<OutPoint>,
-    pub(super) spenders: &'a Spenders<'a>,
-    pub(super) market: ForwardMarket,
-    /// What a deposit is charged for a forward of its own.
-    pub(super) alone: Sats,
+/// Those of the coins that the `pending` transactions spend.
+pub(super) fn spenders(pending: &[PendingSweep]) -> Spenders<'_> {
+    pending.iter().flat_map(|it| it.coins.iter().map(move |coin| (coin, it))).collect()
 }
 
-impl Connectors<'_> {
-    fn all(&self) -> impl Iterator<Item = OutPoint> {
-        std::iter::once(self.main).chain(self.spares.iter().copied())
+/// A set's connectors, and what Basalt's mempool does with them.
+pub(super) struct Connectors<'a> {
+    /// Each with the forward that spends it.
+    all: Vec<(OutPoint, Option<&'a PendingSweep>)>,
+    market: ForwardMarket<'a>,
+}
+
+impl<'a> Connectors<'a> {
+    pub(super) fn of(
+        view: &View,
+        set: &Vault,
+        pending: &'a [PendingSweep],
+        market: ForwardMarket<'a>,
+    ) -> Self {
+        let with_spender = |coin| (coin, pending.iter().find(|it| it.coins.contains(&coin)));
+        let mut all = Vec::from_iter(view.books.connectors_for(set.into()).into_iter().map(with_spender));
+        all.retain(|(_, spender)| spender.is_none_or(|it| !is_sweep(view, set, it)));
+        Self { all, market }
     }
 
-    /// The first that is free, or whose forward will be mined.
-    fn open(&self) -> Option<OutPoint> {
-        self.all().find(|it| self.spenders.get(it).is_none_or(|forward| self.market.will_mine(forward)))
+    /// The open ones. They are free, or their forwards are on their way.
+    fn open(&self) -> impl Iterator<Item = &(OutPoint, Option<&'a PendingSweep>)> {
+        let usable =
+            self.all.iter().filter(|(_, spender)| spender.is_none_or(|it| self.market.is_on_its_way(it)));
+        usable.take(OPEN)
     }
 
-    fn may_take_a_spare(&self, deposit: &Deposit) -> bool {
-        !self.spenders.contains_key(&deposit.outpoint) && deposit.affordable_fee() >= self.alone
+    /// Whether an honest coordinator could make a forward of `connector`.
+    pub(super) fn may_spend(&self, connector: OutPoint) -> bool {
+        self.all.iter().any(|&(coin, spender)| coin == connector && spender.is_some())
+            || self.open().any(|&(coin, _)| coin == connector)
     }
 
-    /// Its forward must be replaced, and spends a spare that can no longer be used.
-    fn has_lost_its_spare(&self, deposit: &Deposit) -> bool {
-        let holder = self.spenders.get(&deposit.outpoint);
-        holder.is_some_and(|it| !self.market.will_mine(it) && self.connector_of(it).is_none())
-            && deposit.affordable_fee() >= self.alone
+    /// The first open one that is free.
+    ///
+    /// A rise of the market by a hair can leave behind a crowd of deposits that cannot pay for forwards of their own. So they get one only
+    /// while fewer than two are held in any way. To hold the others too, the market must rise by several times.
+    fn free(&self, can_pay_alone: bool) -> Option<OutPoint> {
+        let held = self.all.iter().filter(|(_, spender)| spender.is_some()).count();
+        let free = self.open().find(|(_, spender)| spender.is_none());
+        free.filter(|_| can_pay_alone || held < OPEN).map(|&(coin, _)| coin)
     }
 
-    fn connector_of(&self, forward: &PendingSweep) -> Option<OutPoint> {
-        self.all().find(|coin| self.spenders.get(coin).is_some_and(|it| it.txid == forward.txid))
-    }
-
-    /// Whether one of `deposits` would go by a new spare.
-    pub(super) fn are_lacking_for(&self, deposits: &[Deposit]) -> bool {
-        self.open().is_none()
-            && deposits.iter().any(|it| self.may_take_a_spare(it) || self.has_lost_its_spare(it))
+    /// The one whose forward is cheapest to replace. One that is on its way counts only if the newcomers `may_evict` such a one.
+    ///
+    /// One that pays the estimate and that a block has left out is left alone until it is raised. Each replacement would start that wait again.
+    fn cheapest_to_take(&self, may_evict: bool) -> Option<OutPoint> {
+        let held = self.all.iter().filter_map(|&(coin, spender)| Some((coin, spender?)));
+        let to_take =
+            held.filter(|(_, it)| self.market.is_stale(it) || (may_evict && self.market.is_on_its_way(it)));
+        to_take.min_by_key(|(_, it)| it.with_descendants.fee).map(|(coin, _)| coin)
     }
 
     /// Each connector's deposits, in the order of `deposits`. One that a pending forward holds stays with that forward's connector.
-    pub(super) fn divide(&self, deposits: Vec<Deposit>) -> BTreeMap<OutPoint, Vec<Deposit>> {
-        let (open, mut divided) = (self.open().unwrap_or(self.main), BTreeMap::<_, Vec<_>>::new());
-        for deposit in deposits {
-            let connector = match self.spenders.get(&deposit.outpoint) {
-                _ if self.may_take_a_spare(&deposit) || self.has_lost_its_spare(&deposit) => Some(open),
-                Some(forward) => self.connector_of(forward),
-                None => Some(self.main),
+    /// `alone` is what a deposit is charged for a forward of its own.
+    pub(super) fn divide(
+        &self,
+        deposits: &[Deposit],
+        spenders: &Spenders,
+        alone: Sats,
+        may_evict: bool,
+    ) -> BTreeMap<OutPoint, Vec<Deposit>> {
+        let taken = self.cheapest_to_take(may_evict);
+        let [for_poor, for_rich] = [false, true].map(|can_pay_alone| self.free(can_pay_alone).or(taken));
+        let mut divided = BTreeMap::<_, Vec<_>>::new();
+        for &deposit in deposits {
+            let as_newcomer = if deposit.affordable_fee() >= alone { for_rich } else { for_poor };
+            let connector = match spenders.get(&deposit.outpoint) {
+                None => as_newcomer,
+                Some(forward) => match self.connector_of(forward) {
+                    // Its connector has expired, or is another set's.
+                    None if !self.market.will_mine(forward) => as_newcomer,
+                    connector => connector,
+                },
             };
             if let Some(connector) = connector {
                 divided.entry(connector).or_default().push(deposit);
@@ -74,4 +107,15 @@ impl Connectors<'_> {
         }
         divided
     }
+
+    fn connector_of(&self, forward: &PendingSweep) -> Option<OutPoint> {
+        let held = self.all.iter().find(|(_, spender)| spender.is_some_and(|it| it.txid == forward.txid));
+        held.map(|&(coin, _)| coin)
+    }
+}
+
+/// Every sweep spends a fee output, and no forward does.
+pub(super) fn is_sweep(view: &View, from: &Vault, pending: &PendingSweep) -> bool {
+    let fee_outputs = &view.books.at(from.into()).fee_outputs;
+    pending.coins.iter().any(|coin| fee_outputs.contains_key(coin))
 }

@@ -56,16 +56,16 @@ pub fn for_batch(view: &View, mempool: &MempoolView, spend: &Spend, size: VBytes
     let conflicts =
         |it: &&PendingSweep| spend.tx.input.iter().any(|input| it.coins.contains(&input.previous_output));
     let rivals = Vec::from_iter(mempool.snapshot.sweeps.iter().filter(conflicts));
+    let for_forwards = ForwardMarket::new(view, market, ages);
     let will_be_mined = rivals.iter().copied().filter(|it| match spend.is_forward() {
-        true => ForwardMarket::new(view, market).will_mine(it) && !ages.may_be_void(it),
+        true => !for_forwards.is_stale(it),
         false => it.chunk_rate >= market,
     });
     let coins = Vec::from_iter(spend.tx.input.iter().skip(1).map(|it| it.previous_output));
     let may_evict = gives_way(will_be_mined, &coins, &ages.overdue);
     let evicted =
         rivals.iter().filter(|_| may_evict).map(|it| (it.chunk_rate + ROUNDING, it.with_descendants.fee));
-    let raised =
-        rivals.iter().filter(|_| spend.is_forward()).map(|it| ForwardMarket::new(view, market).asks_of(it));
+    let raised = rivals.iter().filter(|_| spend.is_forward()).map(|it| for_forwards.asks_of(it));
     let rate = raised.fold(bid.scaled(17, 16), FeeRate::max);
     bid::replacement_fee(evicted, size, &view.genesis.params).max(rate.fee_for(size))
 }

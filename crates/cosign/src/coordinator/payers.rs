@@ -83,7 +83,7 @@ fn most_that_fit(view: &View, size: impl Fn(usize) -> VBytes) -> usize {
 
 /// How a forward's richest deposits get out of it, if the market rises beyond what the others can pay.
 ///
-/// No spare connector helps them, since any other forward of theirs must evict this one. So its fee is kept to what they can pay again.
+/// No other connector helps them, since any other forward of theirs must evict this one. So its fee is kept to what they can pay again.
 struct Escape<'a, S> {
     view: &'a View<'a>,
     richest_first: &'a [Deposit],

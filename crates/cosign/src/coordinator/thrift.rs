@@ -13,7 +13,7 @@
 //!   strand an older set's deposits. That many devices must always have asked for one.
 //! - In a halt it judges only the first of those. It judges nothing while it knows of no quorum itself.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::{OutPoint, Txid};
 use books::basalt::{PackageStats, PendingPayout};
@@ -31,7 +31,9 @@ use vault::{SpendPath, Tier};
 
 use super::ages::Ages;
 use super::answers::Duty;
-use super::routes::{self, Routes};
+use super::connectors::Connectors;
+use super::forward_market::ForwardMarket;
+use super::routes;
 use super::unresponsive::{SpendPaths, Unresponsive};
 use super::{need, plan, traps};
 use crate::protocol::context::Context;
@@ -62,8 +64,8 @@ struct History {
     devices: BTreeMap<Key, Conduct>,
 }
 
-/// The baton or the connector, or the number of UTXOs that are left to sweep.
-type Progress = (Option<OutPoint>, usize);
+/// The baton or the connectors, or the number of UTXOs that are left to sweep.
+type Progress = (BTreeSet<OutPoint>, usize);
 
 #[derive(Default)]
 struct Conduct {
@@ -157,6 +159,7 @@ impl Thrift {
         let needs_costly_joint = history.backed(view, |it| most(it).is_costly_joint);
         let needs_fetch = history.backed(view, |it| most(it).is_futile_fetch);
         let needs_connector = history.backed(view, |it| most(it).strands_deposits);
+        let needs_this_connector = history.backed(view, |it| it.most.contains_key(&contested));
         let trap = history.judge_flaws(view, coordinator, contested, &flaws);
         let spare_witness = history.backed(view, |it| it.excess_witness) + SPARE_WITNESS;
 
@@ -174,12 +177,14 @@ impl Thrift {
         require(!strands_deposits || needs_connector, Refusal::Wasteful)?;
         // Only a payout has outputs by which a stranger could pin it.
         let underpays = duty == Duty::Payout && rate < mempool.lowest_urgent;
-        let waiting = whose_turn(cx, view, mempool, deposits.pool, duty);
+        let waiting = whose_turn(view, deposits.pool, duty);
         let ages = Ages::new(view, mempool, deposits.pool, &spend.vault, &waiting);
-        let overpays = !is_backed && !conduct.may_need(view, mempool, terms, spend, &ages);
+        let overpays = (!is_backed && !conduct.may_need(view, mempool, terms, spend, &ages))
+            || (!needs_this_connector && splits_needlessly(view, mempool, duty, spend, &ages));
         if overpays && duty != Duty::Payout {
             // A rival shows only those of its deposits that are asked about.
             let inputs = spend.tx.input.iter().map(|input| input.previous_output);
+            let inputs = inputs.chain(history.progress.0.iter().copied());
             cx.poller.refresh_with_sweeps(inputs.chain(waiting.iter().map(|it| it.outpoint)));
         }
         let may_inflate = duty == Duty::Payout && need::may_leave_band(mempool, spend);
@@ -221,12 +226,30 @@ fn basis(view: &View, terms: &Terms, spend: &Spend) -> (BlockId, &'static [Tier]
     }
 }
 
-/// The deposits that have their turn at the connector of `duty`.
-fn whose_turn(cx: &Context, view: &View, mempool: &MempoolView, pool: &Pool, duty: Duty) -> Vec<Deposit> {
+/// The deposits that go first at the connectors of `duty`.
+fn whose_turn(view: &View, pool: &Pool, duty: Duty) -> Vec<Deposit> {
     let Duty::Forward(set) = duty else { return Vec::new() };
-    let routes = Routes::new(view, mempool, pool);
-    let route = routes.open(cx).into_iter().find(|it| it.into.epoch() == set);
-    route.map(|it| it.deposits.to_vec()).unwrap_or_default()
+    let route = routes::all(view, pool).into_iter().find(|it| it.into.epoch() == set);
+    route.map_or_else(Vec::new, |it| it.deposits)
+}
+
+/// Whether `spend` is a forward of a connector that is [not open](super::connectors), or underpays and so would open another. Each further
+/// forward adds to what a block's deposits pay.
+fn splits_needlessly(view: &View, mempool: &MempoolView, duty: Duty, spend: &Spend, ages: &Ages) -> bool {
+    let Duty::Forward(set) = duty else { return false };
+    let Some(set) = view.vault_of(set).filter(|_| view.books.rules().gives_lasting_connectors()) else {
+        return false;
+    };
+    let Some(connector) = spend.tx.input.first().map(|it| it.previous_output) else { return false };
+    let is_first = view.books.at(set.into()).connectors.first() == Some(&connector);
+    let underpays = spend.fee < mempool.lowest_urgent.fee_for(spend.size);
+    let connectors = Connectors::of(
+        view,
+        set,
+        &mempool.snapshot.sweeps,
+        ForwardMarket::new(view, mempool.highest_urgent, ages),
+    );
+    !is_first && (underpays || !connectors.may_spend(connector))
 }
 
 /// The size that a sweep or a forward pays for. The second set to sign a joint one cannot know the spend path of the first, whose
@@ -251,10 +274,14 @@ fn check_fetch(cx: &Context, view: &View, terms: &Terms, spend: &Spend) -> Resul
 }
 
 /// Whether a payout asks for a skipped set's connector, which would retire a set whose deposits this device knows to wait.
+/// The policy allows that request only before version 3 of the rules.
 fn strands_deposits(view: &View, pool: &Pool, terms: &Terms) -> bool {
     let Terms::Payout(terms) = terms else { return false };
-    let set = terms.connector_for.and_then(|epoch| view.vault_of(epoch));
-    set.is_some_and(|set| routes::connector_strands_deposits(view, pool, set))
+    let Some(set) = terms.connector_for.and_then(|epoch| view.vault_of(epoch)) else { return false };
+    let mut waiting = pool.waiting_sets().into_iter().filter_map(|it| view.vault_of(it));
+    !view.books.at(set.into()).has_connector()
+        && Some(set) != view.home()
+        && waiting.any(|older| view.books.connector_ends(set.into(), older.into()))
 }
 
 /// Whether `spend` is a joint forward that charges a deposit's higher limit for more than the signers that are there need.
@@ -278,11 +305,12 @@ impl History {
     fn follow(&mut self, view: &View, duty: Duty) {
         let at = |epoch| view.vault_of(epoch).map(|vault| view.books.at(vault.into()));
         let progress = match duty {
-            Duty::Payout => (Some(view.books.baton().outpoint), 0),
-            Duty::Forward(epoch) => (at(epoch).and_then(|it| it.connector), 0),
-            Duty::Sweep(epoch) => (None, at(epoch).map_or(0, |it| it.largest_first().len())),
+            Duty::Payout => ([view.books.baton().outpoint].into(), 0),
+            Duty::Forward(epoch) => (at(epoch).map_or_else(BTreeSet::new, |it| it.connectors.clone()), 0),
+            Duty::Sweep(epoch) => (BTreeSet::new(), at(epoch).map_or(0, |it| it.largest_first().len())),
         };
-        if std::mem::replace(&mut self.progress, progress) != progress {
+        if self.progress != progress {
+            self.progress = progress;
             self.refused_at = None;
             for conduct in self.devices.values_mut() {
                 let Conduct { has_padded, excess_witness, .. } = *conduct;

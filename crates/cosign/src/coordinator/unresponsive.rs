@@ -90,7 +90,7 @@ impl Unresponsive {
             let has_quorum = || self.spend_paths(cx, from, view.open_tiers(from), &[]).is_some();
             if worth > Sats::ZERO && has_quorum() { worth } else { Sats::ZERO }
         };
-        let holds_gifts = |from: &&Vault| view.books.at((*from).into()).connector.is_some();
+        let holds_gifts = |from: &&Vault| view.books.at((*from).into()).has_connector();
         view.retired().filter(holds_gifts).map(in_reach).sum()
     }
 }

@@ -78,7 +78,7 @@ impl<'a> Addresses<'a> {
                 coins: holding.largest_first().len()
                     + holding.fee_outputs.len()
                     + usize::from(baton.is_some()),
-                connector: holding.connector,
+                connectors: holding.connectors.iter().copied().collect(),
                 value: holding.value + baton.unwrap_or_default(),
                 to_sweep: holding.largest_first().len(),
                 worth_sweeping: if Some(epoch) < home { self.worth_sweeping(books, vault.into()) } else { 0 },
@@ -157,7 +157,7 @@ impl<'a> Addresses<'a> {
         Some(SafeToForget { before, except, guarded_from, awaiting_reclaims: awaiting_reclaims.collect() })
     }
 
-    /// The coins at an address, largest first, and then its fee outputs. The baton and the connector are not among them.
+    /// The coins at an address, largest first, and then its fee outputs. The baton and the connectors are not among them.
     pub fn coins(self, address: impl Into<Address>) -> impl Iterator<Item = (OutPoint, Sats)> {
         let address = address.into();
         self.follower.books().map(|books| books.at(address)).into_iter().flat_map(|holding| {

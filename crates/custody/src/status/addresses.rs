@@ -6,16 +6,16 @@ use bitcoin::OutPoint;
 use primitives::{BasaltHeight, Epoch, Sats};
 
 /// What lies at one address of the vault.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AddressStatus {
     /// Whose address it is.
     pub epoch: Epoch,
     /// Whether the mined baton is here.
     pub has_baton: bool,
-    /// How many coins are here, with the baton and without the connector.
+    /// How many coins are here, with the baton and without the connectors.
     pub coins: usize,
-    /// The connector, which is here while this set forwards deposits.
-    pub connector: Option<OutPoint>,
+    /// The connectors, which are here while this set forwards deposits.
+    pub connectors: Vec<OutPoint>,
     /// What they all are worth.
     pub value: Sats,
     /// How many of them a sweep could take, which leaves out the baton and the fee outputs.

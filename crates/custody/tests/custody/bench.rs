@@ -163,8 +163,27 @@ impl Bench {
         Self::with_rules(Rules::default(), weights, coins, reserve, params)
     }
 
-    /// The same, on a Basalt with other limits.
+    /// A network that has the newest rules from genesis, and whose founders have paid for its connectors.
+    pub(crate) fn newest(coins: &[u64], reserve: u64, params: Params) -> Self {
+        let connectors = [books::coins::CONNECTOR.0; 4];
+        let coins = [&coins[..1], &connectors, &coins[1..]].concat();
+        let (weights, reserve) = (Setup::default().weights, reserve + connectors.iter().sum::<u64>());
+        Self::founded(chain::CHAIN_VERSION, Rules::default(), &weights, &coins, reserve, params)
+    }
+
+    /// One with the oldest genesis, on a Basalt with other limits.
     pub(crate) fn with_rules(
+        rules: Rules,
+        weights: &[u32],
+        coins: &[u64],
+        reserve: u64,
+        params: Params,
+    ) -> Self {
+        Self::founded(Setup::default().genesis().version, rules, weights, coins, reserve, params)
+    }
+
+    fn founded(
+        version: u32,
         rules: Rules,
         weights: &[u32],
         coins: &[u64],
@@ -175,6 +194,7 @@ impl Bench {
         let balance = Sats(coins.iter().sum::<u64>() - reserve);
         let mut genesis =
             Setup { weights: weights.to_vec(), accounts: 1, balance, params, ..Setup::default() }.genesis();
+        genesis.version = version;
         let vault = derived(&genesis.first_signers().unwrap());
         let outputs = coins.iter().map(|&sats| vault.output(Sats(sats))).chain(faucet::endowment());
         let mut ledger = Ledger::new(rules, outputs.collect());
@@ -415,9 +435,14 @@ impl Bench {
             .collect()
     }
 
+    pub(crate) fn connectors(&self, epoch: usize) -> Vec<OutPoint> {
+        let (epoch, statuses) = (self.vault(epoch).epoch(), self.witness().addresses().statuses());
+        statuses.into_iter().filter(|address| address.epoch == epoch).flat_map(|it| it.connectors).collect()
+    }
+
+    /// The first of those.
     pub(crate) fn connector(&self, epoch: usize) -> Option<OutPoint> {
-        let epoch = self.vault(epoch).epoch();
-        self.witness().addresses().statuses().into_iter().find(|address| address.epoch == epoch)?.connector
+        self.connectors(epoch).first().copied()
     }
 
     /// What Basalt holds at all of the vault's addresses.
@@ -430,11 +455,11 @@ impl Bench {
         ours.map(|(_, coin)| coin.output.value.to_sat()).sum()
     }
 
-    /// What Basalt holds at the address of `epoch`, apart from its connector.
+    /// What Basalt holds at the address of `epoch`, apart from its connectors.
     pub(crate) fn coins_at(&self, epoch: usize) -> Vec<u64> {
-        let (script, connector) = (self.vault(epoch).script_pubkey().to_owned(), self.connector(epoch));
+        let (script, connectors) = (self.vault(epoch).script_pubkey().to_owned(), self.connectors(epoch));
         let coins = self.ledger.coins().into_iter().filter(|&(outpoint, coin)| {
-            Some(outpoint) != connector || coin.output.value != books::coins::CONNECTOR.into()
+            !connectors.contains(&outpoint) || coin.output.value != books::coins::CONNECTOR.into()
         });
         let ours = coins.filter(|(_, coin)| coin.output.script_pubkey == script);
         ours.map(|(_, coin)| coin.output.value.to_sat()).collect()

@@ -1,11 +1,10 @@
 //! A large payment to a numbered address may be charged more than the address states, but only what the market asks.
 
-use books::coins::MAX_SPARE_CONNECTORS;
 use chain::testing::account;
 use cosign::protocol::message::Message;
 use deposits::status::deposits::DepositState;
 use policy::tx::deposit::Deposit;
-use policy::tx::forward::ForwardTerms;
+use policy::tx::forward::{Connector, ForwardTerms};
 use policy::tx::proposal::Terms;
 use policy::tx::refusal::Refusal;
 use primitives::{FeeRate, Sats};
@@ -13,9 +12,9 @@ use vault::{AddressTerms, SpendPath};
 
 use crate::bench::{Bench, COIN, TICK, devices};
 use crate::burning::BY_SCRIPT;
+use crate::connectors::lasting;
 use crate::forwarding::{mine, most_expensive_forward, pay, pay_to, state};
 use crate::joint;
-use crate::stale_forwards::make_spare;
 
 const STATED: Sats = Sats(4_096);
 
@@ -214,12 +213,11 @@ fn nor_if_its_own_forward_holds_the_large_payment_too() {
 
 /// A block cuts short a session that four devices have stalled, and their pin then lasts until the market rises.
 fn with_a_large_payment_pinned_until_it_is_old() -> (Bench, Deposit) {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    // They pin every spare connector too, or the payment would go by one of those.
-    let spares = [(); MAX_SPARE_CONNECTORS].map(|()| make_spare(&mut bench));
+    let mut bench = lasting();
     bench.set_market(40);
-    let connectors = [None].into_iter().chain(spares.map(Some));
-    let pins = Vec::from_iter(connectors.map(|spare| (spare, unannounced_deposits(&mut bench))));
+    // They pin every connector, or the payment would go by another.
+    let connectors = bench.connectors(0).into_iter().map(|it| Some(Connector(it)));
+    let pins = Vec::from_iter(connectors.map(|connector| (connector, unannounced_deposits(&mut bench))));
     let large = pay_as_customer(&mut bench, 5 * COIN);
     let hostile = devices(0..4);
     bench.mute = hostile.clone();
@@ -229,11 +227,11 @@ fn with_a_large_payment_pinned_until_it_is_old() -> (Bench, Deposit) {
     while bench.intercepted.is_empty() {
         bench.run(TICK);
     }
-    for (spare, own) in pins {
+    for (connector, own) in pins {
         let Terms::Forward(pin) = at_rate(&bench, &own, SpendPath::KeyPath, 39) else { unreachable!() };
         bench
             .ledger
-            .submit(bench.signed_for(Terms::Forward(ForwardTerms { spare, ..pin })).unwrap())
+            .submit(bench.signed_for(Terms::Forward(ForwardTerms { connector, ..pin })).unwrap())
             .unwrap();
     }
     wait_for_the_script(&mut bench, 6);

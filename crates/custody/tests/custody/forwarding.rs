@@ -75,7 +75,7 @@ pub(crate) fn most_expensive_forward(
         deposits: deposits.to_vec(),
         spend_path,
         fee: Sats::ZERO,
-        spare: None,
+        connector: None,
     };
     let fee =
         custody::testing::most_fee(bench.witness(), &bench.chain, &Terms::Forward(terms.clone())).unwrap();
@@ -652,45 +652,6 @@ fn a_device_refuses_that_connector_while_it_looks_its_deposits_up_again_after_a_
     bench.mute.clear();
     mine(&mut bench, 3);
     assert_eq!(verdict_on_that_connector(&mut bench, 0), Ok(()), "the deposit has been forwarded");
-}
-
-#[test]
-#[should_panic(expected = "the device signs it")]
-fn a_connector_retires_no_set_whose_deposit_has_yet_to_be_announced() {
-    let mut bench = one_connector_from_retiring_the_first_set();
-    bench.send(&[bench.vault(0).deposit_address(account(1).key(), LIMIT).output(Sats(400_000))]);
-    mine(&mut bench, 1);
-    assert!(verdict_on_that_connector(&mut bench, 0).is_err(), "the device signs it");
-}
-
-#[test]
-fn withdrawals_are_paid_although_only_some_devices_know_of_the_deposit_that_a_connector_would_strand() {
-    for unaware in [2, 10] {
-        let mut bench = one_connector_from_retiring_the_first_set();
-        bench.unsweepable = Some(Epoch(0));
-        let [older, skipped] = [0, 1].map(|epoch| {
-            let (terms, amount) = (AddressTerms::plain(account(1).key(), LIMIT), Sats(400_000));
-            let output = bench.vault(epoch as usize).deposit_addresses().of(terms).output(amount);
-            Announcement { epoch: Epoch(epoch), deposit: Deposit::new(bench.send(&[output]), amount, terms) }
-        });
-        bench.mine(1);
-        for (announcement, forgetful) in [(older, 0..unaware), (skipped, 0..0)] {
-            bench.tell_all(|| Event::Announced(STRANGER, vec![announcement]));
-            bench.run(GATHERING);
-            forgetful.for_each(|number| bench.restart(device(number), MemoryStore::shared()));
-            bench.run(GATHERING);
-        }
-
-        bench.mute.clear();
-        bench.proposals.clear();
-        bench.save(&[50_000]);
-        bench.run(GATHERING);
-        bench.mine(1);
-
-        let asks = |terms: &Terms| matches!(terms, Terms::Payout(it) if it.connector_for == Some(Epoch(1)));
-        assert!(bench.proposals.iter().any(|it| asks(&it.terms)), "no coordinator wanted the connector");
-        assert_eq!(bench.paid(), bench.requested, "{unaware} devices did not know of it");
-    }
 }
 
 #[test]

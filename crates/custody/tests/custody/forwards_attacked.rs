@@ -85,7 +85,7 @@ fn one_underpaid_forward_of_a_hostile_device_holds_up_no_deposit_for_long() {
         deposits: own,
         spend_path: SpendPath::KeyPath,
         fee: Sats(30_000),
-        spare: None,
+        connector: None,
     };
     bench.ledger.submit(bench.signed_for(Terms::Forward(terms)).unwrap()).unwrap();
     bench.mute.clear();
@@ -122,7 +122,7 @@ fn a_forward_that_pays_the_market_rate_is_replaced_if_it_leaves_half_the_deposit
         mine(&mut bench, 1);
         let (deposits, fee) = (all[..taken].to_vec(), Sats(2_000 * taken as u64));
         let terms =
-            ForwardTerms { from: Epoch(0), deposits, spend_path: SpendPath::KeyPath, fee, spare: None };
+            ForwardTerms { from: Epoch(0), deposits, spend_path: SpendPath::KeyPath, fee, connector: None };
         bench.ledger.submit(bench.signed_for(Terms::Forward(terms)).unwrap()).unwrap();
         bench.mute.clear();
         bench.run(Millis(10_000));

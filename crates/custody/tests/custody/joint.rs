@@ -75,8 +75,13 @@ fn half(
     deposit: Deposit,
     spend_path: SpendPath,
 ) -> Result<Transaction, Refusal> {
-    let forward =
-        ForwardTerms { from: Epoch(1), deposits: vec![deposit], spend_path, fee: Sats(15_000), spare: None };
+    let forward = ForwardTerms {
+        from: Epoch(1),
+        deposits: vec![deposit],
+        spend_path,
+        fee: Sats(15_000),
+        connector: None,
+    };
     bench.signed_for(Terms::Joint(JointTerms { signers: Epoch(signers), forward }))
 }
 
@@ -169,7 +174,7 @@ fn each_proposal_of_the_one_transaction_has_its_own_name() {
             deposits: vec![deposit],
             spend_path,
             fee: Sats(15_000),
-            spare: None,
+            connector: None,
         };
         let terms = Terms::Joint(JointTerms { signers: Epoch(signers), forward });
         custody::testing::draft(bench.witness(), &bench.chain, terms).unwrap()
@@ -216,8 +221,13 @@ fn neither_set_lets_a_coordinator_burn_a_customers_higher_limit() {
     for signers in [Epoch(0), Epoch(1)] {
         let verdict = |fee| {
             let (from, deposits) = (Epoch(1), deposits.clone());
-            let forward =
-                ForwardTerms { from, deposits, spend_path: SpendPath::KeyPath, fee: Sats(fee), spare: None };
+            let forward = ForwardTerms {
+                from,
+                deposits,
+                spend_path: SpendPath::KeyPath,
+                fee: Sats(fee),
+                connector: None,
+            };
             bench.signed_for(Terms::Joint(JointTerms { signers, forward })).err()
         };
         assert_eq!([10_000, 90_000].map(verdict), [None, Some(Refusal::FeeTooHigh)]);
@@ -416,9 +426,11 @@ fn no_joint_forward_is_signed_for_an_old_set_that_can_forward_by_itself() {
 }
 
 #[test]
-fn a_joint_forward_gets_past_a_stale_forward_of_the_batons_set_by_a_spare_connector() {
+fn a_joint_forward_gets_past_a_stale_forward_of_the_batons_set_by_another_connector() {
     for has_rivals in [false, true] {
-        let mut bench = with_an_empty_reserve(1);
+        let mut bench =
+            Bench::newest(&[COIN], 100_000, Params { reserve_target: Sats(COIN), ..Params::default() });
+        bench.hand_over();
         let terms = vault::AddressTerms::plain(account(9).key(), LIMIT);
         let tiny = crate::forwarding::pay_to(&mut bench, 1, terms, 1_600);
         bench.send(&vec![bench.vault(1).deposit_addresses().of(terms).output(tiny.amount); 300]);
@@ -432,8 +444,6 @@ fn a_joint_forward_gets_past_a_stale_forward_of_the_batons_set_by_a_spare_connec
                 pay(&mut bench, 1, 2, COIN / 10, LIMIT);
             }
             mine(&mut bench, 1);
-            // The payouts' leader must have time to look at the forwards too.
-            bench.run(Millis(50_000));
         }
         let waits = [deposit, tiny].map(|it| bench.ledger.confirmed(&it.outpoint).is_some());
         assert_eq!(waits, [false, true], "with rivals: {has_rivals}");

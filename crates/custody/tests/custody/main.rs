@@ -11,6 +11,7 @@ mod burning;
 mod bursts;
 mod coinbases;
 mod collecting;
+mod connectors;
 mod crowding;
 mod dear_markets;
 mod deposit_answers;

@@ -264,7 +264,7 @@ fn nor_does_a_gift_there_pass_for_a_top_up() {
             .addresses()
             .statuses()
             .iter()
-            .any(|it| it.epoch == Epoch(1) && it.connector.is_some())
+            .any(|it| it.epoch == Epoch(1) && !it.connectors.is_empty())
     );
 
     lose_a_deposit(&mut bench, 3 * COIN);

@@ -44,13 +44,13 @@ async fn anyone_with_the_plan_builds_the_same_genesis_and_neither_it_nor_a_key_i
 
 /// A deep reorg could undo one that a payout made, and no deposit could then be forwarded during the halt.
 #[tokio::test]
-async fn the_block_that_funds_the_vault_gives_it_its_first_connector() {
+async fn the_block_that_funds_the_vault_gives_it_its_first_connectors() {
     let network = Network::founded().await;
     let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
     let basalt: basalt::server::Config = toml::from_str(&network.read("basalt.toml")).unwrap();
 
-    let after_baton = &basalt.genesis_outputs[genesis.basalt.baton.vout as usize + 1];
-    assert_eq!(*after_baton, genesis.first_vault().unwrap().output(books::coins::CONNECTOR));
+    let after_baton = &basalt.genesis_outputs[genesis.basalt.baton.vout as usize + 1..][..4];
+    assert_eq!(after_baton, vec![genesis.first_vault().unwrap().output(books::coins::CONNECTOR); 4]);
 }
 
 #[tokio::test]

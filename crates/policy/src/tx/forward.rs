@@ -11,7 +11,7 @@
 //! - A signature commits to the amount and the script of every input, and a deposit address commits to its account, customer and fee limit.
 //!   So signers need not look the deposits up. A coordinator that lies about one gets an invalid transaction.
 //! - The deposits pay for it, each within its own limit, and the memo names what is left. Nothing is deducted later.
-//! - It spends its set's connector or a spare one, which the books follow. The set is not safe to forget until all of those are spent,
+//! - It spends one of its set's connectors, which the books follow. The set is not safe to forget until all of those are spent,
 //!   and then no forward that was ever signed is still valid.
 
 use bitcoin::{Amount, OutPoint, TxOut, VarInt};
@@ -43,13 +43,15 @@ pub struct ForwardTerms {
     pub spend_path: SpendPath,
     /// What it pays the miner.
     pub fee: Sats,
-    /// The spare connector that it spends, unless it spends the set's own.
-    pub spare: Option<Spare>,
+    /// The connector that it spends, unless that is the set's first.
+    pub connector: Option<Connector>,
 }
 
-/// A second connector that a payout has made for a set. The books hold it as ordinary dust, and it serves for one forward.
+/// One of [a set's connectors](books::ledger::Books::connectors_for).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Spare(#[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")] pub OutPoint);
+pub struct Connector(
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")] pub OutPoint,
+);
 
 /// What a deposit is charged for its forward, at one market fee rate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,14 +83,12 @@ pub fn build(view: &View, terms: &ForwardTerms) -> Result<Spend, Refusal> {
     build_into(view, view.vault_of(terms.from).ok_or(Refusal::UnknownEpoch)?, terms)
 }
 
-/// The forward that spends the connector of `to`, and pays its address. Users' money is lost if a deposit is charged more than its address allows.
+/// The forward that spends a connector of `to`, and pays its address. Users' money is lost if a deposit is charged more than its address allows.
 pub(super) fn build_into(view: &View, to: &Vault, terms: &ForwardTerms) -> Result<Spend, Refusal> {
-    let ForwardTerms { deposits, spend_path, fee, spare, .. } = terms;
-    let connector = match *spare {
-        Some(Spare(coin)) => Some(coin).filter(|coin| view.books.spare_connectors(to.into()).contains(coin)),
-        None => view.books.at(to.into()).connector,
-    };
-    let connector = connector.ok_or(Refusal::NoConnector)?;
+    let ForwardTerms { deposits, spend_path, fee, connector, .. } = terms;
+    let is_named = |coin: &OutPoint| connector.is_none_or(|Connector(named)| named == *coin);
+    let connector =
+        view.books.connectors_for(to.into()).into_iter().find(is_named).ok_or(Refusal::NoConnector)?;
     require(!deposits.is_empty(), Refusal::NothingNew)?;
     require(deposits.iter().all(|it| view.books.is_mature(&it.outpoint)), Refusal::NotReady)?;
     let charge = charge(view, deposits.len(), *fee);

@@ -43,9 +43,9 @@ pub fn joint_epoch(sequence: Sequence) -> Option<Epoch> {
     epoch.filter(|_| sequence != Sequence::ENABLE_RBF_NO_LOCKTIME)
 }
 
-/// The set that holds the baton, if the payments to `from` must use its connector.
+/// The set that holds the baton, if the payments to `from` must use its connectors.
 pub fn partner<'a>(view: &View<'a>, from: &Vault) -> Option<&'a Vault> {
-    let lacks_one = view.books.at(from.into()).connector.is_none();
+    let lacks_one = !view.books.at(from.into()).has_connector();
     let lacks_a_sweep = !view.is_halted && !late_deposits::can_be_swept(view);
     view.home().filter(|&home| home != from && view.forwards(from) && (lacks_one || lacks_a_sweep))
 }

@@ -41,7 +41,7 @@ pub fn can_be_swept(view: &View) -> bool {
 pub(crate) fn plan(planner: &Planner, planned: &[Planned], mut budget: Sats) -> Vec<Planned> {
     let Planner { genesis, books, to, .. } = *planner;
     let mut outputs = Vec::new();
-    for (address, holding) in books.holdings_before(to).filter(|(_, holding)| holding.connector.is_some()) {
+    for (address, holding) in books.holdings_before(to).filter(|(_, holding)| holding.has_connector()) {
         let (deposits, held) = (at(planner, address), holding.largest_fee_output());
         let is_enough =
             |it: &Planned| it.address == address && it.amount >= planner.by_key_path(deposits.len());

@@ -5,6 +5,7 @@
 //! or "add that input". A payout always spends the mined baton, so nothing here reads the mempool.
 
 mod choice;
+mod connectors;
 mod waiting;
 
 use bitcoin::{OutPoint, TxOut};
@@ -47,7 +48,7 @@ pub struct PayoutTerms {
     pub rate: FeeRate,
     /// What it pays the miner, if that is more than `rate` comes to. It changes the baton's amount and nothing else.
     pub fee: Sats,
-    /// A set that is to get a connector because a deposit waits: its first if the baton has skipped it, and otherwise a spare one.
+    /// A set that is to get a connector on request. Only release 0.3.0 asks for that, and version 3 of the rules refuses it.
     pub connector_for: Option<Epoch>,
 }
 
@@ -83,10 +84,7 @@ impl<'a> Payout<'a> {
         let is_posted = view.books.limit().under(params.daily_fee_limit) == *view.books.limit();
         let from = view.vault_at(baton.address).ok_or(Refusal::UnknownEpoch)?;
         let to = view.vault_of(terms.to).ok_or(Refusal::UnknownEpoch)?;
-        if let Some(epoch) = terms.connector_for {
-            // Funds are lost if a set that may be safe to forget can forward again.
-            require(view.forwards(view.vault_of(epoch).ok_or(Refusal::UnknownEpoch)?), Refusal::NoConnector)?;
-        }
+        let connectors = connectors::outputs(view, terms, from, to)?;
         let recorded = view.chain.recorded_at(terms.relies_on).ok_or(Refusal::NotSealed)?;
         let due = recorded.since(baton.paid).min(params.max_tx_size.0 / SMALLEST_PAYMENT_BYTES + 1);
         let queue = view.chain.withdrawals(baton.paid, due as usize);
@@ -100,7 +98,7 @@ impl<'a> Payout<'a> {
             handover: handover(view, from, to, terms.relies_on)?,
         };
 
-        let builder = Builder::new(view, params, terms, from, to, &commitment);
+        let builder = Builder::new(view, params, terms, from, connectors, &commitment);
         let planner = Planner {
             genesis: view.genesis,
             books: view.books,
@@ -232,7 +230,6 @@ struct Builder<'a> {
     inputs: Vec<(OutPoint, Sats)>,
     input_fee: Sats,
     commitment_bytes: u64,
-    /// Each address that has the baton gets a connector for its [forwards](super::forward), and so does any other that needs one.
     connectors: Vec<TxOut>,
 }
 
@@ -242,7 +239,7 @@ impl<'a> Builder<'a> {
         params: &Params,
         terms: &'a PayoutTerms,
         from: &'a Vault,
-        to: &Vault,
+        connectors: Vec<TxOut>,
         commitment: &Commitment,
     ) -> Self {
         let (baton, limit) = (view.books.baton(), view.books.limit().under(params.daily_fee_limit));
@@ -254,16 +251,6 @@ impl<'a> Builder<'a> {
         let inputs = [(baton.outpoint, baton.amount)].into_iter().chain(coins.take(most as usize)).collect();
         let budget = FeeBudget::at_price(view.books, view.loss, params, commitment.prices.rate);
         let commitment_bytes = commitment.output().size() as u64;
-        let holders = [from].into_iter().filter(|&from| from != to).chain([to]);
-        let asked = terms.connector_for.and_then(|epoch| view.vault_of(epoch));
-        let lacking = asked
-            .filter(|&it| it != from)
-            .into_iter()
-            .chain(holders)
-            .filter(|&vault| view.books.at(vault.into()).connector.is_none());
-        // The spare comes first. After another connector had ended its set's forwarding, the books would take it for that set's own.
-        let spare = asked.filter(|&vault| view.books.has_room_for_a_spare(vault.into()));
-        let connectors = spare.into_iter().chain(lacking).map(|vault| vault.output(CONNECTOR)).collect();
         Self { view, terms, from, budget, limit, inputs, input_fee, commitment_bytes, connectors }
     }
 

@@ -36,7 +36,7 @@ pub struct SweepTerms {
     pub spend_path: SpendPath,
     /// What it pays the miner.
     pub fee: Sats,
-    /// Whether it leaves out the coins that could be spare connectors. A forward of one would otherwise hold up the whole batch.
+    /// Whether it leaves out the coins that could have been connectors. A pending forward of one would otherwise hold up the whole batch.
     pub leaves_spares: bool,
 }
 

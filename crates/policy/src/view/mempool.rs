@@ -7,7 +7,7 @@ use books::basalt::{Estimate, MempoolSnapshot, PendingPayout};
 use books::baton::{Baton, FIRST_PAYMENT};
 use books::ledger::Books;
 use books::undone::UndonePayouts;
-use primitives::{BasaltHeight, Epoch, FeeRate};
+use primitives::{BasaltHeight, FeeRate};
 use store::Store;
 
 /// An estimate expires once a poll has failed this many Basalt blocks after it, or none has come by the next. Each block makes a node poll.
@@ -95,8 +95,6 @@ pub struct MempoolView<'a> {
     pub left_out: FeeRate,
     /// Whether deposits wait for a forward. Only a coordinator sets it.
     pub has_deposits: bool,
-    /// A set among theirs that has no connector, or needs a spare one. Only a coordinator sets it.
-    pub awaiting_connector: Option<Epoch>,
 }
 
 impl<'a> MempoolView<'a> {
@@ -130,7 +128,6 @@ impl Mempool {
             missed: 0,
             left_out: FeeRate::ZERO,
             has_deposits: false,
-            awaiting_connector: None,
         };
         let snapshot = empty.with(books, snapshot.payout.as_ref());
         let Some((spends, pending)) = self.spends.as_ref().zip(snapshot.pending) else {

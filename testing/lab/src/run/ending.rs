@@ -331,10 +331,13 @@ impl Player {
     }
 }
 
-/// How many coins at old addresses are worth a short wait. Each handover leaves one connector for the next to sweep, so a run that
+/// How many coins at old addresses are worth a short wait. Each handover leaves one set's connectors for the next to sweep, so a run that
 /// waited for those would never be done. Nor does it wait at an address where a coinbase is `maturing`.
 fn dust(addresses: &[VaultAddress], maturing: &BTreeSet<Epoch>) -> u64 {
-    let old = addresses.iter().filter(|it| it.role == AddressRole::Retired && it.value > oracle::CONNECTOR);
+    let in_connectors = oracle::CONNECTOR.saturating_mul(oracle::CONNECTORS as u64);
+    let has_only_connectors =
+        |it: &VaultAddress| it.value <= in_connectors && it.value.0.is_multiple_of(oracle::CONNECTOR.0);
+    let old = addresses.iter().filter(|it| it.role == AddressRole::Retired && !has_only_connectors(it));
     old.filter(|it| !maturing.contains(&it.epoch)).map(|address| address.coins as u64).sum()
 }
 
@@ -345,7 +348,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_run_waits_for_dust_but_not_for_a_connector_that_has_been_retired() {
+    fn a_run_waits_for_dust_but_not_for_connectors_that_have_been_retired() {
         let holding = |sats| VaultAddress {
             epoch: Epoch::ZERO,
             role: AddressRole::Retired,
@@ -357,6 +360,9 @@ mod tests {
             deadline: BasaltHeight::ZERO,
             sweep_delay: None,
         };
-        assert_eq!([330, 331].map(|sats| dust(&[holding(sats)], &BTreeSet::new())), [0, 1]);
+        assert_eq!(
+            [330, 331, 1_320, 1_650].map(|sats| dust(&[holding(sats)], &BTreeSet::new())),
+            [0, 1, 0, 1]
+        );
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid};
 use books::coins::FORWARDING_SETS;
-use oracle::{Audit, CONNECTOR, Commitment};
+use oracle::{Audit, CONNECTOR, CONNECTORS, Commitment};
 use primitives::{Epoch, Sats};
 
 use super::forwards::mined;
@@ -20,7 +20,7 @@ impl Checker {
 
     /// How many coins lie at addresses before `epoch`, however small, apart from the outputs of the forwards that are `not_due`.
     ///
-    /// The sets that still forward keep one connector each. So does the one that the last handover stopped, or with short epochs there
+    /// The sets that still forward keep their connectors. So does the one that the last handover stopped, or with short epochs there
     /// would never be a moment without one.
     pub(super) fn stranded_coins(
         &self,
@@ -31,13 +31,15 @@ impl Checker {
         let payouts = mined(cluster).filter(|(_, tx)| Commitment::of(tx).is_some());
         let connectors = payouts.flat_map(|(_, tx)| &tx.output).filter(|it| it.value == CONNECTOR.into());
         let holders = BTreeSet::from_iter(connectors.filter_map(|it| self.epoch_of(&it.script_pubkey)));
-        let mut with_connector = BTreeSet::from_iter(holders.into_iter().rev().take(FORWARDING_SETS + 1));
+        let holders = holders.into_iter().rev().take(FORWARDING_SETS + 1);
+        let mut may_stay =
+            BTreeSet::from_iter(holders.flat_map(|it| (0..CONNECTORS).map(move |number| (it, number))));
         let is_stranded = |(outpoint, coin): &(OutPoint, &basalt::Coin)| {
             let Some(address) = self.epoch_of(&coin.output.script_pubkey) else { return false };
             let is_connector = coin.output.value == CONNECTOR.into()
                 && outpoint.vout > 0
                 && cluster.signed().iter().any(|it| it.txid == outpoint.txid)
-                && with_connector.remove(&address);
+                && (0..CONNECTORS).any(|number| may_stay.remove(&(address, number)));
             address < epoch && !is_connector && !not_due.contains_key(&outpoint.txid)
         };
         cluster.ledger().coins().into_iter().filter(is_stranded).count()

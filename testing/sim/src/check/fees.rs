@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint, Transaction};
-use oracle::CONNECTOR;
+use oracle::{CONNECTOR, CONNECTORS};
 use primitives::{Epoch, Sats};
 
 use super::{Checker, Violation};
@@ -75,9 +75,10 @@ impl Checker {
         self.check_forgotten(cluster)
     }
 
-    /// Few runs last until a set loses its connector. So a set that is said to have nothing else at risk is held to that.
+    /// Few runs last until a set loses its connectors. So a set that is said to have nothing else at risk is held to that.
     fn check_at_risk(&self, cluster: &Cluster, at_risk: &[(Epoch, Sats)]) -> Result<(), Violation> {
-        let idle = BTreeMap::from_iter(at_risk.iter().copied().filter(|&(_, value)| value <= CONNECTOR));
+        let in_connectors = CONNECTOR.saturating_mul(CONNECTORS as u64);
+        let idle = BTreeMap::from_iter(at_risk.iter().copied().filter(|&(_, value)| value <= in_connectors));
         if idle.is_empty() || cluster.has_undone_buried_blocks() {
             return Ok(());
         }

@@ -79,7 +79,7 @@ pub enum Violation {
     #[error("{0} is called safe to forget, and its address holds coins")]
     ForgottenWithCoins(Epoch),
     #[error(
-        "{0} is said to have only its connector at risk, and more lies at its address or could be swept there"
+        "{0} is said to have only its connectors at risk, and more lies at its address or could be swept there"
     )]
     UnderstatedRisk(Epoch),
     #[error(

@@ -11,6 +11,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::{OutPoint, TxOut};
+use books::coins::{CONNECTOR, connectors_of_a_set};
 use chain::{BasaltStart, Genesis, GenesisExtensions, Hashrate, Params, Rig};
 use keyfile::whole;
 use primitives::{BasaltHeight, Bech32Key, Key, Millis, Sats, Weight};
@@ -157,7 +158,7 @@ fn describe_reserve(genesis: &Genesis, outputs: &[TxOut]) -> String {
 }
 
 impl Plan {
-    /// The genesis, and the outputs of Basalt's block 0. The baton comes first and holds the vault's money, and then its connector.
+    /// The genesis, and the outputs of Basalt's block 0. The baton comes first and holds the vault's money, and then its connectors.
     fn build(mut self, block_key: Option<Key>) -> anyhow::Result<(Genesis, Vec<TxOut>)> {
         units::check(self.start_ms, self.speed, &self.params)?;
         units::check_shares(&Vec::from_iter(self.rigs.iter().map(|rig| rig.share)))?;
@@ -184,8 +185,8 @@ impl Plan {
         let baton = vault.output(accounts.iter().map(|(_, balance)| balance).sum::<Sats>() + self.reserve.0);
         ensure!(baton.value <= bitcoin::Amount::MAX_MONEY, "the vault would hold more than 21 million BTC");
         ensure!(self.reserve.0 >= baton.script_pubkey.minimal_non_dust().into(), "the reserve is dust");
-        let outputs =
-            [vec![baton, vault.output(books::coins::CONNECTOR)], basalt::faucet::endowment()].concat();
+        let connectors = vec![vault.output(CONNECTOR); connectors_of_a_set(chain::Rules::NEWEST)];
+        let outputs = [vec![baton], connectors, basalt::faucet::endowment()].concat();
         let block = basalt::genesis_block(&outputs);
         let grant = block.coinbase().context("Basalt's block 0 is empty")?.compute_txid();
 
