@@ -13,14 +13,17 @@ use super::scenario::Nodes;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// What to measure [default: everything but `customers` and `burst`].
+    /// What to measure [default: everything but `customers`, `burst` and `inflow`].
     parts: Vec<Part>,
     #[command(flatten)]
     program: Nodes,
+    /// Run the devices and the producers from this `larkspur` of release 0.3.0, under its rules.
+    #[arg(long, value_name = "FILE", conflicts_with = "history")]
+    release_binary: Option<PathBuf>,
     /// Go on from what `larkspur history write` has written, at its speed of 100. The nodes' own build should have written it.
     #[arg(long, value_name = "DIR")]
     history: Option<PathBuf>,
-    /// How many times faster than the wall clock chain time runs [default: 1, but 10 in `payroll` and 25 in `streams` and `seals`].
+    /// How many times faster than the wall clock chain time runs [default: 1, but 10 in `payroll`, 25 in `streams` and `seals`, and 100 in `inflow`].
     #[arg(long, value_name = "X", conflicts_with = "history", value_parser = value_parser!(u32).range(1..=100))]
     speed: Option<u32>,
     /// How many producer processes there are [default: 6, or 24 in `network`].
@@ -66,6 +69,8 @@ enum Part {
     Customers,
     /// A burst of its customers' deposits, through two wipes of its node.
     Burst,
+    /// How quickly such a burst is credited, and what readers and withdrawals meet meanwhile.
+    Inflow,
 }
 
 impl From<Part> for serving::Part {
@@ -80,6 +85,7 @@ impl From<Part> for serving::Part {
             Part::Network => Self::Network,
             Part::Customers => Self::Customers,
             Part::Burst => Self::Burst,
+            Part::Inflow => Self::Inflow,
         }
     }
 }
@@ -89,6 +95,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let trial = Trial {
         binary: std::env::current_exe().context("finding this program")?,
         node_binary: args.program.find(),
+        release_binary: args.release_binary.map(std::path::absolute).transpose()?,
         dir: scratch.path().into(),
         history: args.history.map(std::path::absolute).transpose()?,
         speed: args.speed,
@@ -102,8 +109,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         derivation: Derivation::SHARED,
     };
     let runtime = tokio::runtime::Runtime::new()?;
-    let usual =
-        Part::value_variants().iter().copied().filter(|it| !matches!(it, Part::Customers | Part::Burst));
+    let usual = Part::value_variants()
+        .iter()
+        .copied()
+        .filter(|it| !matches!(it, Part::Customers | Part::Burst | Part::Inflow));
     for part in if args.parts.is_empty() { usual.collect() } else { args.parts } {
         let figures = runtime.block_on(serving::measure(part.into(), &trial));
         scratch.disable_cleanup(figures.is_err());

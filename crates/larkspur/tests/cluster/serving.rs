@@ -18,6 +18,7 @@ async fn measure(part: Part) -> BTreeMap<String, f64> {
     let trial = Trial {
         binary: env!("CARGO_BIN_EXE_larkspur").into(),
         node_binary: None,
+        release_binary: None,
         dir: dir.path().into(),
         history: None,
         speed: Some(if part == Part::Burst { 100 } else { 50 }),

@@ -18,7 +18,7 @@ const LEAST_PAYMENT: u64 = 100_000;
 
 /// The exchange's own books.
 #[derive(Default)]
-struct Ledger {
+pub(super) struct Ledger {
     /// The customer and the amount of each payment that it has yet to credit.
     awaited: BTreeMap<OutPoint, (u32, Sats)>,
     entries: Vec<FeedEntry>,
@@ -67,13 +67,14 @@ pub(super) async fn measure(stage: &mut Stage<'_>) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn basalt_height(stage: &Stage<'_>) -> anyhow::Result<u32> {
+pub(super) async fn basalt_height(stage: &Stage<'_>) -> anyhow::Result<u32> {
     Ok(stage.cluster.basalt().rpc("getblockcount", serde_json::json!([])).await?)
 }
 
 /// The node is wiped before any sighting can be sealed, and again when a third of the deposits are credited.
 async fn take_deposits(stage: &mut Stage<'_>, exchange: &Exchange) -> anyhow::Result<Ledger> {
-    let mut ledger = Ledger { awaited: pay(stage, exchange).await?, ..Ledger::default() };
+    let mut ledger = Ledger::awaiting(pay(stage, exchange).await?);
+    stage.cluster.basalt().resume().await?;
     for left in [ledger.awaited.len() * 2 / 3, 0] {
         stage.cluster.kill(exchange.node)?;
         stage.cluster.wipe(exchange.node)?;
@@ -83,7 +84,11 @@ async fn take_deposits(stage: &mut Stage<'_>, exchange: &Exchange) -> anyhow::Re
     Ok(ledger)
 }
 
-async fn pay(stage: &mut Stage<'_>, exchange: &Exchange) -> anyhow::Result<BTreeMap<OutPoint, (u32, Sats)>> {
+/// All the payments are in one block, and Basalt is left paused.
+pub(super) async fn pay(
+    stage: &mut Stage<'_>,
+    exchange: &Exchange,
+) -> anyhow::Result<BTreeMap<OutPoint, (u32, Sats)>> {
     let draw = |number: u32| {
         (stage.users.random.random_range(1..=exchange.customers), Sats(LEAST_PAYMENT + u64::from(number)))
     };
@@ -99,13 +104,25 @@ async fn pay(stage: &mut Stage<'_>, exchange: &Exchange) -> anyhow::Result<BTree
         paid.extend((0..).zip(payments).map(|(vout, &payment)| (OutPoint::new(txid, vout), payment)));
     }
     basalt.mine(1).await?;
-    basalt.resume().await?;
     Ok(paid)
 }
 
 impl Ledger {
+    pub(super) fn awaiting(awaited: BTreeMap<OutPoint, (u32, Sats)>) -> Self {
+        Self { awaited, ..Self::default() }
+    }
+
+    pub(super) fn credited_payments(&self) -> usize {
+        self.entries.iter().filter(|it| it.kind == FeedEntryKind::Saved).count()
+    }
+
     /// Reads the stream until at most `left` payments are awaited. It fails if there is no new entry for as long as `patience`.
-    async fn follow(&mut self, exchange: &Exchange, left: usize, patience: Duration) -> anyhow::Result<()> {
+    pub(super) async fn follow(
+        &mut self,
+        exchange: &Exchange,
+        left: usize,
+        patience: Duration,
+    ) -> anyhow::Result<()> {
         let mut deadline = tokio::time::Instant::now() + patience;
         let query = FeedQuery { cursor: Some(self.cursor), limit: Some(MAX_PAGE), pending_from: None };
         let opening = answered(|| exchange.client.follow_deposit_feed(exchange.account, query));
@@ -139,7 +156,7 @@ impl Ledger {
     }
 
     /// The whole feed at `node` must be what the exchange has read piece by piece, and must add up to the balance.
-    async fn compare_with(&self, node: &Client, exchange: &Exchange) -> anyhow::Result<()> {
+    pub(super) async fn compare_with(&self, node: &Client, exchange: &Exchange) -> anyhow::Result<()> {
         let (mut query, mut entries) = (FeedQuery { limit: Some(777), ..FeedQuery::default() }, Vec::new());
         let pending = loop {
             let page = answered(|| node.deposit_feed(exchange.account, query)).await?;

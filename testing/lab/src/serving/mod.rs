@@ -10,6 +10,7 @@ mod connection;
 mod costs;
 mod customers;
 mod flood;
+mod inflow;
 mod reads;
 mod seals;
 mod stage;
@@ -33,6 +34,7 @@ pub async fn measure(part: Part, trial: &Trial) -> anyhow::Result<Figures> {
         Part::Seals => seals::measure(&mut stage).await,
         Part::Customers => customers::measure(&mut stage).await,
         Part::Burst => burst::measure(&mut stage).await,
+        Part::Inflow => inflow::measure(&mut stage).await,
         Part::Network => costs::measure(&mut stage).await,
     }?;
     stage.end()

@@ -54,11 +54,7 @@ pub(super) async fn measure(stage: &mut Stage<'_>) -> anyhow::Result<()> {
     for (name, spells) in
         [("signing_wait_quiet", quiet), ("signing_wait_flooded", flooded), ("signing_wait_asked", asked)]
     {
-        let within = waits.iter().filter(|(from, _)| spells.iter().any(|spell| spell.contains(from)));
-        let waits = Vec::from_iter(within.map(|(from, to)| to.since(*from).0 as i64));
-        let blocks = waits.len() as f64;
-        let Percentiles { p50, max, .. } = Percentiles::of(waits).context("no withdrawal was saved")?;
-        stage.report(name, [("blocks", blocks), ("p50_ms", p50 as f64), ("max_ms", max as f64)]);
+        report_waits(stage, name, &waits, &spells)?;
     }
     stage.report(
         "flooded_device",
@@ -68,6 +64,21 @@ pub(super) async fn measure(stage: &mut Stage<'_>) -> anyhow::Result<()> {
             ("still_leads", u8::from(leads).into()),
         ],
     );
+    Ok(())
+}
+
+/// Reports those of the `waits` that began in one of the `spells`.
+pub(super) fn report_waits(
+    stage: &mut Stage<'_>,
+    name: &str,
+    waits: &BTreeSet<(Millis, Millis)>,
+    spells: &[Range<Millis>],
+) -> anyhow::Result<()> {
+    let within = waits.iter().filter(|(from, _)| spells.iter().any(|spell| spell.contains(from)));
+    let waits = Vec::from_iter(within.map(|(from, to)| to.since(*from).0 as i64));
+    let blocks = waits.len() as f64;
+    let Percentiles { p50, max, .. } = Percentiles::of(waits).context("no withdrawal was saved")?;
+    stage.report(name, [("blocks", blocks), ("p50_ms", p50 as f64), ("max_ms", max as f64)]);
     Ok(())
 }
 
@@ -93,7 +104,7 @@ async fn spell(stage: &mut Stage<'_>) -> anyhow::Result<Range<Millis>> {
 }
 
 /// For each saved block of `orders`: when it reached depth 12, and when Basalt accepted its payout.
-async fn signing_waits(
+pub(super) async fn signing_waits(
     stage: &mut Stage<'_>,
     orders: &[Order],
 ) -> anyhow::Result<BTreeSet<(Millis, Millis)>> {

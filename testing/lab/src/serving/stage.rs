@@ -51,7 +51,7 @@ impl<'a> Stage<'a> {
         let options = Options {
             binary: trial.binary.clone(),
             node_binary: trial.node_binary.clone(),
-            release_binary: None,
+            release_binary: trial.release_binary.clone(),
             dir: trial.dir.clone(),
             nodes: trial.nodes.unwrap_or(part.nodes()),
             speed: trial.history.as_ref().map_or(trial.speed.unwrap_or(part.speed()), |_| Size::SPEED),
@@ -60,6 +60,7 @@ impl<'a> Stage<'a> {
             derivation: trial.derivation,
         };
         let (mut scenario, past) = (size.scenario(), trial.history.as_deref().map(Past));
+        scenario.from_release = trial.release_binary.is_some();
         if past.is_none() {
             scenario.events.extend((0..accounts).map(funding));
         }

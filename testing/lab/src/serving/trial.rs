@@ -29,6 +29,8 @@ pub enum Part {
     Customers,
     /// A burst of its customers' deposits, through two wipes of its node.
     Burst,
+    /// How quickly such a burst is credited, and what readers and withdrawals meet meanwhile.
+    Inflow,
 }
 
 impl Part {
@@ -39,6 +41,7 @@ impl Part {
             Self::Payroll => 10,
             Self::Streams | Self::Seals | Self::Customers => 25,
             Self::Burst => 50,
+            Self::Inflow => 100,
         }
     }
 
@@ -54,6 +57,8 @@ pub struct Trial {
     pub binary: PathBuf,
     /// Another program, for the nodes alone.
     pub node_binary: Option<NodeBinary>,
+    /// The `larkspur` of the last release, if the devices and the producers are to run that, under its rules.
+    pub release_binary: Option<PathBuf>,
     /// Where the processes keep their files.
     pub dir: PathBuf,
     /// A [written history](crate::history::write) to go on from. It fixes the speed and the accounts.
