@@ -641,6 +641,13 @@ impl Books {
         self.holdings().map(|(address, _)| self.addresses.place(address) as usize)
     }
 
+    /// The places of those that forward without a connector, since the baton has skipped them.
+    pub fn places_for_joint_forwards(&self) -> impl Iterator<Item = usize> {
+        let (connected, newest) = (BTreeSet::from_iter(self.connected_places()), self.newest_places());
+        let oldest = connected.iter().copied().fold(*newest.start(), usize::min);
+        (oldest..*newest.end()).filter(move |place| !connected.contains(place) && self.may_forward_at(*place))
+    }
+
     /// The places of the newest addresses. Each is forwarded, by a joint forward if it has no connector.
     ///
     /// That goes for a skipped address too. It may have been given out before a reorg undid the handover to it.

@@ -167,6 +167,10 @@ impl VaultHistory {
         transaction.input.first().is_some_and(|input| input.previous_output == self.baton)
     }
 
+    fn follows_baton(&self, txid: Txid, vout: usize) -> bool {
+        txid == self.baton.txid && (1..=CONNECTORS).contains(&vout.saturating_sub(self.baton.vout as usize))
+    }
+
     /// The coins that the vault holds at the end.
     pub fn unspent(&self) -> impl Iterator<Item = &Coin> + Clone {
         self.coins.values().filter(|coin| coin.spent_by.is_none())
@@ -323,8 +327,7 @@ impl VaultHistory {
                 baton_then,
                 is_fee_output,
                 is_from_signers: taken.is_some(),
-                is_beside_first_baton: txid == self.baton.txid
-                    && (1..=CONNECTORS).contains(&vout.saturating_sub(self.baton.vout as usize)),
+                is_beside_first_baton: self.follows_baton(txid, vout),
             };
             self.coins.insert(OutPoint::new(txid, vout as u32), coin);
             kept += value;

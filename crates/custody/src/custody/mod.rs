@@ -602,7 +602,7 @@ impl Custody {
         self.alarm.is_none() && self.alarm().is_some()
     }
 
-    /// The sets that may be asked to sign: the one in office, and those whose addresses have coins. Some may come twice.
+    /// The sets that may be asked to sign: the one in office, and those that have coins or forward. Some may come twice.
     pub fn signing_sets<'a>(&'a self, chain: &'a Chain) -> impl Iterator<Item = &'a vault::SignerSet> {
         signing_sets(chain, self.follower.books())
     }

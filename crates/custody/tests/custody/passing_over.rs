@@ -248,15 +248,12 @@ fn a_deposit_to_their_address_repays_no_advance_unless_they_turn_out_to_have_tak
     assert!(before > Sats::ZERO && bench.witness().reserve().loss(&bench.chain) == Sats::ZERO);
 }
 
-/// Anyone gets them a connector, by announcing a payment to one of their deposit addresses.
+/// Under the rules of release 0.3.0, any device gets them a connector.
 #[test]
 fn nor_does_a_gift_there_pass_for_a_top_up() {
     let (mut bench, lapsed, _) = with_a_lapsed_election();
-    let (account, amount) = (chain::testing::account(1).key(), Sats(50_000));
-    let outpoint = bench.send(&[lapsed.deposit_address(account, LIMIT).output(amount)]);
-    bench.mine(1);
-    let deposit = Deposit { outpoint, amount, account, max_fee: LIMIT, customer: None };
-    bench.tell_all(|| Event::Announced(STRANGER, vec![Announcement { epoch: Epoch(1), deposit }]));
+    let terms = PayoutTerms { connector_for: Some(Epoch(1)), ..bench.payout_terms() };
+    bench.ledger.mine_privately([bench.signed_for(Terms::Payout(terms)).unwrap()]);
     bench.mine_slowly(2);
     assert!(
         bench
@@ -273,6 +270,21 @@ fn nor_does_a_gift_there_pass_for_a_top_up() {
     bench.mine(2 * BURIED_DEPTH);
     let recovery = bench.witness().recovery().unwrap();
     assert_eq!((recovery.awaits, recovery.deficit), (custody::Awaits::TopUp, before));
+}
+
+#[test]
+fn a_payment_to_one_of_their_deposit_addresses_comes_in_by_a_joint_forward() {
+    let (mut bench, lapsed, _) = with_a_lapsed_election();
+    bench.unsweepable = None;
+    let (account, amount) = (chain::testing::account(1).key(), Sats(50_000));
+    let outpoint = bench.send(&[lapsed.deposit_address(account, LIMIT).output(amount)]);
+    bench.mine(1);
+    let deposit = Deposit { outpoint, amount, account, max_fee: LIMIT, customer: None };
+    bench.tell_all(|| Event::Announced(STRANGER, vec![Announcement { epoch: Epoch(1), deposit }]));
+    crate::forwarding::mine(&mut bench, 2);
+
+    assert!(bench.ledger.coin(&outpoint).is_none());
+    assert!(bench.witness().signing_sets(&bench.chain).any(|it| it.epoch() == Epoch(1)));
 }
 
 #[test]

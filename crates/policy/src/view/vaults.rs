@@ -255,10 +255,11 @@ fn needed_sets<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a 
     current.next().into_iter().chain(current.rev()).chain(retired_sets(chain, books))
 }
 
-/// The sets that may be asked to sign: the baton's, later ones that have taken office, and those that hold coins.
+/// The sets that may be asked to sign: the baton's, later ones that have taken office, and those that hold coins or forward.
 pub fn signing_sets<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a SignerSet> {
-    let with_coins = books.places_with_coins().filter_map(|place| set_at(chain, place));
-    current_sets(chain, books).filter(|set| chain.office_of(set.epoch()).is_some()).chain(with_coins)
+    let in_use = books.places_with_coins().chain(books.places_for_joint_forwards());
+    let in_use = in_use.filter_map(|place| set_at(chain, place));
+    current_sets(chain, books).filter(|set| chain.office_of(set.epoch()).is_some()).chain(in_use)
 }
 
 /// The set that has the mined baton, and those that the next handover names. There is none while the chain lags behind the books.
