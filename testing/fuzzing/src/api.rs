@@ -122,7 +122,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
     let (key, file) = (home.join("key"), home.join("genesis.json"));
     keyfile::write(&key, std::slice::from_ref(secret)).expect("the key is written");
     let machine_memory = Some(home.join("memory"));
-    node::Memory::simulated(machine_memory.clone()).mark_unused(secret.key()).expect("the mark is written");
+    node::Memory::simulated(machine_memory.clone()).mark_unused(secret).expect("the mark is written");
     std::fs::write(&file, json!(genesis).to_string()).expect("the genesis file is written");
     let rig = RigConfig { index: 0, target: secret.key(), hashrate: None };
     Config {

@@ -22,7 +22,7 @@ pub(crate) fn generate(Args { file, output }: Args) -> anyhow::Result<ExitCode> 
     let written = keyfile::write(&file, std::slice::from_ref(&secret)).map_err(anyhow::Error::from);
     if written.is_ok() {
         // Only a device of a new network needs the mark, and one that lacks it tells its operator what to do.
-        _ = node::Memory::default().mark_unused(secret.key());
+        _ = node::Memory::default().mark_unused(&secret);
     }
     output.finish(written.and_then(|()| show(&file, output)))
 }

@@ -197,11 +197,11 @@ mod tests {
         let held = Anchor::open(&memory, NETWORK, &[KEY]).unwrap();
         // So it looks while a node is making it, and while that node is paused.
         backdate(&path, 3_601);
-        memory.mark_unused(Key([2; 32])).unwrap();
+        memory.clear_expired().unwrap();
         assert!(path.exists());
 
         drop(held);
-        memory.mark_unused(Key([3; 32])).unwrap();
+        memory.clear_expired().unwrap();
         assert!(!path.exists());
     }
 
@@ -273,7 +273,7 @@ mod tests {
             drop(signer);
 
             backdate(&memory.anchor_of(KEY, network.id()), age);
-            memory.mark_unused(Key([3; 32])).unwrap();
+            memory.clear_expired().unwrap();
             assert!(start_with_an_empty_disk(keys).is_paused());
         }
     }

@@ -1,7 +1,4 @@
-//! The part of a machine that outlasts a process and not a boot, and the founding marks in it.
-//!
-//! A *founding mark* shows that a key has never signed as a device. An empty data directory cannot show that, since a lost one looks the
-//! same, and nor can any file that a backup brings back. So `larkspur keygen` leaves the mark here, and a device deletes it before it first signs.
+//! The part of a machine that outlasts a process and not a boot. It holds the anchors and the founding marks.
 
 use std::fs::{self, File};
 use std::io;
@@ -13,8 +10,9 @@ use rustix::fs::OFlags;
 use rustix::time::{ClockId, clock_gettime};
 use signer::{Medium, only_pauses};
 
+use super::founding::MARK_SECONDS;
 use super::slots::Slots;
-use crate::{Config, Error};
+use crate::Config;
 
 /// It is the same for every user and every way of starting a node. With two places, a key could find an anchor in one that it had
 /// left behind for the other.
@@ -23,9 +21,8 @@ const DIRECTORY: &str = "/dev/shm";
 /// An anchor that no process has held for this long no longer counts, since its key may have been used elsewhere meanwhile.
 const ANCHOR_SECONDS: i64 = 3_600;
 
-/// Founders make their keys, agree on a genesis file and start, which takes them days. A false mark does far less harm than a false anchor,
-/// since it makes a device warm only while it can find no seal and no payout.
-const MARK_SECONDS: i64 = 30 * 24 * 3_600;
+/// The start of each file says when it was last held.
+pub(super) const HELD_BYTES: usize = 40;
 
 /// Where a machine keeps its anchors and its founding marks.
 #[derive(Clone, Debug, Default)]
@@ -54,9 +51,8 @@ impl Memory {
         Self::default()
     }
 
-    /// Marks a key that has just been made. Most keys are no device's, so it also deletes this user's marks and anchors that have expired.
-    pub fn mark_unused(&self, key: Key) -> io::Result<()> {
-        touch(&self.open(&self.mark_of(key), true)?)?;
+    /// Deletes this user's marks and anchors that have expired.
+    pub(super) fn clear_expired(&self) -> io::Result<()> {
         for entry in fs::read_dir(self.directory())?.flatten() {
             let has_our_name = entry.file_name().to_str().is_some_and(|it| {
                 it.starts_with("larkspur-")
@@ -65,8 +61,8 @@ impl Memory {
             let is_anchor = entry.path().extension().is_some_and(|it| it == "anchor");
             // An empty one is being made, and a locked one is a running node's, whatever time it shows.
             if has_our_name
-                && let Ok(file) = self.open(&entry.path(), false)
-                && file.metadata().is_ok_and(|it| it.len() > 0)
+                && let Ok(file) = self.open_as_found(&entry.path(), false)
+                && file.metadata().is_ok_and(|it| is_ours(&it) && it.len() > 0)
                 && !was_held_within(&file, if is_anchor { ANCHOR_SECONDS } else { MARK_SECONDS })
                 && file.try_lock().is_ok()
                 && !(is_anchor && holds_a_pause(&file))
@@ -77,16 +73,11 @@ impl Memory {
         Ok(())
     }
 
-    /// Whether the key has a mark that this user has made in this boot, within the last 30 days.
-    fn is_unused(&self, key: Key) -> bool {
-        self.open(&self.mark_of(key), false).is_ok_and(|file| was_held_within(&file, MARK_SECONDS))
-    }
-
     pub(super) fn anchor_of(&self, key: Key, network: primitives::GenesisHash) -> PathBuf {
         self.path(key, &format!("{network}.anchor"))
     }
 
-    fn mark_of(&self, key: Key) -> PathBuf {
+    pub(super) fn mark_of(&self, key: Key) -> PathBuf {
         self.path(key, "founding")
     }
 
@@ -100,6 +91,16 @@ impl Memory {
 
     /// Any user can make a file in that directory, so one counts only if nobody else can have written it.
     pub(super) fn open(&self, path: &Path, create: bool) -> io::Result<File> {
+        let file = self.open_as_found(path, create)?;
+        let found = file.metadata()?;
+        if !is_ours(&found) || found.mode() & 0o077 != 0 {
+            return Err(not_private());
+        }
+        Ok(file)
+    }
+
+    /// Opens a plain file in memory, whoever may have written it.
+    pub(super) fn open_as_found(&self, path: &Path, create: bool) -> io::Result<File> {
         self.stand_in.iter().try_for_each(fs::create_dir_all)?;
         let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
         let file = File::options()
@@ -111,8 +112,8 @@ impl Memory {
             .custom_flags(flags)
             .open(path)?;
         let found = file.metadata()?;
-        if !found.is_file() || !is_ours(&found) || found.mode() & 0o077 != 0 || found.nlink() != 1 {
-            return Err(io::Error::other("it is not a private file of the user that runs this node"));
+        if !found.is_file() || found.nlink() != 1 {
+            return Err(not_private());
         }
         if self.stand_in.is_none() && !is_in_memory(&file)? {
             return Err(io::Error::other("its file system is not tmpfs, so a backup could bring it back"));
@@ -121,28 +122,8 @@ impl Memory {
     }
 }
 
-/// The founding marks that a node has yet to delete.
-pub(crate) struct FoundingMarks {
-    memory: Memory,
-    keys: Vec<Key>,
-}
-
-impl FoundingMarks {
-    pub(crate) fn of(memory: Memory, keys: Vec<Key>) -> Self {
-        Self { memory, keys }
-    }
-
-    /// Whether none of the keys has ever signed as a device.
-    pub(crate) fn are_whole(&self) -> bool {
-        self.keys.iter().all(|&key| self.memory.is_unused(key))
-    }
-
-    pub(crate) fn delete(&mut self) -> Result<(), Error> {
-        self.keys.drain(..).try_for_each(|key| {
-            let mark = self.memory.mark_of(key);
-            delete(&mark).map_err(|error| Error::FoundingMark(mark, error))
-        })
-    }
+fn not_private() -> io::Error {
+    io::Error::other("it is not a private file of the user that runs this node")
 }
 
 /// A pause lasts longer than an anchor counts.
@@ -151,8 +132,8 @@ fn holds_a_pause(anchor: &File) -> bool {
     !only_pauses(value.as_deref()).is_empty()
 }
 
-/// Deletes a file even if it could not be read. Another user's never counts, and is left alone.
-fn delete(path: &Path) -> io::Result<()> {
+/// Deletes a file even if it could not be read. Another user's is left alone.
+pub(super) fn delete(path: &Path) -> io::Result<()> {
     match fs::symlink_metadata(path).and_then(|it| if is_ours(&it) { fs::remove_file(path) } else { Ok(()) })
     {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -160,7 +141,7 @@ fn delete(path: &Path) -> io::Result<()> {
     }
 }
 
-fn is_ours(file: &fs::Metadata) -> bool {
+pub(super) fn is_ours(file: &fs::Metadata) -> bool {
     file.uid() == rustix::process::geteuid().as_raw()
 }
 
@@ -189,12 +170,16 @@ pub(super) fn is_fresh(anchor: &File) -> bool {
     was_held_within(anchor, ANCHOR_SECONDS)
 }
 
+/// The boot in which it was last held, and that boot's age then.
+pub(super) fn held_at(file: &File) -> io::Result<(primitives::Digest, i64)> {
+    let mut bytes = [0; HELD_BYTES];
+    file.read_exact_at(&mut bytes, 0)?;
+    borsh::from_slice(&bytes)
+}
+
 /// Whether it was last held in this boot, and at most `seconds` ago.
-fn was_held_within(file: &File, seconds: i64) -> bool {
-    let mut bytes = [0; 40];
-    let held = file
-        .read_exact_at(&mut bytes, 0)
-        .and_then(|()| borsh::from_slice::<(primitives::Digest, i64)>(&bytes));
+pub(super) fn was_held_within(file: &File, seconds: i64) -> bool {
+    let held = held_at(file);
     // The clock is read last, or a file that was touched meanwhile would seem to come from the future.
     let (this_boot, now) = boot();
     held.is_ok_and(|(boot, at)| boot == this_boot && (now - seconds..=now).contains(&at))
@@ -205,35 +190,4 @@ fn was_held_within(file: &File, seconds: i64) -> bool {
 pub(super) fn backdate(path: &Path, seconds: i64) {
     let (file, (boot, now)) = (File::options().write(true).open(path).unwrap(), boot());
     file.write_all_at(&borsh::to_vec(&(boot, now - seconds)).unwrap(), 0).unwrap();
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_founding_mark_counts_for_its_own_key_until_it_is_deleted_or_thirty_days_old() {
-        let directory = tempfile::tempdir().unwrap();
-        let (memory, key) = (Memory::simulated(Some(directory.path().into())), Key([1; 32]));
-        memory.mark_unused(key).unwrap();
-        assert!(memory.is_unused(key) && !memory.is_unused(Key([2; 32])));
-        delete(&memory.mark_of(key)).unwrap();
-        assert!(!memory.is_unused(key));
-
-        memory.mark_unused(key).unwrap();
-        backdate(&memory.mark_of(key), 29 * 24 * 3_600);
-        memory.mark_unused(Key([3; 32])).unwrap();
-        assert!(memory.is_unused(key));
-        backdate(&memory.mark_of(key), 30 * 24 * 3_600 + 1);
-        assert!(!memory.is_unused(key));
-    }
-
-    #[test]
-    fn a_mark_that_comes_back_from_a_backup_of_another_boot_does_not_count() {
-        let directory = tempfile::tempdir().unwrap();
-        let (memory, key) = (Memory::simulated(Some(directory.path().into())), Key([1; 32]));
-        memory.mark_unused(key).unwrap();
-        memory.open(&memory.mark_of(key), false).unwrap().write_all_at(&[7; 32], 0).unwrap();
-        assert!(!memory.is_unused(key));
-    }
 }

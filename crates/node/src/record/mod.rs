@@ -2,6 +2,7 @@
 
 mod anchor;
 mod claim;
+mod founding;
 mod memory;
 mod slots;
 mod stopped;
@@ -16,7 +17,7 @@ use signer::{Medium, Storage, only_pauses};
 use store::StoreError;
 
 use self::anchor::{Anchor, AnchorError, NoAnchor};
-pub(crate) use self::memory::FoundingMarks;
+pub(crate) use self::founding::FoundingMarks;
 pub use self::memory::Memory;
 use self::slots::{Remains, Slots};
 pub use self::stopped::StoppedSigner;

@@ -262,8 +262,7 @@ fn write_keys(file: &Path, keys: &[SecretKey], testing: bool) -> anyhow::Result<
     } else if file.ends_with(SIGNING_FILE)
         && let [secret] = keys
     {
-        node::Memory::simulated(testing.then(|| file.with_file_name(MEMORY_DIR)))
-            .mark_unused(secret.key())?;
+        node::Memory::simulated(testing.then(|| file.with_file_name(MEMORY_DIR))).mark_unused(secret)?;
     }
     Ok(keyfile::write(file, keys)?)
 }
