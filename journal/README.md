@@ -76,6 +76,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [checking-headers](checking-headers.md): signed Basalt blocks, and why the books check a branch before they leave their own.
 - [attacking-the-headers](attacking-the-headers.md): an independent test of the header checks, and why a winner is remembered by its work.
 - [anchor](anchor.md): a device that cannot be misled by its disk.
+- [founding](founding.md): a mark that a service can use, and why no rule founds a network after every machine has rebooted.
+- [needs](needs.md): one test of readiness, and the answers that need no seal.
 - [override-names-a-block](override-names-a-block.md): why a hash alone does not make the override safe, and what does.
 - [members-vouch](members-vouch.md): the rule by which rebooted devices will go on with no operator, and the model that refuted its first design.
 - [catching-up](catching-up.md): when a node may vote, sign and answer.
@@ -459,7 +461,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [deleted-anchor-frees-the-key](bug-deleted-anchor-frees-the-key.md): deleting a running device's anchor let a second process take its key.
 - [survivors-deny-a-seating](bug-survivors-deny-a-seating.md): the survivors of an emergency denied a change of office; an undone settlement stays open.
 - [minority-ignores-the-others](bug-minority-ignores-the-others.md): two devices of four denied what the other two were telling them; a split stays open.
-- [silence-in-the-middle-of-a-seal](bug-silence-in-the-middle-of-a-seal.md): open: a quorum that is lost in the middle of a seal silences every route.
+- [silence-in-the-middle-of-a-seal](bug-silence-in-the-middle-of-a-seal.md): a quorum that was lost in the middle of a seal silenced every route, and the first cure was undone.
 - [founders-ignore-votes](bug-founders-ignore-votes.md): restored founders made a second first seal, and are now shown their own votes.
 - [unsafe-default-settings](bug-unsafe-default-settings.md): proof of work, the login at Core, plain HTTP, and keys in the node.
 - [hacked-node-poses-as-a-device](bug-hacked-node-poses-as-a-device.md): a hacked node could speak for any device, and a restart revoked no hot key.

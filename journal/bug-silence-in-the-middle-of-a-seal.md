@@ -34,3 +34,7 @@ Two wrong answers are worse than a refusal, which is also what promise 187 descr
 
 We let a roll call count every word whose lock is on the node's best chain. `nodes_answer_although_the_quorum_has_died_in_the_middle_of_a_seal` then passed, and `no_node_answers_without_a_seal_that_only_the_silent_devices_have` failed with "it denies a seal".
 Any rule acts alike in both, so no answer that depends on that seal can be given. The first story is expected to fail. Answers that do not depend on it are possible, but promise 187 says that every node refuses.
+
+## Later
+
+Nodes now [answer what is final](needs.md#answers-while-a-seal-is-open).

@@ -80,6 +80,8 @@ pub struct Standing {
     pub(crate) on_larkspur: Result<(), Unready>,
     pub(crate) on_both_chains: Result<(), Unready>,
     pub(crate) has_lease: bool,
+    /// It has one, or lacks one only because a seal is undecided.
+    pub(crate) hears_devices: bool,
     pub(crate) is_seating_undecided: bool,
     pub(crate) may_have_missed_an_office: bool,
     pub(crate) has_read_deposits: bool,
@@ -206,6 +208,7 @@ impl Standing {
             Proof::Lease => self.has_lease,
             // A Basalt server that comes back ends the lease, since it may have an old disk.
             Proof::Sealed if needs.scope == Scope::BothChains && !self.has_lease => false,
+            Proof::OnBestChain if needs.scope == Scope::BothChains && !self.hears_devices => false,
             _ => proof == needs.proof && covered >= needs.scope.max(Scope::Larkspur),
         }
     }

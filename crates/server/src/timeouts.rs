@@ -32,7 +32,7 @@ pub(crate) const MAX_LONG_POLL: Duration = Duration::from_secs(30);
 /// well within this time, so after it the client should try another node.
 pub(crate) const MONOTONIC_READ: Duration = Duration::from_secs(1);
 
-/// How long a request's answer waits for the roll call that all readers share, before the node also tries one that allows open locks.
+/// How long an answer waits for the roll call that all readers share, before the node also tries one that allows open locks.
 pub(crate) const SHARED_ROLL_CALL: Duration = Duration::from_millis(100);
 
 /// How long an announced deposit waits for the node to read the block that Basalt has just shown as its tip.

@@ -169,7 +169,11 @@ impl Wallet {
 }
 
 /// A number in the queue is easily taken for a nonce, so a stranger's withdrawal is shown only by its id.
-fn own_if_numbered(status: RequestStatus, name: Name, account: Option<Key>) -> anyhow::Result<RequestStatus> {
+pub(super) fn own_if_numbered(
+    status: RequestStatus,
+    name: Name,
+    account: Option<Key>,
+) -> anyhow::Result<RequestStatus> {
     match (name, &status.withdrawal, account) {
         (Name::Seq(seq), Some(withdrawal), Some(account)) if withdrawal.account != account => {
             let owner = Bech32Key(withdrawal.account);

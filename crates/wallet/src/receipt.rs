@@ -3,15 +3,16 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use api::{MAX_PAGE, PageQuery};
+use api::{MAX_PAGE, PageQuery, State};
 use audit::{Borsh, Proven, RECEIPT_VERSION, Raw, Receipt, Unproven};
 use bitcoin::BlockHash;
 use chain::{Body, Header, Reference};
-use primitives::{Bech32Key, Height, text};
+use primitives::{Bech32Key, Height, RequestId, text};
 use serde_json::json;
 
+use super::follow::own_if_numbered;
 use super::names::{self, Name};
-use super::walk::{Walker, found};
+use super::walk::{Walker, found, waypoints};
 use super::{Wallet, files, with_retries};
 use crate::amount::Amount;
 use crate::files::read_genesis;
@@ -51,9 +52,21 @@ impl Wallet {
         files::refuse_to_replace(&out)?;
         let name = match id {
             Some(name) => name,
-            None => Name::Id(self.id_of(&reference.unwrap_or_default()).await?),
+            None => Name::Id(self.payment_with(&reference.unwrap_or_default()).await?),
         };
-        let status = self.look(name, None).await?;
+        let (status, node) = match self.look(name, None).await {
+            Ok(status) => (status, self.node.clone()),
+            Err(refusal) => {
+                // A receipt is checked against the user's own Basalt server, so a node that may be behind cannot make a false one.
+                let node = self.node.even_if_behind();
+                let found = match name {
+                    Name::Id(id) => node.request(id).await,
+                    Name::Seq(seq) => node.withdrawal(seq).await,
+                };
+                let paid = found.ok().flatten().filter(|it| it.state == State::Paid).ok_or(refusal)?;
+                (own_if_numbered(paid, name, self.account()?)?, node)
+            }
+        };
         let payment = status.withdrawal.as_ref().and_then(|it| it.payment);
         let (Some(height), Some(paid_at)) = (status.height, payment.and_then(|it| it.basalt_height)) else {
             let problem = format!(
@@ -78,7 +91,7 @@ impl Wallet {
         }
 
         let (start, founding) = found(&genesis, &basalt).await?;
-        let waypoints = self.waypoints(start.height()).await?;
+        let waypoints = waypoints(&node, start.height()).await?;
         let mut walker =
             Walker::new(&basalt, start, genesis.basalt.block, genesis.extensions.basalt_proof()).await?;
         for height in waypoints.into_iter().filter(|&height| height < paid_at).chain([paid_at]) {
@@ -107,6 +120,14 @@ impl Wallet {
         let proven = receipt.check(&genesis, trusted).map_err(disagreement)?;
         files::write_new(&out, &receipt)?;
         self.show_proven(&proven, ("wrote", out.display().to_string()))
+    }
+
+    /// A node can name a saved payment even while it cannot show the account.
+    async fn payment_with(&self, reference: &Reference) -> anyhow::Result<RequestId> {
+        match self.request_with(self.owner()?, reference).await? {
+            Some(request) if request.action.is_payment() => Ok(request.id()),
+            _ => self.id_of(reference).await,
+        }
     }
 
     /// The body of the block at `first`, and the headers from there to `last`.

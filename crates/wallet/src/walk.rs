@@ -41,6 +41,14 @@ struct Checkpoint {
     proof: Proof,
 }
 
+pub(super) async fn waypoints(node: &api::Client, after: BasaltHeight) -> anyhow::Result<Vec<BasaltHeight>> {
+    let (mut heights, mut pages) = (Vec::new(), Pages::starting_at(Some(after.0.into())));
+    while let Some(page) = pages.next(async |from| node.waypoints(from.unwrap_or_default()).await).await? {
+        heights.extend(page.iter().map(|it| it.basalt_height));
+    }
+    Ok(heights)
+}
+
 impl Wallet {
     /// The file that `--genesis` names, once the node has been found to be on its network.
     pub(super) async fn trusted_genesis(&self) -> anyhow::Result<Option<Genesis>> {
@@ -53,16 +61,6 @@ impl Wallet {
             );
         }
         Ok(Some(genesis))
-    }
-
-    pub(super) async fn waypoints(&self, after: BasaltHeight) -> anyhow::Result<Vec<BasaltHeight>> {
-        let (mut heights, mut pages) = (Vec::new(), Pages::starting_at(Some(after.0.into())));
-        while let Some(page) =
-            pages.next(async |from| self.node.waypoints(from.unwrap_or_default()).await).await?
-        {
-            heights.extend(page.iter().map(|it| it.basalt_height));
-        }
-        Ok(heights)
     }
 
     /// Given `--genesis`, now or earlier, fails unless the user's own Basalt server shows `vault` as the address of a set that forwards deposits.
@@ -118,7 +116,7 @@ impl Wallet {
             }
             (None, None) => return Err(unfit().into()),
         };
-        let (waypoints, tip) = (self.waypoints(start.height()).await?, basalt.height().await?);
+        let (waypoints, tip) = (waypoints(&self.node, start.height()).await?, basalt.height().await?);
         let mut walker = Walker::new(&basalt, start, block, proof).await?;
         for height in waypoints.into_iter().filter(|&height| height <= tip) {
             walker.go_to(height).await?;

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from basalt_format import commitment_of, read_tx
 from cluster import EPOCH_BLOCKS
 from cluster import is_saved
-from stage import exercises, stops_payments, until
+from stage import Stage, exercises, stops_payments, until
 
 from .basalt import bury
 from .links import withdraw_at
@@ -23,7 +23,19 @@ def no_quorum(stage):
         time.sleep(6)
         saved = stage.count("saved") - before
         cluster.note("no_quorum", saved == 0, f"{saved} withdrawals were saved without a quorum of {layer}")
+        expect_final_answers(stage, "/blocks?limit=1", *(["/withdrawals/0"] if before else []))
         stage.calm("no " + layer)
+
+
+def expect_final_answers(stage: Stage, *paths: str) -> None:
+    """A follower must still show these, although no seal is made and one may be undecided."""
+    cluster = stage.cluster
+    for path in paths:
+        cluster.note("final_answered", is_shown(stage, path), f"no follower shows {path} without a quorum: {stage.explain(cluster.followers)}")
+
+
+def is_shown(stage: Stage, path: str) -> bool:
+    return bool(until(20, lambda: any(stage.cluster.get(node, path, timeout=5) for node in stage.up(stage.cluster.followers))))
 
 
 @stops_payments

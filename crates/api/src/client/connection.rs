@@ -125,7 +125,7 @@ impl Client {
         &self.url
     }
 
-    /// A client whose lists of blocks and seals show the node's own chain, although it may be out of touch with the devices.
+    /// A client that gets blocks, seals and saved withdrawals as the node has them, although it may be out of touch with the devices.
     pub fn even_if_behind(&self) -> Self {
         Self { behind: BehindQuery { even_if_behind: Some(true) }, ..self.clone() }
     }

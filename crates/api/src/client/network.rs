@@ -124,7 +124,7 @@ impl Client {
 
     /// The Basalt blocks to read in a walk of the baton that has got to the height `from`.
     pub async fn waypoints(&self, from: u64) -> Result<Page<Waypoint>> {
-        self.json(self.get("vault/waypoints").query(&PageQuery::starting_at(from))).await
+        self.json(self.get("vault/waypoints").query(&PageQuery::starting_at(from)).query(&self.behind)).await
     }
 
     /// The UTXOs at one epoch's address.

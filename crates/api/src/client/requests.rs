@@ -31,7 +31,7 @@ impl Client {
 
     /// Where a request is, if the node knows it. One that it does not know may be waiting at another node.
     pub async fn request(&self, id: RequestId) -> Result<Option<RequestStatus>> {
-        optional(self.json(self.get(&format!("requests/{id}"))).await)
+        optional(self.json(self.get(&format!("requests/{id}")).query(&self.behind)).await)
     }
 
     /// Where up to [`MAX_PAGE`](crate::MAX_PAGE) requests are, in the order asked.
@@ -46,7 +46,7 @@ impl Client {
 
     /// The withdrawal at one place in the queue, if the queue is that long.
     pub async fn withdrawal(&self, seq: Seq) -> Result<Option<RequestStatus>> {
-        optional(self.json(self.get(&format!("withdrawals/{}", seq.0))).await)
+        optional(self.json(self.get(&format!("withdrawals/{}", seq.0)).query(&self.behind)).await)
     }
 
     /// The queue, by `seq`.

@@ -1,4 +1,4 @@
-//! Every route of the OpenAPI document says `not_ready` at a node that is not, unless it is listed here.
+//! Every route of the OpenAPI document says `not_ready` at a node that is not, unless it is listed here. The examples name nothing final.
 
 use api::{Encoded, PageQuery, Status, SyncState};
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
@@ -28,7 +28,7 @@ async fn examples(network: &Network) -> Value {
     let block = Encoded::of(&blocks.items[0]);
     json!({
         "key": account, "id": hash, "txid": hash, "seq": "0", "epoch": "0", "first": "1", "last": "2", "amount": "100000",
-        "addresses": "1", "count": "1", "reference": "order-1", "address": api::address_of(&taproot(network)),
+        "from": "1000000", "addresses": "1", "count": "1", "reference": "order-1", "address": api::address_of(&taproot(network)),
         "post /v1/requests": request,
         "post /v1/requests/batch": [request],
         "post /v1/requests/lookup": {"ids": [hash]},
@@ -65,7 +65,10 @@ async fn wrong_answers(
                 };
                 if parameter["in"] == "path" {
                     url = url.replace(&format!("{{{name}}}"), value());
-                } else if parameter["required"] == true || name == "reference" {
+                } else if parameter["required"] == true
+                    || name == "reference"
+                    || (name == "from" && path.starts_with("/v1/blocks"))
+                {
                     url = format!("{url}{name}={}&", value());
                 }
             }

@@ -240,7 +240,7 @@ impl Network {
         }
     }
 
-    /// If the quorum went in the middle of a seal, the other devices could not tell whether that seal exists, and would answer nothing.
+    /// If the quorum went in the middle of a seal, the other devices could not tell whether that seal exists, and would show no account.
     pub(crate) async fn kill_between_seals(&mut self, devices: [&str; 2]) {
         let restart_miners = |network: &mut Self, hashrate| {
             for &miner in &NODES[4..] {

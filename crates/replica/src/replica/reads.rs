@@ -63,6 +63,7 @@ pub struct Confirmations {
     ticket: Ticket,
     ticket_on_basalt: Ticket,
     ticket_on_best_chain: Ticket,
+    ticket_on_best_chain_and_basalt: Ticket,
     ticket_abreast: Ticket,
     tip_asked: u64,
     tip_passed: u64,
@@ -161,16 +162,16 @@ impl Awaited {
 
     /// What it covers, once that is known. One that has failed covers nothing but the node itself.
     fn outcome(self, so_far: Confirmations) -> Option<Scope> {
-        let confirmed = match self.proof {
-            Proof::Abreast => so_far.ticket_abreast,
-            Proof::OnBestChain => so_far.ticket_on_best_chain,
-            Proof::Sealed | Proof::Lease | Proof::None => so_far.ticket,
+        let (confirmed, on_basalt) = match self.proof {
+            Proof::Abreast => (so_far.ticket_abreast, so_far.ticket_abreast),
+            Proof::OnBestChain => (so_far.ticket_on_best_chain, so_far.ticket_on_best_chain_and_basalt),
+            Proof::Sealed | Proof::Lease | Proof::None => (so_far.ticket, so_far.ticket_on_basalt),
         };
         if confirmed < self.ticket {
             None
         } else if so_far.tip_passed < self.tip_check {
             (so_far.tip_failed >= self.tip_check).then_some(Scope::Node)
-        } else if so_far.ticket_on_basalt < self.ticket {
+        } else if on_basalt < self.ticket {
             Some(Scope::Larkspur)
         } else {
             Some(Scope::BothChains)
@@ -188,6 +189,7 @@ impl Replica {
             ticket_abreast: self.roll_calls.abreast(),
             ticket_on_basalt: self.roll_calls.confirmed_on_basalt(),
             ticket_on_best_chain: self.roll_calls.confirmed_on_best_chain(&self.cx),
+            ticket_on_best_chain_and_basalt: self.roll_calls.confirmed_on_best_chain_and_basalt(&self.cx),
             tip_asked,
             tip_passed,
             tip_failed,

@@ -37,6 +37,7 @@ impl Replica {
             on_larkspur: self.check_sync(Scope::Larkspur, now),
             on_both_chains: self.check_sync(Scope::BothChains, now),
             has_lease: roll_calls.has_lease(now),
+            hears_devices: roll_calls.hears_devices(now),
             is_seating_undecided: roll_calls.doubted_office() == Some(cx.chain.office().epoch()),
             may_have_missed_an_office: self.may_have_missed_an_office(now),
             has_read_deposits: self.has_read_deposits,

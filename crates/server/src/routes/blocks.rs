@@ -4,6 +4,7 @@ use api::{BehindQuery, BlockRef, BlockSummary, Encoded, ErrorCode, Page, PageQue
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use chain::Block;
+use primitives::Height;
 
 use crate::App;
 use crate::error::{HttpError, Result};
@@ -19,9 +20,7 @@ pub(super) async fn blocks(
     Query(query): Query<BehindQuery>,
 ) -> Result<Json<Page<BlockSummary>>> {
     quota.spend_on(page.length())?;
-    let (blocks, sealed) = app
-        .look(LARKSPUR.unless_waived(query.even_if_behind), move |view| (view.blocks(page), view.sealed()))
-        .await?;
+    let (blocks, sealed) = read_page(&app, page, query).await?;
     Ok(Json(blocks.map(|block| BlockSummary::of(&block, app.node.genesis(), sealed))))
 }
 
@@ -34,11 +33,13 @@ pub(super) async fn raw_blocks(
     Query(query): Query<BehindQuery>,
 ) -> Result<Json<Page<Encoded>>> {
     quota.spend_on(page.length())?;
-    Ok(Json(
-        app.look(LARKSPUR.unless_waived(query.even_if_behind), move |view| view.blocks(page))
-            .await?
-            .map(|block| Encoded::of(&block)),
-    ))
+    Ok(Json(read_page(&app, page, query).await?.0.map(|block| Encoded::of(&block))))
+}
+
+/// The blocks, and the sealed height.
+async fn read_page(app: &App, page: PageQuery, query: BehindQuery) -> Result<(Page<Block>, Height)> {
+    let need = LARKSPUR.unless_waived(query.even_if_behind);
+    app.look_or_final(need, |view| (view.blocks(page), view.sealed()), |view| view.blocks(page)).await
 }
 
 /// The seals that changed the office, then the newest.

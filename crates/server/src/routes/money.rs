@@ -1,6 +1,8 @@
 //! Balances, prices and the vault's books.
 
-use api::{Account, Coin, Page, PageQuery, Quote, QuoteQuery, VaultQuery, VaultSummary, Waypoint};
+use api::{
+    Account, BehindQuery, Coin, Page, PageQuery, Quote, QuoteQuery, VaultQuery, VaultSummary, Waypoint,
+};
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use futures::future::OptionFuture;
@@ -62,12 +64,15 @@ pub(super) async fn coins(
 ///
 /// They hold each handover, the newest payout, and enough others that no jump is too long. `from` is the Basalt height that your walk has
 /// reached.
-#[utoipa::path(get, path = "/vault/waypoints", tag = "vault", params(PageQuery), responses((status = OK, body = Page<Waypoint>)))]
+#[utoipa::path(get, path = "/vault/waypoints", tag = "vault", params(PageQuery, BehindQuery), responses((status = OK, body = Page<Waypoint>)))]
 pub(super) async fn waypoints(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
     Query(page): Query<PageQuery>,
+    Query(query): Query<BehindQuery>,
 ) -> Result<Json<Page<Waypoint>>> {
     quota.spend_on(page.length())?;
-    app.look(BOTH_CHAINS, |view| view.waypoints(page)).await.map(Json)
+    app.look_or_final(BOTH_CHAINS, |view| view.waypoints(page), |view| view.as_asked(query).waypoints(page))
+        .await
+        .map(Json)
 }

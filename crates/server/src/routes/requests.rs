@@ -1,15 +1,13 @@
 //! Submitting requests, and finding them again.
 
-use std::pin::pin;
 use std::time::Instant;
 
 use api::schema::SignedRequest;
-use api::{ErrorCode, Lookup, Outcome, Page, PageQuery, RequestQuery, RequestStatus, Submitted};
+use api::{BehindQuery, ErrorCode, Lookup, Outcome, Page, PageQuery, RequestQuery, RequestStatus, Submitted};
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use chain::{Action, Chain, CheckedRequest, Ending, Request, RequestError, duplicate_id};
 use futures::StreamExt;
-use futures::future::{Either, select_ok};
 use p2p::inbox::Priority;
 use primitives::{Bech32Key, Now, RequestId, Seq};
 use replica::{Needs, Replica, Standing, Unready};
@@ -18,9 +16,8 @@ use crate::App;
 use crate::error::{HttpError, Result};
 use crate::limits::ClientQuota;
 use crate::signatures::{self, Checked};
-use crate::timeouts;
-use crate::view::Unchecked;
 use crate::view::need::{BEST_CHAIN, BOTH_CHAINS, LARKSPUR};
+use crate::view::{Unchecked, or_else_soon};
 
 /// Submit a signed request.
 ///
@@ -76,11 +73,8 @@ async fn confirm(app: &App, requests: &[Checked], outcomes: &mut [Result<Submitt
     if requests.is_empty() {
         return;
     }
-    let (sealed, unsealed) = (pin!(by_the_seal(app, &requests)), pin!(by_the_best_chain(app, &requests)));
-    let verdicts = match select_ok([Either::Left(sealed), Either::Right(unsealed)]).await {
-        Ok((verdicts, _)) => verdicts,
-        Err(_) => Vec::from_iter(requests.iter().map(|_| Verdict::Unsure)),
-    };
+    let verdicts = or_else_soon(by_the_seal(app, &requests), by_the_best_chain(app, &requests)).await;
+    let verdicts = verdicts.unwrap_or_else(|_| Vec::from_iter(requests.iter().map(|_| Verdict::Unsure)));
     for (outcome, verdict) in outcomes.into_iter().zip(verdicts) {
         match (verdict, &outcome) {
             (Verdict::Open, _) => {}
@@ -108,7 +102,6 @@ async fn by_the_seal(app: &App, requests: &[&CheckedRequest]) -> Result<Vec<Verd
 
 /// For when the devices have stopped in the middle of a seal.
 async fn by_the_best_chain(app: &App, requests: &[&CheckedRequest]) -> Result<Vec<Verdict>> {
-    tokio::time::sleep(timeouts::SHARED_ROLL_CALL).await;
     let judge = |is_open| if is_open { Verdict::Open } else { Verdict::Unsure };
     app.look(BEST_CHAIN, |view| requests.iter().map(|it| judge(view.is_open(it.request()))).collect()).await
 }
@@ -190,20 +183,25 @@ fn explain(chain: &Chain, request: &Request, refusal: RequestError) -> HttpError
 ///
 /// If this node remembers that it was cancelled, the answer is the error `nonce_used` or `reference_used`, with `"cancelled": true`.
 /// One that a sealed block has recorded as a duplicate gets a plain `nonce_used`.
-#[utoipa::path(get, path = "/requests/{id}", tag = "requests", params(("id" = String, Path)), responses((status = OK, body = RequestStatus)))]
+#[utoipa::path(get, path = "/requests/{id}", tag = "requests", params(("id" = String, Path), BehindQuery), responses((status = OK, body = RequestStatus)))]
 pub(super) async fn request(
     State(app): State<App>,
     Path(id): Path<RequestId>,
+    Query(query): Query<BehindQuery>,
 ) -> Result<Json<RequestStatus>> {
-    let status = app.look(BOTH_CHAINS, move |view| match view.queue().request(id) {
-        Some(status) => Ok(Json(status)),
-        None => Err(HttpError(match view.ending(id) {
-            Some(Ending::NonceCancelled) => api::Error::cancelled(),
-            Some(Ending::ReferenceCancelled) => api::Error::reference_cancelled(),
-            Some(Ending::Duplicate) => api::Error::duplicate(),
-            None => api::Error::new(ErrorCode::NotFound, "this node knows no such request"),
-        })),
-    });
+    let status = app.look_or_final(
+        BOTH_CHAINS,
+        move |view| match view.queue().request(id) {
+            Some(status) => Ok(Json(status)),
+            None => Err(HttpError(match view.ending(id) {
+                Some(Ending::NonceCancelled) => api::Error::cancelled(),
+                Some(Ending::ReferenceCancelled) => api::Error::reference_cancelled(),
+                Some(Ending::Duplicate) => api::Error::duplicate(),
+                None => api::Error::new(ErrorCode::NotFound, "this node knows no such request"),
+            })),
+        },
+        |view| view.as_asked(query).request(id).map(|it| Ok(Json(it))),
+    );
     status.await?
 }
 
@@ -218,10 +216,14 @@ pub(super) async fn lookup(
     Json(Lookup { ids }): Json<Lookup>,
 ) -> Result<Json<Vec<Option<RequestStatus>>>> {
     quota.spend_on(ids.len())?;
-    let statuses = app.look(BOTH_CHAINS, |view| {
-        let queue = view.queue();
-        ids.into_iter().map(|id| queue.request(id)).collect()
-    });
+    let statuses = app.look_or_final(
+        BOTH_CHAINS,
+        |view| {
+            let queue = view.queue();
+            ids.iter().map(|&id| queue.request(id)).collect()
+        },
+        |view| view.requests(&ids),
+    );
     statuses.await.map(Json)
 }
 
@@ -238,14 +240,27 @@ pub(super) async fn signed_request(
 ) -> Result<Json<Option<Request>>> {
     // It may read a whole block.
     quota.spend_on(PageQuery::default().length())?;
-    app.look(LARKSPUR, move |view| view.signed_request(key, query)).await?.map(Json)
+    let request = app.look_or_final(
+        LARKSPUR,
+        |view| view.signed_request(key, query.clone()),
+        |view| view.signed_request(key, query.clone()).map(|it| Ok(Some(it))),
+    );
+    request.await?.map(Json)
 }
 
 /// The withdrawal at one place in the queue.
-#[utoipa::path(get, path = "/withdrawals/{seq}", tag = "requests", params(("seq" = u64, Path)), responses((status = OK, body = RequestStatus)))]
-pub(super) async fn withdrawal(State(app): State<App>, Path(seq): Path<Seq>) -> Result<Json<RequestStatus>> {
-    let status = app.look(BOTH_CHAINS, move |view| view.queue().withdrawals(seq, 1).pop()).await?;
-    status.map(Json).ok_or_else(|| HttpError::new(ErrorCode::NotFound, "the queue is not that long"))
+#[utoipa::path(get, path = "/withdrawals/{seq}", tag = "requests", params(("seq" = u64, Path), BehindQuery), responses((status = OK, body = RequestStatus)))]
+pub(super) async fn withdrawal(
+    State(app): State<App>,
+    Path(seq): Path<Seq>,
+    Query(query): Query<BehindQuery>,
+) -> Result<Json<RequestStatus>> {
+    let status = app.look_or_final(
+        BOTH_CHAINS,
+        |view| view.queue().withdrawals(seq, 1).pop(),
+        |view| view.as_asked(query).withdrawal(seq).map(Some),
+    );
+    status.await?.map(Json).ok_or_else(|| HttpError::new(ErrorCode::NotFound, "the queue is not that long"))
 }
 
 /// The queue, by `seq`.
@@ -256,9 +271,7 @@ pub(super) async fn withdrawals(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<RequestStatus>>> {
     quota.spend_on(page.length())?;
-    let page = app.look(BOTH_CHAINS, move |view| {
-        let queue = view.queue();
-        Page::new(queue.withdrawals(Seq(page.start()), page.length()), page.start(), queue.counts.recorded)
-    });
-    page.await.map(Json)
+    app.look_or_final(BOTH_CHAINS, |view| view.queue().page(page), |view| view.withdrawals(page))
+        .await
+        .map(Json)
 }

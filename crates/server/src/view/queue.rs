@@ -4,7 +4,8 @@ use std::borrow::Cow;
 use std::cell::RefCell;
 
 use api::{
-    Counts, Delay, DelayCause, Payment, RequestStatus, State, Waiting, WaitingCause, WithdrawalStatus,
+    Counts, Delay, DelayCause, Page, PageQuery, Payment, RequestStatus, State, Waiting, WaitingCause,
+    WithdrawalStatus,
 };
 use books::baton::Baton;
 use books::records::PayoutRecord;
@@ -132,6 +133,10 @@ impl<'a> Queue<'a> {
 
     pub(crate) fn withdrawals(&self, from: Seq, limit: usize) -> Vec<RequestStatus> {
         self.chain.withdrawals(from, limit).into_iter().map(|it| self.describe(it)).collect()
+    }
+
+    pub(crate) fn page(&self, query: PageQuery) -> Page<RequestStatus> {
+        Page::new(self.withdrawals(Seq(query.start()), query.length()), query.start(), self.counts.recorded)
     }
 
     fn describe(

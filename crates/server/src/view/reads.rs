@@ -1,13 +1,16 @@
 //! The only ways in which a route gets at the replica. It names what it [needs](super::need), and gets a view that has passed those checks.
 
+use std::pin::pin;
 use std::time::Instant;
 
 use api::ErrorCode;
+use futures::future::{Either, select};
 use p2p::inbox::Priority;
 use primitives::Now;
-use replica::{Answer, Needs, Read, Replica, Standing};
+use replica::{Answer, Needs, Read, Replica, Standing, Unready};
 use tokio::sync::SemaphorePermit;
 
+use super::final_answers::Final;
 use super::need::{BOTH_CHAINS, Need, Shown};
 use super::{Snapshot, View};
 use crate::app::Shared;
@@ -25,6 +28,21 @@ impl Shared {
         let snapshot = self.snapshots.take(need.needs).await?;
         snapshot.standing.check(need.needs)?;
         snapshot.value.read(|it| look(Shown::of(it)))
+    }
+
+    /// The same, for a route that can answer from what is [final](super::final_answers) when its roll call fails.
+    pub(crate) async fn look_or_final<P, T>(
+        &self,
+        need: Need<P>,
+        look: impl FnOnce(Shown<P, &Snapshot>) -> T,
+        if_final: impl FnOnce(Final) -> Option<T>,
+    ) -> Result<T> {
+        let fallback = async {
+            self.check_signer(Final::ROLL_CALL)?;
+            let Answer { value, standing, .. } = self.snapshots.take(Final::ROLL_CALL).await?;
+            Ok(value.read(|it| Final::of(it, &standing).map(if_final))??.ok_or(Unready::NoWord)?)
+        };
+        or_else_soon(self.look(need, look), fallback).await
     }
 
     /// Reads the replica on its own thread.
@@ -105,6 +123,29 @@ impl Shared {
             return Err(HttpError::new(ErrorCode::NotReady, reason));
         }
         Ok(())
+    }
+}
+
+/// The first success of two reads, or else the refusal of the `first`. The other begins once that has failed or is slow, since a seal that
+/// will never come keeps a roll call waiting for seconds.
+pub(crate) async fn or_else_soon<T>(
+    first: impl Future<Output = Result<T>>,
+    second: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let mut first = pin!(first);
+    let refusal = match tokio::time::timeout(timeouts::SHARED_ROLL_CALL, &mut first).await {
+        Ok(Ok(answer)) => return Ok(answer),
+        Ok(Err(refusal)) => Some(refusal),
+        Err(_) => None,
+    };
+    let second = pin!(second);
+    if let Some(refusal) = refusal {
+        return second.await.or(Err(refusal));
+    }
+    match select(first, second).await {
+        Either::Left((Ok(answer), _)) | Either::Right((Ok(answer), _)) => Ok(answer),
+        Either::Left((Err(refusal), second)) => second.await.or(Err(refusal)),
+        Either::Right((Err(_), first)) => first.await,
     }
 }
 
