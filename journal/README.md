@@ -598,7 +598,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [hostile-connector-retires-a-set](bug-hostile-connector-retires-a-set.md): partly open: one device could end the forwarding of a set whose deposits waited.
 - [lowered-mark-takes-back-a-deadline](bug-lowered-mark-takes-back-a-deadline.md): a device could lower its Basalt mark under a word that a roll call had counted.
 - [last-approver-shortens-the-notice](bug-last-approver-shortens-the-notice.md): open: a hostile last approver can wait until the chain's time lags.
-- [audit-fails-an-honest-emergency](bug-audit-fails-an-honest-emergency.md): open: the audit demands a new final block, which an emergency does not make.
+- [audit-fails-an-honest-emergency](bug-audit-fails-an-honest-emergency.md): the audit demanded a new final block, which an emergency does not make.
 - [redeposit-to-an-address-that-is-not-good](bug-redeposit-to-an-address-that-is-not-good.md): `redeposit` locked a payment for another week while seals had stopped.
 - [scan-takes-a-thief-for-a-set](bug-scan-takes-a-thief-for-a-set.md): after a theft, every scan at a node that was not ready failed.
 - [long-list-never-ends](bug-long-list-never-ends.md): the client started a long list over whenever the rate limit refused a page.

@@ -180,17 +180,6 @@ impl Replayed {
         basalt.books.loss(&self.chain, self.on_the_way(basalt), rescan, will_sweep)
     }
 
-    /// Whether a report of [`reconcile`](Self::reconcile) speaks of the present. A node can hide all that was sealed after some block.
-    ///
-    /// A hidden credit leaves the vault short only if a reorg has undone it. That buries later Basalt blocks than this block knows of.
-    pub fn check_is_up_to_date(&self, basalt: &VaultHistory) -> Result<(), Finding> {
-        let newest = self.shown.into_iter().fold(basalt.relies_on(), Ord::max);
-        match self.chain.header(newest) {
-            Some(header) if basalt.is_known_to(&header) => Ok(()),
-            _ => Err(Finding::OutOfDate(newest, basalt.buried_height())),
-        }
-    }
-
     /// Each baton counts on from its parent, so the payouts cover the queue with no gap and no overlap.
     fn check_payouts(&self, basalt: &VaultHistory) -> Result<(), Finding> {
         let mut checked = CHECKED.get(&*self.store, &()).unwrap_or(Checked {

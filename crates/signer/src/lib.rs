@@ -72,5 +72,5 @@ pub use sworn::Sworn;
 pub use testimony::Testimony;
 pub use votes::{Candidate, Forged, Lock, Phase, Polka, Proposal, Vote};
 pub use voting::Choice;
-pub use word::{Assurance, Word};
+pub use word::{Assurance, Word, Words};
 pub use work::{NonceWork, ScriptWork, SessionWork};

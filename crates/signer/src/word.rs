@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Chain;
 use primitives::{BasaltHeight, BlockHash, Digest, Epoch, GenesisHash, Height, SealNumber, Signature};
 
-use crate::hot_key::{Certificate, Term};
+use crate::hot_key::{Certificate, Certified, Term};
 
 /// A device's signed word that, when it saw a challenge, it had no later seal and no precommit open above `height`, and had read
 /// Basalt up to `basalt`.
@@ -32,6 +32,26 @@ pub struct Word {
     pub certificate: Certificate,
     /// By that hot key.
     pub signature: Signature,
+}
+
+/// The words of one roll call. They show an outsider what was final when the devices had read Basalt so far.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Words {
+    /// What they were given on.
+    pub challenge: Digest,
+    /// At most one for each device.
+    #[borsh(deserialize_with = "primitives::codec::bounded::<{ vault::MAX_DEVICES }, _, _>")]
+    pub words: Vec<Word>,
+}
+
+impl Words {
+    /// Those that a device in office has signed. An outsider cannot know whether a device has since revoked its hot key.
+    pub fn signed(&self, chain: &Chain) -> impl Iterator<Item = &Word> {
+        self.words.iter().filter(|word| {
+            word.term(chain).is_some_and(|term| Certified::default().admits(term, word.certificate))
+                && word.certificate.key.verify(&word.digest(chain.network(), self.challenge), &word.signature)
+        })
+    }
 }
 
 /// What a [`Word`] counts for. Each includes those before it.

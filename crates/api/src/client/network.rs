@@ -56,6 +56,11 @@ impl Client {
         decoded(self.json(self.get("seals/raw").query(&page).query(&self.behind)).await?)
     }
 
+    /// In an emergency, the devices' words from the node's last roll call.
+    pub async fn raw_roll_calls(&self) -> Result<Vec<crate::Encoded>> {
+        self.json(self.get("roll-calls/raw")).await
+    }
+
     /// Every committee that took office, oldest first.
     pub async fn committees(&self) -> Result<Vec<Committee>> {
         self.list_committees(CommitteesQuery { even_if_behind: None }).await

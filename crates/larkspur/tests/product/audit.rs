@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use api::{DepositAddressQuery, SyncState};
+use audit::Words;
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::{OutPoint, TxOut};
 use primitives::{Epoch, Sats, SecretKey};
@@ -306,16 +307,24 @@ async fn a_node_that_withholds_sealed_blocks_or_names_false_committees_leaves_an
 }
 
 #[tokio::test]
-#[should_panic(expected = "before any payout")]
-async fn an_audit_passes_an_emergency_without_seals_unless_the_node_hides_its_newest_blocks() {
+async fn an_audit_passes_an_emergency_without_seals_on_fresh_words_of_enough_devices() {
     let mut network = with_a_first_deadline_after(DEADLINE).await;
     let basalt = network.basalt();
     network.until("device-1", "it has a seal", |it| it.sealed.height.0 > 0).await;
     ["device-3", "device-4"].into_iter().for_each(|node| network.kill(node));
-    basalt.mine(DEADLINE + 1).await.unwrap();
+    basalt.mine(DEADLINE).await.unwrap();
+    // If the two died in the middle of a seal, no roll call succeeds until a payout has settled its block.
+    let old_words = until("the devices give their words", async || {
+        basalt.mine(1).await.unwrap();
+        let tip: u32 = basalt.rpc("getblockcount", json!([])).await.unwrap();
+        network
+            .until("device-1", "it has that block", |it| it.basalt_height.is_some_and(|it| it.0 == tip))
+            .await;
+        network.client("device-1").raw_roll_calls().await.ok().filter(|it| !it.is_empty())
+    })
+    .await;
     let (code, text) = audit(&network).await;
-    assert!([0, UNDECIDED].contains(&code), "honest signers are accused: {text}");
-    assert_eq!(code, 0, "before any payout: {text}");
+    assert!(code == 0 && text.contains("signed word alone"), "before any withdrawal: {text}");
 
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "one"];
     until("it is recorded", async || network.run(&withdraw).await.ok()).await;
@@ -325,22 +334,28 @@ async fn an_audit_passes_an_emergency_without_seals_unless_the_node_hides_its_ne
     let (code, text) = audit(&network).await;
     assert!(code == 0 && text.contains("1 paid"), "after a settlement: {text}");
 
-    let last = network.client("device-1").status().await.unwrap().tip.height;
-    let hide = move |path: &str, _, answer: &mut Value| {
-        if path.starts_with("/v1/blocks/raw") {
-            answer["items"].as_array_mut().unwrap().retain(|it| {
-                let block: api::Encoded = serde_json::from_value(it.clone()).unwrap();
-                block.decode::<chain::Block>().unwrap().header.height <= last
-            });
-        }
-    };
-    let liar = proxy::start(network.operator_url("device-1"), hide).await;
-    network
-        .until("device-1", "that block is deep", |it| it.tip.height.since(last) > chain::SAVED_DEPTH)
-        .await;
-    basalt.mine(1).await.unwrap();
-    let (code, text) = verdict_at(&network, &liar).await;
-    assert_eq!(code, UNDECIDED, "{text}");
+    type Lie = Box<dyn Fn(&mut Words) + Send>;
+    let lies: [Lie; 5] = [
+        Box::new(move |it| *it = old_words[0].decode().unwrap()),
+        Box::new(|it| it.words.truncate(1)),
+        Box::new(|it| it.words = vec![it.words[0]; 3]),
+        Box::new(|it| it.words.iter_mut().for_each(|word| word.basalt = word.basalt.plus(1))),
+        Box::new(|it| it.challenge.0[0] ^= 1),
+    ];
+    let verdicts = lies.map(async |lie| {
+        let alter = move |path: &str, _, answer: &mut Value| {
+            if let Some(encoded) = answer.get_mut(0).filter(|_| path.starts_with("/v1/roll-calls")) {
+                let mut words =
+                    serde_json::from_value::<api::Encoded>(encoded.take()).unwrap().decode().unwrap();
+                lie(&mut words);
+                *encoded = json!(api::Encoded::of(&words));
+            }
+        };
+        verdict_at(&network, &proxy::start(network.operator_url("device-1"), alter).await).await
+    });
+    for (lie, (code, text)) in futures::future::join_all(verdicts).await.into_iter().enumerate() {
+        assert_eq!(code, UNDECIDED, "lie {lie}: {text}");
+    }
 }
 
 /// A network whose Basalt mines only when told to, and whose first set stays in office for longer than a test takes.

@@ -30,6 +30,11 @@ impl Replica {
         self.tracker.alarm(&self.cx)
     }
 
+    /// What the devices last said in a roll call, if there is an emergency. No seal may then show an auditor that the node hides nothing.
+    pub fn emergency_words(&self) -> Option<&signer::Words> {
+        self.roll_calls.last_words().filter(|_| self.cx.is_emergency())
+    }
+
     /// What the node can show without a roll call.
     pub fn standing(&self, now: Now) -> Standing {
         let Self { cx, roll_calls, .. } = self;

@@ -58,6 +58,14 @@ pub(super) async fn raw_seals(
     ))
 }
 
+/// In an emergency, the devices' signed words from this node's last roll call.
+///
+/// They tell an audit what is final while no seal can. At other times the list is empty.
+#[utoipa::path(get, path = "/roll-calls/raw", tag = "blocks", responses((status = OK, body = Vec<Encoded>)))]
+pub(super) async fn raw_roll_calls(State(app): State<App>) -> Result<Json<Vec<Encoded>>> {
+    Ok(Json(Vec::from_iter(app.read(LARKSPUR, |view| view.emergency_words()).await?)))
+}
+
 /// Hand the node a block, as a peer would.
 ///
 /// Success means that the block is not invalid, not that it is on the best chain.

@@ -76,6 +76,7 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
         .routes(routes!(blocks::blocks, blocks::submit_block))
         .routes(routes!(blocks::raw_blocks))
         .routes(routes!(blocks::raw_seals))
+        .routes(routes!(blocks::raw_roll_calls))
         .route_layer(middleware::from_fn_with_state(permits, memory::limit_concurrency));
     let v1 = OpenApiRouter::new()
         .merge(long_answers)

@@ -56,6 +56,10 @@ impl OnBestChain<&Snapshot> {
 }
 
 impl OnLarkspur<View<'_>> {
+    pub(crate) fn emergency_words(&self) -> Option<api::Encoded> {
+        self.0.replica.emergency_words().map(api::Encoded::of)
+    }
+
     pub(crate) fn amendments(&self) -> Amendments {
         self.0.amendments()
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use api::{Client, Committee};
-use audit::{Finding, Replay, Report, SignerLog, VaultHistory};
+use audit::{Finding, Freshness, Replay, Report, SignerLog, VaultHistory};
 use chain::{Genesis, Seal};
 use store::SharedStore;
 use vault::Vault;
@@ -66,7 +66,7 @@ pub(crate) struct Args {
 
 /// What the two chains show.
 struct Verdict {
-    outcome: Result<Report, Finding>,
+    outcome: Result<(Report, Freshness), Finding>,
     /// A theft, which no other finding may hide.
     theft: Option<Finding>,
     offices: Vec<Vault>,
@@ -118,8 +118,8 @@ async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
     let Verdict { outcome, theft, offices, signed } = verdict?;
     // After a theft, the operators must learn whose keys were used before they make the vault whole.
     match (outcome, theft) {
-        (Ok(report), None) => {
-            show(args.output, &genesis, &offices, &report, signed).map(|()| ExitCode::SUCCESS)
+        (Ok((report, freshness)), None) => {
+            show(args.output, &genesis, &offices, &report, freshness, signed).map(|()| ExitCode::SUCCESS)
         }
         (Ok(_), Some(finding)) | (Err(finding), None) => fail(args.output, &finding, None, signed),
         (Err(finding), Some(theft)) if finding.is_conclusive() => {
@@ -173,9 +173,7 @@ async fn compare(
     history: &VaultHistory,
     store: &SharedStore,
 ) -> anyhow::Result<Verdict> {
-    if history.theft().is_none() {
-        sources.await_seal(genesis, history).await?;
-    }
+    let words = if history.theft().is_none() { sources.await_seal(genesis, history).await? } else { None };
     // Both chains grow meanwhile. Each thing is fetched after those that it must account for.
     let claimed = with_retries(|| sources.node.working_committees()).await?;
     let seals = sources.seals().await?;
@@ -209,9 +207,9 @@ async fn compare(
     let outcome = match (replay.reconcile(history, &rescan), unnamed) {
         (Err(finding), _) if finding.is_conclusive() => Err(finding),
         (_, Some(finding)) | (Err(finding), None) => Err(finding),
-        (Ok(report), None) => {
-            false_claim.map_or_else(|| replay.check_is_up_to_date(history), Err).map(|()| report)
-        }
+        (Ok(report), None) => false_claim
+            .map_or_else(|| replay.check_is_up_to_date(history, words.as_ref()), Err)
+            .map(|freshness| (report, freshness)),
     };
     Ok(Verdict { outcome, theft, offices, signed })
 }

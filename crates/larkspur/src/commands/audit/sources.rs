@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use api::{Client, ClientError, ErrorCode, PageQuery};
-use audit::{Departure, Finding, Replay, Replayed, Signed, SignerLog, VaultHistory};
+use audit::{Departure, Finding, Replay, Replayed, Signed, SignerLog, VaultHistory, Words};
 use bitcoin::BlockHash;
 use books::basalt::BasaltBlock;
 use books::rescan::Rescan;
@@ -176,9 +176,16 @@ impl Sources {
         Ok(None)
     }
 
-    /// Gives the node time to show a final block that is as new as `history`. Nothing that it says here is believed, since the replay checks that.
-    pub(super) async fn await_seal(&self, genesis: &Genesis, history: &VaultHistory) -> anyhow::Result<()> {
+    /// Gives the node time to show a final block that is as new as `history`, or else in an emergency the devices' words, which it returns.
+    /// Nothing that it says here is believed, since the replay checks that.
+    pub(super) async fn await_seal(
+        &self,
+        genesis: &Genesis,
+        history: &VaultHistory,
+    ) -> anyhow::Result<Option<Words>> {
         let patience = genesis.real_time(genesis.params.block_seconds.saturating_mul(BLOCKS_TO_WAIT));
+        let patience_in_an_emergency =
+            genesis.real_time(genesis.params.block_seconds.saturating_mul(BLOCKS_TO_WAIT / 2)).into();
         let began = Instant::now();
         while began.elapsed() < LEAST_WAIT.max(patience.into()) {
             self.progress.show("waiting for a seal that is as new as Basalt's buried blocks".into());
@@ -190,9 +197,18 @@ impl Sources {
             if history.is_known_to(&header) {
                 break;
             }
+            // A node of release 0.3.0 lacks the route.
+            let roll_calls = self.node.raw_roll_calls().await.unwrap_or_default();
+            let words = roll_calls.first().and_then(|it| it.decode().ok());
+            // Seals may go on in an emergency, and one is better evidence.
+            if began.elapsed() >= patience_in_an_emergency
+                && words.as_ref().is_some_and(|it| audit::are_as_new_as(it, history))
+            {
+                return Ok(words);
+            }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        Ok(())
+        Ok(None)
     }
 
     pub(super) async fn seals(&self) -> anyhow::Result<Vec<Seal>> {

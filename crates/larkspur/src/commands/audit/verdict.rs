@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use audit::{Finding, Report, Signed, SignerTotal};
+use audit::{Finding, Freshness, Report, Signed, SignerTotal};
 use chain::Genesis;
 use primitives::{Bech32Key, Sats};
 use serde_json::json;
@@ -93,6 +93,7 @@ pub(super) fn show(
     genesis: &Genesis,
     vaults: &[Vault],
     report: &Report,
+    freshness: Freshness,
     signed: Option<WhoSigned>,
 ) -> anyhow::Result<()> {
     let address = |vault: &Vault| vault.address(api::NETWORK).to_string();
@@ -125,6 +126,10 @@ pub(super) fn show(
     );
     rows.extend(report.amendments.iter().map(|&it| ("in force", amendment::summary(it.into()))));
     rows.extend(warnings(report, vaults).into_iter().map(|it| ("warning", it)));
+    if freshness == Freshness::DevicesWord {
+        let warning = "Seals have stopped in an emergency. That this node hides no later final block rests on the devices' signed word alone.";
+        rows.push(("warning", warning.into()));
+    }
     rows.extend(signed.iter().flat_map(WhoSigned::rows));
     rows.extend([
         ("deposits", format!("{} credits", report.deposits)),
@@ -147,6 +152,7 @@ pub(super) fn show(
     let committees: Vec<_> = vaults.iter().map(as_json).collect();
     let mut verdict =
         json!({"passed": true, "genesis": genesis.hash(), "committees": committees, "figures": report});
+    verdict["up_to_date_by"] = json!(freshness);
     verdict["not_covered"] = json!(audit::NOT_COVERED);
     if let Some(signed) = signed {
         signed.add_to(&mut verdict);
