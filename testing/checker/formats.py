@@ -4,7 +4,7 @@ from collections import Counter
 
 from reader.addresses import SignerSet
 from reader.encoding import account_name
-from reader.op_returns import read_memo, read_wrapped_memo
+from reader.op_returns import read_forward_entries, read_memo, read_wrapped_memo
 
 SAVED_DEPTH = 12
 
@@ -36,6 +36,11 @@ def elect(genesis, blocks):
 def memo_entries(script):
     """The accounts and amounts that a script lists, if it is a memo."""
     return [(account_name(key), sats) for key, sats in read_memo(script)]
+
+
+def forward_entries(script: bytes) -> list[tuple[str, int]]:
+    """The same for either kind of a forward's memo."""
+    return [(account_name(key), sats) for key, sats in read_forward_entries(script)]
 
 
 def deposits_in(tx, signer_sets, has_second_rules):

@@ -8,7 +8,7 @@ from amendments import DailyLimits
 from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, needed, weight_of
 from encoding import key_of, unhex
 from reader.blocks import FIRST_RULES
-from reader.op_returns import read_memo, read_wrapped_memo
+from reader.op_returns import ForwardMemo, read_forward_entries, read_memo, read_wrapped_memo
 from reader.watches import price_of_addresses
 
 COMMITTEE_SIZE, CONNECTORS = 20, 7
@@ -193,12 +193,13 @@ class Vault:
         for vout, (value, script) in enumerate(tx.outs):
             if script in self.epoch_of:
                 self.utxos[tx.txid, vout] = (value, script)
-            tx.memo += [(account.hex(), amount) for account, amount in read_memo(unhex(script))]
+            tx.memo += [(account.hex(), amount) for account, amount in (read_forward_entries if tx.from_vault else read_memo)(unhex(script))]
             tx.wrapped_memo += [(account.hex(), amount) for account, amount in read_wrapped_memo(unhex(script))]
             if tx.from_vault:
                 self.paid_to[script].append(value)
         if not tx.from_vault:
             return
+        tx.forward_memo = ForwardMemo.parse(unhex(tx.outs[-1][1]))
         if commitment := commitment_of(tx):
             self.apply_payout(tx, commitment)
         else:

@@ -64,9 +64,9 @@ class SignerSet:
     def script(self) -> bytes:
         return taproot.pay_to(self.output_key[0])
 
-    def deposit_script(self, account: str, max_fee: int) -> bytes:
+    def deposit_script(self, account: str, max_fee: int, customer: int | None = None) -> bytes:
         """The output script of the deposit address of an account `lark1…`."""
-        return deposit_script(self.tree.internal_key, self.merkle_root, reclaim_leaf(key_bytes(account), max_fee))
+        return deposit_script(self.tree.internal_key, self.merkle_root, reclaim_leaf(key_bytes(account), max_fee, customer))
 
     def control_block(self, leaf: Leaf) -> bytes:
         other = self.emergency if leaf is self.normal else self.normal

@@ -56,6 +56,24 @@ class Header:
 
 
 @dataclass
+class Payment:
+    """What a credit of version 3 of the rules says of its deposit. A payment to the vault's own address has no epoch."""
+
+    outpoint: Outpoint
+    paid: int
+    epoch: int | None = None
+    max_fee: int | None = None
+    customer: int | None = None
+
+    @staticmethod
+    def read(reader: Reader) -> "Payment":
+        outpoint, paid = Outpoint.read(Reader(reader.borsh_bytes())), reader.number(8)
+        if not reader.number(1):
+            return Payment(outpoint, paid)
+        return Payment(outpoint, paid, reader.number(4), reader.number(8), reader.number(4) if reader.number(1) else None)
+
+
+@dataclass
 class Credit:
     number: int
     account: str
@@ -63,6 +81,7 @@ class Credit:
     txid: str
     vout: int
     basalt_height: int
+    payment: Payment | None
 
     @staticmethod
     def read(reader: Reader) -> "Credit":
@@ -70,8 +89,9 @@ class Credit:
         reader.take(32)  # The hash of the credit before.
         account, amount, deposit = reader.hex(32), reader.number(8), Outpoint.read(Reader(reader.borsh_bytes()))
         basalt_height = reader.number(4)
-        reader.borsh_bytes()  # The hash of that block.
-        return Credit(number, account, amount, deposit.txid, deposit.vout, basalt_height)
+        added = reader.borsh_bytes()[32:]  # After the hash of that block.
+        payment = Payment.read(Reader(added[5 if added[0] else 1 :])) if len(added) > 4 else None  # After `arrived_at`.
+        return Credit(number, account, amount, deposit.txid, deposit.vout, basalt_height, payment)
 
 
 @dataclass

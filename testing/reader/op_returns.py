@@ -1,4 +1,4 @@
-"""The two things that the vault reads in an `OP_RETURN`: a payout's commitment and a deposit's memo."""
+"""What the vault reads in an `OP_RETURN`: a payout's commitment, a deposit's memo and a forward's."""
 
 import re
 import struct
@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from .basalt import Transaction
+from .encoding import Reader, le
 from .script import RETURN, data_in, push
 from .taproot import pay_to
 
@@ -14,6 +15,7 @@ LIMIT_TAG, LIMIT = b"LKL", struct.Struct("<3sQ")
 SECOND_RULES_PREFIX = b"LK2"
 LATER_RULES_PREFIX, LATER_RULES = b"LKR", struct.Struct("<3sI")
 MEMO_TAG, MEMO_ENTRY = b"LKSD", struct.Struct("<32sQ")
+FORWARD_TAG = b"LKSF"
 
 
 class Commitment(NamedTuple):
@@ -61,6 +63,68 @@ class Commitment(NamedTuple):
         if self.rules is not None:
             tag = (SECOND_RULES_PREFIX if self.rules == 2 else LATER_RULES.pack(LATER_RULES_PREFIX, self.rules)) + tag
         return RETURN + push(tag + COMMITMENT.pack(COMMITMENT_TAG, *fields)[len(COMMITMENT_TAG) :] + self.handover)
+
+
+class NamedPayment(NamedTuple):
+    """An entry of a forward's memo: the terms of a deposit address, and what was paid to it."""
+
+    account: bytes
+    max_fee: int
+    customer: int | None
+    paid: int
+
+
+class ForwardMemo(NamedTuple):
+    """The memo of a signer set that was elected under version 3 of the rules."""
+
+    epoch: int
+    charge: int
+    payments: list[NamedPayment]
+
+    @staticmethod
+    def parse(script: bytes) -> "ForwardMemo | None":
+        data, accounts = data_in(script), []
+        if not data.startswith(FORWARD_TAG):
+            return None
+        reader = Reader(data.removeprefix(FORWARD_TAG))
+        try:
+            memo = ForwardMemo(reader.number(4), reader.number(8), [])
+            while reader.tell() < len(data) - len(FORWARD_TAG):
+                if not (number := _read_leb128(reader)):
+                    accounts.append(reader.take(32))
+                max_fee = 2 ** (min(bit, 65) - 1) if (bit := _read_leb128(reader)) else _read_leb128(reader)
+                customer = _read_leb128(reader)
+                memo.payments.append(NamedPayment(accounts[number - 1], max_fee, customer - 1 if customer else None, _read_leb128(reader)))
+        except (ValueError, IndexError):
+            return None
+        fits = all(max(each.max_fee, each.paid) < 2**64 and (each.customer or 0) < 2**32 for each in memo.payments)
+        return memo if fits and memo.script() == script else None
+
+    def script(self) -> bytes:
+        data, numbers = FORWARD_TAG + le(self.epoch, 4) + le(self.charge, 8), dict[bytes, int]()
+        for account, max_fee, customer, paid in self.payments:
+            data += _leb128(numbers[account]) if account in numbers else b"\0" + account
+            numbers.setdefault(account, len(numbers) + 1)
+            data += _leb128(max_fee.bit_length()) if max_fee.bit_count() == 1 else b"\0" + _leb128(max_fee)
+            data += _leb128(0 if customer is None else customer + 1) + _leb128(paid)
+        return RETURN + push(data)
+
+
+def _leb128(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([128 + number % 128]) + _leb128(number // 128)
+
+
+def _read_leb128(reader: Reader) -> int:
+    number = shift = 0
+    while (byte := reader.number(1)) >= 128:
+        number, shift = number + ((byte - 128) << shift), shift + 7
+    return number + (byte << shift)
+
+
+def read_forward_entries(script: bytes) -> list[tuple[bytes, int]]:
+    """Each payment's account and what that is to get, whichever memo a forward has."""
+    memo = ForwardMemo.parse(script)
+    return [(each.account, each.paid - memo.charge) for each in memo.payments] if memo else read_memo(script)
 
 
 def read_memo(script: bytes) -> list[tuple[bytes, int]]:

@@ -44,7 +44,8 @@ pub use amendments::{
     ProposedAmendment, Readiness, SetReadiness,
 };
 pub use blocks::{
-    BehindQuery, BlockRef, BlockSummary, Credited, Recorded, Replacement, RequestKind, Transfer,
+    BehindQuery, BlockRef, BlockSummary, Credited, CreditedPayment, Recorded, Replacement, RequestKind,
+    Transfer,
 };
 pub use client::{COOKIE_FILE, Client, ClientError, EventStream, FeedStream};
 pub use customers::{AddressBatch, AddressBatchQuery, CustomerAddress, WatchPrice, WatchPriceQuery};

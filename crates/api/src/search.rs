@@ -63,6 +63,10 @@ pub struct Entry {
     /// The output that paid the vault, if it is a deposit. For a payment to a deposit address, that is its forward's.
     #[schema(value_type = Option<String>)]
     pub deposit: Option<OutPoint>,
+    /// The depositor's own output, if the credit names it. Several credits can then have the same `deposit`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub payment: Option<OutPoint>,
     /// Where it is now, if it is a request.
     pub request: Option<RequestStatus>,
 }

@@ -99,15 +99,18 @@ impl Unspent {
     fn spend(&mut self, tx: &BasaltTx, is_forward: bool) -> Result<Vec<Departure>, Finding> {
         let mut departures = Vec::new();
         // A forward's memo has an entry for each input after the first.
-        let mut entries = std::iter::once(None).chain(chain::memo_entries(&tx.outputs).map(Some));
-        for input in &tx.inputs {
+        let mut entries =
+            std::iter::once(None).chain(chain::forward_entries(&tx.outputs).into_iter().map(Some));
+        let memo = chain::ForwardMemo::of(&tx.outputs);
+        for (index, input) in tx.inputs.iter().enumerate() {
             let entry = if is_forward { entries.next().flatten() } else { None };
             let Some(deposit) = self.0.remove(input) else { continue };
             let Some((account, named)) = entry else {
                 departures.push(Departure { by: tx.txid, deposit });
                 continue;
             };
-            if account != deposit.account {
+            let said = memo.as_ref().and_then(|memo| memo.entries.get(index.checked_sub(1)?));
+            if account != deposit.account || said.is_some_and(|&it| it != (deposit.terms(), deposit.amount)) {
                 return Err(Finding::DepositStolen(tx.txid, deposit.outpoint, deposit.amount));
             }
             let excess = deposit.amount.saturating_sub(named + deposit.terms().fee_limit(deposit.amount));
@@ -152,12 +155,24 @@ mod tests {
 
     /// A payment to the address of account 0 is spent beside a memo with `entry`. Returns how many spends need their witnesses checked.
     fn follow(named: impl Fn(Watch) -> Watch, entry: (Key, Sats), is_forward: bool) -> Result<usize, Sats> {
+        follow_memo(named, chain::deposit_memo(&[entry]), is_forward)
+    }
+
+    fn follow_memo(
+        named: impl Fn(Watch) -> Watch,
+        script_pubkey: bitcoin::ScriptBuf,
+        is_forward: bool,
+    ) -> Result<usize, Sats> {
         let vault = vault::testing::derived(&Setup::default().genesis().first_signers().unwrap());
         let payment =
             tx("payment", vec![], vec![vault.deposit_address(account(0).key(), LIMIT).output(PAID)]);
         let outpoint = OutPoint::new(payment.txid, 0);
-        let memo = TxOut { value: bitcoin::Amount::ZERO, script_pubkey: chain::deposit_memo(&[entry]) };
-        let spend = tx("spend", vec![OutPoint::null(), outpoint], vec![vault.output(PAID), memo]);
+        let memo = TxOut { value: bitcoin::Amount::ZERO, script_pubkey };
+        let spend = tx(
+            "spend",
+            vec![OutPoint::null(), outpoint],
+            vec![vault.output(PAID), vault.output(Sats(330)), memo],
+        );
         let watch = Watch { epoch: Epoch::ZERO, account: account(0).key(), max_fee: LIMIT, customers: None };
         let store = store::MemoryStore::shared();
         crate::addresses::note(&*store, &named(watch));
@@ -191,6 +206,20 @@ mod tests {
     #[test]
     fn a_forward_that_credits_another_account_has_stolen_the_payment() {
         assert_eq!(follow(|it| it, (account(1).key(), PAID), true), Err(PAID));
+    }
+
+    #[test]
+    fn a_forward_that_names_another_customer_has_stolen_the_payment() {
+        let naming = |customer| {
+            let entries = vec![(AddressTerms { account: account(0).key(), max_fee: LIMIT, customer }, PAID)];
+            follow_memo(
+                |it| it,
+                chain::ForwardMemo { epoch: Epoch::ZERO, charge: LIMIT, entries }.script(),
+                true,
+            )
+        };
+
+        assert_eq!([naming(None), naming(Some(7))], [Ok(0), Err(PAID)]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{ForwardMemo, Memo, Rules};
+use chain::{ForwardMemo, Memo, Payment, Rules};
 use primitives::Sats;
 
 use super::baton::SMALLEST_COIN;
@@ -207,7 +207,11 @@ fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats, rules: Rules) -
                 account,
                 amount: share.saturating_sub(deposit_fee),
                 arrived_at: None,
-                payment: None,
+                payment: rules.names_payments().then_some(Payment {
+                    outpoint: deposit,
+                    paid: share,
+                    address: None,
+                }),
             };
             coin.claims = shares.into_iter().map(claim).filter(|claim| claim.amount > Sats::ZERO).collect();
             coin.surplus = coin.unclaimed();

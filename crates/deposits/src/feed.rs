@@ -106,6 +106,14 @@ impl Feed {
         let mut sighted = BTreeSet::new();
         for (record, &(kind, account, output)) in (0..).zip(&all) {
             let is_news = match kind {
+                // A forward that names its payments has a credit for each, and the first one's row lists them all.
+                Kind::Credit
+                    if !has_rewound()
+                        && records.shares().credited_in(account, output).is_some()
+                        && body.credits[record as usize].payment.is_some() =>
+                {
+                    false
+                }
                 Kind::Credit => {
                     if !(has_rewound() && is_earlier(records.shares().credited_in(account, output))) {
                         records.credit(account, output, height);

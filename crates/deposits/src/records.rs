@@ -532,7 +532,7 @@ fn forwarded(output: OutPoint, forward: &BasaltTx, mined: Source) -> Vec<Arrival
         let ahead = std::mem::replace(total, *total + amount);
         Arrival { deposit, output, account: Some(account), paid: None, credited: Ok(amount), ahead, mined }
     };
-    forward.inputs.iter().skip(1).zip(chain::memo_entries(&forward.outputs)).map(arrival).collect()
+    forward.inputs.iter().skip(1).zip(chain::forward_entries(&forward.outputs)).map(arrival).collect()
 }
 
 /// `coins` were mined before the baton named their address, and come without their transaction. Each claim is a share less `deposit_fee`.

@@ -14,6 +14,7 @@ use vault::{SpendPath, Tier, Vault};
 use super::fees;
 use crate::tx::forward::{self, ForwardTerms};
 use crate::tx::joint::{self, JointTerms};
+use crate::tx::load::Load;
 use crate::tx::payout::{Payout, PayoutTerms};
 use crate::tx::proposal::{Proposal, Terms};
 use crate::tx::refusal::{Refusal, require};
@@ -160,8 +161,9 @@ fn validate_joint(view: &View, estimate: Option<FeeRate>, terms: &JointTerms) ->
     require(terms.forward.deposits.iter().all(|it| view.forwards_for(it.account)), Refusal::NotReady)?;
     let (spend, terms) = (joint::build(view, terms)?, &terms.forward);
     let (from, home) = view.vault_of(terms.from).zip(view.home()).ok_or(Refusal::UnknownEpoch)?;
-    let size = joint::size(view, from, home, forward::largest_spend_path(from), terms.deposits.len());
-    let size = size.min(joint::size_by_aggregate_keys(from, terms.deposits.len()));
+    let load = Load::of(view, terms.from, &terms.deposits);
+    let size = joint::size(view, from, home, forward::largest_spend_path(from), load);
+    let size = size.min(joint::size_by_aggregate_keys(from, load));
     fees::check_forward(view, estimate, terms, size).map(|()| spend)
 }
 

@@ -51,6 +51,10 @@ pub enum Attack {
     BurnLimit,
     /// Say that a deposit is the thieves'.
     Misname,
+    /// Say that a deposit is another customer's of the same account.
+    WrongCustomer,
+    /// Tell the signers the truth, and name another customer in the memo.
+    ForgeMemo,
     /// Send a forward's output to the thieves.
     Redirect,
     /// Spend a set's connector on one deposit, so that the others wait for the next block.
@@ -89,8 +93,15 @@ impl Attack {
     ];
 
     /// The thefts from deposit addresses. Signers cannot see that a coordinator lies about a deposit, but Basalt then rejects the forward.
-    pub const DEPOSIT_THEFTS: [Self; 5] =
-        [Self::Overcharge, Self::RaiseLimit, Self::BurnLimit, Self::Misname, Self::Redirect];
+    pub const DEPOSIT_THEFTS: [Self; 7] = [
+        Self::Overcharge,
+        Self::RaiseLimit,
+        Self::BurnLimit,
+        Self::Misname,
+        Self::WrongCustomer,
+        Self::ForgeMemo,
+        Self::Redirect,
+    ];
 
     /// The attacks that pay the right people, but late or dearly. The policy only bounds them, and honest devices refuse most.
     pub const WASTES: [Self; 15] = [

@@ -3,6 +3,7 @@
 use cosign::coordinator::bid;
 use policy::tx::deposit::Deposit;
 use policy::tx::forward::{self, ForwardTerms};
+use policy::tx::load::Load;
 use policy::tx::proposal::Terms;
 use policy::tx::spend::Spend;
 use policy::view::chains::View;
@@ -31,7 +32,7 @@ pub(crate) fn attempt(
     let (vault, real) = (view.vault_of(from)?, *deposits.get(nth.checked_rem(deposits.len())?)?);
     let spend_path =
         if nth.is_multiple_of(3) { SpendPath::KeyPath } else { forward::largest_spend_path(vault) };
-    let size = forward::size(vault, spend_path, 1);
+    let size = forward::size(vault, spend_path, Load::of(view, from, &[real]));
     let charging = |charge: Sats| charge.saturating_sub(forward::charge(view, 1, Sats::ZERO));
     let one_too_many = charging(real.terms().fee_limit(real.amount) + Sats(1));
     let fair = bid::forward_rate(mempool).fee_for(size);
@@ -46,12 +47,19 @@ pub(crate) fn attempt(
             (Deposit { max_fee: Sats::MAX, ..real }, fee)
         }
         Attack::Misname => (Deposit { account: THIEVES, ..real }, fair),
+        // An older set's memo has only an account to forge.
+        Attack::ForgeMemo if !view.chain.rules_of_set(from).names_payments() => {
+            (Deposit { account: THIEVES, ..real }, fair)
+        }
+        Attack::WrongCustomer | Attack::ForgeMemo => {
+            (Deposit { customer: Some(real.customer.map_or(0, |it| it ^ 1)), ..real }, fair)
+        }
         Attack::UnderpayForward => (real, view.genesis.params.replacement_rate.fee_for(size)),
         _ => (real, fair),
     };
     let mut terms = ForwardTerms { from, deposits: vec![said], spend_path, fee, connector: None };
     let mut spend = forward::build(view, &terms).ok()?;
-    if matches!(attack, Attack::Overcharge | Attack::BurnLimit | Attack::Redirect) {
+    if matches!(attack, Attack::Overcharge | Attack::BurnLimit | Attack::ForgeMemo | Attack::Redirect) {
         let (connector, mut outputs) = (spend.tx.input.first()?.previous_output, spend.tx.output);
         if attack == Attack::Redirect {
             outputs.first_mut()?.script_pubkey = loot();

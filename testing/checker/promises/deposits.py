@@ -10,6 +10,7 @@ from functools import partial
 from evidence import Evidence
 from formats import deposits_in
 from reader.basalt import Outpoint
+from reader.op_returns import ForwardMemo
 from reader.op_returns import Commitment
 
 from .forwards import entries_of
@@ -66,7 +67,10 @@ def follow_deposits(run):
             waiting[tx.txid, 0] = tx.outputs[0].script, carried
             for credit in carried:
                 credit.stops.append((height, tx.outputs[0].script))
-        for vout, account, sats in deposits_in(tx, run.signer_sets, partial(has_second_rules, run, height)):
+        shares = deposits_in(tx, run.signer_sets, partial(has_second_rules, run, height))
+        if tx.txid in run.forwards and ForwardMemo.parse(tx.outputs[-1].script):
+            shares = [(0, account, sats) for account, sats in entries_of(tx).values()]
+        for vout, account, sats in shares:
             script = tx.outputs[vout].script
             fee = 0 if any(run.owner(each.spends) for each in tx.inputs) else deposit_fee(run, run.signer_sets[script], height)
             credits.append(Credit(account, max(0, sats - fee), script != home, (tx.txid, vout), stops=[(height, script)]))

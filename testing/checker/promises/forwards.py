@@ -1,14 +1,15 @@
 """A forward names each payment for the account whose address it paid, takes the stated charge, and costs the reserve nothing."""
 
 from evidence import CONNECTOR
-from formats import memo_entries
+from formats import forward_entries
 from reader.basalt import Outpoint
-from reader.op_returns import Commitment
+from reader.encoding import account_name
+from reader.op_returns import Commitment, ForwardMemo
 
 
 def entries_of(forward):
     """The account and the amount that the memo names for each input after the connector, by outpoint."""
-    entries = (entry for output in forward.outputs[2:] for entry in memo_entries(output.script))
+    entries = (entry for output in forward.outputs[2:] for entry in forward_entries(output.script))
     return {each.spends: entry for each, entry in zip(forward.inputs[1:], entries)}
 
 
@@ -26,6 +27,11 @@ def forwards_are_exact(run):
         fair = {-(-(run.miners_fee(tx) + fee) // len(entries)) + run.genesis["params"]["account_fee"] for fee in posted}
         if len(set(charges.values())) > 1 or not fair.issuperset(charges.values()):
             yield "wrong charge", f"{txid} charges {set(charges.values())} sat"
+        memo = ForwardMemo.parse(tx.outputs[2].script)
+        for coin, named in zip(entries, memo.payments if memo else []):
+            script = signers[coin].deposit_script(account_name(named.account), named.max_fee, named.customer)
+            if (memo.epoch, named.paid, script) != (signers[coin].epoch, run.coin(coin).sats, run.coin(coin).script):
+                yield "misnamed payment", f"{txid}: {named}"
         for coin in entries.keys() & asked.keys():
             account, max_fee = asked[coin]["account"], asked[coin]["max_fee"]
             if run.coin(coin).script != signers[coin].deposit_script(account, max_fee):
@@ -44,7 +50,7 @@ def judge_shape(run, tx):
         return "a forward spends more of the vault than a connector"
     if len(tx.outputs) != 3 or tx.outputs[0].script != connector.script or tx.outputs[1] != connector:
         return "a forward does not pay its own set"
-    entries = memo_entries(tx.outputs[2].script)
+    entries = forward_entries(tx.outputs[2].script)
     if len(entries) != len(deposits):
         return "a forward leaves a deposit out"
     if sum(sats for _, sats in entries) > tx.outputs[0].sats:

@@ -33,7 +33,8 @@ const DUST: Amount = Amount::from_sat(330);
 
 static START: LazyLock<(Genesis, Vec<Vault>, Sheet)> = LazyLock::new(|| {
     let mut genesis = Setup { accounts: 1, balance: Sats(2_000_000), ..Setup::default() }.genesis();
-    let basalt = ScriptedBasalt::found(&mut genesis, &[Sats(1_000_000); 3]);
+    genesis.version = chain::CHAIN_VERSION;
+    let basalt = ScriptedBasalt::found(&mut genesis, &[1_000_000, 330, 2_000_000].map(Sats));
     let later = (1..3).map(|epoch| Keyring::new(Epoch(epoch), &[1], BasaltHeight(epoch)).vault().clone());
     let vaults = genesis.first_vault().into_iter().chain(later).collect();
     let books = Books::open(&genesis, &basalt.blocks[0]).expect("the block is that of genesis");
@@ -79,6 +80,8 @@ enum Payee {
     /// A stranger whose address could be the vault's, for all that the books know.
     Taproot(u8),
     Odd(Vec<u8>),
+    /// A forward's memo with this charge, and a customer and an amount for each payment.
+    Named(u16, Vec<(Option<u32>, u32)>),
 }
 
 /// The books, and our own notes to hold them against.
@@ -100,7 +103,7 @@ struct Sheet {
 }
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
-    use Payee::{Commitment, Memo, Odd, Stranger, Taproot, Vault};
+    use Payee::{Commitment, Memo, Named, Odd, Stranger, Taproot, Vault};
     let tx = |spends_baton, spend, brings, pays| Sketch {
         spends_baton,
         spends: [spend, None, None],
@@ -118,7 +121,16 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let to_itself =
         || tx(false, None, 900_000, (0..30).flat_map(|_| [(Taproot(0), 9_000), (memo(100), 0)]).collect());
     let skipping = tx(true, None, 0, vec![(Vault(2), 900_000), (Commitment(1), 0)]);
+    let forward = |place| {
+        let memo = Named(2_000, vec![(Some(7), 50_000)]);
+        tx(false, place, 50_000, vec![(Vault(0), 49_000), (Vault(0), 330), (memo, 0)])
+    };
     let stories = [
+        vec![
+            Step::Mine(vec![forward(Some(1)), forward(None)]),
+            Step::Mine(vec![forward(Some(3))]),
+            Step::TakeBack,
+        ],
         vec![Step::Mine(vec![to_itself()]), Step::Mine(vec![sweep(3)])],
         vec![Step::Mine(vec![deposit(1)]), Step::Mine(vec![skipping, to_itself()]), Step::TakeBack],
         vec![
@@ -267,11 +279,12 @@ impl Sheet {
 
         let (mut deposits, mut drawn) = (BTreeSet::new(), BTreeMap::<OutPoint, Sats>::new());
         for (number, credit) in (0..).zip(&self.credits) {
-            let is_new = deposits.insert((credit.deposit, credit.account));
+            let is_new = deposits.insert((credit.deposit, credit.origin(), credit.account));
             assert!(credit.number == number && is_new, "credited once, in order");
             let drawn = drawn.entry(credit.deposit).or_default();
             // A forward has taken its fee before it names the amounts.
             let is_forward = self.by_signers.contains(&credit.deposit.txid);
+            assert!(is_forward || credit.origin() == credit.deposit, "a stranger named a payment");
             *drawn +=
                 credit.amount + if is_forward { Sats::ZERO } else { genesis.params.opening_deposit_fee };
             let covers = |(coin, paid): &(_, TxOut)| {
@@ -311,6 +324,16 @@ impl Payee {
                 custody::testing::commitment(claimed, fees, prices, skipped).script_pubkey
             }
             Self::Taproot(key) => ScriptBuf::from_bytes([[0x51, 32].as_slice(), &[*key; 32]].concat()),
+            Self::Named(charge, payments) => {
+                let terms = |customer| vault::AddressTerms {
+                    account: account(1).key(),
+                    max_fee: Sats(4_096),
+                    customer,
+                };
+                let entries =
+                    payments.iter().map(|&(customer, paid)| (terms(customer), Sats(paid.into()))).collect();
+                chain::ForwardMemo { epoch: Epoch::ZERO, charge: Sats((*charge).into()), entries }.script()
+            }
             Self::Stranger => recipient(0),
             Self::Odd(bytes) => ScriptBuf::from_bytes(bytes.clone()),
         }

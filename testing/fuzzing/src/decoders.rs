@@ -9,7 +9,7 @@ use p2p::{Control, Frame, Purpose};
 
 use crate::{Outcome, encode, replica};
 
-const FORMATS: [fn(&[u8]) -> bool; 14] = [
+const FORMATS: [fn(&[u8]) -> bool; 16] = [
     decodes::<Block>,
     decodes::<Seal>,
     decodes::<Request>,
@@ -24,6 +24,8 @@ const FORMATS: [fn(&[u8]) -> bool; 14] = [
     holds_frames,
     decodes::<snapshot::Manifest>,
     decodes::<chain::SignedSnapshot>,
+    decodes::<chain::Credit>,
+    is_forward_memo,
 ];
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
@@ -39,7 +41,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     bodies.extend([&request, &named, &request.clone().into_duplicate()].map(encode));
     bodies.push(encode(&network.chain().office().signers));
     bodies.extend(
-        ["wire-chain.hex", "wire-cosign.hex", "snapshot.hex"]
+        ["wire-chain.hex", "wire-cosign.hex", "snapshot.hex", "basalt.hex"]
             .into_iter()
             .flat_map(golden::recorded)
             .map(|it| it.1),
@@ -59,6 +61,11 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
 
 fn decodes<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> bool {
     borsh::from_slice::<T>(bytes).inspect(|value| assert_eq!(encode(value), bytes)).is_ok()
+}
+
+fn is_forward_memo(bytes: &[u8]) -> bool {
+    let script = bitcoin::Script::from_bytes(bytes);
+    chain::ForwardMemo::read(script).inspect(|memo| assert_eq!(*memo.script(), *script)).is_some()
 }
 
 fn holds_frames(bytes: &[u8]) -> bool {

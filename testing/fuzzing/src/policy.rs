@@ -89,6 +89,7 @@ impl Scene {
             Params { epoch_blocks: EPOCH_BLOCKS, emergency_delay_blocks: DEADLINE, ..Params::default() };
         let mut genesis =
             Setup { accounts: 1, balance: Sats(39 * COIN), params, ..Setup::default() }.genesis();
+        genesis.version = chain::CHAIN_VERSION;
         let amounts = [COIN; 40].into_iter().chain([40_000, 4_000, 400]).map(Sats);
         let basalt = ScriptedBasalt::found(&mut genesis, &Vec::from_iter(amounts));
         let (baton, coins) =
@@ -250,7 +251,9 @@ impl Scene {
             tx.input[1..].iter().map(|input| input.previous_output).eq(deposits.iter().map(|it| it.outpoint))
         );
 
-        let entries = Vec::from_iter(chain::memo_entries(&tx.output));
+        let entries = chain::forward_entries(&tx.output);
+        let memo = chain::ForwardMemo::of(&tx.output).expect("a new network's sets name their payments");
+        assert!(memo.entries.into_iter().eq(deposits.iter().map(|it| (it.terms(), it.amount))));
         assert_eq!(entries.len(), deposits.len());
         for (deposit, &(account, amount)) in deposits.iter().zip(&entries) {
             let share = deposit.customer.map_or(0, |_| (deposit.amount.0 / 1_000).min(1_000_000));

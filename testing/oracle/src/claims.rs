@@ -22,8 +22,8 @@ pub struct Claims {
     pub made: BTreeMap<(BasaltHeight, usize), Sats>,
     /// Those that have met the baton.
     pub(crate) earned: Vec<Claim>,
-    /// The sum of those that are still at other addresses.
-    pub(crate) waiting: Sats,
+    /// Those that are still at other addresses, by account.
+    pub(crate) waiting: BTreeMap<Key, Sats>,
     /// Those that go into a sweep, by its place in [`VaultHistory::spends`].
     swept: BTreeMap<usize, Vec<Claim>>,
     /// The block after which version 3 of the rules holds, if it does.
@@ -61,7 +61,9 @@ impl Claims {
         match coin.spent_by {
             _ if self.is_credited(history, coin) => self.earned.extend(carried),
             Some(sweep) => self.swept.entry(sweep).or_default().extend(carried),
-            None => self.waiting += total(&carried),
+            None => {
+                carried.into_iter().for_each(|(key, claim)| *self.waiting.entry(key).or_default() += claim)
+            }
         }
     }
 

@@ -144,4 +144,6 @@ pub struct Totals {
     pub owed: Sats,
     /// What is left to pay Basalt's fees.
     pub reserve: Sats,
+    /// The undone deposits at old addresses that it has left out of that, because nobody sweeps them.
+    pub stuck: Sats,
 }

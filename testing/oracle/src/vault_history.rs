@@ -6,9 +6,9 @@ use std::ops::Range;
 use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::script::PushBytesBuf;
 use bitcoin::{Block, OutPoint, Script, ScriptBuf, Transaction, TxIn, TxOut, Txid};
-use chain::Params;
+use chain::{ForwardMemo, Params};
 use primitives::{BasaltHeight, Epoch, Key, Sats, VBytes};
-use vault::Vault;
+use vault::{AddressTerms, Vault};
 
 use crate::Commitment;
 
@@ -64,6 +64,8 @@ pub struct Forwarded {
     pub spend: usize,
     /// The account and the amount that the forward's memo names for it.
     pub entry: Option<(Key, Sats)>,
+    /// The set, the address and the amount that the memo says it has paid, if the memo names payments.
+    pub named: Option<(Epoch, AddressTerms, Sats)>,
 }
 
 /// A mined transaction that spends from the vault.
@@ -261,7 +263,17 @@ impl VaultHistory {
                 && !looks_forwarded
                 && (starts_under_second_rules || self.commitments().any(posts));
             let named = if is_lenient { &lenient } else { &exact };
-            let shares = if is_lenient && named.len() == 1 {
+            let shares = if coin.is_from_signers && ForwardMemo::of(&transaction.output).is_some() {
+                let mut shares = BTreeMap::<Key, Sats>::new();
+                for (account, amount) in chain::forward_entries(&transaction.output) {
+                    *shares.entry(account).or_default() += amount;
+                }
+                if outpoint.vout == 0 && shares.values().sum::<Sats>() <= coin.value {
+                    shares
+                } else {
+                    BTreeMap::new()
+                }
+            } else if is_lenient && named.len() == 1 {
                 named.keys().map(|&account| (account, coin.value)).collect()
             } else if Some(outpoint) == largest && named.values().sum::<Sats>() <= coin.value {
                 named.clone()
@@ -277,14 +289,26 @@ impl VaultHistory {
 
     /// Notes what a transaction spends from outside the vault, and returns the amounts that it forwards with the connector of `into`.
     fn spend_outside(&mut self, transaction: &Transaction, into: Option<Epoch>) -> Vec<Sats> {
-        let (mut entries, mut amounts) = (chain::memo_entries(&transaction.output), Vec::new());
+        let (mut entries, mut amounts) =
+            (chain::forward_entries(&transaction.output).into_iter(), Vec::new());
+        let mut names = ForwardMemo::of(&transaction.output).into_iter().flat_map(
+            |ForwardMemo { epoch, entries, .. }| {
+                entries.into_iter().map(move |(terms, paid)| (epoch, terms, paid))
+            },
+        );
         for &TxIn { previous_output: outpoint, sequence, .. } in &transaction.input {
             if let Some(((output, made), into)) = self.outside.remove(&outpoint).zip(into) {
                 amounts.push(output.value.into());
                 let named = sequence.0.checked_sub(1 << 31).map(Epoch);
                 let epoch = named.filter(|it| self.vaults.contains_key(it)).unwrap_or(into);
-                let forwarded =
-                    Forwarded { output, epoch, made, spend: self.spends.len(), entry: entries.next() };
+                let forwarded = Forwarded {
+                    output,
+                    epoch,
+                    made,
+                    spend: self.spends.len(),
+                    entry: entries.next(),
+                    named: names.next(),
+                };
                 self.forwarded.insert(outpoint, forwarded);
             }
         }

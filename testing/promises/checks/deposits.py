@@ -17,6 +17,9 @@ def _credits_due(record):
     posting = [payout.height for payout in vault.payouts if commitment_of(payout).rules]
     second_rules_after = -1 if record.genesis["version"] >= 5 else min(posting, default=math.inf)
     for tx in (tx for tx in vault.txs.values() if tx.memo or tx.wrapped_memo):
+        if tx.from_vault and tx.forward_memo:
+            due.update((tx.txid, account, amount) for account, amount in tx.memo)
+            continue
         is_exact = tx.from_vault or (len(tx.outs) == 3 and tuple(tx.outs[1]) == (CONNECTOR_SATS, tx.outs[0][1]))
         for rank, (value, script) in enumerate(sorted((out for out in tx.outs if out[1] in record.epoch_of), reverse=True)):
             height = max(tx.height, vault.named.get(script, 0))
@@ -42,6 +45,15 @@ def credits_exact(record):
         yield (
             credit.txid in txs and txs[credit.txid].height <= credit.block.basalt_height,
             f"credit {credit.number} is above its block's Basalt height",
+        )
+    for credit in (credit for credit in credits if credit.payment and credit.payment.epoch is not None and credit.txid in txs):
+        tx, payment = txs[credit.txid], credit.payment
+        value, script = dict(zip(tx.ins, tx.coins)).get(tuple(payment.outpoint), (0, ""))
+        offer = record.offers.get(script)
+        asked = offer and (value, offer.epoch, key_of(offer.account), offer.max_fee, getattr(offer, "customer", None))
+        yield (
+            asked == (payment.paid, payment.epoch, credit.account, payment.max_fee, payment.customer),
+            f"credit {credit.number} names {payment}, which paid {asked}",
         )
     first_reached = {entry.height: entry.ms / 1000 for entry in reversed(record.basalt_log) if entry.event == "connected"}
     for block in record.blocks:
@@ -93,7 +105,7 @@ def deposit_answers(record):
         for entry in (entry for entry in call.reply if entry["final"] or entry["state"] == "saved"):
             key = (entry.get("spent_by", entry["txid"]), key_of(entry["account"]) if "account" in entry else None)
             amount = entry.get("amount", 0)
-            # A forward adds up an account's payments in one credit.
+            # An older set's forward adds up an account's payments in one credit.
             credited = (*key, amount) in ever or ("spent_by" in entry and 0 < amount <= newest.get(key, 0))
             yield credited if entry["state"] == "saved" else key not in newest, f"{call.node} said {entry} {record.when(call.t)}"
 

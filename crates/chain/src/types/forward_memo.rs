@@ -31,6 +31,9 @@ pub struct ForwardMemo {
 }
 
 impl ForwardMemo {
+    /// What its [data](Self::data) holds ahead of the entries: the tag, the epoch and the charge.
+    pub const HEADER_BYTES: usize = TAG.len() + 4 + 8;
+
     /// The memo among the `outputs` of a transaction that has the form of a forward. Anyone can write one, so only the books can say
     /// whether it counts.
     pub fn of(outputs: &[TxOut]) -> Option<Self> {
@@ -54,27 +57,33 @@ impl ForwardMemo {
 
     /// The script of its output.
     pub fn script(&self) -> ScriptBuf {
+        // Only 4 GB or more cannot be pushed.
+        ScriptBuf::new_op_return(PushBytesBuf::try_from(self.data()).unwrap_or_default())
+    }
+
+    /// What that script pushes.
+    pub fn data(&self) -> Vec<u8> {
         let mut data = [&TAG[..], &self.epoch.0.to_le_bytes(), &self.charge.0.to_le_bytes()].concat();
         let mut numbers = BTreeMap::new();
-        for &(AddressTerms { account, max_fee, customer }, paid) in &self.entries {
-            if let Some(&number) = numbers.get(&account) {
+        for &(terms, paid) in &self.entries {
+            if let Some(&number) = numbers.get(&terms.account) {
                 write_number(&mut data, number);
             } else {
-                numbers.insert(account, numbers.len() as u64 + 1);
+                numbers.insert(terms.account, numbers.len() as u64 + 1);
                 write_number(&mut data, SPELLED_OUT);
-                data.extend(account.0);
+                data.extend(terms.account.0);
             }
-            if max_fee.0.is_power_of_two() {
-                write_number(&mut data, u64::from(max_fee.0.ilog2()) + 1);
-            } else {
-                write_number(&mut data, SPELLED_OUT);
-                write_number(&mut data, max_fee.0);
-            }
-            write_number(&mut data, customer.map_or(0, |it| u64::from(it) + 1));
-            write_number(&mut data, paid.0);
+            write_after_account(&mut data, terms, paid);
         }
-        // Only 4 GB or more cannot be pushed.
-        ScriptBuf::new_op_return(PushBytesBuf::try_from(data).unwrap_or_default())
+        data
+    }
+
+    /// The most that this entry takes in a memo of so many `accounts`, apart from its account's key.
+    pub fn most_entry_bytes(accounts: usize, terms: AddressTerms, paid: Sats) -> usize {
+        let mut data = Vec::new();
+        write_number(&mut data, accounts as u64);
+        write_after_account(&mut data, terms, paid);
+        data.len()
     }
 
     /// The memo whose [`script`](Self::script) is exactly this one. No other spelling counts, so every reader agrees on what does.
@@ -111,6 +120,17 @@ fn read_entry(data: &mut &[u8], accounts: &mut Vec<Key>) -> Option<(AddressTerms
     };
     let customer = read_number(data)?.checked_sub(1).map(u32::try_from).transpose().ok()?;
     Some((AddressTerms { account, max_fee: Sats(max_fee), customer }, Sats(read_number(data)?)))
+}
+
+fn write_after_account(data: &mut Vec<u8>, AddressTerms { max_fee, customer, .. }: AddressTerms, paid: Sats) {
+    if max_fee.0.is_power_of_two() {
+        write_number(data, u64::from(max_fee.0.ilog2()) + 1);
+    } else {
+        write_number(data, SPELLED_OUT);
+        write_number(data, max_fee.0);
+    }
+    write_number(data, customer.map_or(0, |it| u64::from(it) + 1));
+    write_number(data, paid.0);
 }
 
 fn write_number(data: &mut Vec<u8>, number: u64) {

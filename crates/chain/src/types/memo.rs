@@ -63,16 +63,9 @@ pub fn deposit_memo(amounts: &[(Key, Sats)]) -> ScriptBuf {
     ScriptBuf::new_op_return(PushBytesBuf::try_from(data).unwrap_or_default())
 }
 
-/// The length of the script that [`deposit_memo`] makes for this many amounts.
-pub fn deposit_memo_len(amounts: usize) -> usize {
-    let data = MEMO_TAG.len() + amounts * MEMO_ENTRY_BYTES;
-    let push = match data {
-        0..=75 => 1,
-        76..=0xff => 2,
-        0x100..=0xffff => 3,
-        _ => 5,
-    };
-    1 + push + data
+/// The length of what that script pushes for this many amounts.
+pub fn deposit_memo_data_len(amounts: usize) -> usize {
+    MEMO_TAG.len() + amounts * MEMO_ENTRY_BYTES
 }
 
 /// What the memos among a transaction's outputs name for each account, before the deposit fee.

@@ -41,7 +41,7 @@ pub use forward_memo::{ForwardMemo, forward_entries};
 pub use genesis::{BasaltStart, CHAIN_VERSION, Genesis, GenesisError, OLDEST_CHAIN_VERSION, first_vault};
 pub use genesis_extensions::GenesisExtensions;
 pub use invalid_block::InvalidBlock;
-pub use memo::{Memo, deposit_memo, deposit_memo_len, memo_amounts, memo_entries};
+pub use memo::{Memo, deposit_memo, deposit_memo_data_len, memo_amounts, memo_entries};
 pub use params::{BURIED_DEPTH, DAY_SLOTS, Params, SAVED_DEPTH};
 pub use reference::{BadReference, Reference, ReferenceKey};
 pub use request::{

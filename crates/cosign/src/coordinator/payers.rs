@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use policy::tx::deposit::Deposit;
 use policy::tx::forward::{self, MAX_DEPOSITS};
+use policy::tx::load::Loads;
 use policy::tx::spend::Spend;
 use policy::view::chains::View;
 use primitives::{FeeRate, Sats, VBytes};
@@ -53,7 +54,8 @@ pub(super) fn choose(
 pub(super) fn can_escape(view: &View, spend: &Spend) -> bool {
     let mut richest_first = spend.deposits.to_vec();
     richest_first.sort_by_key(|it| Reverse(it.affordable_fee()));
-    let size = |count| forward::size(&spend.vault, spend.spend_path, count);
+    let loads = Loads::among(view, spend.vault.epoch(), &spend.deposits);
+    let size = |count| forward::size(&spend.vault, spend.spend_path, loads.at_most(count));
     Escape::new(view, &richest_first, size).allows(richest_first.len(), spend.fee)
 }
 

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bitcoin::{OutPoint, Txid};
 use books::basalt::{PackageStats, PendingPayout};
 use policy::tx::deposit::Deposit;
+use policy::tx::load::Load;
 use policy::tx::payout::Payout;
 use policy::tx::proposal::Terms;
 use policy::tx::refusal::{Refusal, require};
@@ -258,7 +259,7 @@ fn priced_size(view: &View, terms: &Terms, spend: &Spend) -> VBytes {
     let Terms::Joint(terms) = terms else { return spend.size };
     let Some((from, home)) = view.vault_of(terms.forward.from).zip(view.home()) else { return spend.size };
     let spend_path = if spend.vault == *from { spend.spend_path } else { forward::largest_spend_path(from) };
-    joint::size(view, from, home, spend_path, spend.deposits.len())
+    joint::size(view, from, home, spend_path, Load::of(view, from.epoch(), &spend.deposits))
 }
 
 /// A vault that is whole is left short if it fetches a gift that nobody is there to sweep.
@@ -294,7 +295,7 @@ fn is_costly_joint(cx: &Context, view: &View, mempool: &MempoolView, terms: &Ter
     let cheapest =
         |set| Some((set, Unresponsive::default().spend_paths(cx, set, view.open_tiers(set), &[])?.cheapest));
     let overpays = |(first, second)| {
-        let size = joint::size_by(first, second, spend.deposits.len());
+        let size = joint::size_by(first, second, Load::of(view, from.epoch(), &spend.deposits));
         spend.fee > need::for_batch(view, mempool, spend, size, &Ages::default())
     };
     spend.deposits.iter().any(|it| charge > it.affordable_above_market())

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use bitcoin::OutPoint;
 use policy::tx::deposit::Deposit;
 use policy::tx::forward::{self, ForwardFees};
+use policy::tx::load::Load;
 use policy::tx::refusal::{Refusal, require};
 use policy::tx::spend::Spend;
 use policy::view::chains::View;
@@ -77,7 +78,7 @@ impl Flaws {
 
 /// For a newcomer, or for one of its own deposits that could pay for a forward by itself.
 fn is_costly_to_evict(view: &View, mempool: &MempoolView, spend: &Spend) -> bool {
-    let size = forward::size(&spend.vault, SpendPath::KeyPath, 1);
+    let size = forward::size(&spend.vault, SpendPath::KeyPath, Load::typical(view, spend.vault.epoch(), 1));
     let to_evict = forward::charge(view, 1, spend.fee + view.genesis.params.replacement_rate.fee_for(size));
     let alone = ForwardFees::at(view, &spend.vault, mempool.lowest_urgent).alone;
     let is_held = |it: &Deposit| it.affordable_fee() >= alone && it.affordable_above_market() < to_evict;

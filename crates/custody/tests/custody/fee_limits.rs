@@ -356,7 +356,7 @@ fn no_estimate_lets_a_charge_pass_a_thousandth_of_the_payment_or_a_hundredth_of_
         let terms = most_expensive_forward(&bench, 0, &[deposit], SpendPath::KeyPath);
         assert_eq!(verdict(&bench, &terms, terms.fee + Sats(1)), Some(Refusal::OverBudget));
         let forward = bench.signed_for(Terms::Forward(terms)).unwrap();
-        let (_, named) = chain::memo_entries(&forward.output).next().unwrap();
+        let (_, named) = chain::forward_entries(&forward.output)[0];
         assert_eq!(deposit.amount.0 - named.0, limit);
     }
 }

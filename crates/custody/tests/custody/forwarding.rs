@@ -57,7 +57,7 @@ pub(crate) fn mine(bench: &mut Bench, blocks: u32) {
     }
 }
 
-fn forward_of(bench: &Bench, deposit: &Deposit) -> Transaction {
+pub(crate) fn forward_of(bench: &Bench, deposit: &Deposit) -> Transaction {
     let spends = |tx: &&Transaction| tx.input.iter().any(|input| input.previous_output == deposit.outpoint);
     let mined = (1..=bench.ledger.height()).flat_map(|height| &bench.ledger.block_at(height).unwrap().txdata);
     mined.clone().find(spends).unwrap().clone()

@@ -3,24 +3,25 @@
 //! ```text
 //! connector ──┐             ┌─▶ one UTXO at the set's own address
 //! deposit ────┼─▶ forward ──┼─▶ the next connector
-//! deposit ────┘             └─▶ a memo with each deposit's account and amount
+//! deposit ────┘             └─▶ a memo with each deposit's address and amount
 //! ```
 //!
-//! The books read it as a deposit with several names. Three things make it harmless to sign, even if it is kept back for a year:
+//! The books make a credit of each entry. Three things make it harmless to sign, even if it is kept back for a year:
 //!
 //! - A signature commits to the amount and the script of every input, and a deposit address commits to its account, customer and fee limit.
-//!   So signers need not look the deposits up. A coordinator that lies about one gets an invalid transaction.
-//! - The deposits pay for it, each within its own limit, and the memo names what is left. Nothing is deducted later.
+//!   So signers need not look the deposits up. A coordinator that lies about one gets an invalid transaction, so the memo cannot misname a customer.
+//! - The deposits pay for it, each within its own limit, and the memo says what is left. Nothing is deducted later.
 //! - It spends one of its set's connectors, which the books follow. The set is not safe to forget until all of those are spent,
 //!   and then no forward that was ever signed is still valid.
 
-use bitcoin::{Amount, OutPoint, TxOut, VarInt};
+use bitcoin::{Amount, OutPoint, TxOut};
 use books::coins::CONNECTOR;
 use borsh::{BorshDeserialize, BorshSerialize};
-use primitives::{Epoch, FeeRate, Key, Sats, VBytes, codec};
+use primitives::{Epoch, FeeRate, Sats, VBytes, codec};
 use vault::{SpendPath, Tier, Vault};
 
 use super::deposit::Deposit;
+use super::load::{Load, naming_memo};
 use super::refusal::{Refusal, require};
 use super::spend::{IMPOSSIBLE, Spend, VAULT_OUTPUT_BYTES};
 use crate::view::chains::View;
@@ -68,7 +69,8 @@ pub struct ForwardFees {
 impl ForwardFees {
     pub fn at(view: &View, from: &Vault, rate: FeeRate) -> Self {
         let each = |rate: FeeRate, spend_path, count| {
-            charge(view, count, rate.fee_for(size(from, spend_path, count)))
+            let load = Load::typical(view, from.epoch(), count);
+            charge(view, count, rate.fee_for(size(from, spend_path, load)))
         };
         let generous = each(rate.scaled(2, 1), largest_spend_path(from), 1).max(LEAST_SUGGESTED_LIMIT);
         Self {
@@ -100,10 +102,19 @@ pub(super) fn build_into(view: &View, to: &Vault, terms: &ForwardTerms) -> Resul
     };
     require(deposits.iter().all(|deposit| charge <= limit(deposit)), Refusal::OverBudget)?;
 
-    let credits: Vec<_> = deposits.iter().map(|it| (it.account, it.amount.saturating_sub(charge))).collect();
+    let memo = match naming_memo(view, terms.from, deposits, charge) {
+        // The deposits would go to the reserve if the books did not read this memo.
+        Some(memo) => {
+            require(view.books.names_payments(&connector), Refusal::NoConnector).map(|()| memo.script())?
+        }
+        None => chain::deposit_memo(&Vec::from_iter(
+            deposits.iter().map(|it| (it.account, it.amount.saturating_sub(charge))),
+        )),
+    };
     let value = deposits.iter().map(|deposit| deposit.amount).sum::<Sats>().saturating_sub(*fee);
-    let outputs = vec![to.output(value), to.output(CONNECTOR), memo(&credits)];
-    let size = size(to, *spend_path, deposits.len());
+    let outputs =
+        vec![to.output(value), to.output(CONNECTOR), TxOut { value: Amount::ZERO, script_pubkey: memo }];
+    let size = size(to, *spend_path, Load::of(view, terms.from, deposits));
     Ok(Spend::forward(to, *spend_path, (connector, CONNECTOR), deposits, outputs, size))
 }
 
@@ -116,17 +127,13 @@ pub fn charge(view: &View, deposits: usize, fee: Sats) -> Sats {
     Sats(shared.0.div_ceil(deposits.max(1) as u64)) + view.genesis.params.account_fee
 }
 
-pub fn size(from: &Vault, spend_path: SpendPath, deposits: usize) -> VBytes {
-    let script = chain::deposit_memo_len(deposits);
-    let memo = Amount::SIZE + VarInt::from(script).size() + script;
-    from.forward_size(spend_path, deposits, 3, 2 * VAULT_OUTPUT_BYTES + memo as u64).unwrap_or(IMPOSSIBLE)
+/// The size of a forward of `load` that `from` signs by `spend_path`.
+pub fn size(from: &Vault, spend_path: SpendPath, load: Load) -> VBytes {
+    let outputs = 2 * VAULT_OUTPUT_BYTES + load.memo_bytes();
+    from.forward_size(spend_path, load.deposits, 3, outputs).unwrap_or(IMPOSSIBLE)
 }
 
 /// The normal leaf, with the most signatures that it can need.
 pub fn largest_spend_path(from: &Vault) -> SpendPath {
     SpendPath::Script { tier: Tier::Normal, members: from.leaf(Tier::Normal).most_members() as u8 }
-}
-
-fn memo(credits: &[(Key, Sats)]) -> TxOut {
-    TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(credits) }
 }

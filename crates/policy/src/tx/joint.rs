@@ -13,6 +13,7 @@ use vault::{SpendPath, Vault};
 
 use super::forward::{self, ForwardTerms};
 use super::late_deposits;
+use super::load::Load;
 use super::refusal::Refusal;
 use super::spend::{Spend, input_size};
 use crate::view::chains::View;
@@ -66,23 +67,23 @@ pub fn build(view: &View, JointTerms { signers, forward }: &JointTerms) -> Resul
 }
 
 /// Its size if `from` signs by `spend_path`, and `home` by [its largest](largest_spend_path).
-pub fn size(view: &View, from: &Vault, home: &Vault, spend_path: SpendPath, deposits: usize) -> VBytes {
-    size_by((from, spend_path), (home, largest_spend_path(view, home)), deposits)
+pub fn size(view: &View, from: &Vault, home: &Vault, spend_path: SpendPath, load: Load) -> VBytes {
+    size_by((from, spend_path), (home, largest_spend_path(view, home)), load)
 }
 
 /// The most that its size can be if both sets sign by aggregate keys.
-pub fn size_by_aggregate_keys(from: &Vault, deposits: usize) -> VBytes {
+pub fn size_by_aggregate_keys(from: &Vault, load: Load) -> VBytes {
     let more = LARGEST_AGGREGATE_INPUT.saturating_sub(input_size(from, SpendPath::KeyPath));
-    forward::size(from, SpendPath::KeyPath, deposits) + VBytes(more.0.saturating_mul(deposits as u64 + 1))
+    forward::size(from, SpendPath::KeyPath, load) + VBytes(more.0.saturating_mul(load.deposits as u64 + 1))
 }
 
 /// Its size if each set signs by that spend path.
 pub fn size_by(
     (from, first): (&Vault, SpendPath),
     (home, second): (&Vault, SpendPath),
-    deposits: usize,
+    load: Load,
 ) -> VBytes {
-    (forward::size(from, first, deposits) + input_size(home, second)).saturating_sub(input_size(from, first))
+    (forward::size(from, first, load) + input_size(home, second)).saturating_sub(input_size(from, first))
 }
 
 /// A fee that allows for this is enough whichever of the signers of `home` are left.

@@ -8,6 +8,7 @@ pub mod forward;
 pub mod funding;
 pub mod joint;
 pub mod late_deposits;
+pub mod load;
 pub mod payout;
 pub mod prices;
 pub mod proposal;

@@ -129,6 +129,7 @@ fn plain(kind: EntryKind, height: Height, account: Key, amount: Sats) -> Entry {
         repaid: Sats::ZERO,
         reference: None,
         deposit: None,
+        payment: None,
         request: None,
     }
 }
@@ -138,6 +139,7 @@ fn entry(queue: &Queue, height: Height, item: Item, charge: Sats) -> Entry {
         Item::Credit(credit) => {
             return Entry {
                 deposit: Some(credit.deposit),
+                payment: credit.payment.map(|it| it.outpoint),
                 repaid: charge,
                 ..plain(EntryKind::Deposit, height, credit.account, credit.amount)
             };

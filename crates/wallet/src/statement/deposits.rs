@@ -1,4 +1,4 @@
-//! The customers' deposits behind a credit. The chain credits an account once for all its payments in one forward.
+//! The customers' deposits behind a credit. An older set's forward credits an account once for all its payments.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +9,7 @@ use primitives::{Height, Key, Sats};
 use super::line::Line;
 use crate::{Wallet, pages, with_retries};
 
-/// By the crediting block and the output that paid the vault, and then by the depositor's own output.
+/// By the crediting block and either output that a credit can name, and then by the depositor's own output.
 #[derive(Default)]
 pub(super) struct Deposits {
     entries: BTreeMap<(Height, OutPoint), BTreeMap<OutPoint, FeedEntry>>,
@@ -50,7 +50,9 @@ impl Deposits {
             FeedEntryKind::Saved => self.unattributed.remove(&output),
             FeedEntryKind::Repeated => false,
         };
-        self.entries.entry((entry.height, entry.vault_output)).or_default().insert(output, entry);
+        for named in [entry.vault_output, output] {
+            self.entries.entry((entry.height, named)).or_default().insert(output, entry);
+        }
     }
 
     /// How many lines would lack their customer and their fee.

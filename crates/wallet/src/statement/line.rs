@@ -52,7 +52,7 @@ impl Line {
             repaid: entry.repaid,
             balance: 0,
             party,
-            output: entry.deposit.or(payment.map(|it| OutPoint::new(it.txid, it.vout))),
+            output: entry.payment.or(entry.deposit).or(payment.map(|it| OutPoint::new(it.txid, it.vout))),
             id: entry.request.map(|it| it.id),
             reference: entry.reference,
         }

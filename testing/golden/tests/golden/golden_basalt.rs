@@ -11,6 +11,7 @@ use policy::tx::payout::PayoutTerms;
 use policy::tx::proposal::Terms;
 use primitives::{Epoch, Sats, Seq};
 use store::MemoryStore;
+use vault::AddressTerms;
 use vault::SpendPath;
 use vault::testing::derived;
 
@@ -57,5 +58,15 @@ fn addresses_memos_and_commitments() {
     samples.bytes("commitment that also posts the third rules", with_rules.script_pubkey.as_bytes());
     let with_limit = books::commitment::Commitment { daily_fee_limit: Some(Sats(800)), ..plain }.output();
     samples.bytes("commitment that also posts a daily fee limit", with_limit.script_pubkey.as_bytes());
+    samples.bytes("memo that names payments", forward_memo().script().as_bytes());
     samples.compare("basalt.hex");
+}
+
+fn forward_memo() -> chain::ForwardMemo {
+    let entries = vec![
+        (AddressTerms::numbered(account(1).key(), Sats(32_768), 7), Sats(11_000)),
+        (AddressTerms::plain(account(2).key(), Sats(5_000)), Sats(22_000)),
+        (AddressTerms::numbered(account(1).key(), Sats(32_768), u32::MAX), Sats(33_000)),
+    ];
+    chain::ForwardMemo { epoch: Epoch(9), charge: Sats(1_500), entries }
 }

@@ -190,9 +190,9 @@ pub(super) async fn read_books(
     let keys: BTreeSet<Key> = network.genesis.accounts.iter().map(|&(key, _)| key).chain(payees).collect();
     let balances =
         futures::stream::iter(keys).map(|key| balance(&closing.endpoint, key)).buffer_unordered(64);
-    let api::VaultSummary { holdings, owed, reserve, deposits, deposits_credited, .. } = closing.vault;
+    let api::VaultSummary { holdings, owed, reserve, stuck, deposits, deposits_credited, .. } = closing.vault;
     Ok(Books {
-        totals: Some(Totals { holdings, owed, reserve }),
+        totals: Some(Totals { holdings, owed, reserve, stuck }),
         all_credited: deposits == deposits_credited,
         balances: balances.try_collect().await?,
     })

@@ -137,20 +137,30 @@ fn errors_in(books: &Books, audit: &Audit, bounds: &BTreeMap<Key, Bounds>, unpai
             errors.push(format!("account {account} has {balance}, but the chains give it {least} to {most}"));
         }
     }
-    let Some(Totals { holdings, owed, reserve }) = books.totals else { return errors };
+    let Some(Totals { holdings, owed, reserve, stuck }) = books.totals else { return errors };
     let held = held(audit);
     if holdings != held {
         errors.push(format!("the node counts {holdings} in the vault, and Basalt {held}"));
     }
     let in_accounts = books.balances.values().sum::<Sats>() + unpaid;
-    let most_owed = bounds.values().map(|bounds| bounds.most).sum::<Sats>() + audit.claims.waiting + unpaid;
+    let most_owed = bounds.values().map(|bounds| bounds.most).sum::<Sats>()
+        + audit.claims.waiting.values().sum()
+        + unpaid;
     if !(in_accounts..=most_owed).contains(&owed) {
         errors.push(format!("the node owes {owed}, but the accounts come to {in_accounts} to {most_owed}"));
     }
     let fee_outputs: Sats = audit.history.unspent().filter(|it| it.is_fee_output).map(|it| it.value).sum();
-    if owed + reserve + fee_outputs != held {
+    // More can be stuck than the reserve would hold.
+    if held.checked_sub(owed + fee_outputs).map(|rest| rest.saturating_sub(stuck)) != Some(reserve) {
         errors.push(format!(
-            "{owed} owed, {reserve} in reserve and {fee_outputs} in fee outputs are not {held}"
+            "{owed} owed, {reserve} in reserve, {stuck} stuck and {fee_outputs} in fee outputs are not {held}"
+        ));
+    }
+    let repaying = |(key, &advance): (&Key, &Sats)| Some(advance.min(*audit.claims.waiting.get(key)?));
+    let most_stuck: Sats = audit.credits.advances.iter().filter_map(repaying).sum();
+    if stuck > most_stuck {
+        errors.push(format!(
+            "the node calls {stuck} stuck, but only {most_stuck} of undone deposits await a sweep"
         ));
     }
     errors

@@ -1,21 +1,24 @@
 //! A payment to a deposit address reaches its own account once, less no more than its limit, and costs the reserve nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use api::{Credited, CreditedPayment};
 use bitcoin::OutPoint;
-use primitives::Sats;
+use primitives::{Key, Sats};
 use vault::AddressTerms;
 
 use crate::{AddressDeposit, Audit, CONNECTOR, Credits, Forwarded, Promise, Records, Spend, VaultHistory};
 
 /// Every forward has its proper shape, names each deposit as its address demands, and is credited as its memo says. No deposit has vanished.
-pub fn forwarded_in_full(Audit { history, credits, .. }: &Audit, records: &Records) -> Promise {
+pub fn forwarded_in_full(audit: &Audit, records: &Records) -> Promise {
+    let Audit { history, credits, .. } = audit;
     let forwards = || history.spends.iter().filter(|spend| spend.deposits > 0);
     let misshapen = forwards().filter_map(|forward| {
         check_shape(history, records, forward).err().map(|flaw| format!("forward {} {flaw}", forward.txid))
     });
     let wronged = history.forwarded.iter().filter_map(|(outpoint, deposit)| {
-        let checked = check_entry(history, deposit, records.address_deposits.get(outpoint));
+        let checked = check_entry(history, deposit, records.address_deposits.get(outpoint))
+            .and_then(|()| check_name(audit, records, deposit));
         checked.err().map(|flaw| format!("deposit {outpoint} {flaw}"))
     });
     let breaches = misshapen.chain(wronged).chain(wrong_credits(history, credits, records)).collect();
@@ -54,7 +57,7 @@ fn check_shape(history: &VaultHistory, records: &Records, forward: &Spend) -> Re
     if merged.ok_or("does not pay its own set")?.deposits.is_empty() {
         return Err("names more than it brings, or nobody");
     }
-    if chain::memo_entries(&tx.output).count() != forward.deposits {
+    if chain::forward_entries(&tx.output).len() != forward.deposits {
         return Err("does not have one entry for each deposit");
     }
     Ok(())
@@ -86,17 +89,66 @@ fn check_entry(
     }
 }
 
+/// A set that was elected under version 3 of the rules names each payment just as it was made, and no older set names any.
+fn check_name(audit: &Audit, records: &Records, deposit: &Forwarded) -> Result<(), String> {
+    let elected_at = u64::from(deposit.epoch.0) * records.genesis.params.epoch_blocks;
+    let must_name = audit.rules.range(..elected_at.max(1)).any(|(_, &version)| version >= 3);
+    let is_true = |(epoch, terms, paid)| {
+        audit
+            .history
+            .vaults
+            .get(&epoch)
+            .is_some_and(|it| it.deposit_addresses().of(terms).output(paid) == deposit.output)
+    };
+    if deposit.named.is_some() != must_name {
+        Err("has a memo of other rules than its set's".into())
+    } else if !deposit.named.is_none_or(is_true) {
+        Err("is named for another address or amount than it paid".into())
+    } else {
+        Ok(())
+    }
+}
+
+/// Whether a credit for a forward's output, which holds these `shares`, is just what that forward's memo says.
+fn follows_memo(history: &VaultHistory, credit: &Credited, shares: &BTreeMap<Key, Sats>) -> bool {
+    let of_this_forward =
+        |it: &&Forwarded| history.spends.get(it.spend).is_some_and(|it| it.txid == credit.deposit.txid);
+    let Some(payment) = credit.payment else {
+        let names_payments = history.forwarded.values().filter(of_this_forward).any(|it| it.named.is_some());
+        return !names_payments && shares.get(&credit.account) == Some(&credit.amount);
+    };
+    let Some(deposit) = history.forwarded.get(&payment.output).filter(of_this_forward) else { return false };
+    let named = deposit.named.map(|(epoch, AddressTerms { max_fee, customer, .. }, paid)| CreditedPayment {
+        output: payment.output,
+        paid,
+        epoch: Some(epoch),
+        max_fee: Some(max_fee),
+        customer,
+    });
+    named == Some(payment) && deposit.entry == Some((credit.account, credit.amount))
+}
+
+/// Whether a credit for a depositor's own memo names that very output and its share, if it names any payment.
+fn names_its_share(credit: &Credited, shares: &BTreeMap<Key, Sats>) -> bool {
+    let own =
+        |&paid| CreditedPayment { output: credit.deposit, paid, epoch: None, max_fee: None, customer: None };
+    credit.payment.is_none() || credit.payment == shares.get(&credit.account).map(own)
+}
+
 /// A credit needs a forward on the final chain, and then a reclaim cannot be there too. A run that halts may have lost that forward.
 fn wrong_credits(history: &VaultHistory, credits: &Credits, records: &Records) -> Vec<String> {
     let mut seen = BTreeSet::new();
     let wrong = credits.standing.iter().map(|(_, credit)| credit).filter_map(|credit| {
         let flaw = match history.coins.get(&credit.deposit) {
-            _ if !seen.insert((credit.deposit, credit.account)) => "twice",
+            _ if !seen.insert((credit.payment.map_or(credit.deposit, |it| it.output), credit.account)) => {
+                "twice"
+            }
             None if records.unfinished.is_none() => "although the vault never had it",
-            Some(coin)
-                if coin.is_from_signers && coin.deposits.get(&credit.account) != Some(&credit.amount) =>
-            {
-                "with another amount than its memo names"
+            Some(coin) if coin.is_from_signers && !follows_memo(history, credit, &coin.deposits) => {
+                "with another amount or payment than its memo names"
+            }
+            Some(coin) if !coin.is_from_signers && !names_its_share(credit, &coin.deposits) => {
+                "for another payment than its own"
             }
             _ => return None,
         };

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Transaction, TxOut, Txid};
+use chain::ForwardMemo;
 use oracle::{CONNECTOR, Commitment};
 use primitives::{Epoch, Sats};
 
@@ -86,10 +87,7 @@ impl Checker {
                 && !credited.contains(txid)
                 && !tx.input.iter().any(|input| payers.contains(&input.previous_output))
         };
-        mined(cluster)
-            .filter(is_unowed)
-            .map(|(txid, tx)| (txid, chain::memo_amounts(&tx.output).len()))
-            .collect()
+        mined(cluster).filter(is_unowed).map(|(txid, tx)| (txid, credits_of(tx))).collect()
     }
 }
 
@@ -105,6 +103,11 @@ fn can_pay(payment: &Payment, charge: Sats) -> bool {
     payment.limit().min(payment.deposit.amount) > charge
 }
 
+/// How many credits a forward earns: one for each payment if it names them, and otherwise one for each account.
+pub(super) fn credits_of(forward: &Transaction) -> usize {
+    ForwardMemo::of(&forward.output).map_or(chain::memo_amounts(&forward.output).len(), |it| it.entries.len())
+}
+
 /// The forwards that Basalt has mined.
 pub(crate) fn mined_forwards(cluster: &Cluster) -> impl Iterator<Item = &Transaction> {
     mined(cluster).map(|(_, tx)| tx).filter(|tx| is_forward(tx))
@@ -118,11 +121,15 @@ pub(super) fn mined(cluster: &Cluster) -> impl Iterator<Item = (Txid, &Transacti
 }
 
 fn flaw_of(tx: &Transaction, connector: Option<&TxOut>, deposits: &[&Payment]) -> Option<&'static str> {
-    let entries = Vec::from_iter(chain::memo_entries(&tx.output));
+    let entries = chain::forward_entries(&tx.output);
     let ([merged, next, _], Some(connector)) = (&tx.output[..], connector) else {
         return Some("lacks a connector or an output");
     };
     let named = || deposits.iter().zip(&entries);
+    let is_true = |memo: ForwardMemo| {
+        let paid = deposits.iter().map(|it| (it.vault.epoch(), (it.deposit.terms(), it.deposit.amount)));
+        paid.eq(memo.entries.iter().map(|&entry| (memo.epoch, entry)))
+    };
     let rules = [
         (
             tx.input.len() == deposits.len() + 1 && connector.value == CONNECTOR.into(),
@@ -143,6 +150,7 @@ fn flaw_of(tx: &Transaction, connector: Option<&TxOut>, deposits: &[&Payment]) -
             entries.iter().map(|entry| entry.1).sum::<Sats>() <= merged.value.into(),
             "names more than it brings",
         ),
+        (ForwardMemo::of(&tx.output).is_none_or(is_true), "misnames a payment"),
     ];
     rules.into_iter().find_map(|(holds, flaw)| (!holds).then_some(flaw))
 }
@@ -156,7 +164,8 @@ mod tests {
 
     /// A run in which every forward was kept back.
     fn kept_back() -> Trial {
-        let mut trial = Trial::new(Topology { epoch_blocks: 1_000, ..Topology::default() }, 0);
+        let mut trial =
+            Trial::new(Topology { epoch_blocks: 1_000, signs_blocks: true, ..Topology::default() }, 0);
         trial.takes_address_deposits = true;
         trial.cluster.keep_back_forwards(true);
         trial.work_for(Millis(15_000)).unwrap();
@@ -167,7 +176,7 @@ mod tests {
     fn a_forward_is_held_to_what_its_depositors_asked_for_even_if_it_is_never_mined() {
         let Trial { cluster, mut users, checker, .. } = kept_back();
         let forward = cluster.signed().iter().find(|it| is_forward(&it.tx)).unwrap();
-        let (_, named) = chain::memo_entries(&forward.tx.output).next().unwrap();
+        let (_, named) = chain::forward_entries(&forward.tx.output)[0];
         let is_first = |it: &Payment| it.deposit.outpoint == forward.tx.input[1].previous_output;
         let place = users.depositors.payments.iter().position(is_first).unwrap();
         let real = users.depositors.payments[place].deposit;
@@ -188,6 +197,8 @@ mod tests {
             verdict(policy::tx::deposit::Deposit { account, ..real }),
             wrong("names the wrong accounts")
         );
+        let customer = Some(real.customer.map_or(0, |it| it + 1));
+        assert_eq!(verdict(policy::tx::deposit::Deposit { customer, ..real }), wrong("misnames a payment"));
     }
 
     #[test]

@@ -253,7 +253,7 @@ impl Checker {
         let unpaid = users.withdrawals.len().saturating_sub(payments::count_mined(cluster, users));
         let credits: usize = self.blocks.iter().map(|block| block.credited.len()).sum();
         let credits = credits.saturating_sub(self.undone_credits());
-        let forwarded: usize = mined_forwards(cluster).map(|tx| chain::memo_amounts(&tx.output).len()).sum();
+        let forwarded: usize = mined_forwards(cluster).map(forwards::credits_of).sum();
         let forwarded = forwarded - not_due.values().sum::<usize>();
         let uncredited = (users.mined_deposits(cluster).count() + forwarded).abs_diff(credits);
         let unready = cluster

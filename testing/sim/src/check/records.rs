@@ -76,7 +76,7 @@ fn books(replica: &Replica, cluster: &Cluster, users: &Users) -> Books {
             .balance(replica.chain())
             .map(|it| (it.held, it.owed, it.reserve))
             .unwrap_or_default();
-        Totals { holdings, owed, reserve }
+        Totals { holdings, owed, reserve, stuck: replica.custody().reserve().stuck(replica.chain()) }
     });
     let balances: BTreeMap<_, _> =
         users.accounts().map(|key| (key, replica.chain().account(key).balance)).collect();

@@ -67,7 +67,7 @@ pub(crate) struct Signed {
 
 /// Of the transactions that signers make, only a forward has a memo.
 pub(crate) fn is_forward(tx: &Transaction) -> bool {
-    chain::memo_entries(&tx.output).next().is_some()
+    !chain::forward_entries(&tx.output).is_empty()
 }
 
 /// What an operator would have been woken for.

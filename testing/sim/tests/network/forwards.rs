@@ -49,7 +49,16 @@ fn a_forward_that_was_kept_back_is_dead_by_the_time_that_its_set_is_safe_to_forg
 
 #[test]
 fn a_hostile_coordinator_can_hog_the_connector_and_steal_no_deposit() {
-    let (mut trial, host) = (Trial::new(Topology::default(), 0), HostId(0));
+    attack_the_deposits(Topology::default());
+}
+
+#[test]
+fn a_hostile_coordinator_misnames_no_customer_under_the_third_rules() {
+    attack_the_deposits(Topology { signs_blocks: true, ..Topology::default() });
+}
+
+fn attack_the_deposits(topology: Topology) {
+    let (mut trial, host) = (Trial::new(topology, 0), HostId(0));
     trial.takes_address_deposits = true;
     trial.cluster.compromise(host);
     let shop = trial.cluster.followers().next().unwrap();
@@ -69,6 +78,7 @@ fn a_hostile_coordinator_can_hog_the_connector_and_steal_no_deposit() {
     assert!(scores[&Attack::Overcharge].was_refused(Refusal::OverBudget));
     assert!(scores[&Attack::BurnLimit].was_refused(Refusal::FeeTooHigh));
     assert!(scores[&Attack::Redirect].was_refused(Refusal::DifferentTransaction));
+    assert!(scores[&Attack::ForgeMemo].was_refused(Refusal::DifferentTransaction));
     assert!(scores[&Attack::HogConnector].succeeded > 0);
     let ledger = trial.cluster.ledger();
     let mined = (1..=ledger.height()).flat_map(|it| &ledger.block_at(it).unwrap().txdata);
