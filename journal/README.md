@@ -48,6 +48,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [deposits](deposits.md): a log that Basalt alone determines.
 - [memo](memo.md): why a deposit's memo names amounts, and is backed by one output.
 - [forwards](forwards.md): an address for each account, and a connector that ends every withheld forward.
+- [named-payments](named-payments.md): a memo that makes each credit say whose it is, in a third less space, and why it cannot split a network.
 - [aged-deposits](aged-deposits.md): forwarding a payment that its owner can reclaim, at no risk to the others.
 - [spare-connectors](spare-connectors.md): a way round a forward that the market has left behind.
 - [joint-forwards-outside-halts](joint-forwards-outside-halts.md): an older set's deposits can go by the baton's connector, in turns.
