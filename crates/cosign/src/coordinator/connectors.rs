@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use bitcoin::OutPoint;
 use books::basalt::PendingSweep;
 use policy::tx::deposit::Deposit;
+use policy::tx::forward;
 use policy::view::chains::View;
-use primitives::Sats;
+use primitives::{Epoch, Sats};
 use vault::Vault;
 
 use super::forward_market::ForwardMarket;
@@ -44,6 +45,12 @@ impl<'a> Connectors<'a> {
         let mut all = Vec::from_iter(view.books.connectors_for(set.into()).into_iter().map(with_spender));
         all.retain(|(_, spender)| spender.is_none_or(|it| !is_sweep(view, set, it)));
         Self { all, market }
+    }
+
+    /// Those of them that the deposits of the set `from` [may go by](forward::may_go_by).
+    pub(super) fn for_set(mut self, view: &View, from: Epoch) -> Self {
+        self.all.retain(|(coin, _)| forward::may_go_by(view, from, coin));
+        self
     }
 
     /// The open ones. They are free, or their forwards are on their way.

@@ -449,3 +449,28 @@ fn a_joint_forward_gets_past_a_stale_forward_of_the_batons_set_by_another_connec
         assert_eq!(waits, [false, true], "with rivals: {has_rivals}");
     }
 }
+
+#[test]
+fn behind_the_first_handover_of_the_third_rules_a_payment_comes_back_by_a_connector_that_can_name_it() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    crate::deposits::amend_the_rules(&mut bench, chain::Rules::THIRD);
+    bench.run(Millis(5_000));
+    let (mut bench, deposit) = undo_payment(bench, 1, |bench| pay(bench, 2, 1, COIN, LIMIT));
+    let books = bench.witness().peg().books().unwrap();
+    let connectors = books.connectors_for(books.baton().address);
+    let older = *connectors.iter().find(|it| !books.names_payments(it)).unwrap();
+    let (from, connector) = (Epoch(2), Some(policy::tx::forward::Connector(older)));
+    let forward = ForwardTerms {
+        from,
+        deposits: vec![deposit],
+        spend_path: SpendPath::KeyPath,
+        fee: Sats(5_000),
+        connector,
+    };
+    assert_eq!(
+        bench.signed_for(Terms::Joint(JointTerms { signers: from, forward })),
+        Err(Refusal::NoConnector)
+    );
+
+    assert_comes_back(&mut bench);
+}

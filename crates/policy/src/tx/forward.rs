@@ -91,6 +91,7 @@ pub(super) fn build_into(view: &View, to: &Vault, terms: &ForwardTerms) -> Resul
     let is_named = |coin: &OutPoint| connector.is_none_or(|Connector(named)| named == *coin);
     let connector =
         view.books.connectors_for(to.into()).into_iter().find(is_named).ok_or(Refusal::NoConnector)?;
+    require(may_go_by(view, terms.from, &connector), Refusal::NoConnector)?;
     require(!deposits.is_empty(), Refusal::NothingNew)?;
     require(deposits.iter().all(|it| view.books.is_mature(&it.outpoint)), Refusal::NotReady)?;
     let charge = charge(view, deposits.len(), *fee);
@@ -103,10 +104,7 @@ pub(super) fn build_into(view: &View, to: &Vault, terms: &ForwardTerms) -> Resul
     require(deposits.iter().all(|deposit| charge <= limit(deposit)), Refusal::OverBudget)?;
 
     let memo = match naming_memo(view, terms.from, deposits, charge) {
-        // The deposits would go to the reserve if the books did not read this memo.
-        Some(memo) => {
-            require(view.books.names_payments(&connector), Refusal::NoConnector).map(|()| memo.script())?
-        }
+        Some(memo) => memo.script(),
         None => chain::deposit_memo(&Vec::from_iter(
             deposits.iter().map(|it| (it.account, it.amount.saturating_sub(charge))),
         )),
@@ -116,6 +114,11 @@ pub(super) fn build_into(view: &View, to: &Vault, terms: &ForwardTerms) -> Resul
         vec![to.output(value), to.output(CONNECTOR), TxOut { value: Amount::ZERO, script_pubkey: memo }];
     let size = size(to, *spend_path, Load::of(view, terms.from, deposits));
     Ok(Spend::forward(to, *spend_path, (connector, CONNECTOR), deposits, outputs, size))
+}
+
+/// Whether the books would read the memo of the set `from` behind `connector`. Its deposits would otherwise go to the reserve.
+pub fn may_go_by(view: &View, from: Epoch, connector: &OutPoint) -> bool {
+    !view.chain.rules_of_set(from).names_payments() || view.books.names_payments(connector)
 }
 
 /// What each of `deposits` pays: the fee for an account, and an equal share of the miner's `fee` and of one posted deposit fee.
