@@ -16,7 +16,7 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is down, behind, cut off, without its seat, failed by its Basalt server or not yet back from a start; /readyz says which" }
 
-      # After a power cut at many machines, nothing is paid until enough operators have acted.
+      # If the members cannot vouch after a power cut, nothing is paid until enough operators have acted.
       - alert: LarkspurDeviceNeedsConfirmation
         expr: larkspur_device_needs_confirmation == 1
         for: 1m

@@ -17,6 +17,9 @@ pub struct Rejoining {
     /// Whether it has started without its anchor, and has yet to become warm.
     #[serde(default)]
     pub cold: bool,
+    /// Whether this is a producer that cannot vouch for rebooted devices. That lasts from its own reboot until a block that it has mined is final.
+    #[serde(default)]
+    pub in_doubt: bool,
     /// Whether it would wait for long, or for ever, unless an operator acts.
     #[serde(default)]
     pub needs_operator: bool,
@@ -35,7 +38,7 @@ pub struct Vouch {
     /// The highest `sealed` block of any node, running or not. The device votes for no rival of it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub block: Option<BlockRef>,
-    /// The greatest `seal_number` of any node instead. A number is easily mistyped, so it allows neither `absent` nor `force`.
+    /// The greatest `seal_number` of any node instead. A number is easily mistyped, so it allows none of `absent`, `without_members` and `force`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub newest_seal: Option<SealNumber>,
@@ -43,11 +46,14 @@ pub struct Vouch {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<u32>)]
     pub absent: Vec<u8>,
+    /// Whether it goes on although the members object or cannot be heard. If they know of a later block that is final, saved withdrawals can be lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub without_members: bool,
     /// Whether the device first forgets its votes, its pledges and its marks. That is only for a record which names something that no node has.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub discard_record: bool,
     /// Whether it goes on whoever is silent, and although its peers or Basalt show a later block. That is only for a block that no node has
-    /// any more, or a peer that lies.
+    /// any more, or a peer that lies. It includes `without_members`, and drops the device's floor.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
 }

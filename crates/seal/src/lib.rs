@@ -1,7 +1,7 @@
 //! How a block at depth 12 becomes sealed.
 //!
-//! Each member runs an [`Attester`], which signs the block at depth 12 of its best chain and keeps no state
-//! worth saving. Each device runs a [`Voter`], which agrees with the others on the next attested block and on
+//! Each member runs an [`Attester`], which signs the block at depth 12 of its best chain.
+//! Each device runs a [`Voter`], which agrees with the others on the next attested block and on
 //! who is in office. The `chain` crate defines what a seal is and when one is valid.
 //!
 //! The agreement is Tendermint, as implemented by Malachite. A healthy seal takes four message delays:

@@ -18,9 +18,6 @@ pub struct World<'a> {
     /// Blocks on which this device's payouts rely. It proposes and votes only for blocks known to be on one
     /// chain with each of them; otherwise a seal could orphan a withdrawal that Basalt has already paid.
     pub must_agree: &'a [BlockId],
-    /// A block that may be final at another node. The device keeps to one chain with it too. But no payout shows that it was ever deep,
-    /// so it must not make a short fork count as deep, as a block of `must_agree` would.
-    pub floor: Option<BlockId>,
     /// Whether enough signers have derived the address of an elected set. Until then this device neither proposes to seat it, nor
     /// expects a leader to.
     pub is_derived: &'a dyn Fn(&SignerSet) -> bool,
@@ -57,12 +54,9 @@ pub(crate) enum Validity {
 }
 
 impl World<'_> {
-    /// Whether `must_agree` and `floor` let the device propose or vote for `block`.
+    /// Whether `must_agree` lets the device propose or vote for `block`.
     pub fn allows(&self, block: BlockId) -> bool {
-        self.must_agree
-            .iter()
-            .chain(&self.floor)
-            .all(|&other| self.chain.relation(block, other) == Relation::Compatible)
+        self.must_agree.iter().all(|&other| self.chain.relation(block, other) == Relation::Compatible)
     }
 
     /// Whether this device would start a vote on `block`: it is at depth 12 of its own best chain, or

@@ -24,6 +24,7 @@ impl Signer {
                 );
                 (state.was_unused, state.had_a_false_mark, state.recovery) = (false, true, Recovery::Cold);
                 state.record_mut().identity = None;
+                state.forget_members();
             }
         });
     }

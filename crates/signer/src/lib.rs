@@ -11,13 +11,17 @@
 //! | `keys`, `hot_key`, `nonces` | The secrets. |
 //! | `work` | Nonces and signatures for Basalt, one operation at a time. |
 //! | `votes`, `word` | What devices sign for each other and for roll calls. |
+//! | `tips`, `vouch` | What a member must not forget, and what it tells a cold device. |
 //! | `sign_state`, `pledges`, `marks`, `frontier`, `pause`, `record` | What a device must not forget. |
 //! | `storage` | The record's two copies, on the disk and in the anchor, and which of them counts. |
-//! | `testimony`, `rounds`, `newest`, `recovery` | How a device that has no anchor comes to be trusted again. |
+//! | `testimony`, `rounds`, `canvass`, `floor`, `newest`, `recovery` | How a device that has no anchor comes to be trusted again. |
 //! | `permit` | What a device may sign meanwhile. |
 //! | `signer` | The handle. |
-//! | `voting`, `spending`, `requests`, `rejoining`, `founding`, `sworn`, `origin`, `pausing`, `released` | The requests that it takes. |
+//! | `voting`, `spending`, `requests`, `vouching`, `vouched`, `flooring`, `rejoining`, `founding`, `sworn`, `origin`, `pausing`, `released` | The requests that it takes. |
 
+mod canvass;
+mod floor;
+mod flooring;
 mod founding;
 mod frontier;
 mod hot_key;
@@ -45,11 +49,17 @@ mod sworn;
 mod testimony;
 #[cfg(feature = "testing")]
 mod testing;
+mod tips;
 mod votes;
 mod voting;
+mod vouch;
+mod vouched;
+mod vouching;
 mod word;
 mod work;
 
+pub use canvass::Shortfall;
+pub use floor::{Footing, RECOVERY_ROUND, SignedFooting, recovery_statement};
 pub use frontier::Frontier;
 pub use hot_key::{Certificate, Start};
 pub use marks::Marks;
@@ -61,7 +71,9 @@ pub use pause::{BelievedTime, Expiry};
 pub use permit::{Act, Wait};
 pub use record::MAX_RECORD_BYTES;
 pub use recovery::{Basalt, LEASE};
-pub use rejoining::{Absence, CONFIRM_COMMAND, Lost, OVERRIDE_COMMAND, Standing, Unaccounted, Unconfirmable};
+pub use rejoining::{
+    Absence, CONFIRM_COMMAND, Lost, OVERRIDE_COMMAND, Obstacle, Standing, Unaccounted, Unconfirmable,
+};
 pub use requests::presence_digest;
 pub use rounds::Awaited;
 pub use sign_state::{Decision, SignState};
@@ -72,5 +84,7 @@ pub use sworn::Sworn;
 pub use testimony::Testimony;
 pub use votes::{Candidate, Forged, Lock, Phase, Polka, Proposal, Vote};
 pub use voting::Choice;
+pub use vouch::{Objection, Vouch};
+pub use vouched::Question;
 pub use word::{Assurance, Word, Words};
 pub use work::{NonceWork, ScriptWork, SessionWork};

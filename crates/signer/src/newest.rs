@@ -16,7 +16,7 @@ pub enum Newest {
 
 impl Newest {
     /// The block at or below which all that it names lies, once `chain` holds that.
-    pub fn floor(self, chain: &Chain) -> Option<BlockId> {
+    pub fn block(self, chain: &Chain) -> Option<BlockId> {
         match self {
             Self::Block(block) => chain.knows(block).then_some(block),
             Self::Seal(number) => (number <= chain.last_seal_number()).then(|| chain.sealed()),

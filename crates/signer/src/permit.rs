@@ -6,7 +6,7 @@ use chain::Chain;
 use primitives::{BlockId, Key, SealNumber};
 
 use crate::marks::Marks;
-use crate::recovery::{Recovery, State, meets_every_seal};
+use crate::recovery::{Recovery, State, Vouched, meets_every_seal};
 
 /// What a signer may be asked to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +17,8 @@ pub enum Act {
     GiveWord,
     /// Propose or vote for a statement in this round of this seal.
     Vote(SealNumber, u32),
+    /// Take a floor, and sign its recovery seal.
+    Recover,
     /// Sign this payout, which relies on an unsealed block.
     Pledge(Txid),
 }
@@ -51,10 +53,17 @@ pub enum Wait {
         "is cold after a deadline, and waits for a seal or a buried payout that is younger than its start"
     )]
     BuriedPayout,
-    /// It has been overridden with a block that is not final here.
+    /// It is cold, and the members or its operator have vouched for this block.
     #[error(
-        "votes only along {0}, which its operator has named, and is cold until that is sealed; if this lasts, give more devices the same \
-         override, and check that the producers build on that block"
+        "is cold, knows that nothing beyond {0} was final when it started, and waits for a seal of that block or a later one"
+    )]
+    Seal(BlockId),
+    /// It is cold, and has that seal.
+    #[error("is cold until the roll calls that it may have taken part in have ended, and votes meanwhile")]
+    OldWords,
+    /// It has taken this floor.
+    #[error(
+        "has taken {0} as its floor, and only votes nil until a quorum has sealed that block or a later one"
     )]
     Floor(BlockId),
     /// It may have voted in this round, or given a word that still counts, before it lost its record.
@@ -79,7 +88,10 @@ impl State {
         }
         match (self.recovery, act) {
             _ if !self.is_warm() && self.is_key_in_use(own) => Err(Wait::KeyInUse),
-            (Recovery::Cold, _) => Err(self.why_cold(chain, own)),
+            (_, Act::GiveWord | Act::Vote(..)) if let Some(floor) = self.record.floor => {
+                Err(Wait::Floor(floor))
+            }
+            (Recovery::Cold, _) if self.vouched == Vouched::No => Err(self.why_cold(chain, own)),
             // The record holds all that a word rests on, and a node that has Basalt counts none from a lower height than its own.
             (Recovery::Warm, Act::GiveWord) if self.basalt.is_all_that_it_lacks => Ok(()),
             _ if !self.has_caught_up => Err(Wait::CatchingUp),
@@ -92,17 +104,20 @@ impl State {
             (_, Act::Vote(number, round)) if self.is_beyond_its_frontier(number, round) => {
                 require(!self.awaits_its_handover(chain, own), Wait::Handover)
             }
-            (Recovery::Informed { .. }, _) => Err(self.why_cold(chain, own)),
-            (Recovery::Bound { floor }, _) => Err(Wait::Floor(floor)),
+            // A device that is warm without a frontier may lack a lock.
+            (_, Act::Recover) if !self.is_asking() || self.vouched != Vouched::No => {
+                require(!self.awaits_its_handover(chain, own), Wait::Handover)
+            }
+            (Recovery::Cold | Recovery::Informed { .. }, _) => Err(self.why_cold(chain, own)),
             (Recovery::Warm, Act::Pledge(_)) => {
                 require(self.agreed_height >= chain.office().signers.deadline(), Wait::Deadline)
             }
-            (Recovery::Warm, Act::Vote(..)) => Err(Wait::Rounds),
+            (Recovery::Warm, Act::Vote(..) | Act::Recover) => Err(Wait::Rounds),
         }
     }
 
     fn is_beyond_its_frontier(&self, number: SealNumber, round: u32) -> bool {
-        let frontier = self.record.frontier.filter(|_| self.is_warm() || self.floor().is_some());
+        let frontier = self.record.frontier.filter(|_| self.is_warm() || self.vouched == Vouched::Passed);
         let in_open_seal = self
             .rounds
             .passed_in_open_seal
@@ -115,6 +130,10 @@ impl State {
         let (heard, needed) = (self.witnesses(chain, own).count(), self.witnesses_needed(chain));
         if self.is_founding(chain) {
             Wait::Founders
+        } else if let Vouched::For { block, .. } = self.vouched {
+            Wait::Seal(block)
+        } else if self.vouched == Vouched::Passed {
+            Wait::OldWords
         } else if heard < needed {
             Wait::Witnesses { heard, needed }
         } else if self.is_past_a_deadline(chain) {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Chain, Seal};
-use primitives::{BasaltHeight, Digest, Epoch, GenesisHash, Key, Millis, SealNumber};
+use primitives::{BasaltHeight, BlockId, Digest, Epoch, GenesisHash, Key, Millis, SealNumber};
 use store::StoreError;
 
 use crate::frontier::Frontier;
@@ -10,12 +10,16 @@ use crate::marks::Marks;
 use crate::pause::Pauses;
 use crate::pledges::Pledges;
 use crate::sign_state::SignState;
+use crate::tips::Tips;
 
 /// No record is longer. A proposal, a lock and a seal take up to 16 KiB each, and the pledges 26 KiB.
 pub const MAX_RECORD_BYTES: usize = 76 * 1024;
 
-/// The first byte of an encoded record.
-const VERSION: u8 = 2;
+/// The first byte of an encoded record that has neither a floor nor a member's tips. Release 0.3.0 can read such a one.
+const PLAIN: u8 = 2;
+
+/// That of a record which is followed by both.
+const EXTENDED: u8 = 3;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record<P = Pauses, E = Option<Epoch>, A = u32, H = Option<BasaltHeight>> {
@@ -44,6 +48,9 @@ pub(crate) struct Record<P = Pauses, E = Option<Epoch>, A = u32, H = Option<Basa
     /// The newest set that had made a seal while this record was warm. The device can never again pledge under an earlier set, since any
     /// five witnesses include a signer of that seal. So the record holds all those pledges, however old this copy is. Version 1 had nothing here.
     pub(crate) whole_in: E,
+    /// The block whose [recovery seal](crate::floor) the device may have helped to make. It is encoded after the rest.
+    #[borsh(skip)]
+    pub(crate) floor: Option<BlockId>,
 }
 
 /// The record of release 0.2.0.
@@ -74,6 +81,7 @@ impl Record {
             rounds_ahead: 0,
             upgraded_at: None,
             whole_in: None,
+            floor: None,
         }
     }
 
@@ -106,13 +114,30 @@ impl Record {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(VERSION, self)).expect("a record is bounded and holds no floats")
+        self.encode_with(None)
+    }
+
+    /// Only the anchor has a member's `tips`.
+    pub(crate) fn encode_with(&self, tips: Option<&Tips>) -> Vec<u8> {
+        let bytes = if self.floor.is_none() && tips.is_none() {
+            borsh::to_vec(&(PLAIN, self))
+        } else {
+            borsh::to_vec(&(EXTENDED, self, self.floor, tips))
+        };
+        bytes.expect("a record is bounded and holds no floats")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
+        Self::decode_with_tips(bytes).map(|(record, _)| record)
+    }
+
+    pub(crate) fn decode_with_tips(bytes: &[u8]) -> Result<(Self, Option<Tips>), StoreError> {
         let record = match bytes.split_first() {
-            Some((&VERSION, rest)) => borsh::from_slice(rest).ok(),
-            Some((1, rest)) => borsh::from_slice(rest).ok().map(Self::of_version_1),
+            Some((&EXTENDED, rest)) => {
+                borsh::from_slice(rest).ok().map(|(record, floor, tips)| (Self { floor, ..record }, tips))
+            }
+            Some((&PLAIN, rest)) => borsh::from_slice(rest).ok().map(|record| (record, None)),
+            Some((1, rest)) => borsh::from_slice(rest).ok().map(|old| (Self::of_version_1(old), None)),
             _ => None,
         };
         record.ok_or_else(|| {
@@ -139,6 +164,7 @@ impl Record {
             rounds_ahead: 0,
             upgraded_at: marks.map(|it| it.basalt),
             whole_in: None,
+            floor: None,
         }
     }
 }

@@ -8,19 +8,21 @@
 //!                           eight witnesses and the end of its rounds, and after a deadline a final stamp;
 //!       five witnesses      or else a buried payout that relies on its stamp
 //! Cold ───────────────▶ Informed ───────────────▶ Warm
-//!   ├───────────────────────┴──────────────────────▲
-//!   │   the founding mark, or its operator's word  │ a seal at or above that block
-//!   └───────────────────▶ Bound ───────────────────┘
-//!       an override that names an unsealed block
+//!   └───────────────────────┴──────────────────────▲
+//!       the founding mark, its operator's word, or a seal beyond what the members have vouched for
 //! ```
+//!
+//! The device asks the members at the same time, which [`crate::vouched`] describes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use chain::{Chain, Office, Relation, RequestStatus};
+use chain::{Chain, Office, RequestStatus};
 use primitives::{BasaltHeight, BlockId, Digest, Epoch, Key, Millis, RequestId, StatementId};
 use vault::Federation;
 
+use crate::canvass::Canvass;
+use crate::floor::Floors;
 use crate::frontier::Frontier;
 use crate::hot_key::Start;
 use crate::marks::Marks;
@@ -29,6 +31,7 @@ use crate::pause::Timer;
 use crate::record::{Identity, Record};
 use crate::rounds::{Abstentions, Rounds};
 use crate::testimony::{Answer, Answers, Testimony};
+use crate::tips::{extends, has_lost};
 use crate::votes::Lock;
 
 /// No roll call stays open for longer. A node whose roll call has succeeded counts as in touch with the federation until then.
@@ -40,7 +43,8 @@ const OLD_WORDS_EXPIRE_AFTER: Millis = Millis(LEASE.0 + LEASE.0 / 100);
 /// How far a device can trust its record. Within one process it only moves down this list, unless it is overridden.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Recovery {
-    /// The record may lack anything, and the anchor holds none of it. The device has cast no vote and signed no payout since it started.
+    /// The record may lack anything, and the anchor holds none of it. Unless it is [`Vouched`] for, the device has cast no vote and signed no
+    /// payout since it started.
     Cold,
     /// It holds the seals and locks of five witnesses, and so every seal that was decided before it started, or a lock on it. It may
     /// still lack a pledge, a mark, or the lock of a round that is open. The anchor holds none of it.
@@ -48,15 +52,26 @@ pub(crate) enum Recovery {
         /// The last stamp that it has signed.
         stamp: Option<RequestId>,
     },
-    /// The record may lack anything, but every block that was final at the start is `floor` or one of its ancestors. The device votes
-    /// only along that block, so what it seals again undoes nothing. The anchor holds none of it, so a restart leaves the device cold.
-    Bound {
-        /// It is not final here.
-        floor: BlockId,
-    },
     /// The record holds every pledge that could still be called in, and marks as high as any that the device has stated. If it has a
     /// frontier, it holds the device's lock and its votes beyond that. The anchor gets each change before a signature leaves.
     Warm,
+}
+
+/// What the members, or the operator in their place, have told a device that has something left to learn. A restart forgets it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Vouched {
+    /// Nothing.
+    No,
+    /// Every block that could have been final at the start is `block` or an ancestor, or has lost. The device may sign payouts for sealed
+    /// blocks, and take a floor that extends it.
+    For {
+        /// The device holds it.
+        block: BlockId,
+        /// Whether the operator has named it, so that no word of the members replaces it.
+        is_named: bool,
+    },
+    /// It holds a seal that leaves nothing open at or below that block. It votes, and is warm once its old words have expired.
+    Passed,
 }
 
 /// What the node has read on Basalt.
@@ -98,8 +113,13 @@ pub(crate) struct State {
     pub(crate) was_unused: bool,
     /// Whether a vote of its own has since shown that mark to be [false](crate::founding).
     pub(crate) had_a_false_mark: bool,
-    /// What the operator has vouched for, until the chain holds it.
-    pub(crate) vouched: Option<Newest>,
+    /// What the operator has named, until the chain holds it.
+    pub(crate) named: Option<Newest>,
+    pub(crate) vouched: Vouched,
+    pub(crate) canvass: Canvass,
+    pub(crate) floors: Floors,
+    /// Whether the time has reached [`old_words_expire_at`](Self::old_words_expire_at).
+    pub(crate) have_old_words_expired: bool,
     /// Secret, and different at every start.
     pub(crate) entropy: [u8; 32],
     started_at: Millis,
@@ -148,7 +168,11 @@ impl State {
             is_reported_copied: false,
             was_unused: false,
             had_a_false_mark: false,
-            vouched: None,
+            named: None,
+            vouched: Vouched::No,
+            canvass: Canvass::default(),
+            floors: Floors::default(),
+            have_old_words_expired: false,
             entropy,
             started_at: now,
             timer: Timer::default(),
@@ -166,11 +190,6 @@ impl State {
 
     pub(crate) fn is_warm(&self) -> bool {
         self.recovery == Recovery::Warm
-    }
-
-    pub(crate) fn floor(&self) -> Option<BlockId> {
-        let Recovery::Bound { floor } = self.recovery else { return None };
-        Some(floor)
     }
 
     /// Whether it has anything left to learn from the other devices.
@@ -202,7 +221,7 @@ impl State {
         }
     }
 
-    fn note_emergency(&mut self, chain: &Chain) {
+    pub(crate) fn note_emergency(&mut self, chain: &Chain) {
         if self.record.emergency < Some(chain.office().epoch()) {
             self.record_mut().emergency = Some(chain.office().epoch());
         }
@@ -249,50 +268,52 @@ impl State {
         let progress =
             |it: &Self| (it.recovery, it.record.frontier, it.rounds.passed_in_open_seal, it.rounds.passed);
         let before = progress(self);
-        let vouched = self.vouched.and_then(|newest| newest.floor(chain));
-        if vouched.is_some() {
-            self.vouched = None;
-        }
-        if let Some(floor) = vouched.or(self.floor()) {
-            self.keep_to(floor, chain, own);
+        if let Some(block) = self.named.and_then(|newest| newest.block(chain)) {
+            self.named = None;
+            self.obey(block, chain, own);
         } else if self.is_warm() || !self.is_key_in_use(own) {
-            let witnesses = Vec::from_iter(self.witnesses(chain, own).map(|it| it.testimony.clone()));
-            self.rounds.hear(&witnesses, meets_every_seal(chain.federation()), chain.last_seal_number());
-            if !self.is_warm() {
-                self.advance_while_cold(chain, own);
-            } else if self.rounds.passed.is_some() {
-                self.take_frontier();
+            self.follow_members(chain, own);
+            if self.is_asking() && self.vouched != Vouched::Passed {
+                self.follow_witnesses(chain, own);
             }
         } else {
             // The other process goes on signing, so nothing that this one has learned still holds.
             (self.rounds, self.lacks_no_pledge) = (Rounds::default(), false);
+            self.forget_members();
         }
         let has_moved = before != progress(self);
         self.heard(chain, own).filter(|_| has_moved).filter_map(|(_, it)| it.testimony.lock.clone()).collect()
     }
 
-    /// Takes it as given that no block beside or above `floor` was final at the start. **Saved withdrawals can be lost if one was.**
-    fn keep_to(&mut self, floor: BlockId, chain: &Chain, own: Key) {
-        if chain.relation(floor, chain.sealed()) == Relation::Conflicting {
+    /// Takes it as given that no block beside or above `block` was final at the start. **Saved withdrawals can be lost if one was.**
+    fn obey(&mut self, block: BlockId, chain: &Chain, own: Key) {
+        if has_lost(chain, block) {
             tracing::warn!(
-                "the other devices have made a rival of {floor} final, so this one rejoins them instead"
+                "the other devices have made a rival of {block} final, so this one rejoins them instead"
             );
-            self.recovery = Recovery::Cold;
-            return;
+        } else if block.height > chain.sealed().height {
+            if !matches!(self.vouched, Vouched::For { block: higher, .. } if extends(chain, higher, block)) {
+                self.vouched = Vouched::For { block, is_named: true };
+            }
+        } else {
+            if self.record.frontier.is_none() {
+                self.record_mut().frontier = Some(Frontier::START);
+            }
+            if self.is_past_a_deadline(chain) {
+                self.note_emergency(chain);
+            }
+            self.become_warm(own, "the block that its operator has named is final");
         }
-        if self.record.frontier.is_none() {
-            self.record_mut().frontier = Some(Frontier::START);
+    }
+
+    fn follow_witnesses(&mut self, chain: &Chain, own: Key) {
+        let witnesses = Vec::from_iter(self.witnesses(chain, own).map(|it| it.testimony.clone()));
+        self.rounds.hear(&witnesses, meets_every_seal(chain.federation()), chain.last_seal_number());
+        if !self.is_warm() {
+            self.advance_while_cold(chain, own);
+        } else if self.rounds.passed.is_some() {
+            self.take_frontier();
         }
-        if floor.height > chain.sealed().height {
-            // The anchor of a device that was warm must not bring it back without the floor.
-            self.is_dirty |= self.is_warm();
-            self.recovery = Recovery::Bound { floor };
-            return;
-        }
-        if self.is_past_a_deadline(chain) {
-            self.note_emergency(chain);
-        }
-        self.become_warm(own, "the block that its operator has named is final");
     }
 
     fn take_frontier(&mut self) {
@@ -306,10 +327,8 @@ impl State {
         if self.is_founding(chain) && self.heard(chain, own).count() + 1 >= federation.threshold() {
             return self.become_warm(own, "this is the network's first start");
         }
-        // Once informed it would sign the first payout, and that ends the founding for itself and for all who are as late.
-        let may_yet_found = self.was_unused && chain.last_seal().is_none() && !self.is_past_a_deadline(chain);
         if self.recovery == Recovery::Cold
-            && !may_yet_found
+            && !self.may_yet_found(chain)
             && self.witnesses(chain, own).count() >= meets_every_seal(federation)
         {
             self.recovery = Recovery::Informed { stamp: None };
@@ -353,6 +372,11 @@ impl State {
         !self.is_past_a_deadline(chain)
             || (self.basalt.height < chain.office().signers.deadline()
                 && never_stated.count() >= self.witnesses_for_warmth(chain.federation()))
+    }
+
+    /// Once informed or vouched for it would sign the first payout, and that ends the founding for itself and for all who are as late.
+    pub(crate) fn may_yet_found(&self, chain: &Chain) -> bool {
+        self.was_unused && chain.last_seal().is_none() && !self.is_past_a_deadline(chain)
     }
 
     /// Whether its key is unused, and neither chain shows that any device has signed.

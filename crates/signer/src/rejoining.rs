@@ -5,13 +5,14 @@ use std::fmt;
 use chain::{Action, BURIED_DEPTH, Chain, Request, Seal};
 use primitives::{BlockId, Digest, Key, Millis};
 
+use crate::canvass::Shortfall;
 use crate::frontier::Frontier;
 use crate::marks::Marks;
 use crate::meter::Purpose;
 use crate::newest::Newest;
 use crate::permit::{Act, Wait};
 use crate::record::Record;
-use crate::recovery::{Basalt, LEASE, Recovery, State, meets_every_seal};
+use crate::recovery::{Basalt, LEASE, Recovery, State, Vouched, meets_every_seal};
 use crate::rounds::{Awaited, Rounds};
 use crate::sign_state::next_decision;
 use crate::signer::{Shared, Signer};
@@ -54,7 +55,7 @@ pub struct Lost {
     pub seal: Option<Seal>,
     /// A block that it has seen settled. After a deep reorg, the record is the only proof of that.
     pub settled: Option<BlockId>,
-    /// The blocks of its marks, its lock and its pledges that the node must fetch.
+    /// The blocks of its marks, its lock, its pledges and its floor that the node must fetch.
     pub blocks: Vec<BlockId>,
 }
 
@@ -69,10 +70,37 @@ pub struct Absence {
     pub has_record: bool,
     /// Whether it has waited for a while, and too few devices are left for it to get on by itself.
     pub needs_operator: bool,
+    /// Whether the members have vouched for it, or its operator has in their place.
+    pub is_vouched: bool,
+    /// What the members say, if too few of them vouch.
+    pub members: Option<Shortfall>,
+    /// What else stands in the way of a recovery seal.
+    pub obstacle: Option<Obstacle>,
     /// The seats of the devices that have not answered, that hold a seal or a Basalt block which this one lacks, or whose lock is unproved.
     pub unheard: Vec<u8>,
     /// The seats of those that are known to have no record, this one included.
     pub new_disks: Vec<u8>,
+}
+
+/// Why devices cannot make a recovery seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    /// The others are down, paused, not vouched for, or run release 0.3.0.
+    #[error(
+        "{able} of the {needed} devices that a recovery seal takes are running, can be trusted and have this build"
+    )]
+    TooFew {
+        /// How many could sign one, this one included.
+        able: usize,
+        /// How many must.
+        needed: usize,
+    },
+    /// A third of the weight may have signed a payout.
+    #[error("a deadline has come, so the members cannot vouch for it")]
+    Deadline,
+    /// The best chain has left the device's floor, its lock or a pledge.
+    #[error("the producers have left a block that may be final")]
+    Fork,
 }
 
 impl fmt::Display for Absence {
@@ -81,21 +109,32 @@ impl fmt::Display for Absence {
         if !self.unheard.is_empty() {
             write!(f, "seats {:?} have not answered; ", self.unheard)?;
         }
+        if let Some(members) = &self.members {
+            write!(f, "{members}; ")?;
+        }
+        if let Some(obstacle) = self.obstacle {
+            write!(f, "{obstacle}; ")?;
+        }
+        let flag = if self.is_vouched { "" } else { " --without-members" };
+        let command = format!("{OVERRIDE_COMMAND} --block HEIGHT:HASH{flag}");
         match (self.needs_operator, self.has_record) {
             (false, _) => {}
-            (true, _) if !self.is_cold => write!(
+            (true, _) if matches!(self.wait, Wait::Floor(_)) => write!(
                 f,
-                "if this lasts, too few devices know those rounds, so run `{OVERRIDE_COMMAND} --block HEIGHT:HASH`; "
+                "if this lasts, and no node holds a seal of that block, run `{OVERRIDE_COMMAND} --block HEIGHT:HASH --force`; "
             )?,
+            (true, _) if !self.is_cold => {
+                write!(f, "if this lasts, too few devices know those rounds, so run `{command}`; ")?
+            }
             (true, true) => write!(
                 f,
                 "if its disk has not been restored or replaced since it was last warm, run `{CONFIRM_COMMAND}`; if it has, and too few other \
-                 disks can be confirmed, run `{OVERRIDE_COMMAND} --block HEIGHT:HASH`; "
+                 disks can be confirmed, run `{command}`; "
             )?,
             (true, false) => write!(
                 f,
                 "its disk has no record, so other operators must run `{CONFIRM_COMMAND}`, or if too few can, run \
-                 `{OVERRIDE_COMMAND} --block HEIGHT:HASH`; if the network really is new, run `{OVERRIDE_COMMAND} --new-network`; "
+                 `{command}`; if the network really is new, run `{OVERRIDE_COMMAND} --new-network`; "
             )?,
         }
         f.write_str("see \"Devices that wait to rejoin\" in the runbook")
@@ -135,11 +174,6 @@ impl Signer {
     /// Whether a device with this record has anything left to learn from the others.
     pub fn is_asking(&self) -> bool {
         self.lock().state.is_asking()
-    }
-
-    /// A block that may be final at another node, and is not here. **The device must propose and vote for no rival of it.**
-    pub fn floor(&self) -> Option<BlockId> {
-        self.lock().state.floor()
     }
 
     /// What this device answers when another asks.
@@ -200,6 +234,8 @@ impl Signer {
         let (is_due, is_mark_void) = {
             let Shared { state, storage, .. } = &mut *self.lock();
             state.follow_basalt(basalt, now);
+            state.follow_floor(chain, now);
+            state.have_old_words_expired = now >= state.old_words_expire_at();
             state.answers.forget_before(now.since(LEASE));
             state.reports_of_a_copy.retain(|_, at| now < *at + LEASE);
             state.is_reported_copied = state.reports_of_a_copy.len() >= meets_every_seal(chain.federation())
@@ -214,11 +250,16 @@ impl Signer {
         }
         let locks = if is_due { self.bind(|state| state.advance(chain, own)) } else { Vec::new() };
         let has_new_votes = locks.iter().filter(|lock| self.adopt_lock(chain, lock)).count() > 0;
-        let state = &self.lock().state;
+        let state = &mut self.lock().state;
+        if !state.is_asking() {
+            state.forget_members();
+        }
         Standing {
             is_absent: state.permits(chain, own, Act::TakePart).is_err(),
             is_cold: !state.is_warm(),
-            may_have_signed: state.recovery != Recovery::Cold || state.had_a_false_mark,
+            may_have_signed: state.recovery != Recovery::Cold
+                || state.vouched != Vouched::No
+                || state.had_a_false_mark,
             is_asking: state.is_asking() || state.doubts_basalt_mark(now),
             needs_roll_call: (state.agreed_height.plus(1)..=basalt.height)
                 .contains(&chain.office().signers.deadline()),
@@ -262,7 +303,8 @@ impl Signer {
         let Some(marks) = record.marks else { return Lost::default() };
         let locked =
             record.votes.iter().filter_map(|votes| Some(votes.lock.as_ref()?.candidate.statement.block));
-        let named = [marks.sealed].into_iter().chain(locked).chain(record.pledges.blocks());
+        let named =
+            [marks.sealed].into_iter().chain(locked).chain(record.pledges.blocks()).chain(record.floor);
         let lacks_only_a_settlement =
             !position.reach(marks) && position.reach(Marks { sealed: position.sealed, ..marks });
         Lost {
@@ -317,8 +359,14 @@ impl Signer {
             let stamped = state.stamped_block(chain).and_then(|block| chain.header(block));
             stamped.is_some_and(|it| state.basalt.height >= it.basalt_height.plus(4 * BURIED_DEPTH))
         };
+        let recovering =
+            state.permits(chain, own, Act::Recover).ok().map(|()| state.floors.others().len() + 1);
+        let is_able = recovering >= Some(chain.federation().threshold());
+        let is_stranded = |block: BlockId| block.height <= chain.deep().height && !chain.on_best_chain(block);
         let needs_operator_at = match wait {
-            Wait::KeyInUse | Wait::Founders | Wait::Floor(_) => Millis::MAX,
+            Wait::KeyInUse | Wait::Founders | Wait::OldWords => Millis::MAX,
+            Wait::Seal(block) | Wait::Floor(block) if is_able && !is_stranded(block) => Millis::MAX,
+            Wait::Floor(_) => state.old_words_expire_at(),
             // It has become warm without a frontier, which matters only once there is a quorum again.
             Wait::Rounds
                 if !is_cold && state.heard(chain, own).count() + 1 >= chain.federation().threshold() =>
@@ -337,6 +385,19 @@ impl Signer {
             is_cold,
             has_record,
             needs_operator: now >= needs_operator_at,
+            members: state.shortfall(chain),
+            obstacle: match wait {
+                Wait::Seal(block) | Wait::Floor(block) if is_stranded(block) => Some(Obstacle::Fork),
+                _ if !is_able
+                    && let Some(able) = recovering.filter(|_| is_cold || state.record.floor.is_some()) =>
+                {
+                    Some(Obstacle::TooFew { able, needed: chain.federation().threshold() })
+                }
+                _ if is_cold && state.is_past_a_deadline(chain) => Some(Obstacle::Deadline),
+                _ if is_cold && !state.extends_record(chain, chain.tip()) => Some(Obstacle::Fork),
+                _ => None,
+            },
+            is_vouched: state.vouched != Vouched::No,
             unheard: seats_where(&|device| state.is_unheard(chain, own, device)),
             new_disks: seats_where(&|device| {
                 if *device == own {
@@ -375,20 +436,22 @@ impl Signer {
         confirmable(state).map(|_| !state.is_warm())
     }
 
-    /// The override. Once the device holds `newest`, it votes only along that block, whatever it may have forgotten, and is warm as soon as
-    /// the block is final. It then counts as a liar until a younger block is.
+    /// The override. Once the device holds `newest`, it is warm if that block is final, whatever it may have forgotten. Otherwise it goes on as
+    /// if the members had vouched for the block. It counts as a liar until a younger block is.
     pub fn vouch_for(&self, newest: impl Into<Newest>) {
         let state = &mut self.lock().state;
-        state.vouched = state.is_asking().then_some(newest.into());
+        state.named = state.is_asking().then_some(newest.into());
     }
 
-    /// Forgets the votes, the lock, the pledges and the marks, for when they name something that no node has. The device is then cold.
+    /// Forgets the votes, the lock, the pledges, the floor and the marks, for when they name something that no node has. The device is then cold.
     pub fn discard_record(&self) {
         self.bind(|state| {
             *state.record_mut() = Record { writes: state.record.writes, ..state.record.emptied() };
             state.recovery = Recovery::Cold;
             (state.rounds, state.lacks_no_pledge) = (Rounds::default(), false);
             state.signed.clear();
+            state.forget_members();
+            state.drop_floor();
         });
     }
 }

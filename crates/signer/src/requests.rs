@@ -9,6 +9,7 @@ use snapshot::Commitment;
 use crate::hot_key::{Certificate, HotKey, Term};
 use crate::meter::Purpose;
 use crate::permit::Act;
+use crate::recovery::Recovery;
 use crate::signer::Signer;
 use crate::word::{Assurance, Word};
 
@@ -31,10 +32,13 @@ impl Signer {
             .map(move |secret| (secret.key(), self.meter.operate(Purpose::Presence, || secret.sign(&digest))))
     }
 
-    /// A member's attestation of `block`, unless it is [paused](Self::pause).
+    /// A member's attestation of `block`, unless it is [paused](Self::pause). The anchor has that block first.
     pub fn attest(&self, chain: &Chain, member: Key, block: BlockId) -> Option<Attestation> {
         let (secret, number) =
             (self.keys.get(member).filter(|_| !self.is_paused())?, chain.last_seal_number());
+        if !self.lock().note_attestation(chain, block) {
+            return None;
+        }
         Some(self.meter.operate(Purpose::Vote, || Attestation::sign(chain.network(), secret, block, number)))
     }
 
@@ -99,7 +103,8 @@ impl Signer {
                 Assurance::Full
             } else if permits(Act::TakePart)
                 && state.unreached_marks(chain).is_none()
-                && state.floor().is_none()
+                && state.recovery != Recovery::Cold
+                && state.record.floor.is_none()
             {
                 Assurance::Seals
             } else {

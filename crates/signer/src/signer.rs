@@ -15,6 +15,7 @@ use crate::nonces::Generation;
 use crate::permit::{Act, Wait};
 use crate::recovery::State;
 use crate::storage::Storage;
+use crate::tips::{Attested, Tips};
 
 /// A node's signer. Every clone speaks to the same keys and the same record.
 #[derive(Clone)]
@@ -26,6 +27,7 @@ pub struct Signer {
 
 pub(crate) struct Shared {
     pub(crate) state: State,
+    pub(crate) attested: Attested,
     pub(crate) storage: Storage,
     pub(crate) hot_key: Option<HotKey>,
     pub(crate) nonces: Generation,
@@ -49,16 +51,18 @@ impl Signer {
         now: Millis,
     ) -> Result<Self, StoreError> {
         let keys = Keys(secrets.into());
-        let (record, is_warm) = storage.load(network, &keys)?;
-        Ok(Self::new(keys, State::new(record, is_warm, entropy, now), storage))
+        let tips = storage.load_tips(network)?;
+        let (record, is_warm) = storage.load(network, &keys, tips.as_ref())?;
+        Ok(Self::new(keys, State::new(record, is_warm, entropy, now), tips, storage))
     }
 
-    pub(crate) fn new(keys: Keys, state: State, storage: Storage) -> Self {
+    pub(crate) fn new(keys: Keys, state: State, tips: Option<Tips>, storage: Storage) -> Self {
         Self {
             keys,
             meter: Meter::default(),
             shared: Arc::new(Mutex::new(Shared {
                 state,
+                attested: Attested::new(tips),
                 storage,
                 hot_key: None,
                 nonces: Generation::default(),
@@ -142,7 +146,7 @@ impl Shared {
     fn commit(&mut self) -> Result<(), StoreError> {
         if self.state.is_dirty {
             let is_warm = self.state.is_warm();
-            self.storage.save(&mut self.state.record, is_warm)?;
+            self.storage.save(&mut self.state.record, is_warm, self.attested.anchored.as_ref())?;
         }
         (self.state.is_dirty, self.must_commit) = (false, false);
         Ok(())

@@ -2,7 +2,7 @@
 
 use bitcoin::hashes::Hash;
 use books::baton::Baton;
-use chain::{Chain, Office};
+use chain::{Chain, Office, Relation};
 use policy::rules::Approved;
 use policy::tx::refusal::{Refusal, require};
 use primitives::{BlockId, Key};
@@ -36,6 +36,11 @@ impl Signer {
             self.permits(chain, act).map_err(|_| Refusal::NotReady)?;
         }
         if let Some(pledge) = pledge {
+            // The floor's recovery seal may be out.
+            let is_with_floor = |floor| chain.relation(floor, pledge.block) == Relation::Compatible;
+            require(self.floor().is_none_or(is_with_floor), Refusal::NotReady)?;
+            let deadline = approved.spend().vault.signers().deadline();
+            require(self.lock().change_tips(|attested| attested.reach(deadline)), Refusal::NotReady)?;
             self.bind(|state| {
                 require(state.record_mut().pledges.add(pledge, chain), Refusal::NotReady)?;
                 state.signed.retain(|earlier| earlier != txid.as_byte_array());

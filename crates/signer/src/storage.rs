@@ -2,7 +2,7 @@
 //!
 //! A disk can be restored from a backup, and then looks as valid as before. So a warm device also keeps its record in the *anchor*, in
 //! memory that outlasts the process and not the machine's boot. An anchor is never old without being gone. The anchor of any other signer
-//! holds only its operator's pauses.
+//! holds only its operator's pauses, and a member's [tips](crate::tips).
 
 use primitives::GenesisHash;
 use store::{MemoryStore, SharedStore, StoreError};
@@ -10,6 +10,7 @@ use store::{MemoryStore, SharedStore, StoreError};
 use crate::keys::Keys;
 use crate::pause::Pauses;
 use crate::record::Record;
+use crate::tips::Tips;
 
 /// The row in which a [`SharedStore`] holds a record.
 pub(crate) const TABLE: &str = "signer/record";
@@ -42,8 +43,25 @@ impl Storage {
         Self { disk: Box::new(disk), anchor: Box::new(anchor) }
     }
 
-    /// The record that counts, and whether the anchor vouches for it. Both copies agree with that afterwards.
-    pub(crate) fn load(&mut self, network: GenesisHash, keys: &Keys) -> Result<(Record, bool), StoreError> {
+    /// A member's tips, if the anchor has them.
+    pub(crate) fn load_tips(&mut self, network: GenesisHash) -> Result<Option<Tips>, StoreError> {
+        let anchored = Record::decode_with_tips(&self.anchor.read()?).ok();
+        Ok(anchored.filter(|(record, _)| record.network == network).and_then(|(_, tips)| tips))
+    }
+
+    /// Replaces them, and leaves the rest of the anchor as it is.
+    pub(crate) fn save_tips(&mut self, network: GenesisHash, tips: Option<&Tips>) -> Result<(), StoreError> {
+        let anchored = Record::decode(&self.anchor.read()?).unwrap_or(Record::blank(network));
+        self.anchor.write(&anchored.encode_with(tips))
+    }
+
+    /// The record that counts, and whether the anchor vouches for it. Both copies agree with that afterwards, and the anchor keeps `tips`.
+    pub(crate) fn load(
+        &mut self,
+        network: GenesisHash,
+        keys: &Keys,
+        tips: Option<&Tips>,
+    ) -> Result<(Record, bool), StoreError> {
         let on_disk = self.disk.read()?;
         let on_disk = (!on_disk.is_empty()).then(|| Record::decode(&on_disk)).transpose()?;
         let on_disk = on_disk.filter(|it| it.network == network);
@@ -61,7 +79,7 @@ impl Storage {
             if lacks_an_order {
                 self.disk.write(&on_disk.encode())?;
             }
-            self.anchor.write(&cold_anchor(&on_disk))?;
+            self.anchor.write(&cold_anchor(&on_disk, tips))?;
             return Ok((if is_disk_empty { on_disk.emptied() } else { on_disk }, false));
         };
         let is_disk_current = !is_disk_empty && on_disk.writes >= anchored.writes;
@@ -69,21 +87,25 @@ impl Storage {
         // The anchor goes first here, so that no disk gets more than one write ahead of it, however many starts fail. This write then
         // draws level with any such disk that is out of the machine.
         record.writes = record.writes.saturating_add(1);
-        self.anchor.write(&record.encode())?;
+        self.anchor.write(&record.encode_with(tips))?;
         self.disk.write(&record.encode())?;
         Ok((record, true))
     }
 
     /// The disk goes first, so that one which nobody has touched holds all that has left the process.
-    pub(crate) fn save(&mut self, record: &mut Record, is_warm: bool) -> Result<(), StoreError> {
+    pub(crate) fn save(
+        &mut self,
+        record: &mut Record,
+        is_warm: bool,
+        tips: Option<&Tips>,
+    ) -> Result<(), StoreError> {
         if !is_warm {
-            self.anchor.write(&cold_anchor(record))?;
+            self.anchor.write(&cold_anchor(record, tips))?;
             return self.disk.write(&record.encode());
         }
         record.writes = record.writes.saturating_add(1);
-        let bytes = record.encode();
-        self.disk.write(&bytes)?;
-        self.anchor.write(&bytes)
+        self.disk.write(&record.encode())?;
+        self.anchor.write(&record.encode_with(tips))
     }
 }
 
@@ -93,8 +115,12 @@ fn is_of(record: &Record, keys: &Keys) -> bool {
 }
 
 /// An anchor with no identity, which makes no device warm.
-fn cold_anchor(record: &Record) -> Vec<u8> {
-    if record.pauses == Pauses::default() { Vec::new() } else { record.emptied().encode() }
+fn cold_anchor(record: &Record, tips: Option<&Tips>) -> Vec<u8> {
+    if record.pauses == Pauses::default() && tips.is_none() {
+        Vec::new()
+    } else {
+        record.emptied().encode_with(tips)
+    }
 }
 
 /// The value that must take the place of these anchors once they can no longer vouch for a record. It keeps their pauses.
@@ -104,7 +130,7 @@ pub fn only_pauses<'a>(anchors: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
         all.pauses.merge(&other.pauses);
         all
     });
-    merged.as_ref().map(cold_anchor).unwrap_or_default()
+    merged.map(|record| cold_anchor(&record, None)).unwrap_or_default()
 }
 
 /// Neither copy outlasts the process.

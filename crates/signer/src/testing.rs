@@ -57,6 +57,7 @@ impl Storage {
             rounds_ahead: (),
             upgraded_at: (),
             whole_in: (),
+            floor: None,
         };
         store.put(TABLE, Vec::new(), Some(borsh::to_vec(&(1u8, old)).expect("a record holds no floats")));
         store.sync().expect("the store is sound");
@@ -73,6 +74,7 @@ impl Signer {
         let signer = Self::new(
             Keys(secrets.into()),
             state,
+            None,
             Storage { disk: Box::new(Unsynced(store)), ..Storage::default() },
         );
         signer.lock().commits_at_once = true;

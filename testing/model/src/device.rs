@@ -153,7 +153,6 @@ impl Rules {
             now: Now::default(),
             ready: true,
             must_agree,
-            floor: None,
             basalt_height: BasaltHeight::ZERO,
         };
         custody.alarm().is_none()

@@ -1,4 +1,4 @@
-"""Acts in which machines lose their memory, so that their devices start cold. Operators step in only where fewer than eight stay warm."""
+"""Acts in which machines lose their memory, so that their devices start cold. Operators step in only where the members forget too."""
 
 import time
 
@@ -38,13 +38,24 @@ def new_machines(stage: Stage) -> None:
 
 @stops_payments
 def cold_power_cut(stage: Stage) -> None:
-    """Every device reboots, and only eleven come back. They must wait until operators have confirmed eight disks."""
-    back = stage.devices(THRESHOLD)
-    power_off(stage, stage.cluster.devices)
+    """Every device reboots, and only eleven come back. They need no operator, unless some node still runs the last release."""
+    cluster, back = stage.cluster, stage.devices(THRESHOLD)
+
+    def can_vouch() -> bool:
+        members = stage.committee()
+        doubting = sum(weight for node, weight in members if node.rejoining().get("in_doubt"))
+        return 6 * doubting <= sum(weight for _, weight in members)
+
+    until(120, can_vouch)
+    power_off(stage, cluster.devices)
     time.sleep(2)
-    stage.cluster.fault("start", back)
-    confirm(stage, back[:WARM_ENOUGH])
-    expect_payments(stage, back)
+    cluster.fault("start", back)
+    if cluster.on_release:
+        confirm(stage, back[:WARM_ENOUGH])
+        expect_payments(stage, back)
+    else:
+        late = stage.unready(back, 120) or stage.cold(back, 60)
+        cluster.note("restarts_unaided", not late and stage.pays(60), f"payments after a power cut: {stage.explain(late or back)}")
 
 
 @stops_payments
@@ -79,7 +90,7 @@ def restored_quorum(stage: Stage) -> None:
     chosen = signers[: WARM_ENOUGH - len(laggards)]
     cluster.log("fault", do="override", nodes=[device.name for device in chosen])
     for device in chosen:
-        named = {"newest_seal": newest["seal_number"]} if device in cluster.on_release else {"block": newest["sealed"]}
+        named = {"newest_seal": newest["seal_number"]} if device in cluster.on_release else {"block": newest["sealed"], "without_members": True}
         device.operate("/v1/operator/rejoining", named)
     expect_payments(stage, devices)
 

@@ -28,6 +28,8 @@ enum Kind {
     Reboot,
     /// Some or all machines do.
     PowerCut,
+    /// Most or all devices do, and any of them come back with old or empty disks.
+    FederationCut,
     /// Several devices come back with old or empty disks and no anchor, cut off from some or all of those that know better.
     Restore,
     /// A layer may fall below quorum, and for long.
@@ -185,6 +187,11 @@ impl Faults {
         self.has_reboots = true;
     }
 
+    /// Adds frequent power cuts at the devices, in which any number of disks are lost. The members are then all that remembers.
+    pub(crate) fn allow_federation_cuts(&mut self) {
+        self.kinds.push((Kind::FederationCut, 25));
+    }
+
     /// As many devices as the emergency leaf can do without refuse to sign, for good. Those that are hostile throughout are among them.
     pub(crate) fn add_refusers(&mut self, cluster: &mut Cluster) -> Vec<HostId> {
         let FederationSize { devices, emergency_threshold, .. } = cluster.topology().federation;
@@ -250,6 +257,7 @@ impl Faults {
             Kind::Crash => return Some(crash(cluster, vec![host])),
             Kind::Blackout => return Some(crash(cluster, cluster.hosts().collect())),
             Kind::Reboot | Kind::PowerCut => return self.reboot(kind, some_hosts, cluster),
+            Kind::FederationCut => return Some(self.cut_federation(host, cluster)),
             // One at a time, or there would never be enough signers left for the emergency leaf.
             Kind::Outage if cluster.hosts().filter(|&host| cluster.replica(host).is_none()).count() > 1 => {}
             Kind::Outage => {
@@ -405,6 +413,24 @@ impl Faults {
         hosts.retain(|&host| !cluster.is_restored(host) || self.unsound.len() <= 1);
         hosts.iter().for_each(|&host| cluster.reboot(host));
         Some(Repair::Start(hosts))
+    }
+
+    /// Disks are lost only while nobody lies, since a false vouch and enough lost disks together can undo a seal.
+    fn cut_federation(&mut self, host: HostId, cluster: &mut Cluster) -> Repair {
+        self.take_backups(host, cluster);
+        let is_honest =
+            self.permanent.adversaries.is_empty() && cluster.hosts().all(|it| !cluster.is_hostile(it));
+        let losses = if is_honest { self.rng.random_range(0.0..=1.0) } else { 0.0 };
+        let devices = Vec::from_iter(cluster.devices().filter(|_| self.rng.random_ratio(9, 10)));
+        for &device in &devices {
+            if self.rng.random_bool(losses) {
+                let backup = self.backups.get(&device).filter(|_| self.rng.random()).cloned();
+                cluster.swap_disk(device, &backup.unwrap_or_default());
+                self.unsound.push(device);
+            }
+            cluster.reboot(device);
+        }
+        Repair::Start(devices)
     }
 
     fn take_backups(&mut self, host: HostId, cluster: &Cluster) {

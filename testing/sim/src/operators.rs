@@ -2,8 +2,8 @@
 
 use chain::BURIED_DEPTH;
 use custody::Awaits;
-use primitives::{Millis, Sats};
-use replica::{Absence, Order, Override, Wait};
+use primitives::{Millis, Sats, Weight};
+use replica::{Absence, Objection, Obstacle, Order, Override, Wait};
 use vault::Federation;
 
 use crate::{Cluster, HostId, Users};
@@ -19,10 +19,14 @@ const CATCHING_UP: Millis = Millis(10_000);
 
 /// If `host` is a cold device that asks for it, its operator confirms the disk, but never falsely.
 ///
-/// The override would hide a recovery that hangs, so it is used only where the rules leave the device no other way.
+/// An operator would hide a recovery that hangs. So none acts while the members should bring the devices back, and the override is used only
+/// where the rules leave the device no other way.
 pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId, refusers: &[HostId]) {
     let Some(replica) = cluster.replica(host) else { return };
     let Some(absence) = replica.signers().absence().filter(|it| it.needs_operator) else { return };
+    if should_recover_alone(cluster, replica.chain().federation()) {
+        return;
+    }
     if absence.is_cold && absence.has_record && !cluster.is_restored(host) {
         cluster.call(host, |replica, _| replica.operator().confirm_disk());
         return;
@@ -37,20 +41,26 @@ pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId, refusers: 
         && has_no_other_way(cluster, chain.federation(), &absence, refusers)
     {
         tracing::info!(at = cluster.now().0, host = host.0, ?absence, "override");
-        let order = Order { absent: absence.unheard.into_iter().collect(), ..Order::naming(chain.sealed()) };
+        let order = Order {
+            absent: absence.unheard.into_iter().collect(),
+            is_without_members: !absence.is_vouched,
+            ..Order::naming(chain.sealed())
+        };
         // A device that stays ahead lies, or names a block that nobody has.
         let is_held_up = !replica.signers().awaited_by_override().ahead.is_empty();
         let overriding = replica.signers().overriding();
         let held_up_at = is_held_up.then(|| cluster.call(host, |_, now| now.steady)).flatten();
         let order = match overriding {
-            // So a contradiction means that the seal is lost or that a peer lies.
+            // So a contradiction means that the seal is lost, that a peer lies, or that a floor is in the way.
             Override::Refused(_) => Order { is_forced: true, ..order },
             Override::Waiting { patient_until, .. } if held_up_at >= Some(patient_until + CATCHING_UP) => {
                 Order { is_forced: true, ..order }
             }
             Override::Waiting { order: given, .. }
                 if given.is_forced
-                    || (given.newest == order.newest && given.absent.is_superset(&order.absent)) =>
+                    || (given.newest == order.newest
+                        && given.is_without_members >= order.is_without_members
+                        && given.absent.is_superset(&order.absent)) =>
             {
                 return;
             }
@@ -60,6 +70,33 @@ pub(crate) fn attend_cold_device(cluster: &mut Cluster, host: HostId, refusers: 
     }
 }
 
+/// Whether the host follows the rule on vouches and floors, and runs or soon will.
+fn helps_to_recover(cluster: &Cluster, host: HostId) -> bool {
+    !cluster.is_hostile(host)
+        && !cluster.runs_without_vouching(host)
+        && cluster.time_down(host) < GIVEN_UP_AFTER
+}
+
+fn can_make_a_recovery_seal(cluster: &Cluster, federation: &Federation) -> bool {
+    let is_seated = |host| cluster.keys(host).iter().any(|key| federation.index_of(key).is_some());
+    cluster.devices().filter(|&host| is_seated(host) && helps_to_recover(cluster, host)).count()
+        >= federation.threshold()
+}
+
+/// Whether no device is in one of the cases that are left to operators. A member that is merely silent or out of step will come round.
+fn should_recover_alone(cluster: &Cluster, federation: &Federation) -> bool {
+    let has_all_members = cluster.producers().all(|host| helps_to_recover(cluster, host));
+    let is_left_to_operators = |absence: Absence| {
+        let lacks_members = absence.members.is_some_and(|it| {
+            let out_of_step = it.objecting.get(&Objection::OutOfStep).copied().unwrap_or_default();
+            it.vouching + out_of_step + if has_all_members { it.silent } else { Weight::ZERO } < it.needed
+        });
+        lacks_members || matches!(absence.obstacle, Some(Obstacle::Deadline | Obstacle::Fork))
+    };
+    let mut absences = cluster.devices().filter_map(|host| cluster.replica(host)?.signers().absence());
+    can_make_a_recovery_seal(cluster, federation) && !absences.any(is_left_to_operators)
+}
+
 /// Whether too few devices have kept their records to end this absence, even once all of those are back and confirmed.
 fn has_no_other_way(
     cluster: &Cluster,
@@ -67,10 +104,13 @@ fn has_no_other_way(
     absence: &Absence,
     refusers: &[HostId],
 ) -> bool {
+    let wait_of = |host| Some(cluster.replica(host)?.signers().absence()?.wait);
+    let has_floor = |host| matches!(wait_of(host), Some(Wait::Floor(_)));
     let kept = Vec::from_iter(cluster.devices().filter(|&host| {
         let seat = cluster.keys(host).iter().find_map(|key| federation.index_of(key));
         seat.is_some_and(|seat| !absence.new_disks.contains(&seat))
             && !cluster.is_restored(host)
+            && !has_floor(host)
             && cluster.time_down(host) < GIVEN_UP_AFTER
     }));
     let honest = Vec::from_iter(kept.iter().copied().filter(|&host| !cluster.is_hostile(host)));
@@ -78,6 +118,10 @@ fn has_no_other_way(
     let meets_every_seal = cluster.topology().federation.spare() + 1;
     match absence.wait {
         Wait::Witnesses { needed, .. } => kept.len() < needed,
+        Wait::Seal(_) => kept.len() <= federation.devices().len() - federation.emergency_threshold(),
+        Wait::Floor(_) => {
+            absence.obstacle == Some(Obstacle::Fork) || !can_make_a_recovery_seal(cluster, federation)
+        }
         // A seal ends this wait too, unless a pledge stops it. A cold device signs only a payout that enough witnesses have signed.
         Wait::BuriedPayout => {
             let can_seal = honest.len() >= federation.threshold()

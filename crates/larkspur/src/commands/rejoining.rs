@@ -18,22 +18,27 @@ pub(super) struct Order {
     /// Do not wait for the devices in these seats. If one of them holds a later block as final, saved withdrawals can be lost.
     #[arg(long, value_name = "SEATS", value_delimiter = ',')]
     absent: Vec<u8>,
+    /// Go on although the members object or cannot be heard. If they know of a later block that is final, saved withdrawals can be lost.
+    #[arg(long)]
+    without_members: bool,
     /// Forget all that the device has signed. That is only for a record which names something that no node has.
     #[arg(long)]
     discard_record: bool,
-    /// Wait for no device, and go on although a peer or Basalt shows a later block. If that is true, saved withdrawals can be lost.
+    /// Wait for no device and no member, drop the floor, and go on although a peer or Basalt shows a later block. If that is true, saved withdrawals can be lost.
     #[arg(long)]
     force: bool,
 }
 
 impl Order {
     pub(super) async fn run(self, node: &Client, cookie: &Cookie, output: Output) -> anyhow::Result<()> {
-        let (Self { block, absent, discard_record, force, .. }, operator) = (self, cookie.operator(node)?);
+        let (Self { block, absent, without_members, discard_record, force, .. }, operator) =
+            (self, cookie.operator(node)?);
         let block = match block {
             Some(block) => block,
             None => genesis_of_a_new_network(node).await?,
         };
-        let vouch = Vouch { block: Some(block), newest_seal: None, absent, discard_record, force };
+        let vouch =
+            Vouch { block: Some(block), newest_seal: None, absent, without_members, discard_record, force };
         let rejoining = operator.vouch(vouch).await?;
         let outcome = if rejoining.cold { "is still cold" } else { "is warm" };
         let mut rows = vec![("", format!("The override is ordered, and this device {outcome}."))];

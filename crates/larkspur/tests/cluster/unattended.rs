@@ -178,6 +178,25 @@ fn without_operators_nobody_confirms_a_disk_and_the_same_run_does_not_finish() {
 }
 
 #[test]
+fn separate_signers_come_back_from_a_power_cut_at_every_device_with_no_operator() {
+    let dir = TempDir::new().unwrap();
+    let events = json!([
+        withdraw(600, "p2wpkh", 5_000_000),
+        {"at": 1_500, "do": "kill", "who": "device:0-3"},
+        {"at": 1_500, "do": "reboot", "who": "device:0-3"},
+        {"at": 1_500, "do": "wipe", "who": "device:0-1"},
+        {"at": 1_530, "do": "restart", "who": "device:0-3"},
+        withdraw(1_560, "p2tr", 70_000),
+    ]);
+    let fields =
+        json!({"operators": false, "separate_signers": true, "epoch_blocks": 2_000, "events": events});
+
+    let figures = passes(&dir, fields, &[]);
+
+    assert_eq!((&figures["withdrawals_measured"], &figures["operator_actions"]), (&json!(2), &json!(0)));
+}
+
+#[test]
 fn a_key_without_a_signer_goes_on_mining_and_the_other_key_of_its_process_goes_on_signing() {
     let dir = TempDir::new().unwrap();
     // Without key 3, no quorum can do without key 0.

@@ -37,19 +37,23 @@ async fn configure_a_copy(network: &Network) -> String {
 }
 
 #[tokio::test]
-async fn after_a_power_cut_the_status_the_log_and_a_metric_name_the_command_that_resumes_payments() {
+async fn after_a_power_cut_at_both_layers_the_status_the_log_and_a_metric_name_the_command_that_resumes_payments()
+ {
     let (mut network, devices) = (Network::running().await, &NODES[..4]);
     network.run(&["wallet", "withdraw", "0.01btc", RECIPIENT, "--new", "--wait"]).await.unwrap();
-    devices.iter().for_each(|device| network.kill(device));
+    NODES.iter().for_each(|node| network.kill(node));
     network.clear_memory();
     std::fs::remove_dir_all(network.path("device-4")).unwrap();
-    devices.iter().for_each(|device| network.start(device));
+    NODES.iter().for_each(|node| network.start(node));
 
     for device in devices {
         network.until(device, "what to run", says(COMMAND)).await;
         until_metric_is(&network, device, 1).await;
         until("its log says so", async || network.read(&format!("{device}.log")).find(COMMAND)).await;
     }
+    network.until("device-1", "why the members are no help", says("have rebooted or upgraded")).await;
+    let member = ["device", "status", "--node", &network.operator_url(NODES[4]), "--data-dir", NODES[4]];
+    assert_eq!(network.run(&member).await.unwrap()["in_doubt"], true);
     let refusal = confirm(&network, &network.operator_url("device-4"), "device-4").await.unwrap_err();
     assert!(refusal.message.contains("no record"), "{refusal}");
     for device in &devices[..3] {

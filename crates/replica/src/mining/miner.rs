@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use chain::{Genesis, Hashrate, Lottery, RigId, Ticket};
-use primitives::{Key, Millis, Now, Slot};
+use chain::{Genesis, Hashrate, Lottery, RigId, Ticket, Watch};
+use primitives::{Key, Millis, Now, Sats, Slot};
 
 use crate::context::Context;
 use crate::timeouts::{MINING_LOOK_AHEAD, TICKET_MAX_AGE};
@@ -75,8 +75,19 @@ impl Miner {
             // A ticket is lost if its slot is taken.
             if let Ok(block) = cx.chain.build_block(ticket, producer, &rig.owner, cx.custody.peg()) {
                 let offer = cx.custody.offer(&cx.chain);
-                let block = cx.chain.with_address_records(block, &rig.owner, offer.watches, offer.sightings);
+                // A free watch is the one place for random bytes that a block has under every version of the rules.
+                let youth = cx.keys.signer.proof_of_youth(&cx.chain).map(|account| Watch {
+                    epoch: cx.chain.office().epoch(),
+                    account,
+                    max_fee: Sats::ZERO,
+                    customers: None,
+                });
+                let watches = youth.into_iter().chain(offer.watches);
+                let block = cx.chain.with_address_records(block, &rig.owner, watches, offer.sightings);
                 let id = block.id();
+                if youth.is_some_and(|youth| block.body.watches().any(|it| it == youth)) {
+                    cx.keys.signer.note_young_block(id);
+                }
                 // `now` is the believed time already. If the chain took its doubt off again, it would park the node's own block.
                 if cx.submit_block(block, Now { wall: now.wall + cx.chain.clock_doubt(), ..now }).is_ok() {
                     cx.outbox.report(Report::Mined(id));

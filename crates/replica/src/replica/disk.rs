@@ -69,7 +69,10 @@ impl Replica {
         }
         // The record holds the newest seal itself. An office, a settlement and a pledge ask for a sync of their own.
         let in_play = self.sealing.voter().into_iter().flat_map(Voter::blocks_in_play);
-        let mut named = in_play.chain(custody.finality().must_agree(chain)).chain([chain.sealed()]);
+        let mut named = in_play
+            .chain(custody.finality().must_agree(chain))
+            .chain(keys.signer.floor())
+            .chain([chain.sealed()]);
         let is_covered = !self.cx.outbox.needs_sync() && named.all(|block| self.synced.covers(chain, block));
         drop(named);
         // Both fail if a read has, so no missing row can shape the record.

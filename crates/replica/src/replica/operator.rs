@@ -49,10 +49,11 @@ impl Operator<'_> {
     /// contradict that. [`Signers::overriding`](super::Signers::overriding) shows what becomes of it. A refusal leaves the record as it was.
     pub fn order_override(self, order: Order) -> Result<(), Contradiction> {
         let Replica { cx, rejoining, stepped_at, .. } = self.replica;
-        rejoining.overriding = match order.discards_record || cx.keys.signer.is_asking() {
-            true => Override::of(cx, order, *stepped_at),
-            false => Override::None,
-        };
+        rejoining.overriding =
+            match order.discards_record || cx.keys.signer.is_asking() || cx.keys.signer.floor().is_some() {
+                true => Override::of(cx, order, *stepped_at),
+                false => Override::None,
+            };
         if let Override::Refused(contradiction) = rejoining.overriding { Err(contradiction) } else { Ok(()) }
     }
 

@@ -6,7 +6,7 @@ use super::{Replica, word};
 use crate::hindrance::{Hindrance, Turns};
 use crate::peers::{Peer, Usage};
 use crate::relay::{BlockRelay, OfferRelay, Route, UndoneRelay, lingering};
-use crate::signing::{Cosigning, Rejoining};
+use crate::signing::{Cosigning, Flooring, Rejoining, Vouching};
 use crate::sync::{self, LocalStatus};
 use crate::wire::{Direct, Gossip, Status, is_unknown};
 use crate::{Action, Event, Misbehaviour, PeerId, Verdict, envelope};
@@ -92,6 +92,7 @@ impl Replica {
         }
     }
 
+    #[expect(clippy::too_many_lines, reason = "it has one arm for each kind of message")]
     fn handle_direct(&mut self, from: PeerId, bytes: &[u8], now: Now) -> Result<(), Misbehaviour> {
         if !self.should_read(from, bytes, now)? || is_unknown::<Direct>(bytes, self.cx.chain.newest_rules()) {
             return Ok(());
@@ -160,6 +161,16 @@ impl Replica {
             Direct::Abstain(awaited) => Rejoining::abstain(cx, from, awaited, now),
             Direct::Recall(message) => rejoining.handle(cx, sealing, key_copies, from, message, now),
             Direct::RunsTwice => Rejoining::hear_of_a_copy(cx, from, now),
+            Direct::AskMembers { challenge, block } => {
+                Vouching::answer(cx, tracker, from, challenge, block, now)
+            }
+            Direct::Vouch(vouch) => Vouching::hear(cx, from, &vouch, now),
+            Direct::NoVouch(code) => Vouching::hear_objection(cx, from, code),
+            Direct::AskFloors(challenge) => Flooring::answer(cx, tracker, from, challenge, now),
+            Direct::Floor(answer) => Flooring::hear(cx, from, &answer, now),
+            Direct::RecoveryVote { floor, signature } => {
+                self.flooring.hear_vote(cx, from, floor, signature, now)
+            }
         }
         Ok(())
     }

@@ -30,9 +30,10 @@ impl Replica {
 }
 
 impl<'a> Signers<'a> {
-    /// Whether this is a device that has been let back in since it started. Only then may it have voted or signed a payout.
+    /// Whether this is a device that has been let back in since it started, or a member that has attested. Only then may its keys
+    /// have signed anything that binds them.
     pub fn has_rejoined(self) -> bool {
-        self.replica.rejoining.standing.may_have_signed
+        self.replica.rejoining.standing.may_have_signed || self.replica.cx.keys.signer.has_attested()
     }
 
     /// Why this device does not do all of its work, if nothing else keeps it from being ready.
@@ -54,6 +55,17 @@ impl<'a> Signers<'a> {
     pub fn awaited_by_override(self) -> signer::Unaccounted {
         let order = self.replica.rejoining.overriding.order();
         order.map(|order| order.awaited(&self.replica.cx)).unwrap_or_default()
+    }
+
+    /// Whether that override waits for the members to vouch.
+    pub fn does_override_await_members(self) -> bool {
+        self.replica.rejoining.overriding.order().is_some_and(|order| order.awaits_members(&self.replica.cx))
+    }
+
+    /// Whether this is a producer that could not vouch for a rebooted device, since it may have forgotten what it has attested.
+    pub fn is_in_doubt(self) -> bool {
+        let keys = &self.replica.cx.keys;
+        !keys.is_device() && !keys.public().is_empty() && keys.signer.is_in_doubt()
     }
 
     /// How the operator's last override stands.

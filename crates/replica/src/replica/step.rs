@@ -70,6 +70,11 @@ impl Replica {
 
         self.mine(self.clock.for_mining(now));
         self.sealing.attest(&mut self.cx, &self.presence, &self.tracker, now);
+        self.vouching.step(&mut self.cx, now);
+        if let Some(seal) = self.flooring.step(&mut self.cx, &self.sealing, &self.tracker, now) {
+            self.relay.seals.handle_decision(&mut self.cx, &self.presence, seal, now);
+            self.tick_soon(now);
+        }
         self.sealing.vote(&mut self.cx, &mut self.presence, &self.tracker, &mut self.relay.seals, now);
         let is_ready = self.tracker.is_ready(&self.cx);
         self.turns.step(&mut self.cx, self.sealing.backed, is_ready, now.steady);

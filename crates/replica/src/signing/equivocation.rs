@@ -28,6 +28,10 @@ impl Equivocations {
 
     pub(crate) fn note(&mut self, cx: &mut Context, from: PeerId, message: &Message, now: Now) {
         let &Message::Vote(vote @ Vote { statement: Some(_), .. }) = message else { return };
+        // A device may sign recovery seals of two rivals in turn.
+        if vote.round == signer::RECOVERY_ROUND {
+            return;
+        }
         cx.keys.signer.hear_vote(&cx.chain, &vote);
         let (network, federation) = (cx.chain.network(), cx.chain.federation());
         let sender = cx.peers.get(&from).and_then(|peer| peer.device);

@@ -1,14 +1,14 @@
 //! The operator's override, which takes effect only once the device has heard all that could contradict it.
 //!
 //! Saved withdrawals can be lost if the device goes on below a block that is final somewhere. So the operator's name for the newest such
-//! block is never the evidence: it only adds a floor. The evidence is that every other device has answered and holds nothing later, and
-//! that no payout on Basalt relies on more. Only an operator who spells out whom or what to do without can get past that.
+//! block is never the evidence: it only adds a bound. The evidence is that the members vouch for the device's chain, that every other device
+//! has answered and holds nothing later, and that no payout on Basalt relies on more. Only an operator who spells out whom or what to do without can get past that.
 
 use std::collections::BTreeSet;
 
 use books::baton::Baton;
 use chain::Relation;
-use primitives::{BlockId, Millis, Now, SealNumber};
+use primitives::{BlockId, Height, Millis, Now, SealNumber};
 use signer::{Act, Newest, Unaccounted, Wait};
 
 use super::sealing::Sealing;
@@ -23,9 +23,11 @@ pub struct Order {
     pub newest: Newest,
     /// The seats of the devices to do without if they are silent. The operator vouches that none of them holds a later block as final.
     pub absent: BTreeSet<u8>,
+    /// Whether to go on although the members object or cannot be heard.
+    pub is_without_members: bool,
     /// Whether the record is to be discarded.
     pub discards_record: bool,
-    /// Whether to go on whatever the peers and Basalt show, and whoever is silent.
+    /// Whether to go on whatever the peers and Basalt show, and whoever is silent or objects. That drops a floor too.
     pub is_forced: bool,
 }
 
@@ -44,6 +46,9 @@ pub enum Contradiction {
     /// Whoever signed that payout had more than this device and its peers have.
     #[error("a payout in Basalt's blocks or mempool relies on Larkspur {}, for which this device has neither a seal nor a lock", Newest::Block(*.0))]
     Payout(BlockId),
+    /// The device may have helped to seal that block.
+    #[error("this device has taken {} as its floor, whose seal may exist, and only `force` drops a floor", Newest::Block(*.0))]
+    Floor(BlockId),
     /// The record was to be discarded, but the device is signing by it.
     #[error("this device is warm and holds all that its record names, so it keeps that record")]
     RecordInUse,
@@ -76,7 +81,13 @@ pub enum Override {
 impl Order {
     /// The override that does without nothing.
     pub fn naming(newest: impl Into<Newest>) -> Self {
-        Self { newest: newest.into(), absent: BTreeSet::new(), discards_record: false, is_forced: false }
+        Self {
+            newest: newest.into(),
+            absent: BTreeSet::new(),
+            is_without_members: false,
+            discards_record: false,
+            is_forced: false,
+        }
     }
 
     pub(crate) fn block(&self) -> Option<BlockId> {
@@ -95,11 +106,24 @@ impl Order {
         awaited
     }
 
+    /// Whether it waits for the members to vouch for a block that extends the named one. None can before the first seal.
+    pub(crate) fn awaits_members(&self, cx: &Context) -> bool {
+        let Context { chain, keys, .. } = cx;
+        let is_vouched = || {
+            let (named, vouched) = (self.newest.block(chain), keys.signer.vouched_block());
+            named.zip(vouched).is_some_and(|(named, it)| chain.ancestor(it, named.height) == Some(named))
+        };
+        !self.is_forced && !self.is_without_members && chain.sealed().height > Height::ZERO && !is_vouched()
+    }
+
     /// What shows that some node holds more as final than it names.
     fn contradiction(&self, cx: &Context) -> Option<Contradiction> {
         let sealed = cx.chain.sealed();
         if self.block().is_some_and(|block| cx.chain.relation(block, sealed) == Relation::Conflicting) {
             return Some(Contradiction::Rival(sealed));
+        }
+        if let Some(floor) = cx.keys.signer.floor().filter(|_| !self.is_forced && !self.discards_record) {
+            return Some(Contradiction::Floor(floor));
         }
         if self.is_forced || are_enough_at_work(cx) {
             return None;
@@ -110,17 +134,18 @@ impl Order {
                 Some(Contradiction::Final(shown))
             }
             // Until the device holds what is named, that may be the payout's block.
-            _ => unsealed_payout(cx, self.newest.floor(&cx.chain)?),
+            _ => unsealed_payout(cx, self.newest.block(&cx.chain)?),
         }
     }
 
     /// Whether the device has all that it needs to obey, and has seen all that could contradict it.
     fn is_due(&self, cx: &Context, is_patient: bool) -> bool {
-        let Some(floor) = self.newest.floor(&cx.chain) else { return false };
+        let Some(floor) = self.newest.block(&cx.chain) else { return false };
         let is_below_marks =
             matches!(cx.keys.signer.permits(&cx.chain, Act::GiveWord), Err(Wait::BelowMarks(_)));
         let has_looked_around = || {
             has_cleared_basalt(cx, floor)
+                && (self.discards_record || !self.awaits_members(cx))
                 && self.awaited(cx) == Unaccounted::default()
                 && (!is_patient || unasked(cx).is_empty())
         };
@@ -172,7 +197,12 @@ impl Override {
                 if order.discards_record {
                     signer.discard_record();
                     sealing.reload();
+                    // The members could not be asked about a block that extends the record.
+                    if order.awaits_members(cx) {
+                        return *self = Self::of(cx, Order { discards_record: false, ..order.clone() }, now);
+                    }
                 }
+                signer.drop_floor();
                 signer.vouch_for(order.newest);
                 *self = Self::None;
             }

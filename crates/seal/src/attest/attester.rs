@@ -12,7 +12,7 @@ use crate::world::{incoming, last_agreed};
 /// over. After a long jump only the newest matter.
 const MAX_BLOCKS_AT_ONCE: u64 = 4;
 
-/// Attests for all the producer keys of one process. A member may attest conflicting blocks, so nothing here needs a disk.
+/// Attests for all the producer keys of one process. A member may attest conflicting blocks, and its signer notes each in the anchor.
 pub struct Attester {
     signer: Signer,
     last: Option<(BlockId, Millis)>,

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use chain::{Attestation, Chain, Relation};
-use primitives::{BlockId, Epoch, Key, Weight};
+use chain::{Attestation, Chain, Relation, Statement};
+use primitives::{BlockId, Epoch, Key, SealNumber, Weight};
+use signer::recovery_statement;
 use vault::{SignerSet, Tier};
 
 use crate::message::Forged;
@@ -84,6 +85,28 @@ impl AttestationPool {
         best
     }
 
+    /// The highest block that is deep, is `wanted`, and has the attestations for a recovery seal.
+    pub(crate) fn best_floor(&self, world: &World, wanted: impl Fn(BlockId) -> bool) -> Option<BlockId> {
+        let chain = world.chain;
+        let blocks: BTreeSet<BlockId> = self.queues.values().flatten().map(|held| held.block).collect();
+        let is_attested =
+            |block| recovery_statement(chain, block).and_then(|it| self.behind(&it, chain)).is_some();
+        let is_sound =
+            |&block: &BlockId| !chain.is_parked(block) && world.finds_deep(block) && world.allows(block);
+        blocks.into_iter().rev().filter(is_sound).find(|&block| wanted(block) && is_attested(block))
+    }
+
+    /// The attestations that a recovery seal of `statement` needs: over half the weight of the sitting set, and of the one that it seats.
+    pub(crate) fn behind(&self, statement: &Statement, chain: &Chain) -> Option<Vec<Attestation>> {
+        let mut attestations = Vec::new();
+        for set in [&chain.office().signers].into_iter().chain(incoming(chain, statement.block)) {
+            attestations.extend(self.quorum_for(statement.number, set, Tier::Normal, statement.block)?);
+        }
+        attestations.sort_by_key(|attestation| attestation.key);
+        attestations.dedup();
+        Some(attestations)
+    }
+
     fn attested(&self, block: BlockId, world: &World) -> Option<AttestedBlock> {
         let chain = world.chain;
         let sitting = &chain.office().signers;
@@ -113,7 +136,18 @@ impl AttestationPool {
 
     /// The fewest attestations of `block` that carry the weight for `tier`.
     fn quorum(&self, set: &SignerSet, tier: Tier, block: BlockId, chain: &Chain) -> Option<Vec<Attestation>> {
-        let (number, needed) = (next_number(chain), set.weight_needed(tier));
+        self.quorum_for(next_number(chain), set, tier, block)
+    }
+
+    /// The same in the seal with that `number`.
+    fn quorum_for(
+        &self,
+        number: SealNumber,
+        set: &SignerSet,
+        tier: Tier,
+        block: BlockId,
+    ) -> Option<Vec<Attestation>> {
+        let needed = set.weight_needed(tier);
         let (mut weight, mut chosen) = (Weight::ZERO, Vec::new());
         for member in set.members() {
             // A member that already knows the seal which we are about to decide shows that we are behind.

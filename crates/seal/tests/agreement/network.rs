@@ -346,7 +346,6 @@ impl Network {
                         now,
                         ready: true,
                         must_agree,
-                        floor: None,
                         is_derived: &|_| true,
                         may_seat: &|_| true,
                         basalt_height,

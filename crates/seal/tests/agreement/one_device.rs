@@ -27,7 +27,6 @@ struct Harness {
     now: Now,
     ready: bool,
     must_agree: Vec<BlockId>,
-    floor: Option<BlockId>,
 }
 
 impl Harness {
@@ -50,7 +49,6 @@ impl Harness {
             now: Now::default(),
             ready: true,
             must_agree: vec![],
-            floor: None,
         }
     }
 
@@ -91,7 +89,6 @@ impl Harness {
             now: *now,
             ready: *ready,
             must_agree,
-            floor: self.floor,
             is_derived: &|_| true,
             may_seat: &|_| true,
             basalt_height,
@@ -203,22 +200,6 @@ fn a_device_neither_proposes_nor_votes_for_a_block_that_conflicts_with_its_payou
 
         harness.must_agree = vec![harness.main[3].header.id()];
         assert_eq!(harness.answer([]), [(0, Phase::Prevote, Some(candidate.statement.id()))]);
-    }
-}
-
-#[test]
-fn a_floor_bars_its_rivals_and_makes_no_short_fork_deep() {
-    for me in [0, 14] {
-        let mut harness = Harness::new(me);
-        harness.floor = Some(harness.rival[0].header.id());
-        let [deep, short] = [&harness.main[0], &harness.rival[0]].map(|block| harness.candidate(block, 0));
-        for candidate in [&deep, &short] {
-            let attestations = candidate.attestations.iter().copied().map(Message::Attestation);
-            assert_eq!(harness.give(attestations.chain([harness.proposal(0, candidate, None)])), []);
-        }
-
-        harness.floor = Some(harness.main[3].header.id());
-        assert_eq!(harness.answer([]), [(0, Phase::Prevote, Some(deep.statement.id()))]);
     }
 }
 

@@ -33,6 +33,11 @@ fn describe(replica: &Replica) -> Rejoining {
                  seats {seats:?}; if this lasts, check its Basalt server and its peers",
                 order.newest
             ),
+            _ if signers.does_override_await_members() => format!(
+                "; the override with {} waits for the members to vouch for it; if they cannot, and you have read the status of every node, \
+                 running or not, name the block again with `--without-members`",
+                order.newest
+            ),
             _ => format!("; the override waits for {} and for Basalt's mempool", order.newest),
         },
         Override::Confirming { .. } => {
@@ -45,12 +50,16 @@ fn describe(replica: &Replica) -> Rejoining {
     let Some(absence) = signers.absence() else {
         let reason =
             (!overriding.is_empty()).then(|| format!("this node waits for no other device{overriding}"));
-        return Rejoining { cold, reason, ..Rejoining::default() };
+        let in_doubt = signers.is_in_doubt();
+        let doubt = "this signer vouches for no rebooted device until a block that it has mined since it lost its anchor is final";
+        let reason = if in_doubt { Some(doubt.into()) } else { reason };
+        return Rejoining { cold, in_doubt, reason, ..Rejoining::default() };
     };
     Rejoining {
         waits: true,
         reason: Some(format!("this node {absence}{overriding}")),
         cold,
+        in_doubt: false,
         needs_operator: absence.needs_operator,
         unheard: absence.unheard,
         new_disks: absence.new_disks,
@@ -87,16 +96,16 @@ fn unconfirmable(error: Unconfirmable) -> HttpError {
     HttpError::advise(ErrorCode::InvalidRequest, error, what_to_do)
 }
 
-/// The override: have this device vote only along `block`, whatever it may have forgotten, and make it warm once that block is final.
+/// The override: make this device warm once `block` is final, whatever it may have forgotten.
 ///
-/// It waits until the device holds the block and every other device has answered, apart from the `absent` ones. It is refused if a peer holds
+/// It waits until the device holds the block, the members vouch for it, and every other device has answered, apart from the `absent` ones. It is refused if a peer holds
 /// a later block as final, or a payout in Basalt's blocks or mempool relies on one. `reason` says what it waits for, or why it was refused
 /// after the answer. The node forgets the call if it restarts before it is warm. It is safe to repeat the call without `discard_record`.
 #[utoipa::path(post, path = "/operator/rejoining", tag = "operator", request_body = Vouch, responses((status = OK, body = Rejoining)))]
 pub(super) async fn vouch(State(app): State<App>, Json(vouch): Json<Vouch>) -> Result<Json<Rejoining>> {
     let seats = app.node.call(|replica, _| replica.chain().federation().devices().len()).await?;
     let order = read_order(vouch, seats)?;
-    tracing::warn!(absent = ?order.absent, order.discards_record, order.is_forced, "the operator has ordered an override with {}", order.newest);
+    tracing::warn!(absent = ?order.absent, order.is_without_members, order.discards_record, order.is_forced, "the operator has ordered an override with {}", order.newest);
     let outcome = app.node.call(move |replica, _| replica.operator().order_override(order)).await?;
     let overriding = look_around(&app).await?;
     let read =
@@ -113,16 +122,16 @@ pub(super) async fn vouch(State(app): State<App>, Json(vouch): Json<Vouch>) -> R
 }
 
 fn read_order(
-    Vouch { block, newest_seal, absent, discard_record, force }: Vouch,
+    Vouch { block, newest_seal, absent, without_members, discard_record, force }: Vouch,
     seats: usize,
 ) -> Result<Order> {
     let refuse = |why: &str| Err(HttpError::advise(ErrorCode::InvalidRequest, why, NAME_THE_BLOCK));
     let newest = match (block, newest_seal) {
         (Some(block), None) => Newest::Block(block.into()),
-        (None, Some(number)) if !force && absent.is_empty() => Newest::Seal(number),
+        (None, Some(number)) if !force && !without_members && absent.is_empty() => Newest::Seal(number),
         (None, Some(_)) => {
             return refuse(
-                "`absent` and `force` need `block`, since a mistyped number could lose saved withdrawals",
+                "`absent`, `without_members` and `force` need `block`, since a mistyped number could lose saved withdrawals",
             );
         }
         _ => return refuse("an override has either `block` or `newest_seal`"),
@@ -137,6 +146,7 @@ fn read_order(
     Ok(Order {
         newest,
         absent: absent.into_iter().collect(),
+        is_without_members: without_members,
         discards_record: discard_record,
         is_forced: force,
     })

@@ -197,26 +197,26 @@ fn the_override_keeps_the_record_unless_it_is_discarded() {
 }
 
 #[test]
-fn a_device_that_is_overridden_with_an_unsealed_block_only_votes_until_that_is_final_and_is_cold_after_a_restart()
+fn a_device_that_is_overridden_with_an_unsealed_block_votes_only_beyond_a_later_seal_and_forgets_that_at_a_restart()
  {
     let mut bench = Bench::cold();
-    let floor = bench.network.grow(&mut bench.chain, [0; 12])[0].id();
-    let vote = signer::Act::Vote(SealNumber(1), 0);
-    bench.signer.vouch_for(floor);
+    let named = bench.network.grow(&mut bench.chain, [0; 12])[0].id();
+    let waits = Err(signer::Wait::Seal(named));
+    bench.signer.vouch_for(named);
     assert!(bench.step().is_cold);
-    assert_eq!((bench.signer.floor(), bench.permits(vote)), (Some(floor), Ok(())));
-    assert_eq!(
-        (bench.word(), bench.permits(crate::bench::pledge())),
-        (None, Err(signer::Wait::Floor(floor)))
-    );
+    assert_eq!(bench.permits(signer::Act::TakePart), Ok(()));
+    assert_eq!(bench.permits(signer::Act::Vote(SealNumber(1), 0)), waits);
+    assert_eq!((bench.word(), bench.permits(crate::bench::pledge())), (None, waits));
 
     bench.restart();
-    assert!(bench.permits(vote).is_err());
+    assert!(bench.permits(signer::Act::TakePart).is_err());
 
-    bench.signer.vouch_for(floor);
+    bench.signer.vouch_for(named);
     bench.step();
+    bench.network.grow(&mut bench.chain, [0]);
     bench.network.seal_deep(&mut bench.chain);
-    assert_eq!((bench.word(), bench.signer.floor()), (Some(Assurance::Full), None));
+    bench.step();
+    assert_eq!(bench.permits(signer::Act::Vote(SealNumber(2), 0)), Ok(()));
 }
 
 /// A store of release 0.1.0 whose device has prevoted in round 3, with one more row.

@@ -62,7 +62,8 @@ impl Cluster {
             // No device has signed anything beyond the seals of that past, but none can know that.
             if past.is_some() && matches!(id, NodeId::Device(_)) {
                 let vouch = api::Vouch {
-                    newest_seal: Some(client.status().await?.seal_number),
+                    block: Some(client.status().await?.sealed),
+                    without_members: true,
                     ..api::Vouch::default()
                 };
                 operator_port.as_operator(&service.dir.join(DATA_DIR))?.vouch(vouch).await?;

@@ -138,14 +138,15 @@ impl Attendant {
         let seen_earlier = self.network.view().latest.clone();
         let statuses = Vec::from_iter(statuses.into_iter().flatten().chain(seen_earlier));
         // They have asked the nodes that are down too, by what those last showed.
+        let release = self.endpoint.api.status().await.ok()?.version.release;
         let by_block = Vouch {
             block: statuses.iter().map(|it| it.sealed).max_by_key(|it| it.height),
             absent: rejoining.unheard.clone(),
+            without_members: rejoining.reason.as_ref().is_some_and(|it| it.contains("--without-members")),
             ..Vouch::default()
         };
         let by_number =
             Vouch { newest_seal: statuses.iter().map(|it| it.seal_number).max(), ..Vouch::default() };
-        let release = self.endpoint.api.status().await.ok()?.version.release;
         let vouch = if RELEASES_WITHOUT_NAMED_BLOCKS.contains(&&*release) { by_number } else { by_block };
         operator.vouch(vouch).await.ok().map(|_| Intervention::Override)
     }

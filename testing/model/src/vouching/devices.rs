@@ -202,7 +202,6 @@ impl Devices {
         };
         let is_due = self.voting == Voting::RecoverySeal
             && !device.runs_release
-            && !world.is_late
             && world.attested.has(floor)
             && floor != device.sealed;
         let announced = if self.has(DeviceCondition::OneMoment) {

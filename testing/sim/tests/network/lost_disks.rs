@@ -540,9 +540,10 @@ fn all_disks_or_three_machines_rejoin_by_themselves_while_four_other_devices_are
 for_each_loss!(all_disks_or_three_machines_rejoin_by_themselves_while_four_other_devices_are_dead);
 
 #[test]
-fn four_replaced_machines_wait_for_one_operator_while_four_other_devices_are_dead() {
+fn without_members_four_replaced_machines_wait_for_one_operator_while_four_other_devices_are_dead() {
     let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
     let cluster = &mut trial.cluster;
+    cluster.run_without_vouching(cluster.producers());
     hosts(11..15).into_iter().for_each(|host| cluster.crash(host));
     for host in hosts(0..4) {
         Loss::Machine.strike(cluster, host, &MemoryStore::default());
@@ -770,9 +771,11 @@ fn devices_that_restart_in_turn_while_the_quorum_is_lost_go_on_when_the_eleventh
 
 /// No disk is old, but these eleven devices cannot tell that from seven old disks and four that missed a seal.
 #[test]
-fn after_a_power_cut_eleven_devices_say_what_they_wait_for_and_go_on_when_eight_operators_have_spoken() {
+fn without_members_eleven_rebooted_devices_say_what_they_wait_for_and_go_on_when_eight_operators_have_spoken()
+{
     let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
     let cluster = &mut trial.cluster;
+    cluster.run_without_vouching(cluster.producers());
     let newest = cluster.hosts().map(|host| chain(cluster, host).last_seal_number()).max().unwrap();
     cluster.devices().for_each(|host| cluster.reboot(host));
     hosts(0..11).into_iter().for_each(|host| cluster.start(host));

@@ -38,7 +38,12 @@ fn newest_of_the_running(cluster: &Cluster) -> SealNumber {
 }
 
 fn order(cluster: &mut Cluster, host: HostId, newest: impl Into<Newest>) -> Result<(), Contradiction> {
-    give(cluster, host, Order::naming(newest))
+    give(cluster, host, without_members(newest))
+}
+
+/// Members that are restored along with the devices cannot vouch.
+fn without_members(newest: impl Into<Newest>) -> Order {
+    Order { is_without_members: true, ..Order::naming(newest) }
 }
 
 fn give(cluster: &mut Cluster, host: HostId, order: Order) -> Result<(), Contradiction> {
@@ -50,7 +55,7 @@ fn discarding(newest: SealNumber) -> Order {
 }
 
 fn without_the_late_device(block: BlockId) -> Order {
-    Order { absent: [LATE.0].into(), ..Order::naming(block) }
+    Order { absent: [LATE.0].into(), ..without_members(block) }
 }
 
 fn standing(cluster: &Cluster, host: HostId) -> (bool, Override) {
@@ -258,7 +263,7 @@ fn devices_seal_a_named_block_again_and_are_cold_until_then() {
     hosts(0..3).into_iter().for_each(|host| give(cluster, host, without_the_late_device(block)).unwrap());
     cluster.run_for(seconds(5));
     let absence = cluster.replica(HostId(0)).unwrap().signers().absence().unwrap();
-    assert_eq!((absence.wait, absence.is_cold), (Wait::Floor(block), true));
+    assert_eq!((absence.wait, absence.is_cold), (Wait::Seal(block), true));
 
     give(cluster, HostId(3), without_the_late_device(block)).unwrap();
     run_until(cluster, |it| hosts(0..4).into_iter().all(|host| is_back(it, host)));
@@ -291,13 +296,14 @@ fn an_override_does_not_do_without_an_absent_device_that_answers_with_more_than_
     let (cluster, devices, behind) = (&mut trial.cluster, hosts(0..5), HostId(0));
     devices.iter().for_each(|&host| cluster.call(host, |it, _| it.sync().unwrap()).unwrap());
     devices.iter().for_each(|&host| cluster.reboot(host));
+    cluster.run_without_vouching(cluster.producers());
     let height = cluster.ledger().height();
     cluster.hold_server_at(behind, Some(height));
     cluster.mine_mempool();
     devices.iter().for_each(|&host| cluster.start(host));
     cluster.run_for(seconds(3));
 
-    let order = Order { absent: [1, 2, 3, 4].into(), ..Order::naming(chain(cluster, behind).sealed()) };
+    let order = Order { absent: [1, 2, 3, 4].into(), ..without_members(chain(cluster, behind).sealed()) };
     give(cluster, behind, order).unwrap();
     cluster.run_for(seconds(10));
     assert!(matches!(standing(cluster, behind), (true, Override::Waiting { .. })));
@@ -320,20 +326,17 @@ fn devices_seal_no_rival_of_a_named_block() {
     devices.iter().for_each(|&host| cluster.reboot(host));
     devices.iter().for_each(|&host| cluster.start(host));
     devices.iter().for_each(|&host| order(cluster, host, named).unwrap());
+    run_until(cluster, |it| devices.iter().all(|&host| standing(it, host).1 == Override::None));
 
     cluster.heal();
     run_until(cluster, |it| chain(it, LATE).deep().height > named.height);
     cluster.run_for(seconds(10));
     assert!(!chain(cluster, LATE).on_best_chain(named), "the named block has lost");
     assert_eq!(chain(cluster, LATE).relation(named, chain(cluster, LATE).sealed()), Relation::Compatible);
-    assert_eq!(
-        cluster.replica(LATE).unwrap().signers().absence().map(|it| it.wait),
-        Some(Wait::Floor(named))
-    );
+    assert_eq!(cluster.replica(LATE).unwrap().signers().absence().map(|it| it.wait), Some(Wait::Seal(named)));
 }
 
 #[test]
-#[should_panic(expected = "they seal a history without it")]
 fn an_override_loses_no_withdrawal_although_all_machines_but_a_stopped_followers_are_restored() {
     let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
@@ -353,9 +356,10 @@ fn an_override_loses_no_withdrawal_although_all_machines_but_a_stopped_followers
     backups.iter().for_each(|(host, _)| cluster.start(*host));
     cluster.run_for(seconds(3));
     let (number, block) = (newest_of_the_running(cluster), chain(cluster, HostId(0)).sealed());
-    hosts(0..5).into_iter().for_each(|host| order(cluster, host, block).unwrap());
+    hosts(0..5).into_iter().for_each(|host| give(cluster, host, Order::naming(block)).unwrap());
     cluster.run_for(seconds(30));
 
+    assert!(cluster.replica(HostId(0)).unwrap().signers().does_override_await_members());
     assert!(
         newest_of_the_running(cluster) == number || is_saved_at(cluster, HostId(0), id),
         "they seal a history without it"

@@ -50,7 +50,6 @@ fn seven_machines_that_reboot_at_once_need_no_operator_and_nor_do_the_next_seven
 
 /// The devices have the disks and the memory that a restore of every machine would have left them.
 #[test]
-#[should_panic(expected = "they wait for their operators")]
 fn devices_go_on_by_themselves_after_a_power_cut_at_all_of_them() {
     let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
     let (cluster, devices) = (&mut trial.cluster, hosts(0..5));
@@ -279,9 +278,10 @@ fn new_machines_stop_no_seals_if_the_batons_address_passed_its_deadline_before_t
 }
 
 /// Reboots in an emergency under release 0.2.0 have left so many of five devices warm, but voting nil.
-fn upgraded_with_stuck_devices(stuck: u8) -> Trial {
+fn upgraded_with_stuck_devices(stuck: u8, do_members_vouch: bool) -> Trial {
     let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
     let cluster = &mut trial.cluster;
+    cluster.run_without_vouching(cluster.producers().filter(|_| !do_members_vouch));
     hosts(0..stuck).into_iter().for_each(|host| cluster.drop_frontier(host));
     cluster.devices().for_each(|host| cluster.upgrade_record(host));
     let_them_try(cluster, &hosts(0..5));
@@ -290,15 +290,13 @@ fn upgraded_with_stuck_devices(stuck: u8) -> Trial {
 
 #[test]
 fn stuck_devices_vote_again_after_the_upgrade_if_enough_others_know_the_rounds() {
-    expect_another_seal(&mut upgraded_with_stuck_devices(3).cluster, &hosts(0..5));
+    expect_another_seal(&mut upgraded_with_stuck_devices(3, false).cluster, &hosts(0..5));
 }
 
-/// They may have made a seal among themselves, which only a stopped node holds.
+/// They may have made a seal among themselves, which only a stopped node holds. The members would know of its block.
 #[test]
-#[should_panic(expected = "they vote nil")]
 fn a_whole_quorum_of_stuck_devices_votes_again_after_the_upgrade() {
-    let cluster = &upgraded_with_stuck_devices(4).cluster;
-    assert!(cluster.devices().all(|host| is_back(cluster, host)), "they vote nil");
+    expect_another_seal(&mut upgraded_with_stuck_devices(4, true).cluster, &hosts(0..5));
 }
 
 /// The others cannot tell this from the story above. An override stands in for the buried payouts that made the four warm.
@@ -315,6 +313,7 @@ fn stuck_devices_do_not_decide_again_a_seal_that_only_a_stopped_node_holds() {
     run_until(cluster, |it| chain(it, holder).last_seal_number() == number);
 
     cluster.crash(holder);
+    cluster.run_without_vouching(cluster.producers());
     for (host, backup) in backups.iter().filter(|(host, _)| ![holder, HostId(4)].contains(host)) {
         Loss::Machine.strike(cluster, *host, backup);
     }
@@ -331,8 +330,9 @@ fn stuck_devices_do_not_decide_again_a_seal_that_only_a_stopped_node_holds() {
 
 #[test]
 fn one_override_frees_a_whole_quorum_of_stuck_devices() {
-    let cluster = &mut upgraded_with_stuck_devices(4).cluster;
+    let cluster = &mut upgraded_with_stuck_devices(4, false).cluster;
     let newest = cluster.hosts().map(|host| chain(cluster, host).last_seal_number()).max().unwrap();
-    cluster.call(HostId(0), |it, _| it.operator().order_override(replica::Order::naming(newest)).unwrap());
+    let order = replica::Order { is_without_members: true, ..replica::Order::naming(newest) };
+    cluster.call(HostId(0), |it, _| it.operator().order_override(order).unwrap());
     expect_another_seal(cluster, &hosts(0..5));
 }

@@ -1,0 +1,179 @@
+//! Noticing that too few devices can vote, carrying the messages by which they agree on a floor, and assembling its recovery seal.
+//!
+//! The [`signer`] decides which floor may be taken, and when it may be signed.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use chain::{Seal, Statement, precommit_digest};
+use primitives::{BlockId, Digest, Millis, Now, Signature};
+use seal::Voter;
+use signer::{Decision, RECOVERY_ROUND, SignedFooting, recovery_statement};
+
+use super::sealing::Sealing;
+use crate::PeerId;
+use crate::context::Context;
+use crate::sync::SyncTracker;
+use crate::timeouts::{FLOOR_INTERVAL, LAGGARDS_EXPECTED_FOR, SEALS_STOPPED_AFTER};
+use crate::wire::Direct;
+
+/// A device's votes for this many of its last floors are kept, since blocks can come faster than votes.
+const VOTES_PER_SEAT: usize = 4;
+
+/// All times here are steady times.
+#[derive(Default)]
+pub(crate) struct Flooring {
+    /// The last seal, and since when a deep block has waited for the next.
+    stopped: Option<(Decision, Millis)>,
+    ask_at: Millis,
+    /// Verified, by seat, newest first.
+    votes: BTreeMap<u8, VecDeque<(Statement, Signature)>>,
+}
+
+impl Flooring {
+    pub(crate) fn answer(cx: &mut Context, tracker: &SyncTracker, from: PeerId, challenge: Digest, now: Now) {
+        if cx.device_key_of(from).is_some()
+            && tracker.is_ready(cx)
+            && let Some(answer) = cx.keys.signer.show_floor(&cx.chain, challenge)
+        {
+            cx.peers.charge(from, 1, now);
+            cx.outbox.send([from], &Direct::Floor(answer.into()));
+        }
+    }
+
+    pub(crate) fn hear(cx: &mut Context, from: PeerId, answer: &SignedFooting, now: Now) {
+        if let Some(seat) = cx.peers.get(&from).and_then(|peer| peer.device) {
+            cx.peers.charge(from, 2, now);
+            cx.keys.signer.hear_floor(&cx.chain, seat, answer, now.steady);
+        }
+    }
+
+    /// A vote that fails here may be for another sitting set, so nobody is blamed.
+    pub(crate) fn hear_vote(
+        &mut self,
+        cx: &mut Context,
+        from: PeerId,
+        floor: BlockId,
+        signature: Signature,
+        now: Now,
+    ) {
+        let seat = cx.peers.get(&from).and_then(|peer| peer.device).filter(|_| cx.keys.is_device());
+        let Some((seat, device)) = seat.zip(cx.device_key_of(from)) else { return };
+        cx.want(from, floor);
+        cx.peers.charge(from, 1, now);
+        if let Some(statement) = recovery_statement(&cx.chain, floor)
+            && !self.has_vote(seat, &statement)
+            && device.verify(
+                &precommit_digest(cx.chain.network(), statement.number, RECOVERY_ROUND, statement.id()),
+                &signature,
+            )
+        {
+            self.add_vote(seat, statement, signature);
+        }
+    }
+
+    fn has_vote(&self, seat: u8, statement: &Statement) -> bool {
+        self.votes.get(&seat).is_some_and(|votes| votes.iter().any(|(it, _)| it == statement))
+    }
+
+    fn add_vote(&mut self, seat: u8, statement: Statement, signature: Signature) {
+        let votes = self.votes.entry(seat).or_default();
+        votes.push_front((statement, signature));
+        votes.truncate(VOTES_PER_SEAT);
+    }
+
+    /// Returns a recovery seal, once this device holds all its parts.
+    pub(crate) fn step(
+        &mut self,
+        cx: &mut Context,
+        sealing: &Sealing,
+        tracker: &SyncTracker,
+        now: Now,
+    ) -> Option<Seal> {
+        let voter = sealing.voter()?;
+        let stopped_for = self.note_progress(cx, now);
+        if !tracker.is_ready(cx) {
+            return None;
+        }
+        let has_stopped = stopped_for >= SEALS_STOPPED_AFTER;
+        if has_stopped && cx.keys.signer.is_recovery_due(&cx.chain, stopped_for < LAGGARDS_EXPECTED_FOR) {
+            self.raise_floor(cx, voter, now);
+        }
+        let is_due = now.steady >= self.ask_at;
+        let signer = cx.keys.signer.clone();
+        if is_due && (has_stopped || signer.floor().is_some() || signer.vouched_block().is_some()) {
+            self.ask_at = now.steady + FLOOR_INTERVAL;
+            if let Some(challenge) = signer.ask_floors(&cx.chain, now.steady) {
+                cx.outbox.send(cx.peers.devices(), &Direct::AskFloors(challenge));
+            }
+        }
+        if let Some((statement, vote)) = signer.floor().and_then(|_| signer.recovery_vote(&cx.chain)) {
+            let is_new = !self.has_vote(vote.device, &statement);
+            if is_new || is_due {
+                let message = Direct::RecoveryVote { floor: statement.block, signature: vote.signature };
+                cx.outbox.send(cx.peers.devices(), &message);
+            }
+            if is_new {
+                self.add_vote(vote.device, statement, vote.signature);
+            }
+        }
+        self.assemble(cx, voter)
+    }
+
+    /// For how long seals have stopped.
+    fn note_progress(&mut self, cx: &Context, now: Now) -> Millis {
+        let last = (cx.chain.office().epoch(), cx.chain.last_seal_number());
+        let is_open = |it: &Statement| it.sitting == last.0 && it.number > last.1;
+        self.votes.retain(|_, votes| {
+            votes.retain(|(statement, _)| is_open(statement));
+            !votes.is_empty()
+        });
+        self.stopped = match self.stopped {
+            Some((seal, since)) if seal == last => Some((seal, since)),
+            _ if cx.chain.deep().height > cx.chain.sealed().height => Some((last, now.steady)),
+            _ => None,
+        };
+        self.stopped.map_or(Millis::ZERO, |(_, since)| now.steady.since(since))
+    }
+
+    fn raise_floor(&mut self, cx: &Context, voter: &Voter, now: Now) {
+        let Context { chain, custody, keys, .. } = cx;
+        let world = seal::World {
+            chain,
+            now,
+            ready: true,
+            must_agree: &custody.finality().must_agree(chain),
+            is_derived: &|_| true,
+            may_seat: &|_| true,
+            basalt_height: custody.basalt().height().unwrap_or_default(),
+        };
+        let may_seat = |block| {
+            let elected = chain.newest_election(block).filter(|it| it.epoch() > chain.office().epoch());
+            elected.is_none_or(|set| crate::readiness::may_seat(cx, set))
+        };
+        if let Some(floor) =
+            voter.best_floor(&world, |it| keys.signer.may_take_floor(chain, it) && may_seat(it))
+        {
+            keys.signer.take_floor(chain, floor);
+            // The others take the same floor at about the same time.
+            self.ask_at = now.steady;
+        }
+    }
+
+    fn assemble(&self, cx: &Context, voter: &Voter) -> Option<Seal> {
+        let quorum = cx.chain.federation().threshold();
+        let mut commits: BTreeMap<&Statement, Vec<(u8, Signature)>> = BTreeMap::new();
+        for (&seat, votes) in &self.votes {
+            for (statement, signature) in votes {
+                commits.entry(statement).or_default().push((seat, *signature));
+            }
+        }
+        commits.into_iter().rev().filter(|(_, commit)| commit.len() >= quorum).find_map(
+            |(statement, mut commit)| {
+                commit.truncate(quorum);
+                let attestations = voter.attestations_for(statement, &cx.chain)?;
+                cx.chain.check_prevoted_statement(statement, &attestations).ok()?;
+                Some(Seal { statement: statement.clone(), round: RECOVERY_ROUND, commit, attestations })
+            },
+        )
+    }
+}

@@ -1,0 +1,155 @@
+//! The requests by which devices take a [floor](crate::floor), and sign its recovery seal.
+
+use chain::{Chain, Statement};
+use primitives::{BlockId, Digest, Key, Millis};
+
+use crate::floor::{Floors, Footing, RECOVERY_ROUND, SignedFooting, is_past, recovery_statement};
+use crate::hot_key::Term;
+use crate::meter::Purpose;
+use crate::permit::Act;
+use crate::recovery::{LEASE, State, Vouched};
+use crate::sign_state::next_decision;
+use crate::signer::Signer;
+use crate::tips::{extends, has_lost};
+use crate::votes::{Phase, Vote};
+
+impl State {
+    /// Ends the floor once it has been passed or has lost.
+    pub(crate) fn follow_floor(&mut self, chain: &Chain, now: Millis) {
+        self.floors.forget(now.0.checked_sub(LEASE.0).map(Millis), now);
+        if self.record.floor.is_some_and(|floor| is_past(chain, floor) || has_lost(chain, floor)) {
+            self.drop_floor();
+        }
+    }
+
+    pub(crate) fn drop_floor(&mut self) {
+        (self.record_mut().floor, self.floors) = (None, Floors::default());
+    }
+}
+
+impl Signer {
+    /// This device's key, if it may take a floor, say that it has one, and sign for it.
+    fn recovering_key(&self, chain: &Chain) -> Option<Key> {
+        let own = self.device_key(chain)?;
+        let is_permitted = !self.is_paused() && self.permits(chain, Act::Recover).is_ok();
+        is_permitted.then_some(own)
+    }
+
+    fn footing(&self, chain: &Chain, challenge: Digest) -> Option<Footing> {
+        let (own, state) = (self.recovering_key(chain)?, &self.lock().state);
+        Some(Footing {
+            challenge,
+            seal: state.position(chain).seal,
+            basalt: state.basalt.height,
+            can_vote: state.permits(chain, own, Act::Vote(next_decision(chain).1, u32::MAX)).is_ok(),
+            floor: state.record.floor,
+        })
+    }
+
+    /// The block whose recovery seal this device may have helped to make.
+    pub fn floor(&self) -> Option<BlockId> {
+        self.lock().state.record.floor
+    }
+
+    /// The challenge with which to ask the other devices for their floors, if this one could take a floor itself.
+    pub fn ask_floors(&self, chain: &Chain, now: Millis) -> Option<Digest> {
+        let challenge = Digest::of("recall/floors", &(self.challenge(now), self.floor()));
+        let own = self.footing(chain, challenge)?;
+        self.lock().state.floors.ask(own, now);
+        Some(challenge)
+    }
+
+    /// This device's answer to that, if it could take a floor.
+    pub fn show_floor(&self, chain: &Chain, challenge: Digest) -> Option<SignedFooting> {
+        let (footing, (_, secret)) = (self.footing(chain, challenge)?, self.keys.device(chain.federation())?);
+        let term = Term::new(chain.network(), secret.key(), footing.seal.0, footing.basalt);
+        Some(self.with_hot_key(secret, term, |hot_key| SignedFooting {
+            footing,
+            certificate: hot_key.certificate,
+            signature: hot_key.secret.sign(&footing.digest()),
+        }))
+    }
+
+    /// Takes the answer of the device in `seat`, if that has signed it for a question of the last lease.
+    ///
+    /// **Saved withdrawals can be lost if an older answer counts.** That device may since have lost its floor, and rejoined through witnesses.
+    pub fn hear_floor(&self, chain: &Chain, seat: u8, answer: &SignedFooting, now: Millis) {
+        let (SignedFooting { footing, certificate, signature }, federation) = (*answer, chain.federation());
+        let Some(&device) = federation.devices().get(usize::from(seat)) else { return };
+        self.lock().state.follow_floor(chain, now);
+        let is_open = self.lock().state.floors.is_open(footing.challenge);
+        if is_open
+            && Some(device) != self.device_key(chain)
+            && self.is_certified(
+                seat,
+                Term::new(chain.network(), device, footing.seal.0, footing.basalt),
+                certificate,
+            )
+            && certificate.key.verify(&footing.digest(), &signature)
+        {
+            self.lock().state.floors.hear(seat, footing, federation.threshold(), now);
+        }
+    }
+
+    /// Whether a quorum could take a floor, and none can vote. Nothing that is saved rests on this.
+    ///
+    /// A device with an older seal counts as a voter while the caller `expects_laggards` to catch up.
+    pub fn is_recovery_due(&self, chain: &Chain, expects_laggards: bool) -> bool {
+        let Some(own) = self.footing(chain, Digest([0; 32])) else { return false };
+        let (floors, quorum) = (&self.lock().state.floors, chain.federation().threshold());
+        let votes = |it: &&Footing| it.can_vote && (expects_laggards || it.seal >= own.seal);
+        floors.others().len() + 1 >= quorum && floors.others().chain([&own]).filter(votes).count() < quorum
+    }
+
+    /// Whether `block` could be this device's next floor.
+    pub fn may_take_floor(&self, chain: &Chain, block: BlockId) -> bool {
+        let (is_able, state) = (self.recovering_key(chain).is_some(), &self.lock().state);
+        let extends_vouched = match state.vouched {
+            Vouched::For { block: vouched, .. } => extends(chain, block, vouched),
+            Vouched::No | Vouched::Passed => true,
+        };
+        is_able
+            && extends_vouched
+            && block.height > chain.sealed().height
+            && state.record.floor != Some(block)
+            && state.extends_record(chain, block)
+    }
+
+    /// Takes `block` as its floor, if it [may](Self::may_take_floor). The caller holds the attestations for its recovery seal, and finds it deep.
+    pub fn take_floor(&self, chain: &Chain, block: BlockId) {
+        if self.may_take_floor(chain, block) {
+            tracing::warn!("too few devices can vote, so this one takes {block} as its floor");
+            self.bind(|state| state.record_mut().floor = Some(block));
+        }
+    }
+
+    /// This device's precommit for a recovery seal, once a quorum has had that floor at one moment.
+    pub fn recovery_vote(&self, chain: &Chain) -> Option<(Statement, Vote)> {
+        let (_, device) = (self.recovering_key(chain)?, self.keys.device(chain.federation())?);
+        let state = &mut self.lock().state;
+        let (sitting, agreed) = state.floors.agreed?;
+        if sitting != chain.office().epoch()
+            || !extends(chain, state.record.floor?, agreed)
+            || is_past(chain, agreed)
+        {
+            return None;
+        }
+        let statement = recovery_statement(chain, agreed)?;
+        let id = Some(statement.id());
+        let vote = match state.floors.vote {
+            Some(vote) if vote.statement == id => vote,
+            _ => self.meter.operate(Purpose::Vote, || {
+                Vote::sign(chain.network(), device, (statement.number, RECOVERY_ROUND, Phase::Precommit), id)
+            }),
+        };
+        state.floors.vote = Some(vote);
+        Some((statement, vote))
+    }
+
+    /// Gives up the floor, for when its recovery seal cannot be made. **Saved withdrawals can be lost if it has been.**
+    pub fn drop_floor(&self) {
+        if self.floor().is_some() {
+            self.bind(State::drop_floor);
+        }
+    }
+}
