@@ -80,7 +80,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [founding](founding.md): a mark that a service can use, and why no rule founds a network after every machine has rebooted.
 - [needs](needs.md): one test of readiness, and the answers that need no seal.
 - [override-names-a-block](override-names-a-block.md): why a hash alone does not make the override safe, and what does.
-- [members-vouch](members-vouch.md): the rule by which rebooted devices will go on with no operator, and the model that refuted its first design.
+- [members-vouch](members-vouch.md): the rule by which rebooted devices go on with no operator, and the model that refuted its first design.
+- [building-the-vouch](building-the-vouch.md): what that rule left open, what the tests found, and how soon payments resume.
 - [catching-up](catching-up.md): when a node may vote, sign and answer.
 - [freshness-in-the-replica](freshness-in-the-replica.md): one mechanism decides when a node may answer.
 - [gossip](gossip.md): peers, gossip and direct messages.
@@ -468,7 +469,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [hacked-node-poses-as-a-device](bug-hacked-node-poses-as-a-device.md): a hacked node could speak for any device, and a restart revoked no hot key.
 - [three-stories-under-other-draws](three-stories-under-other-draws.md): why a story got no seal, and two others failed their staging.
 - [liars-fill-the-overlap](bug-liars-fill-the-overlap.md): open: seven faulty devices, or four after a deadline, can make two histories final.
-- [power-cut-needs-operators](bug-power-cut-needs-operators.md): open: after a power cut at eight or more devices, operators must confirm their disks.
+- [power-cut-needs-operators](bug-power-cut-needs-operators.md): after a power cut at eight or more devices, operators had to confirm their disks.
 - [unmined-handover-is-not-replaced](bug-unmined-handover-is-not-replaced.md): partly open: a handover that blocks leave out can stay pending while later sets take office.
 - [emergency-minority](bug-emergency-minority.md): `genesis` accepted thresholds under which nodes contradict each other.
 - [announcement-mends-no-forwarded-payment](bug-announcement-mends-no-forwarded-payment.md): a deposit whose customer 0.2.0 had lost stayed provisional, although it was announced.

@@ -1,5 +1,7 @@
 # A power cut at eight or more devices needs operators
 
+**Since fixed** for a cut that spares the members: see [members-vouch](members-vouch.md). What follows still holds if both layers lose their memory.
+
 This is the known price of [the anchor](anchor.md). Release 0.1.0 went on by itself once all 15 devices had met.
 
 We tried that again: a cold device became warm once it had heard all the others, and each had a record. `the_old_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds` then failed for replaced machines, with "the devices have sealed another history".

@@ -1,6 +1,6 @@
 # Members vouch for rebooted devices
 
-**The product does not do this yet.** This entry has the model's findings, and ends with [the rule to build](#the-rule).
+This entry has the model's findings, and ends with [the rule](#the-rule) as it stood before it was built. [Building it](building-the-vouch.md) changed a few details.
 
 ## The problem
 

@@ -38,11 +38,12 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         let (id, candidate) = (statement.id(), Candidate { statement, attestations });
         let lock =
             Lock { polka: Polka { round: 0, prevotes: Default::default() }, candidate: candidate.clone() };
-        let steps: [&dyn Fn(); 5] = [
+        let steps: [&dyn Fn(); 6] = [
             &|| signer.vouch_for(SealNumber::ZERO.next()),
             &|| assert!(signer.propose(chain, 0, candidate.clone(), None).is_some()),
             &|| assert!(signer.vote(chain, 0, Choice::Prevote(id)).is_some()),
             &|| assert!(signer.vote(chain, 0, Choice::Precommit(Arc::new(lock.clone()))).is_some()),
+            &|| signer.take_floor(chain, chain.deep()),
             &|| signer.pause(chain),
         ];
         let after = |step: &dyn Fn()| {
@@ -88,6 +89,7 @@ fn answer(signer: &Signer, chain: &Chain) {
     signer.follow(chain, basalt, true, Millis::ZERO);
     _ = (signer.lost(chain), signer.stamp(chain), signer.absence(chain, Millis::ZERO));
     _ = (signer.swear(chain, CHALLENGE), signer.word(chain, CHALLENGE, None, Assurance::Full));
+    _ = (signer.show_floor(chain, CHALLENGE), signer.vouch(chain, basalt, CHALLENGE, chain.deep()));
     signer.release_dead_lock(chain);
     signer.commit(chain).expect("memory is sound");
 }

@@ -260,10 +260,7 @@ impl Faults {
             Kind::FederationCut => return Some(self.cut_federation(host, cluster)),
             // One at a time, or there would never be enough signers left for the emergency leaf.
             Kind::Outage if cluster.hosts().filter(|&host| cluster.replica(host).is_none()).count() > 1 => {}
-            Kind::Outage => {
-                let down = draw_outage(rng, cluster);
-                return Some(crash(cluster, down));
-            }
+            Kind::Outage => return Some(cause_outage(rng, cluster)),
             Kind::Pause => {
                 cluster.pause(host);
                 return Some(Repair::Resume(host));
@@ -472,13 +469,14 @@ impl Faults {
 }
 
 /// As many devices as the emergency leaf can do without, or half the producers.
-fn draw_outage(rng: &mut SeededRng, cluster: &Cluster) -> Vec<HostId> {
+fn cause_outage(rng: &mut SeededRng, cluster: &mut Cluster) -> Repair {
     let FederationSize { devices, emergency_threshold, .. } = cluster.topology().federation;
-    if rng.random() {
+    let down = if rng.random() {
         cluster.devices().choose_multiple(rng, devices - emergency_threshold)
     } else {
         cluster.producers().choose_multiple(rng, cluster.producers().count() / 2)
-    }
+    };
+    crash(cluster, down)
 }
 
 fn draw_storm(rng: &mut SeededRng) -> LinkConditions {

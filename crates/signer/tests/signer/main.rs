@@ -3,9 +3,11 @@
 #![cfg(test)]
 
 mod bench;
+mod floors;
 mod hot_keys;
 mod kills;
 mod pause;
 mod record;
 mod recovery;
 mod spare_nonces;
+mod tips;
