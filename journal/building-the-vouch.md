@@ -1,1 +1,48 @@
 # Building the vouch
+
+[The model](members-vouch.md) gave eleven rules. This entry has what they left open, where the product departs from them, and what the tests found.
+
+## What the rule left open
+
+**Random bytes in a block.** A member's doubt ends with a block that it cannot have mined before, and headers keep their bytes.
+
+| Option | Why not, or why |
+|---|---|
+| Trust the clock | A restored machine with a slow clock is the very case. It would win the same ticket on the same parent. |
+| A stamp | Only a device's key may sign one, and changing that needs new rules. |
+| A field of the annex | It exists only under version 3, and the vouch must work before that. |
+| A false sighting | It looks like an attack, and version 3 drops sightings. |
+| **A free watch of a random account** | Every version has it. It costs each node one address for each reboot of a producer. |
+
+Other producers could record that watch too, which would end the doubt in 13 blocks however small the member is. We left that out: a member in doubt matters in proportion to its weight, and so does the rate at which it mines.
+The price is that a signer with no rig never vouches after its first reboot.
+
+**The first start.** Every member would begin in doubt. A key with a founding mark has attested nothing, so it now begins without. Release 0.3.0 never deletes a member's mark, so the mark counts only before the first seal.
+Devices that have all lost their marks can therefore found a network on the members' word.
+
+**The eight seconds.** The rule made a device warm at the recovery seal, and had it keep silent until its old words expired. A restart in between would have found the anchor, and spoken at once.
+So the device stays cold for that time, and votes meanwhile. Payments do not wait for it, and answers do.
+
+**When to begin.** A device asks for floors once a deep block has waited 500 ms. It cannot tell a device of 0.3.0 from a dead one, so it counts only those that answer. If the others could have made a quorum, seals would not have stopped.
+A floor rises only under the same conditions. Otherwise up to four devices could follow each new block, and never see a seal above their floor.
+
+**A settlement ends no floor.** The recovery seal of a lower block is still accepted after one, and would end later locks just as in the first design.
+
+**Recovery votes in the wrong envelope.** They are ordinary precommits, so a hostile device could pass five of them to a voter and take it to the last round. The voter now drops that round. One of 0.3.0 does not, and then loses that one seal.
+
+## Departures
+
+- **A floor may be taken after a deadline.** A warm device remembers its pledges, and a vouch from before the deadline covers the rest. We took the condition out of the model first, and its tests still pass.
+  Without this, an override that names an unsealed block could never finish after a deadline.
+- **The override has `without_members` as well as `force`.** It is needed mostly when the members cannot vouch, so it would nearly always have needed `force`, which also stops it from waiting for the other devices and from checking Basalt.
+- **A sixth message, `NoVouch`,** carries a member's reason, so that the alarm can say why.
+- **A vote is for the floor that the device had when it asked,** even if it has raised that since. The moment that the model needs has then occurred, and at 300 ms a block the floor often rises before the answers are in.
+
+## What the tests found
+
+We first let any warm device take a floor. But a device that a buried payout has made warm may lack a lock, which the model's warm devices never do.
+`stuck_devices_do_not_decide_again_a_seal_that_only_a_stopped_node_holds` failed. Such a device now needs a vouch like a cold one, which also ends the old wait of a whole quorum of them.
+
+The simulated operators no longer act at all while the rule claims a recovery. Whether it does is decided from which hosts are honest, upgraded and alive, and from the members' stated objections. A member that is merely silent or out of step excuses nothing.
+
+Both judges on real processes held that nothing is sealed after a general reboot until an operator speaks. They now hold that only if members rebooted too. No judge and no audit takes seals' numbers to be consecutive.

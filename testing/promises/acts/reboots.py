@@ -90,7 +90,8 @@ def restored_quorum(stage: Stage) -> None:
     chosen = signers[: WARM_ENOUGH - len(laggards)]
     cluster.log("fault", do="override", nodes=[device.name for device in chosen])
     for device in chosen:
-        named = {"newest_seal": newest["seal_number"]} if device in cluster.on_release else {"block": newest["sealed"], "without_members": True}
+        by_block = {"block": newest["sealed"], "without_members": True}
+        named = {"newest_seal": newest["seal_number"]} if device in cluster.on_release else by_block
         device.operate("/v1/operator/rejoining", named)
     expect_payments(stage, devices)
 

@@ -639,8 +639,15 @@ fn two_of_four_devices_that_are_wiped_before_the_first_seal_rejoin_by_themselves
 }
 
 #[test]
-fn devices_that_are_all_wiped_before_the_first_seal_say_what_their_operators_must_do() {
+fn devices_that_are_all_wiped_before_the_first_seal_found_the_network_on_the_members_word() {
     let cluster = &mut wiped_before_the_first_seal(Loss::Machine, &hosts(0..4)).cluster;
+    expect_another_seal(cluster, &hosts(0..4));
+}
+
+#[test]
+fn without_members_devices_that_are_all_wiped_before_the_first_seal_say_what_their_operators_must_do() {
+    let cluster = &mut wiped_before_the_first_seal(Loss::Machine, &hosts(0..4)).cluster;
+    cluster.run_without_vouching(cluster.producers());
     cluster.run_for(seconds(10));
     let absence = cluster.replica(HostId(0)).unwrap().signers().absence().unwrap().to_string();
     assert!(absence.contains("larkspur device override --new-network"), "{absence}");
