@@ -1231,8 +1231,15 @@ fn restored_founders_make_no_second_seal_although_the_only_other_voter_is_cut_of
 }
 
 fn forget_the_first_precommits(loss: Loss, have_marks: bool) {
+    [false, true]
+        .into_iter()
+        .for_each(|do_members_vouch| go_on_without_them(loss, have_marks, do_members_vouch));
+}
+
+fn go_on_without_them(loss: Loss, have_marks: bool, do_members_vouch: bool) {
     let mut trial = before_the_first_seal(Topology::default().federation);
     let cluster = &mut trial.cluster;
+    cluster.run_without_vouching(cluster.producers().filter(|_| !do_members_vouch));
     let ([voters, stalled, _], number) = leave_votes_on_their_way(cluster, true);
     assert_eq!((voters.len(), cluster.devices().count()), (2, 4));
 
@@ -1250,6 +1257,8 @@ fn forget_the_first_precommits(loss: Loss, have_marks: bool) {
             assert_eq!(first.number(), number);
             assert!(first.statement == second.statement, "two seals have one number");
         }
+        // A recovery seal has skipped that number.
+        None if do_members_vouch && chain(cluster, voters[0]).last_seal_number() > number => {}
         None => assert!(!voters.iter().any(|&host| is_back(cluster, host)), "warm devices make no seal"),
     }
     expect_one_history(trial);
