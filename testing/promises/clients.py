@@ -280,7 +280,7 @@ class PaymentWatcher(Watcher):
             return
         path = f"/deposits/{self.rng.choice(newest)}"
         entries = self.get(path, node=Client.pick(self), timeout=self.patience)
-        if any(entry["state"] in ("received", "not_forwarded") and not entry.get("provisional") for entry in entries or []):
+        if any(entry["state"] in ("received", "not_forwarded", "saved") and not entry.get("provisional") for entry in entries or []):
             with ThreadPoolExecutor(4) as pool:
                 list(pool.map(lambda node: self.get(path, node=node, timeout=self.patience), [self.pick() for _ in range(4)]))
 

@@ -450,12 +450,12 @@ def a_final_deposit_is_denied(record):
 
 @caught_by("knows_payments")
 def a_restarted_node_denies_a_payment(record):
-    deny_deposit(record, lambda entry: entry["state"] == "received" and not record.unmined[entry["txid"]], born=3)
+    deny_deposit(record, lambda entry: entry["state"] in ("received", "saved") and not record.unmined[entry["txid"]], born=3)
 
 
 @caught_by("payments_stay_known")
 def a_running_node_denies_a_payment(record):
-    deny_deposit(record, lambda entry: entry["state"] == "received" and not record.unmined[entry["txid"]], born=-100)
+    deny_deposit(record, lambda entry: entry["state"] in ("received", "saved") and not record.unmined[entry["txid"]], born=-100)
 
 
 @caught_by("distinct_nonces")

@@ -137,7 +137,8 @@ def a_sighted_payment_is_one_sat_off(record: Record) -> None:
 
 @caught_by("final_means_settled")
 def a_deposit_is_called_final_while_it_confirms(record: Record) -> None:
-    an_entry(record, "confirming")["final"] = True
+    entries = (entry for call in record.replies("/deposits/.*") for entry in call.reply)
+    next(entry for entry in entries if entry["state"] == "confirming")["final"] = True
 
 
 @caught_by("advances_true")

@@ -173,13 +173,14 @@ def read_rewind(reader: Reader) -> list[Credit]:
     return undone
 
 
-def format_errors(version: int, chain: Iterable[Block], amended: Mapping[int, int]) -> Iterator[tuple[Block, str | None]]:
+def format_errors(version: int, chain: Iterable[Block], amended: Mapping[int, int], epoch_blocks: int) -> Iterator[tuple[Block, str | None]]:
     """Each block from height 1 on, with what is wrong with its format under that version of genesis.
 
     `amended` has each later version of the rules, by the height of the block that brought it into force.
     """
     must_extend, rules = STARTS_EXTENDED.get(version), FIRST_RULES.get(version, 0)
     known: dict[int, tuple[str, int]] = {}
+    rules_of_set = {0: rules}
     for block in chain:
         snapshot = block.annex.snapshot() if block.annex else None
         if version not in STARTS_EXTENDED:
@@ -196,8 +197,12 @@ def format_errors(version: int, chain: Iterable[Block], amended: Mapping[int, in
             yield block, "commits to a snapshot of no earlier block"
         elif block.extension and not within_quotas(block.extension.watches, block.extension.sightings, block.basalt_height):
             yield block, "has watches or sightings beyond its quota"
+        elif block.extension and any(rules_of_set.get(sighting.epoch, 0) >= 3 for sighting in block.extension.sightings):
+            yield block, "sights a payment to a set that was elected under version 3 of the rules"
         else:
             yield block, None
         known[block.height] = block.hash, block.basalt_height
         must_extend = must_extend or block.extension is not None
+        if block.height % epoch_blocks == 0:
+            rules_of_set[block.height // epoch_blocks] = rules
         rules = amended.get(block.height, rules)

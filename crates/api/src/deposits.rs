@@ -4,9 +4,36 @@ use bitcoin::Txid;
 use primitives::{BasaltHeight, Bech32Key, Epoch, Sats};
 use serde::{Deserialize, Serialize};
 use strum::{EnumIter, EnumMessage};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
-use crate::Delay;
+use crate::{Delay, PageQuery};
+
+/// Which of an account's deposits to list.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DepositsQuery {
+    /// The `next` of the previous page. The default is the start of the list.
+    pub from: Option<u64>,
+    /// At most this many: 100 by default, and never more than 1,000.
+    pub limit: Option<usize>,
+    /// Only the payments to this customer's addresses, of any signer set.
+    pub customer: Option<u32>,
+    /// Only the payments to this deposit address, which the node must watch.
+    pub address: Option<String>,
+}
+
+impl DepositsQuery {
+    /// How many deposits a page may hold.
+    pub fn length(&self) -> usize {
+        PageQuery { from: None, limit: self.limit }.length()
+    }
+}
+
+impl From<PageQuery> for DepositsQuery {
+    fn from(PageQuery { from, limit }: PageQuery) -> Self {
+        Self { from, limit, ..Self::default() }
+    }
+}
 
 /// Tells a node of a payment to an account's deposit address.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -44,22 +71,23 @@ pub struct Deposit {
     pub customer: Option<u32>,
     /// Where it is.
     pub state: DepositState,
-    /// Whether the entry is the last: it is not provisional, and it is `saved`, or `reclaimed` or `lost` with six confirmations.
+    /// Whether the entry is the last, which it is exactly if it is `saved`. For a signer set from before version 3 of the rules, it is the
+    /// last once it is not provisional, and is `saved`, or `reclaimed` or `lost` with six confirmations.
     #[serde(rename = "final")]
     pub is_final: bool,
-    /// Whether other nodes may not know all of it yet: it is unconfirmed, or it was paid or stolen at a deposit address and no sealed block
-    /// says so yet. Such an entry is never final, and its null fields may still be filled in.
+    /// Whether it is only this node's view, which another need not share. Such an entry is never final, and any of its fields may change.
     pub provisional: bool,
     /// How deep on Basalt the transaction is that led to this state: the payment, its forward, its sweep or its reclaim.
     /// It is 0 while the deposit waits for a sweep.
     pub confirmations: u32,
-    /// What was paid. For a payment to a deposit address, every node knows this once its sighting is sealed.
+    /// What was paid.
     pub paid: Option<Sats>,
     /// What the account gets, once the deposit is in the vault.
     pub amount: Option<Sats>,
     /// The part of `amount` that has repaid the account's advance, and so added nothing to its balance. It is 0 until the deposit is saved.
     pub repaid: Sats,
-    /// The block that holds the payment, if this node knows.
+    /// The block that holds the payment, if this node knows. Once the deposit is saved, it is the block that brought it to the vault,
+    /// unless its signer set is from before version 3 of the rules.
     pub basalt_height: Option<BasaltHeight>,
     /// The signer set of its deposit address, if this node knows.
     pub epoch: Option<Epoch>,

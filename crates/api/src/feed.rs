@@ -86,8 +86,9 @@ pub enum FeedEntryKind {
     /// The account has the money, and the entry says whose it is. Credit the customer now.
     Saved,
     /// The account has the money, but no sealed block said yet which address was paid. A `saved` entry follows once one does.
+    /// Only a signer set from before version 3 of the rules causes this.
     Unattributed,
-    /// A deposit that a deep reorg had undone was credited again, and that has added `amount` less `repaid` to the balance. Credit no customer.
+    /// A deposit that a deep reorg had undone was credited again, and that has added `amount` less `repaid` to the balance, which is often nothing. Credit no customer.
     Repeated,
 }
 

@@ -51,7 +51,7 @@ pub use client::{COOKIE_FILE, Client, ClientError, EventStream, FeedStream};
 pub use customers::{AddressBatch, AddressBatchQuery, CustomerAddress, WatchPrice, WatchPriceQuery};
 pub use delay::{Delay, DelayCause};
 pub use deposit_address::{DepositAddress, DepositAddressQuery, usual_fee_limits};
-pub use deposits::{AnnounceDeposit, Deposit, DepositCause, DepositProblem, DepositState};
+pub use deposits::{AnnounceDeposit, Deposit, DepositCause, DepositProblem, DepositState, DepositsQuery};
 pub use elections::{CastVote, ElectionRate, ElectionRates, VoidElection, Voter};
 pub use encoded::Encoded;
 pub use error::{Error, ErrorCode};

@@ -53,11 +53,11 @@ fn put(store: &dyn Store, number: u64, payment: &Payment) {
 }
 
 impl LearntLate {
-    pub(super) fn open(store: SharedStore) -> Self {
+    pub(crate) fn open(store: SharedStore) -> Self {
         Self { unasked: 0..next_number(&*store), store, asked: BTreeMap::new(), spent: BTreeMap::new() }
     }
 
-    pub(super) fn add(&mut self, payment: &Payment) {
+    pub(crate) fn add(&mut self, payment: &Payment) {
         put(&*self.store, self.unasked.end, payment);
         self.unasked.end += 1;
     }
@@ -95,19 +95,19 @@ impl LearntLate {
         OPEN.remove(&*self.store, &question.number);
     }
 
-    pub(super) fn close(&mut self, outpoint: OutPoint) {
+    pub(crate) fn close(&mut self, outpoint: OutPoint) {
         for question in [self.asked.remove(&outpoint), self.spent.remove(&outpoint)].into_iter().flatten() {
             OPEN.remove(&*self.store, &question.number);
         }
     }
 
     /// The payments that are spent, each with the height of the next block to [search](Self::search).
-    pub(super) fn missing(&self) -> impl Iterator<Item = (OutPoint, BasaltHeight)> {
+    pub(crate) fn missing(&self) -> impl Iterator<Item = (OutPoint, BasaltHeight)> {
         self.spent.values().map(|it| (it.outpoint, it.from))
     }
 
     /// Returns their spends in a block of the best chain.
-    pub(super) fn search(&mut self, block: &BasaltBlock, mined: Source) -> Vec<(OutPoint, Spending)> {
+    pub(crate) fn search(&mut self, block: &BasaltBlock, mined: Source) -> Vec<(OutPoint, Spending)> {
         self.spent.values_mut().filter(|it| it.from == mined.height).for_each(|it| it.from = it.from.plus(1));
         let spends = block
             .transactions

@@ -3,39 +3,34 @@
 //! The vault's money depends on nothing here. A payment to a deposit address is not the vault's until its [forward](policy::tx::forward)
 //! is mined. If every node forgets the payment, its owner can announce it again, or reclaim it.
 //!
-//! Start with `tracker`, which reads each Basalt block, and `log`, which reads the watches and sightings in Larkspur's. `claims` says whose a
-//! saved deposit was.
+//! There are two kinds of answer. [`credits`] has the final ones, and reads only Larkspur's sealed blocks. All else is this node's own view:
+//! [`log`] follows the watches in those blocks, and [`tracker`] looks for their payments in Basalt's. [`status`] joins the two.
+//!
+//! [`released`] serves only the signer sets that were elected before version 3 of the rules. A reader can leave it out.
 
 #![expect(
     missing_docs,
     reason = "only our own crates use this one, and a comment should say more than a name does"
 )]
 
-pub(crate) mod branches;
-pub(crate) mod claims;
+mod branches;
 mod coverage;
-mod evidence;
-pub mod feed;
-pub mod guesses;
-mod hearsay;
-pub(crate) mod index;
-mod judge;
+pub mod credits;
+mod index;
 pub mod learnt_late;
 pub mod log;
 mod look_back;
+mod offers;
+mod pending;
 pub mod records;
+pub mod released;
+mod rereads;
 mod sets;
-pub(crate) mod shares;
-mod sightings;
-mod signed;
 pub mod spenders;
 pub mod status;
 mod timeouts;
-mod traces;
 pub mod tracker;
-pub mod undone;
 mod unsealed_blocks;
-pub mod unsighted;
 pub mod waiting;
 pub mod watches;
 pub mod watchlist;

@@ -1,19 +1,22 @@
-//! Following the watches and the sightings that Larkspur's blocks record, and choosing what to offer for the next block.
+//! Following the credits, the watches and the sightings that Larkspur's blocks record, and choosing what to offer for the next block.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use books::basalt::BasaltBlock;
 use books::ledger::Books;
-use chain::{Chain, Extension, Sighting, Watch};
+use chain::{Chain, Extension, Rules, Watch};
 use primitives::{BasaltHeight, Epoch, Height, Sender};
 use store::{SharedStore, Table};
 
-use super::coverage;
-use super::feed::Feed;
-use super::hearsay::Teller;
-use super::judge::Judge;
-use super::sightings::{self, Subject};
-use super::tracker::Tracker;
-use super::unsealed_blocks::UnsealedBlocks;
+use crate::coverage;
+use crate::credits::Credits;
+use crate::offers::Offers;
+use crate::released::feed::Feed;
+use crate::released::hearsay::Teller;
+use crate::rereads::Rereads;
+use crate::tracker::Tracker;
+use crate::unsealed_blocks::UnsealedBlocks;
 
 /// The last sealed block whose watches and sightings have been taken in.
 const READ: Table<(), Height> = Table::new("deposits/log-read");
@@ -21,20 +24,19 @@ const READ: Table<(), Height> = Table::new("deposits/log-read");
 /// A step ends after the block that takes it over this many watches and sightings. Each block counts as four more.
 const RECORDS_PER_STEP: usize = 2_048;
 
-/// A node that has more sealed blocks than this to take in does not search them for an answer's subject.
-const MAX_SEARCHED: usize = 8;
-
 /// So many watches that wait to be derived are listed in memory.
 const MOST_AWAITED: usize = 50_000;
 
 pub struct DepositLog {
     store: SharedStore,
-    read: Height,
+    pub(crate) read: Height,
     unsealed: UnsealedBlocks,
     /// The epoch up to which every sealed watch was last derived, and the watches that were sealed since.
     awaited: Option<(Epoch, Vec<Watch>)>,
-    pub judge: Judge,
-    pub feed: Feed,
+    offers: Offers,
+    pub(crate) credits: Credits,
+    pub rereads: Rereads,
+    pub(crate) released_feed: Feed,
 }
 
 impl DepositLog {
@@ -44,13 +46,21 @@ impl DepositLog {
             read,
             unsealed: UnsealedBlocks::default(),
             awaited: None,
-            feed: Feed::open(store.clone()),
-            judge: Judge::open(store.clone()),
+            offers: Offers::default(),
+            credits: Credits::open(store.clone()),
+            released_feed: Feed::open(store.clone()),
+            rereads: Rereads::open(store.clone()),
             store,
         }
     }
 
-    /// Takes in the next sealed blocks.
+    /// Takes in the credits of the next sealed blocks.
+    pub fn follow_credits(&mut self, chain: &Chain, tracker: &Tracker) {
+        self.credits.follow(chain, &tracker.records);
+        self.released_feed.follow(chain, &self.credits, &tracker.records);
+    }
+
+    /// Takes in their watches and sightings.
     pub fn follow(&mut self, chain: &Chain, books: &Books, tracker: &mut Tracker) {
         tracker.watchlist.sealed.search(chain, self.read);
         if let Some(epoch) = tracker.watchlist.sealed.done_up_to() {
@@ -74,33 +84,31 @@ impl DepositLog {
             }
             // Any other is taken when its Basalt block comes. It delays no answer, since a roll call fixes the node's Basalt height.
             for sighting in block.sightings.iter().filter(|it| it.height <= books.height()) {
-                self.judge.take_sealed(sighting, block.height, books, tracker);
+                self.rereads.judge.take_sealed(sighting, block.height, books, tracker);
             }
             (self.read, records) = (block.height, records + 4 + block.watches.len() + block.sightings.len());
             READ.put(&*self.store, &(), &self.read);
         }
     }
 
-    /// Has the sealed sightings at the books' height judged by the block that has just been connected there.
-    pub fn block_connected(&mut self, chain: &Chain, books: &Books, tracker: &Tracker) {
+    /// Takes the block that the tracker has just read, and has the sealed sightings at its height judged by it.
+    pub fn block_connected(
+        &mut self,
+        block: Arc<BasaltBlock>,
+        chain: &Chain,
+        books: &Books,
+        tracker: &Tracker,
+    ) {
+        self.rereads.block_connected(block, books, tracker);
         if let Some(sealed) = chain.header(chain.sealed()) {
-            self.judge.look_back.prune(sealed.basalt_height.min(books.height()));
+            self.rereads.look_back.prune(sealed.basalt_height.min(books.height()));
         }
         for height in tracker.sightings.blocks_naming(books.height()) {
             let sightings = chain.address_records(height.minus(1)).take(1).flat_map(|block| block.sightings);
             for sighting in sightings.filter(|it| it.height == books.height()) {
-                self.judge.take_sealed(&sighting, height, books, tracker);
+                self.rereads.judge.take_sealed(&sighting, height, books, tracker);
             }
         }
-    }
-
-    /// Whether every sealed sighting that names `subject` has been judged.
-    pub fn has_judged(&self, subject: Subject, chain: &Chain, tracker: &Tracker) -> bool {
-        let unread = (self.read < chain.sealed().height).then(|| chain.address_records(self.read));
-        let unread = unread.into_iter().flatten().take_while(|it| it.height <= chain.sealed().height);
-        let names_it = |it: &Sighting| sightings::subjects(it).contains(&subject);
-        unread.enumerate().all(|(count, block)| count < MAX_SEARCHED && !block.sightings.iter().any(names_it))
-            && (self.judge.has_judged_all() || !tracker.sightings.has_unjudged(subject))
     }
 
     /// Whether it has derived the addresses of every sealed watch.
@@ -127,7 +135,19 @@ impl DepositLog {
 
     /// Whether it has made all that it can of the sealed blocks.
     pub fn is_done(&self, chain: &Chain, tracker: &Tracker) -> bool {
-        self.read >= chain.sealed().height && self.judge.is_done(tracker)
+        let watches = &tracker.watchlist.sealed;
+        self.read.min(self.credits.last()) >= chain.sealed().height
+            && watches.is_done()
+            && self.rereads.look_back.is_done(watches)
+            && self.rereads.judge.has_judged_all()
+    }
+
+    /// Whether it has nothing left to do at all, old blocks and answers' wishes included.
+    pub fn is_idle(&self, chain: &Chain, tracker: &Tracker) -> bool {
+        self.is_done(chain, tracker)
+            && !self.credits.is_busy()
+            && self.released_feed.height() >= chain.sealed().height
+            && self.rereads.judge.traces.is_idle()
     }
 
     /// Takes a peer's offer, as far as a block could record it.
@@ -139,12 +159,16 @@ impl DepositLog {
         chain: &Chain,
         buried: BasaltHeight,
     ) {
-        let has_set = |epoch| chain.sealed_set(epoch).is_some();
-        self.judge.hearsay.add(
-            from,
-            is_known,
-            Extension::fill(offer.watches, offer.sightings, buried, has_set),
-        );
+        let Extension { watches, sightings } =
+            Extension::fill(offer.watches, offer.sightings, buried, |it| rules_if_sealed(chain, it));
+        self.offers.add(from, is_known, watches);
+        self.rereads.judge.hearsay.add(from, sightings);
+    }
+
+    /// Drops the offer of a peer that has gone.
+    pub fn forget(&mut self, peer: Sender) {
+        self.offers.forget(peer);
+        self.rereads.judge.hearsay.forget(peer);
     }
 
     /// A block's worth of what the best chain lacks.
@@ -160,13 +184,17 @@ impl DepositLog {
             return Extension::default();
         }
         // They are judged ahead of their seal, so that no answer waits for them then.
-        self.judge.hearsay.add_sightings(Teller::Blocks, self.unsealed.follow(chain, self.read));
+        self.rereads.judge.hearsay.add_sightings(Teller::Blocks, self.unsealed.follow(chain, self.read));
 
         let own = tracker.watchlist.offers(&self.unsealed);
         let is_needed =
             |it: &_| !self.unsealed.watches.contains_key(it) && tracker.watchlist.sealed.lacks(it);
-        let watches = self.judge.hearsay.watches(own, chain.tip().height.0 as usize, is_needed);
+        let watches = self.offers.watches(own, chain.tip().height.0 as usize, is_needed);
         let sightings = tracker.unsighted(chain, books, &self.unsealed);
-        Extension::fill(watches, sightings, buried, |epoch| chain.sealed_set(epoch).is_some())
+        Extension::fill(watches, sightings, buried, |it| rules_if_sealed(chain, it))
     }
+}
+
+fn rules_if_sealed(chain: &Chain, epoch: Epoch) -> Option<Rules> {
+    chain.sealed_set(epoch).map(|_| chain.rules_of_set(epoch))
 }

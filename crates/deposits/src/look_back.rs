@@ -39,7 +39,7 @@ struct Pass {
     pages: u32,
 }
 
-pub(super) struct LookBack {
+pub(crate) struct LookBack {
     store: SharedStore,
     matched: u32,
     pass: Option<Pass>,
@@ -48,17 +48,17 @@ pub(super) struct LookBack {
 }
 
 impl LookBack {
-    pub(super) fn open(store: SharedStore) -> Self {
+    pub(crate) fn open(store: SharedStore) -> Self {
         let oldest = PAID.scan(&*store, &0, 1).pop().map(|it| it.height);
         Self { matched: MATCHED.get(&*store, &()).unwrap_or_default(), store, pass: None, oldest }
     }
 
-    pub(super) fn is_done(&self, watches: &SealedWatches) -> bool {
+    pub(crate) fn is_done(&self, watches: &SealedWatches) -> bool {
         self.matched == watches.pages()
     }
 
     /// Notes that `block` has just been searched for all of `watches`.
-    pub(super) fn searched(&mut self, height: BasaltHeight, block: &BasaltBlock, watches: &SealedWatches) {
+    pub(crate) fn searched(&mut self, height: BasaltHeight, block: &BasaltBlock, watches: &SealedWatches) {
         let outputs = block.transactions.iter().flat_map(|tx| &tx.outputs);
         let tags = Vec::from_iter(outputs.filter_map(|it| Address::of(&it.script_pubkey)).map(Tag::of));
         if tags.is_empty() {
@@ -70,7 +70,7 @@ impl LookBack {
     }
 
     /// Drops old tags. `sealed` is the Basalt height of the sealed block, after which any watch may still be waiting for its seal.
-    pub(super) fn prune(&mut self, sealed: BasaltHeight) {
+    pub(crate) fn prune(&mut self, sealed: BasaltHeight) {
         let Some(oldest) = self.oldest else { return };
         let end = sealed
             .0
@@ -87,7 +87,7 @@ impl LookBack {
     }
 
     /// Goes on for one step. It stops at a block that must be [searched](Self::searched) again, and returns its height.
-    pub(super) fn step(&mut self, watches: &SealedWatches, tip: BasaltHeight) -> Option<BasaltHeight> {
+    pub(crate) fn step(&mut self, watches: &SealedWatches, tip: BasaltHeight) -> Option<BasaltHeight> {
         if self.pass.is_none() && watches.is_done() && !self.is_done(watches) {
             self.pass = Some(Pass { next: self.oldest.unwrap_or(tip), pages: watches.pages() });
         }

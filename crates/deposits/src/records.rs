@@ -1,10 +1,11 @@
-//! What became of each deposit, by the transaction that made it.
+//! What this node has seen of each deposit on Basalt, by the transaction that made it.
 //!
 //! Nothing here is ever undone. Each row names the Basalt block that it was read from, and counts only while that block is on the
-//! best chain, or if Larkspur has sealed its credit. Reading a block twice, as happens after a restart, writes the same rows.
+//! best chain. Reading a block twice, as happens after a restart, writes the same rows.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::io;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
@@ -13,31 +14,35 @@ use books::coins::{Claim, Coin};
 use books::follower::Follower;
 use books::ledger::{Books, Entries};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Credit, Memo, Rules, Sighted, Sighting};
+use chain::{Credit, Memo, Rules};
 use policy::tx::deposit::Deposit;
 use policy::view::announcement::Announcement;
-use primitives::{BasaltHeight, Height, Key, Sats, codec};
+use primitives::{BasaltHeight, Digest, Height, Key, Sats, codec};
 use store::{SharedStore, Store, Table};
 
-use super::branches::Branches;
-use super::claims::Claims;
-use super::shares::{Recent, Shares};
+use crate::branches::Branches;
+use crate::released::arrivals as released;
+use crate::released::shares::Recent;
+use crate::{credits, pending};
 
 /// The hash of each block. It is read for every payment, so it is kept apart from the list below, which grows with the block's payments.
-const HASHES: Table<u64, [u8; 32]> = Table::new("deposits/hashes");
+pub(crate) const HASHES: Table<u64, [u8; 32]> = Table::new("deposits/hashes");
 /// The transactions whose deposits each block changed.
 const CHANGED: Table<u64, Vec<[u8; 32]>> = Table::new("deposits/changed");
 pub const PAYMENTS: Table<OutputKey, Payment> = Table::new("deposits/payments");
 /// By output, account and the transaction that brought it to the vault. After a reorg, another forward may have done that again.
-const ARRIVALS: Table<ArrivalKey, Arrival> = Table::new("deposits/arrivals");
-/// The number of the credit of each vault output and account.
+pub(crate) const ARRIVALS: Table<ArrivalKey, Arrival> = Table::new("deposits/arrivals");
+/// The number of the credit of each [origin](Credit::origin) and account.
 const CREDIT_NUMBERS: Table<PartKey, u64> = Table::new("deposits/credit-numbers");
 /// The theft of an account's part of a vault output that waited for its sweep, by that and the block.
 const LOST: Table<(PartKey, [u8; 32]), Spending> = Table::new("deposits/lost");
 /// The outputs that have paid each account, at the [`position`] of each block that changed them. A read returns only the value, so it repeats the key.
+/// Each customer has such a [list](List) too.
 const BY_ACCOUNT: Table<AccountKey, AccountKey> = Table::new("deposits/by-account");
+/// The greatest height that a build which keeps those customers' lists has read.
+pub(crate) const CUSTOMERS_LISTED: Table<(), BasaltHeight> = Table::new("deposits/customers-listed");
 
-pub(super) type OutputKey = ([u8; 32], u64);
+pub(crate) type OutputKey = ([u8; 32], u64);
 /// An account's part of a vault output.
 type PartKey = (OutputKey, [u8; 32]);
 type ArrivalKey = (OutputKey, ([u8; 32], [u8; 32]));
@@ -56,7 +61,22 @@ fn position(height: BasaltHeight, outpoint: OutPoint) -> u64 {
     u64::from(height.0) << ORDER_BITS | u64::from(order)
 }
 
-/// A row of an account's list.
+/// Names a list of deposits.
+#[derive(Clone, Copy)]
+pub(crate) struct List([u8; 32]);
+
+impl List {
+    pub(crate) fn of_account(account: Key) -> Self {
+        Self(account.0)
+    }
+
+    /// The payments to the addresses with this number, or to the plain ones.
+    pub(crate) fn of_customer(account: Key, customer: Option<u32>) -> Self {
+        Self(Digest::of("deposits/customer", &(account, customer)).0)
+    }
+}
+
+/// A row of such a list.
 #[derive(Clone, Copy)]
 pub struct Listed {
     pub(crate) position: u64,
@@ -69,7 +89,7 @@ impl Listed {
     }
 }
 
-pub(super) fn output_key(outpoint: OutPoint) -> OutputKey {
+pub(crate) fn output_key(outpoint: OutPoint) -> OutputKey {
     (outpoint.txid.to_byte_array(), outpoint.vout.into())
 }
 
@@ -89,20 +109,6 @@ pub struct Payment {
     pub spent: Option<Spending>,
 }
 
-impl Payment {
-    /// The sighting of its being paid.
-    pub fn sighting(&self) -> Sighting {
-        let Announcement { epoch, deposit: Deposit { outpoint, amount, account, max_fee, customer } } =
-            self.announcement;
-        let (height, event) = (self.mined.height, Sighted::Paid);
-        Sighting { height, event, outpoint, amount, epoch, account, max_fee, customer }
-    }
-
-    pub fn sighting_of(&self, spending: Spending) -> Sighting {
-        Sighting { height: spending.mined.height, event: Sighted::Spent, ..self.sighting() }
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Spending {
     #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
@@ -120,12 +126,25 @@ pub struct Arrival {
     #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
     pub(crate) output: OutPoint,
     pub(crate) account: Option<Key>,
-    /// What was paid for that account. A forward does not show it.
+    /// What was paid for that account. A released forward does not show it.
     pub(crate) paid: Option<Sats>,
     pub(crate) credited: Result<Sats, Uncredited>,
-    /// What the account's earlier payments in the same forward bring to the credit that they share.
+    /// What the account's earlier payments in the same forward bring to the credit that they share, if it is released.
     pub(crate) ahead: Sats,
     pub mined: Source,
+    /// What its credit will name. A row without one keeps the bytes that earlier releases stored.
+    #[borsh(serialize_with = "write_if_any", deserialize_with = "read_if_any")]
+    pub(crate) payment: Option<chain::Payment>,
+}
+
+fn write_if_any(payment: &Option<chain::Payment>, writer: &mut impl io::Write) -> io::Result<()> {
+    payment.iter().try_for_each(|it| it.serialize(writer))
+}
+
+fn read_if_any(reader: &mut impl io::Read) -> io::Result<Option<chain::Payment>> {
+    let mut rest = Vec::new();
+    reader.read_to_end(&mut rest)?;
+    if rest.is_empty() { Ok(None) } else { borsh::from_slice(&rest).map(Some) }
 }
 
 impl Arrival {
@@ -135,31 +154,46 @@ impl Arrival {
         mined: Source,
         account: Option<Key>,
         share: Sats,
-        credited: Result<Sats, Uncredited>,
+        claim: Result<&Claim, Uncredited>,
     ) -> Self {
-        // Anyone can write any amount in a memo.
-        let paid = Some(share.min(coin.amount));
         Self {
             deposit: coin.outpoint,
             output: coin.outpoint,
             account,
-            paid,
-            credited,
+            // Anyone can write any amount in a memo.
+            paid: Some(share.min(coin.amount)),
+            credited: claim.map(|it| it.amount),
             ahead: Sats::ZERO,
             mined,
+            payment: claim.ok().and_then(|it| it.payment),
         }
     }
 
-    /// Whether it has a memo, and waits to be [filled in](Records::fill_in_paid).
-    pub(crate) fn lacks_paid(&self) -> bool {
-        self.deposit == self.output && self.paid.is_none()
+    /// That of a claim which names its payment.
+    fn named(claim: &Claim, mined: Source) -> Option<Self> {
+        let payment = claim.payment?;
+        Some(Self {
+            deposit: payment.outpoint,
+            output: claim.deposit,
+            account: Some(claim.account),
+            paid: Some(payment.paid),
+            credited: Ok(claim.amount),
+            ahead: Sats::ZERO,
+            mined,
+            payment: Some(payment),
+        })
     }
 
-    fn credited_account(&self) -> Option<Key> {
+    /// The [origin](Credit::origin) of its credit.
+    pub(crate) fn origin(&self) -> OutPoint {
+        self.payment.map_or(self.output, |it| it.outpoint)
+    }
+
+    pub(crate) fn credited_account(&self) -> Option<Key> {
         self.account.filter(|_| self.credited.is_ok())
     }
 
-    fn key(&self) -> ArrivalKey {
+    pub(crate) fn key(&self) -> ArrivalKey {
         let account = self.account.map_or([0; 32], |it| it.0);
         (output_key(self.deposit), (account, self.output.txid.to_byte_array()))
     }
@@ -177,8 +211,8 @@ pub enum Uncredited {
 }
 
 pub struct Records {
-    store: SharedStore,
-    recent: RefCell<Recent>,
+    pub(crate) store: SharedStore,
+    pub(crate) recent: RefCell<Recent>,
     branches: RefCell<Branches>,
 }
 
@@ -222,12 +256,12 @@ impl Records {
     }
 
     /// Call it before a block's deposits are recorded.
-    pub(super) fn begin_block(&self, source: Source, parent: BlockHash) {
+    pub(crate) fn begin_block(&self, source: Source, parent: BlockHash) {
         self.branches.borrow_mut().add(source, parent);
     }
 
     /// Call it before a row of `deposit` is replaced. `former` reads the block that the row names.
-    pub(super) fn note_move(&self, deposit: OutPoint, former: impl FnOnce() -> Option<Source>, new: Source) {
+    pub(crate) fn note_move(&self, deposit: OutPoint, former: impl FnOnce() -> Option<Source>, new: Source) {
         let mut branches = self.branches.borrow_mut();
         if branches.has_forked()
             && let Some(former) = former().filter(|&it| it != new)
@@ -236,43 +270,47 @@ impl Records {
         }
     }
 
-    pub(super) fn add_block(&self, source: Source, changed: impl IntoIterator<Item = Txid>) {
+    pub(crate) fn add_block(&self, source: Source, changed: impl IntoIterator<Item = Txid>) {
         let height = source.height.0.into();
+        if HASHES.get(&*self.store, &height).is_none() {
+            CUSTOMERS_LISTED.put(&*self.store, &(), &source.height);
+        }
         HASHES.put(&*self.store, &height, &source.block.to_byte_array());
         CHANGED.put(&*self.store, &height, &changed.into_iter().map(Txid::to_byte_array).collect());
     }
 
-    pub(super) fn add_payment(&self, payment: &Payment) {
+    pub(crate) fn add_payment(&self, payment: &Payment) {
         let deposit = payment.announcement.deposit;
         self.note_move(deposit.outpoint, || Some(self.payment(deposit.outpoint)?.mined), payment.mined);
         PAYMENTS.put(&*self.store, &output_key(deposit.outpoint), payment);
         note_if_uncredited(&*self.store, deposit.account, deposit.outpoint);
-        self.add_to_account(deposit.account, payment.mined.height, deposit.outpoint);
+        self.list(deposit.account, Some(deposit.customer), payment.mined.height, deposit.outpoint);
         if let Some(spending) = payment.spent {
             self.add_to_account(deposit.account, spending.mined.height, deposit.outpoint);
         }
     }
 
     /// Records what `block` has brought to the vault, and returns the depositors' transactions.
-    pub(super) fn add_arrivals(&self, mined: Source, block: &BasaltBlock, entries: &Entries) -> Vec<Txid> {
+    pub(crate) fn add_arrivals(&self, mined: Source, block: &BasaltBlock, entries: &Entries) -> Vec<Txid> {
         entries.credits.iter().for_each(|credit| self.add_credit_number(credit));
         let (mut txids, is_read_again) =
             (Vec::new(), HASHES.get(&*self.store, &mined.height.0.into()).is_some());
         let searched = if entries.deposits.is_empty() { &[][..] } else { &block.transactions };
         let by_txid = BTreeMap::from_iter(searched.iter().map(|tx| (tx.txid, tx)));
         for coins in entries.deposits.chunk_by(|a, b| a.outpoint.txid == b.outpoint.txid) {
+            let claims = || coins.iter().flat_map(|coin| &coin.claims);
             let arrivals = match by_txid.get(&coins[0].outpoint.txid) {
+                _ if claims().any(|it| it.payment.is_some_and(|it| it.address.is_some())) => {
+                    claims().filter_map(|claim| Arrival::named(claim, mined)).collect()
+                }
                 Some(forward) if entries.forwards.contains(&forward.txid) => {
                     let credited = coins.iter().filter(|coin| !coin.claims.is_empty());
-                    credited.flat_map(|coin| forwarded(coin.outpoint, forward, mined)).collect()
+                    credited.flat_map(|coin| released::forwarded(coin.outpoint, forward, mined)).collect()
                 }
                 Some(tx) => paid_directly(coins, tx, mined, entries.rules),
                 None => paid_early(coins, mined, entries.deposit_fee),
             };
-            for of_output in arrivals.chunk_by(|a, b| a.output == b.output) {
-                let shares = of_output.iter().filter_map(|it| Some((it.credited_account()?, it.deposit)));
-                self.recent.borrow_mut().add(of_output[0].output, shares.collect());
-            }
+            self.note_recent(&arrivals);
             for arrival in arrivals {
                 self.add_arrival(
                     &Arrival { paid: self.saved_payment(&arrival).or(arrival.paid), ..arrival },
@@ -287,10 +325,16 @@ impl Records {
 
     /// Records the deposits that a block's thefts have taken before their sweeps.
     fn add_lost(&self, mined: Source, entries: &Entries) {
-        for &(by, Claim { deposit: output, account, .. }) in &entries.lost {
+        for &(by, Claim { deposit: output, account, payment, .. }) in &entries.lost {
             let key = ((output_key(output), account.0), mined.block.to_byte_array());
             LOST.put(&*self.store, &key, &Spending { by, mined });
-            self.shares().of(account, output).for_each(|it| self.add_to_account(account, mined.height, it));
+            match payment {
+                Some(it) => self.list(account, it.address.map(|it| it.customer), mined.height, it.outpoint),
+                None => self
+                    .shares()
+                    .of(account, output)
+                    .for_each(|it| self.add_to_account(account, mined.height, it)),
+            }
         }
     }
 
@@ -300,66 +344,45 @@ impl Records {
         thefts.find(|it| self.is_on_best_chain(books, it.mined))
     }
 
-    /// Records the deposits of an undone `credit` from its transaction, which was `mined` in a stale block.
-    pub(super) fn add_undone(&self, credit: &Credit, tx: &BasaltTx, mined: Source) {
-        let (output, account) = (credit.deposit, Some(credit.account));
-        let value = tx.outputs.get(output.vout as usize).map_or(Sats::ZERO, |it| it.value.into());
-        let share = |rules| Memo::of(&tx.outputs, rules).shares(value, true).get(&credit.account).copied();
-        // The reorg may have moved the payout that posted the second rules, so the books cannot say which have read it.
-        let paid = share(if credit.arrived_at.is_some() { Rules::SECOND } else { Rules::FIRST });
-        // Only a forward is credited its whole share. A depositor's own transaction pays the deposit fee.
-        let arrivals = if share(Rules::SECOND) == Some(credit.amount) {
-            forwarded(output, tx, mined)
-        } else {
-            let (credited, ahead) = (Ok(credit.amount), Sats::ZERO);
-            vec![Arrival { deposit: output, output, account, paid, credited, ahead, mined }]
-        };
-        for undone in arrivals.iter().filter(|it| it.account == account) {
-            // A row that is here already is from a block that has held the same transaction, perhaps at a fee that left nothing.
-            let known = ARRIVALS.get(&*self.store, &undone.key());
-            self.add_arrival(&known.map_or(*undone, |it| Arrival { paid: undone.paid, ..it }), true);
-            note_share(&*self.store, undone, true);
-        }
-    }
-
-    /// Earlier releases did not store what `output` paid if `tx` was mined ahead of the handover to its address.
-    pub(super) fn fill_in_paid(&self, output: OutPoint, tx: &BasaltTx) {
-        let named = chain::memo_amounts(&tx.outputs);
-        let lacking = ARRIVALS.under(&*self.store, output_key(output)).filter(Arrival::lacks_paid);
-        for arrival in Vec::from_iter(lacking) {
-            // Only that address's own keys can have moved a deposit to an output without its memo.
-            let paid = arrival.account.and_then(|it| named.get(&it).copied()).or(arrival.credited.ok());
-            ARRIVALS.put(&*self.store, &arrival.key(), &Arrival { paid, ..arrival });
-        }
-    }
-
-    /// What a deposit was said to have paid when it was saved. Other rules may read it differently when it is mined again.
-    fn saved_payment(&self, arrival: &Arrival) -> Option<Sats> {
-        let known = arrival.paid.and_then(|_| ARRIVALS.get(&*self.store, &arrival.key()))?;
-        self.shares().credited_in(arrival.account?, arrival.output).and(known.paid)
-    }
-
-    fn add_arrival(&self, arrival: &Arrival, may_be_credited: bool) {
+    pub(crate) fn add_arrival(&self, arrival: &Arrival, may_be_credited: bool) {
         let former = || Some(ARRIVALS.get(&*self.store, &arrival.key())?.mined);
         self.note_move(arrival.deposit, former, arrival.mined);
         ARRIVALS.put(&*self.store, &arrival.key(), arrival);
-        note_share(&*self.store, arrival, may_be_credited);
-        if let Some(account) = arrival.account {
-            self.add_to_account(account, arrival.mined.height, arrival.deposit);
+        let Some(account) = arrival.account else { return };
+        let customer = arrival.payment.and_then(|it| it.address).map(|it| it.customer);
+        self.list(account, customer, arrival.mined.height, arrival.deposit);
+        if customer.is_some() {
+            note_if_uncredited(&*self.store, account, arrival.deposit);
+        } else {
+            // Any deposit with a memo may have had a released credit before a reorg.
+            released::note_share(&*self.store, arrival, may_be_credited);
         }
     }
 
-    pub(super) fn add_credit_number(&self, credit: &Credit) {
-        CREDIT_NUMBERS.put(&*self.store, &(output_key(credit.deposit), credit.account.0), &credit.number);
-    }
-
-    /// Whether the deposits of `credit` are recorded, on any branch.
-    pub fn has_read(&self, credit: &Credit) -> bool {
-        self.credit_number(credit.deposit, credit.account).is_some()
+    pub(crate) fn add_credit_number(&self, credit: &Credit) {
+        CREDIT_NUMBERS.put(&*self.store, &(output_key(credit.origin()), credit.account.0), &credit.number);
     }
 
     pub(crate) fn add_to_account(&self, account: Key, height: BasaltHeight, outpoint: OutPoint) {
-        let key = (account.0, (position(height, outpoint), output_key(outpoint)));
+        self.add_to(List::of_account(account), height, outpoint);
+    }
+
+    /// The same, and to the list of its `customer` if it has paid a deposit address.
+    pub(crate) fn list(
+        &self,
+        account: Key,
+        customer: Option<Option<u32>>,
+        height: BasaltHeight,
+        outpoint: OutPoint,
+    ) {
+        self.add_to_account(account, height, outpoint);
+        if let Some(customer) = customer {
+            self.add_to(List::of_customer(account, customer), height, outpoint);
+        }
+    }
+
+    pub(crate) fn add_to(&self, List(list): List, height: BasaltHeight, outpoint: OutPoint) {
+        let key = (list, (position(height, outpoint), output_key(outpoint)));
         BY_ACCOUNT.put(&*self.store, &key, &key);
     }
 
@@ -367,7 +390,7 @@ impl Records {
         PAYMENTS.get(&*self.store, &output_key(outpoint))
     }
 
-    pub(super) fn has_payments(&self) -> bool {
+    pub(crate) fn has_payments(&self) -> bool {
         !PAYMENTS.scan(&*self.store, &Default::default(), 1).is_empty()
     }
 
@@ -376,25 +399,11 @@ impl Records {
         arrivals(&*self.store, outpoint, account)
     }
 
-    pub fn shares(&self) -> Shares<'_> {
-        Shares(&*self.store)
-    }
-
-    pub(crate) fn claims(&self) -> Claims<'_> {
-        Claims(&*self.store)
-    }
-
-    /// Notes the first sealed credit for an output.
-    pub(super) fn credit(&self, account: Key, output: OutPoint, height: Height) {
-        self.shares().credit(account, output, height, &mut self.recent.borrow_mut());
-    }
-
-    /// The first sealed block that credited `account` for a deposit, as far as the feed has read.
     pub(crate) fn credited_in(&self, account: Key, deposit: OutPoint) -> Option<Height> {
         credited_in(&*self.store, account, deposit)
     }
 
-    pub(super) fn is_forward(&self, payment: &Payment, spending: Spending) -> bool {
+    pub(crate) fn is_forward(&self, payment: &Payment, spending: Spending) -> bool {
         is_forward(&*self.store, payment, spending)
     }
 
@@ -408,20 +417,20 @@ impl Records {
         ARRIVALS.under(&*self.store, txid.to_byte_array()).take(MOST_ROWS)
     }
 
-    /// The credit that Basalt's best chain gives `account` for `output`.
+    /// The credit that Basalt's best chain gives `account` for the output `origin`.
     pub(crate) fn logged_credit(
         &self,
         follower: &Follower,
-        output: OutPoint,
+        origin: OutPoint,
         account: Key,
     ) -> Option<Credit> {
-        let credit = follower.logged(self.credit_number(output, account)?)?;
-        (credit.deposit == output && credit.account == account).then_some(credit)
+        let credit = follower.logged(self.credit_number(origin, account)?)?;
+        (credit.origin() == origin && credit.account == account).then_some(credit)
     }
 
     /// It is only a hint. The log of credits has the last word.
-    pub(crate) fn credit_number(&self, output: OutPoint, account: Key) -> Option<u64> {
-        CREDIT_NUMBERS.get(&*self.store, &(output_key(output), account.0))
+    pub(crate) fn credit_number(&self, origin: OutPoint, account: Key) -> Option<u64> {
+        CREDIT_NUMBERS.get(&*self.store, &(output_key(origin), account.0))
     }
 
     /// The transactions whose deposits the block at `height` has made, forwarded or reclaimed.
@@ -430,10 +439,10 @@ impl Records {
         changed.into_iter().flatten().map(Txid::from_byte_array).collect()
     }
 
-    /// The outputs that have paid `account` on any branch, from the position `from` downwards.
-    pub fn of_account(&self, account: Key, from: u64) -> impl Iterator<Item = Listed> {
+    /// The outputs of a list on any branch, from the position `from` downwards.
+    pub(crate) fn rows(&self, List(list): List, from: u64) -> impl Iterator<Item = Listed> {
         let at_or_below =
-            move |place| BY_ACCOUNT.floor(&*self.store, &(account.0, place)).filter(|row| row.0 == account.0);
+            move |place| BY_ACCOUNT.floor(&*self.store, &(list, place)).filter(|row| row.0 == list);
         let next = move |&(_, place): &AccountKey| at_or_below(place_before(place)?);
         let rows = std::iter::successors(at_or_below((from, ([u8::MAX; 32], u64::MAX))), next);
         rows.map(|(_, (position, (txid, vout)))| Listed {
@@ -462,50 +471,27 @@ pub fn is_forward(store: &dyn Store, payment: &Payment, spending: Spending) -> b
     ARRIVALS.get(store, &(output_key(outpoint), (account.0, spending.by.to_byte_array()))).is_some()
 }
 
-fn arrivals(store: &dyn Store, outpoint: OutPoint, account: Key) -> Vec<Arrival> {
+pub(crate) fn arrivals(store: &dyn Store, outpoint: OutPoint, account: Key) -> Vec<Arrival> {
     let rows = ARRIVALS.under(store, (output_key(outpoint), account.0));
     rows.take(MOST_ROWS).take_while(|it| it.account == Some(account)).collect()
 }
 
-fn credited_in(store: &dyn Store, account: Key, deposit: OutPoint) -> Option<Height> {
-    arrivals(store, deposit, account)
-        .iter()
-        .filter_map(|it| Shares(store).credited_in(account, it.output))
-        .min()
+/// The first sealed block that credited `account` for a deposit, as far as those have been read.
+pub(crate) fn credited_in(store: &dyn Store, account: Key, deposit: OutPoint) -> Option<Height> {
+    credits::first(store, deposit, account)
+        .map(|it| it.height)
+        .or_else(|| released::credited_in(store, account, deposit))
 }
 
 /// A node can learn of a payment, or read its block again, long after its credit was sealed.
-fn note_if_uncredited(store: &dyn Store, account: Key, deposit: OutPoint) {
+pub(crate) fn note_if_uncredited(store: &dyn Store, account: Key, deposit: OutPoint) {
     if credited_in(store, account, deposit).is_none() {
-        Shares(store).add_uncredited(account, deposit);
-    }
-}
-
-/// Looking for an earlier credit is most of what an arrival costs, and a block at a new height all but never has one.
-fn note_share(store: &dyn Store, arrival: &Arrival, may_be_credited: bool) {
-    if let Some(account) = arrival.credited_account() {
-        Shares(store).add(account, arrival.deposit, arrival.output, arrival.ahead);
-        if may_be_credited {
-            note_if_uncredited(store, account, arrival.deposit);
-        } else {
-            Shares(store).add_uncredited(account, arrival.deposit);
-        }
-    }
-}
-
-/// Release 0.1.0 kept no shares.
-pub fn note_all_shares(store: &dyn Store) {
-    let rows = |table| store::rows_from(store, table, Vec::new()).map(|(_, row)| row);
-    rows(ARRIVALS.name())
-        .flat_map(|row| borsh::from_slice(&row))
-        .for_each(|it| note_share(store, &it, false));
-    for Payment { announcement, .. } in rows(PAYMENTS.name()).flat_map(|row| borsh::from_slice(&row)) {
-        note_if_uncredited(store, announcement.deposit.account, announcement.deposit.outpoint);
+        pending::add(store, account, deposit);
     }
 }
 
 /// The payments that no block of the stored chain has spent.
-pub(super) fn unspent_payments(store: &dyn Store) -> impl Iterator<Item = Payment> {
+pub(crate) fn unspent_payments(store: &dyn Store) -> impl Iterator<Item = Payment> {
     let is_stale = move |it: Source| HASHES.get(store, &it.height.0.into()) != Some(it.block.to_byte_array());
     PAYMENTS.under(store, ()).filter(move |payment| payment.spent.is_none_or(|it| is_stale(it.mined)))
 }
@@ -524,22 +510,11 @@ fn place_before((position, (mut txid, vout)): (u64, OutputKey)) -> Option<(u64, 
     Some((position.checked_sub(1)?, (txid, u64::MAX)))
 }
 
-/// A forward's memo has one entry for each input after the connector.
-fn forwarded(output: OutPoint, forward: &BasaltTx, mined: Source) -> Vec<Arrival> {
-    let mut totals = BTreeMap::<Key, Sats>::new();
-    let arrival = |(&deposit, (account, amount))| {
-        let total = totals.entry(account).or_default();
-        let ahead = std::mem::replace(total, *total + amount);
-        Arrival { deposit, output, account: Some(account), paid: None, credited: Ok(amount), ahead, mined }
-    };
-    forward.inputs.iter().skip(1).zip(chain::forward_entries(&forward.outputs)).map(arrival).collect()
-}
-
 /// `coins` were mined before the baton named their address, and come without their transaction. Each claim is a share less `deposit_fee`.
 fn paid_early(coins: &[Coin], mined: Source, deposit_fee: Sats) -> Vec<Arrival> {
     let claims = coins.iter().flat_map(|coin| coin.claims.iter().map(move |claim| (coin, claim)));
     let arrival = |(coin, claim): (&Coin, &Claim)| {
-        Arrival::direct(coin, mined, Some(claim.account), claim.amount + deposit_fee, Ok(claim.amount))
+        Arrival::direct(coin, mined, Some(claim.account), claim.amount + deposit_fee, Ok(claim))
     };
     claims.map(arrival).collect()
 }
@@ -560,8 +535,8 @@ fn of_coin(coin: &Coin, is_largest: bool, memo: &Memo, mined: Source) -> Vec<Arr
     let otherwise = if is_backed { Uncredited::BelowFee } else { Uncredited::MemoTooLarge };
     let of_account = |(account, named): (_, Sats)| {
         let place = coin.claims.binary_search_by_key(&account, |claim| claim.account).ok();
-        let credited = place.and_then(|place| coin.claims.get(place)).map(|claim| claim.amount);
-        Arrival::direct(coin, mined, Some(account), named, credited.ok_or(otherwise))
+        let claim = place.and_then(|place| coin.claims.get(place));
+        Arrival::direct(coin, mined, Some(account), named, claim.ok_or(otherwise))
     };
     named.into_iter().map(of_account).collect()
 }

@@ -19,12 +19,12 @@ pub struct Sets {
 }
 
 impl Sets {
-    pub(super) fn new(store: SharedStore) -> Self {
+    pub(crate) fn new(store: SharedStore) -> Self {
         Self { store, loaded: BTreeMap::new(), wanted: None, is_deriving: false }
     }
 
     /// The addresses of a sealed set. If this node has never derived its vault, that becomes [wanted](Self::is_wanting).
-    pub(super) fn get(&mut self, epoch: Epoch) -> Option<DepositAddresses> {
+    pub(crate) fn get(&mut self, epoch: Epoch) -> Option<DepositAddresses> {
         if let Some(&addresses) = self.loaded.get(&epoch) {
             return Some(addresses);
         }

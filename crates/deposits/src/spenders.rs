@@ -9,25 +9,21 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use books::basalt::{Request, Witnesses};
 use books::coins::Address;
-use books::ledger::Books;
-use books::stored::deposit_rules_at;
 use books::timeouts;
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::Chain;
-use primitives::{BasaltHeight, Height, Key, Millis, Sats, Timer, codec};
-use store::{SharedStore, Store, Table};
-use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
+use primitives::{BasaltHeight, Key, Millis, Sats, Timer, codec};
+use store::{SharedStore, Table};
+use vault::DepositAddress;
 
 use super::records::{OutputKey, Records, Source, Spending, output_key};
+use crate::released::reclaims;
 
 /// The blocks whose witnesses have yet to be read, by height.
 const UNREAD: Table<u64, Source> = Table::new("deposits/unread-spends");
 const RECLAIMS: Table<OutputKey, Reclaim> = Table::new("deposits/reclaims");
 /// What each reclaimed payment had paid. A reclaim that an earlier release stored has no row.
 const AMOUNTS: Table<OutputKey, Sats> = Table::new("deposits/reclaimed-amounts");
-/// It is there from a migration until the blocks that release 0.1.0 may have misread are among the unread ones.
-const MISREAD: Table<(), ()> = Table::new("deposits/misread-spends");
-/// The spends that true sightings have shown.
+/// The spends that were found after their blocks, by a search or from a sighting.
 const SIGHTED: Table<OutputKey, Spending> = Table::new("deposits/sighted-spends");
 
 /// More than the outputs of a standard transaction.
@@ -44,26 +40,10 @@ pub(crate) struct Reclaim {
     pub(crate) spent: Spending,
 }
 
-/// Release 0.1.0 knew no reclaim from a numbered address, and went on reading Basalt after the other nodes were upgraded.
-pub fn doubt_reclaims(store: &dyn Store) {
-    MISREAD.put(store, &(), &());
-}
-
-/// Whether a sighting after `block` comes too late for a payment that was reclaimed at `height`.
-///
-/// Release 0.1.0 has shown its reclaimed payments in full and could not sight them, so it is never too late for those.
-pub(crate) fn ends_sightings(chain: &Chain, block: Height, height: BasaltHeight) -> bool {
-    has_buried(chain, block, height) && chain.buried_before_the_upgrade() < Some(height)
-}
-
-pub(crate) fn has_buried(chain: &Chain, block: Height, height: BasaltHeight) -> bool {
-    chain.header_at(block).is_some_and(|it| it.basalt_height >= height)
-}
-
 pub struct Spenders {
-    /// See [`doubt_reclaims`].
-    has_doubts: bool,
-    store: SharedStore,
+    /// See [`reclaims::doubt_reclaims`].
+    pub(crate) has_doubts: bool,
+    pub(crate) store: SharedStore,
     unread: BTreeMap<BasaltHeight, Source>,
     /// The block that Basalt has been asked for.
     asked: Option<Source>,
@@ -71,10 +51,10 @@ pub struct Spenders {
 }
 
 impl Spenders {
-    pub(super) fn open(store: SharedStore) -> Self {
+    pub(crate) fn open(store: SharedStore) -> Self {
         let unread = UNREAD.scan(&*store, &0, usize::MAX).into_iter().map(|it| (it.height, it)).collect();
         Self {
-            has_doubts: MISREAD.get(&*store, &()).is_some(),
+            has_doubts: reclaims::MISREAD.get(&*store, &()).is_some(),
             store,
             unread,
             asked: None,
@@ -86,25 +66,17 @@ impl Spenders {
         RECLAIMS.get(&*self.store, &output_key(deposit))
     }
 
-    /// Whether an earlier release stored `reclaim`, and so has shown it without waiting for a seal.
-    pub(crate) fn is_inherited(&self, reclaim: &Reclaim) -> bool {
-        AMOUNTS.get(&*self.store, &output_key(reclaim.deposit)).is_none()
+    /// What the payment of `reclaim` had paid.
+    pub(crate) fn amount(&self, reclaim: &Reclaim) -> Option<Sats> {
+        AMOUNTS.get(&*self.store, &output_key(reclaim.deposit))
     }
 
-    /// What was paid, if `reclaim` was mined under the second rules. Release 0.2.0 may have called any other final without an amount.
-    pub(crate) fn amount_to_show(&self, reclaim: &Reclaim) -> Option<Sats> {
-        let amount = AMOUNTS.get(&*self.store, &output_key(reclaim.deposit));
-        amount.filter(|_| {
-            deposit_rules_at(&*self.store, reclaim.spent.mined.height).settles_unsighted_reclaims()
-        })
-    }
-
-    pub(super) fn add_sighted(&self, deposit: OutPoint, spending: Spending) {
+    pub(crate) fn add_sighted(&self, deposit: OutPoint, spending: Spending) {
         SIGHTED.put(&*self.store, &output_key(deposit), &spending);
     }
 
     /// The reclaim of `deposit` and its sighted spend, on any branch.
-    pub(super) fn of(&self, deposit: OutPoint) -> impl Iterator<Item = Spending> {
+    pub(crate) fn of(&self, deposit: OutPoint) -> impl Iterator<Item = Spending> {
         self.reclaim(deposit)
             .map(|it| it.spent)
             .into_iter()
@@ -126,20 +98,8 @@ impl Spenders {
         if self.has_doubts { Some(BasaltHeight::ZERO) } else { self.unread.keys().next().copied() }
     }
 
-    /// After a migration, has every block read again that could hold a reclaim from a numbered address. None was paid before the upgrade.
-    pub fn end_doubts(&mut self, chain: &Chain, books: &Books, records: &Records) {
-        if !std::mem::take(&mut self.has_doubts) {
-            return;
-        }
-        if let Some(upgrade) = chain.buried_before_the_upgrade() {
-            let heights = (upgrade.plus(RECLAIM_AFTER_BLOCKS.into()).0..=books.height().0).map(BasaltHeight);
-            heights.filter_map(|height| records.source_at(books, height)).for_each(|block| self.add(block));
-        }
-        MISREAD.remove(&*self.store, &());
-    }
-
     /// Takes a block that may hold a reclaim.
-    pub(super) fn add(&mut self, block: Source) {
+    pub(crate) fn add(&mut self, block: Source) {
         UNREAD.put(&*self.store, &block.height.0.into(), &block);
         self.unread.insert(block.height, block);
     }

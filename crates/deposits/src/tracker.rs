@@ -1,32 +1,28 @@
-//! Finds the payments to the deposit addresses that this node watches. It announces each until it is forwarded, and offers a sighting of
-//! it until one is sealed.
+//! Finds the payments to the deposit addresses that this node watches, and announces each until it is forwarded.
 
 use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Txid};
 use books::basalt::{BasaltBlock, BasaltTx};
 use books::ledger::{Books, Entries};
-use chain::{Chain, MAX_BLOCK_SIGHTINGS, Sighted, Sighting};
-use policy::tx::forward::ForwardTerms;
 use policy::view::announcement::{Announcement, MAX_POOLED, by_priority};
 use policy::view::chains::View;
 use policy::view::pool::Pool;
-use primitives::{BasaltHeight, Epoch, Height, Key, Sats};
+use primitives::{BasaltHeight, Epoch, Key, Sats};
 use store::SharedStore;
 
-use super::evidence::Fact;
-use super::learnt_late::LearntLate;
-use super::records::{Payment, Records, Source, Spending};
-use super::sightings::Sightings;
-use super::spenders::{Spenders, ends_sightings};
-use super::undone::Undone;
-use super::unsealed_blocks::UnsealedBlocks;
-use super::waiting::Waiting;
-use super::watchlist::Watchlist;
-use super::{signed, unsighted};
+use crate::learnt_late::LearntLate;
+use crate::records::{Payment, Records, Source, Spending};
+use crate::released::sightings::Sightings;
+use crate::released::undone::Undone;
+use crate::sets::Sets;
+use crate::spenders::Spenders;
+use crate::waiting::Waiting;
+use crate::watchlist::Watchlist;
 
 pub struct Tracker {
-    store: SharedStore,
+    pub(crate) store: SharedStore,
+    pub sets: Sets,
     pub watchlist: Watchlist,
     pub records: Records,
     pub(crate) sightings: Sightings,
@@ -34,6 +30,8 @@ pub struct Tracker {
     pub undone: Undone,
     pub(crate) learnt_late: LearntLate,
     waiting: Waiting,
+    /// The payments that have changed since their [sightings were offered](Self::offer_sightings).
+    pub(crate) recorded: Vec<Payment>,
     /// Whether it has taken on an unspent payment since its block, and nobody has seen to announcing that.
     pub has_news: bool,
 }
@@ -41,7 +39,10 @@ pub struct Tracker {
 impl Tracker {
     pub fn open(store: SharedStore) -> Self {
         let records = Records::new(store.clone());
+        records.list_by_customer();
         Self {
+            sets: Sets::new(store.clone()),
+            recorded: Vec::new(),
             waiting: Waiting::open(store.clone(), &records),
             watchlist: Watchlist::open(store.clone()),
             records,
@@ -55,9 +56,6 @@ impl Tracker {
     }
 
     /// Reads the block that `books` have just connected.
-    ///
-    /// Every node records every deposit, from genesis on. One that began later would deny, after the loss of its disk, what it had
-    /// called saved.
     pub fn block_connected(
         &mut self,
         books: &Books,
@@ -137,7 +135,7 @@ impl Tracker {
     }
 
     /// The next block that may hold the theft of such a payment.
-    pub(super) fn next_to_search(&mut self, books: &Books) -> Option<BasaltHeight> {
+    pub(crate) fn next_to_search(&mut self, books: &Books) -> Option<BasaltHeight> {
         for (outpoint, next) in Vec::from_iter(self.learnt_late.missing()) {
             if next > books.height() || !self.seems_unspent(books, outpoint) {
                 self.learnt_late.close(outpoint);
@@ -150,44 +148,17 @@ impl Tracker {
         self.payment(books, outpoint).is_some_and(|it| self.spending(books, &it).is_none())
     }
 
-    /// Takes on what a true sighting of `outpoint` shows. A theft may be judged before its payment.
-    pub(super) fn learn(&mut self, books: &Books, outpoint: OutPoint, fact: &Fact) {
-        let payment = match *fact {
-            Fact::Paid(payment) => Some(payment),
-            Fact::Spent(spending) => {
-                self.spenders.add_sighted(outpoint, spending);
-                self.payment(books, outpoint)
-            }
-        };
-        payment.into_iter().for_each(|payment| self.track(books, payment));
-    }
-
-    /// Keeps what the `terms` of a forward say of payments that it does not know. Returns whether it has written anything.
-    pub fn signs(&self, books: &Books, coordinator: Key, forward: Txid, terms: &ForwardTerms) -> bool {
-        let unknown = terms.deposits.iter().filter(|it| self.payment(books, it.outpoint).is_none());
-        let payments = unknown.map(|&deposit| Announcement { epoch: terms.from, deposit });
-        signed::add(&*self.store, coordinator, forward, payments.collect())
-    }
-
-    /// A deep reorg has had the sightings of its payments dropped. Those of saved deposits are still owed, and every node can now check them.
-    pub fn offer_undone_payments(&mut self) {
-        for txid in self.undone.take_new_payers() {
-            self.records.payments_of(txid).for_each(|payment| self.offer(&payment));
+    /// Takes on a spend of a payment that was found after its block.
+    pub(crate) fn learn_spend(&mut self, books: &Books, outpoint: OutPoint, spending: Spending) {
+        self.spenders.add_sighted(outpoint, spending);
+        if let Some(payment) = self.payment(books, outpoint) {
+            self.track(books, payment);
         }
     }
 
-    fn record(&self, payment: &Payment) {
+    fn record(&mut self, payment: &Payment) {
         self.records.add_payment(payment);
-        self.offer(payment);
-    }
-
-    fn offer(&self, payment: &Payment) {
-        let spent = payment.spent.filter(|&it| !self.records.is_forward(payment, it));
-        for sighting in [payment.sighting()].into_iter().chain(spent.map(|it| payment.sighting_of(it))) {
-            if self.sightings.sealed_in(&sighting).is_none() {
-                unsighted::add(&*self.store, &sighting, false);
-            }
-        }
+        self.recorded.push(*payment);
     }
 
     /// It counts only on the best chain.
@@ -211,92 +182,6 @@ impl Tracker {
             .filter(counts)
             .or_else(|| self.forward_of(books, deposit.outpoint, deposit.account))
             .or_else(|| self.spenders.of(deposit.outpoint).find(counts))
-    }
-
-    /// Whether the records show `sighting` to be true.
-    pub(super) fn bears_out(&self, books: &Books, sighting: &Sighting) -> bool {
-        let shown = self.payment(books, sighting.outpoint).and_then(|payment| match sighting.event {
-            Sighted::Paid => Some(payment.sighting()),
-            Sighted::Spent => Some(payment.sighting_of(self.spending(books, &payment)?)),
-        });
-        shown == Some(*sighting)
-    }
-
-    /// Notes that the sealed `block` holds a true sighting.
-    pub(super) fn sealed(&self, sighting: &Sighting, block: Height) {
-        self.sightings.add_true(sighting, block);
-        unsighted::remove(&*self.store, sighting);
-    }
-
-    /// How many watches and sightings it has that no sealed block holds.
-    pub fn unsealed(&self) -> u64 {
-        self.watchlist.own() + unsighted::len(&*self.store)
-    }
-
-    /// The first true sightings that the best chain lacks. It drops those that have turned out needless.
-    pub(super) fn unsighted(
-        &self,
-        chain: &Chain,
-        books: &Books,
-        recorded: &UnsealedBlocks,
-    ) -> impl Iterator<Item = Sighting> {
-        let first = unsighted::first(&*self.store, recorded.sightings.len() + 2 * MAX_BLOCK_SIGHTINGS);
-        let is_open = |it: &Sighting| it.height <= books.height() && !recorded.sightings.contains_key(it);
-        let needed = first.into_iter().filter(is_open).filter(|sighting| {
-            let is_needed = self.is_needed(books, sighting);
-            let would_change = |block| self.would_change_a_final_reclaim(chain, books, block, sighting);
-            if is_needed == Some(false) || would_change(chain.sealed().height) {
-                unsighted::remove(&*self.store, sighting);
-            }
-            is_needed == Some(true) && !would_change(chain.tip().height)
-        });
-        // A peer takes no word of a theft before it knows the payment, which may lie far behind the theft in the queue.
-        let payment_first = |sighting: Sighting| {
-            if sighting.event == Sighted::Paid {
-                return sighting;
-            }
-            let paid = self.payment(books, sighting.outpoint).map(|it| it.sighting());
-            let is_lacking = |it: &Sighting| {
-                !recorded.sightings.contains_key(it) && self.sightings.sealed_in(it).is_none()
-            };
-            paid.filter(is_lacking).unwrap_or(sighting)
-        };
-        let mut offered = BTreeSet::new();
-        needed.map(payment_first).filter(move |&it| offered.insert(it))
-    }
-
-    /// `None` while it is too early to tell.
-    fn is_needed(&self, books: &Books, sighting: &Sighting) -> Option<bool> {
-        let is_true = self.bears_out(books, sighting);
-        if sighting.event == Sighted::Paid {
-            let is_owed = || {
-                self.undone.has_payer(sighting.outpoint.txid)
-                    && self.records.claims().first_like(sighting).is_none()
-            };
-            return Some(is_true || is_owed());
-        }
-        if !is_true {
-            return Some(false);
-        }
-        let spending = self.spending(books, &self.payment(books, sighting.outpoint)?)?;
-        Some(!self.spenders.is_reclaim(sighting.outpoint, spending)?)
-    }
-
-    /// Under the first rules every sealed sighting counts, so one that would follow `block` too late must not be offered.
-    /// The feed still needs that of a payment whose forward was undone.
-    fn would_change_a_final_reclaim(
-        &self,
-        chain: &Chain,
-        books: &Books,
-        block: Height,
-        sighting: &Sighting,
-    ) -> bool {
-        self.spenders.reclaim(sighting.outpoint).is_some_and(|it| {
-            !chain.rules_at(block.plus(1)).settles_unsighted_reclaims()
-                && self.records.is_on_best_chain(books, it.spent.mined)
-                && ends_sightings(chain, block, it.spent.mined.height)
-                && !self.undone.has_payer(sighting.outpoint.txid)
-        })
     }
 
     /// The unspent, mature payments that can pay `least_fee` and whose sets still forward, each with the blocks that it has waited.

@@ -10,16 +10,16 @@ const MAX_BLOCKS: u64 = 64;
 
 /// Each entry has the height of its block.
 #[derive(Default)]
-pub(super) struct UnsealedBlocks {
-    pub(super) watches: BTreeMap<Watch, Height>,
-    pub(super) sightings: BTreeMap<Sighting, Height>,
+pub(crate) struct UnsealedBlocks {
+    pub(crate) watches: BTreeMap<Watch, Height>,
+    pub(crate) sightings: BTreeMap<Sighting, Height>,
     /// The height above which these were read, and the tip then.
     span: Option<(Height, BlockId)>,
 }
 
 impl UnsealedBlocks {
     /// Moves on to the blocks above `sealed`, and returns the sightings that are new.
-    pub(super) fn follow(&mut self, chain: &Chain, sealed: Height) -> Vec<Sighting> {
+    pub(crate) fn follow(&mut self, chain: &Chain, sealed: Height) -> Vec<Sighting> {
         let (floor, mut new) = (sealed.max(chain.tip().height.minus(MAX_BLOCKS)), Vec::new());
         let before = self.span.replace((floor, chain.tip()));
         if before == self.span {

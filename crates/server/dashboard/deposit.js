@@ -58,13 +58,12 @@ export async function credit(context, account, height, output) {
   return [back(), card("full", `${plural(entries.length, "deposit")} in one credit`, null, table(columns, entries))];
 }
 
-/** Whose a deposit address is, and what was paid to it. A node lists deposits only by account. */
+/** Whose a deposit address is, and what was paid to it. */
 export async function addressCards({ get }, address, { account, epoch, max_fee, customers }, from) {
   const customer = customers?.first ?? null;
-  const { items, next } = await get(`accounts/${account}/deposits?limit=${PAGE}${from ? `&from=${from}` : ""}`);
-  const own = items.filter((it) => it.epoch === epoch && it.max_fee === max_fee && it.customer === customer);
+  const { items, next } = await get(`accounts/${account}/deposits?address=${encodeURIComponent(address)}&limit=${PAGE}${from ? `&from=${from}` : ""}`);
   const older = next !== null && h("a", { href: `#/search/${address}/${next}` }, "Older →");
-  const none = older || from ? `It has none among these ${count(items.length)} of the account's deposits.` : "No payment to it is mined yet.";
+  const none = older || from ? "This page has none." : "No payment to it is mined yet.";
   return [
     detailsCard([
       ["Deposit address", copyable("address", h("code", address))],
@@ -73,7 +72,7 @@ export async function addressCards({ get }, address, { account, epoch, max_fee, 
       ["Signer set", `epoch ${epoch}`],
       ["Fee limit", `${count(max_fee)} sat`],
     ]),
-    own.length ? depositList("Deposits to this address", own, older) : card("full", "Deposits to this address", older, h("p.detail", none)),
+    items.length ? depositList("Deposits to this address", items, older) : card("full", "Deposits to this address", older, h("p.detail", none)),
   ];
 }
 
@@ -119,12 +118,12 @@ function progress(deposit) {
   );
 }
 
-function outlook({ state, problem, delay, amount, repaid, expected_seconds, final }) {
+function outlook({ state, problem, delay, amount, repaid, expected_seconds, confirmations }) {
   const late = delay ? `It is held up: ${delay.message}.` : "";
   if (problem) return `${sentence(problem.message)} ${problem.what_to_do} ${late}`;
   if (delay) return late;
   if (state === "reclaimed")
-    return `Its owner has taken it back on Basalt${final ? "" : ", in a block that a reorg could still undo"}.`;
+    return `Its owner has taken it back on Basalt${confirmations >= CONFIRMED_DEPTH ? "" : ", in a block that a reorg could still undo"}.`;
   if (state === "saved" && repaid) return `Of its ${btc(amount)}, ${btc(repaid)} repaid the account's advance.`;
   if (state === "saved") return `The account got exactly ${btc(amount)}.`;
   if (state === "credited") return `The account has ${btc(amount)} more, which is final once that block is sealed.`;
@@ -152,7 +151,7 @@ function details(deposit) {
     basalt_height !== null && ["Basalt block", count(basalt_height)],
     account && ["Account", copyable("account", searchLink(account))],
     deposit.customer > 0 && ["Customer", String(deposit.customer)],
-    deposit.provisional === true && ["Provisional", "Other nodes may not know of it yet"],
+    deposit.provisional === true && ["Provisional", "This is one node's view, and others may not share it"],
     paid !== null && ["Paid", exactly(paid)],
     paid !== null && amount !== null && ["Fee", `${count(paid - amount)} sat`],
     amount !== null && ["Credit", exactly(amount)],

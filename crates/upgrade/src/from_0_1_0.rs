@@ -5,7 +5,8 @@
 
 use books::coins::Address;
 use deposits::records::{self, PAYMENTS, Payment};
-use deposits::{unsighted, watchlist};
+use deposits::released::{arrivals, unsighted};
+use deposits::watchlist;
 use store::{Store, rewrite_table};
 
 /// An address's epoch, account and fee limit.
@@ -41,7 +42,7 @@ pub fn migrate(store: &dyn Store) {
         Some(row)
     });
     rewrite_table(store, "deposits/open", |_, row| Some(with_no_customer(row, ANNOUNCEMENT_BYTES)));
-    records::note_all_shares(store);
+    arrivals::note_all_shares(store);
     DROPPED.into_iter().for_each(|table| rewrite_table(store, table, |_, _| None));
 }
 

@@ -1,6 +1,7 @@
 //! The rows of release 0.2.0, which lack some that follow from the sealed blocks, and hold some conclusions that must be drawn again.
 
-use deposits::{feed, learnt_late, spenders, waiting, watches};
+use deposits::released::{feed, reclaims};
+use deposits::{learnt_late, waiting, watches};
 use store::{Store, rewrite_table};
 
 /// Brings them to the format of release 0.3.0.
@@ -11,7 +12,7 @@ pub fn migrate(store: &dyn Store) {
     // It kept no claims, and after a deep reorg its feed could lack rows.
     feed::start_over(store);
     // It kept what release 0.1.0 had made of reclaims.
-    spenders::doubt_reclaims(store);
+    reclaims::doubt_reclaims(store);
     // It gave up on aged payments and, too early, on expired epochs.
     waiting::reopen_unspent(store);
     watches::bring_back_an_epoch(store);

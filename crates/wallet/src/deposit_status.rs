@@ -1,6 +1,6 @@
 //! Shows where deposits are.
 
-use api::{AnnounceDeposit, ClientError, Deposit, DepositState, MAX_PAGE, PageQuery};
+use api::{AnnounceDeposit, ClientError, Deposit, DepositState, DepositsQuery, MAX_PAGE, PageQuery};
 use bitcoin::Txid;
 use chain::BURIED_DEPTH;
 use primitives::{Bech32Key, Key};
@@ -24,11 +24,20 @@ pub(super) struct Args {
     /// Follow it until it is saved. It needs a transaction or --amount, since any stranger can pay your address.
     #[arg(long, requires = "which")]
     wait: bool,
+    /// Only those of your customer with this number.
+    #[arg(long, value_name = "N", conflicts_with_all = ["which", "address"])]
+    customer: Option<u32>,
+    /// Only those to this deposit address of yours.
+    #[arg(long, conflicts_with = "which")]
+    address: Option<String>,
 }
 
 impl Wallet {
     /// Shows the deposits of one transaction, or else the account's newest.
-    pub(super) async fn deposits(&self, Args { txid, amount, wait }: Args) -> anyhow::Result<()> {
+    pub(super) async fn deposits(
+        &self,
+        Args { txid, amount, wait, customer, address }: Args,
+    ) -> anyhow::Result<()> {
         if let Some(Amount(least)) = amount {
             return self.reminding(self.await_deposit(self.owner()?, least)).await;
         }
@@ -40,7 +49,8 @@ impl Wallet {
             }
             None => {
                 let account = self.owner()?;
-                let deposits = self.node.account_deposits(account, LISTED).await?;
+                let query = DepositsQuery { customer, address, ..DepositsQuery::default() };
+                let deposits = self.node.listed_deposits(account, query, LISTED).await?;
                 let none = "This node knows no mined deposit of yours. If it did not give you the address, use `larkspur wallet announce TXID`.";
                 let rows = if deposits.is_empty() { vec![("", none.into())] } else { rows(&deposits) };
                 self.output.show(&deposits, &rows)
@@ -149,7 +159,8 @@ pub(super) fn rows(deposits: &[Deposit]) -> Vec<(&'static str, String)> {
             Some(("transaction", format!("{}, output {}", it.txid, it.vout))),
             it.customer.filter(|&it| it != vault::OWN_NUMBER).map(|it| ("customer", it.to_string())),
             Some(("state", state(it))),
-            it.provisional.then(|| ("provisional", "other nodes may not know of it yet".into())),
+            it.provisional
+                .then(|| ("provisional", "this is one node's view, and others may not share it".into())),
             it.paid.map(|paid| ("paid", Amount(paid).to_string())),
             fee.map(|fee| ("fee", fee.to_string())),
             it.amount.filter(|_| fee.is_none()).map(|amount| ("credit", Amount(amount).to_string())),

@@ -1,9 +1,11 @@
 """Acts in which a thief has the keys of both layers. Nothing can stop that, but users and operators must be told."""
 
+import json
 import time
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from types import SimpleNamespace
+from typing import Any
 
 from basalt_format import policy_leaf, sighash, signer_set, spend
 from encoding import unhex
@@ -48,7 +50,13 @@ def stolen_deposit(stage: Stage) -> None:
     stage.mine(pause=1)
     theft = steal(stage, offer["epoch"], Outpoint(txid, 0), (sats, offer["script"]), reclaim_leaf(unhex(key.hex), limit))
     stage.mine(7, pause=0.5)
-    until(30, lambda: any(entry["final"] for entry in cluster.get(cluster.followers[0], f"/deposits/{txid}") or []))
+
+    def is_over(entry: dict[str, Any]) -> bool:
+        """An older set's entry waits for a sighting of the theft."""
+        is_buried = entry["state"] == "lost" and entry["confirmations"] >= 6
+        return bool(entry["final"] or (is_buried and json.loads((cluster.out / "genesis.json").read_text())["version"] >= 6))
+
+    until(30, lambda: any(map(is_over, cluster.get(cluster.followers[0], f"/deposits/{txid}") or [])))
     cluster.log("stolen", txid=txid, theft=theft)
     stage.deposit_thefts.append(theft)
     stage.crowd.unforwarded.append(txid)

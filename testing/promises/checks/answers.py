@@ -202,7 +202,7 @@ def one_chain(record):
 
 def formats_match_version(record):
     version = record.genesis["version"]
-    for block, error in format_errors(version, record.blocks, record.elections.limits.amended_rules):
+    for block, error in format_errors(version, record.blocks, record.elections.limits.amended_rules, record.genesis["params"]["epoch_blocks"]):
         yield not error, f"block {block.height}, under a genesis of version {version}, {error}"
 
 

@@ -148,7 +148,7 @@ def payments_stay_known(record):
 
 def _no_denied_payments(record, known_by):
     for call, entry, claim, said in _later_answers(
-        record, lambda entry: entry["state"] in ("received", "not_forwarded") and not entry.get("provisional")
+        record, lambda entry: entry["state"] in ("received", "not_forwarded", "saved") and not entry.get("provisional")
     ):
         if said < known_by(call) and not record.unmined[claim["txid"]]:
             yield (

@@ -80,6 +80,8 @@ def final_means_settled(record: Record) -> Findings:
         for entry in call.reply:
             is_buried = entry["state"] in ("reclaimed", "lost") and entry["confirmations"] >= CREDIT_DEPTH
             ok = entry["final"] == ((entry["state"] == "saved" or is_buried) and not entry.get("provisional"))
+            if record.genesis["version"] >= 6:  # Every set names its payments.
+                ok = entry["final"] == (entry["state"] == "saved") == (not entry["provisional"])
             ok = ok and (entry["state"] not in ("not_forwarded", "lost") or "problem" in entry)
             yield ok, "" if ok else f"{call.node} said {entry}, {record.when(call.t0)}"
 

@@ -102,6 +102,8 @@ pub struct Trial {
     pub takes_address_deposits: bool,
     /// Whether pools deposit from their coinbases too.
     pub(crate) takes_rewards: bool,
+    /// Whether they read their feeds all along, and not only at the end.
+    pub(crate) compares_feeds: bool,
     /// Whether the devices replay what was ever signed: now and then, even in the calm, and all that is left at the end.
     pub replays: bool,
     /// Without them, an undone credit halts the network for good.
@@ -124,6 +126,7 @@ impl Trial {
             takes_deposits: true,
             takes_address_deposits: false,
             takes_rewards: false,
+            compares_feeds: false,
             replays: false,
             operators: None,
             has_reboots: seed >= FIRST_SEED_WITH_REBOOTS,
@@ -240,6 +243,7 @@ impl Trial {
         }
         self.ask_everyone()?;
         self.checker.audit(&self.cluster, &self.users)?;
+        self.checker.feeds.audit(&self.cluster, &self.users)?;
         let is_emergency = |signed: &&Signed| signed.tx.lock_time.to_consensus_u32() > 0;
         let devices: BTreeSet<_> =
             self.checker.offices().flat_map(|vault| vault.signers().devices()).collect();
@@ -385,6 +389,9 @@ impl Trial {
         // An answer syncs the host's disk. Were that done often, a missing sync would never show.
         if self.rng.random_ratio(1, 4) {
             self.checker.ask(&mut self.cluster, host)?;
+            if self.compares_feeds && self.cluster.is_ready(host) {
+                self.checker.feeds.ask(&self.cluster, &self.users, host)?;
+            }
             self.users.look_at(&self.cluster, &self.checker.saved, host);
         }
         Ok(())

@@ -8,7 +8,7 @@ use primitives::{Bech32Key, Key};
 use super::connection::Client;
 use super::error::Result;
 use super::pages::next_page;
-use crate::{AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, Page, PageQuery};
+use crate::{AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositsQuery, Page};
 
 /// How often a list of deposits may come back to an earlier page.
 const RESTARTS: usize = 20;
@@ -40,10 +40,21 @@ impl Client {
 
     /// Up to `limit` of an account's mined deposits, newest first.
     pub async fn account_deposits(&self, key: Key, limit: usize) -> Result<Vec<Deposit>> {
+        self.listed_deposits(key, DepositsQuery::default(), limit).await
+    }
+
+    /// The same for the customer or the address that `query` names.
+    pub async fn listed_deposits(
+        &self,
+        key: Key,
+        query: DepositsQuery,
+        limit: usize,
+    ) -> Result<Vec<Deposit>> {
         let (mut deposits, mut from) = (Vec::new(), None);
         let (mut followed, mut restarts_left) = (BTreeSet::new(), RESTARTS);
         while deposits.len() < limit {
-            let call = || self.deposits_page(key, PageQuery { from, limit: Some(limit) });
+            let call =
+                || self.deposits_page(key, DepositsQuery { from, limit: Some(limit), ..query.clone() });
             let page = next_page(from.is_none(), call).await?;
             Deposit::add_page(&mut deposits, page.items);
             let Some(next) = page.next else { break };
@@ -58,8 +69,8 @@ impl Client {
     }
 
     /// One page of them. If the node cannot go on from the cursor, the list starts over, which [`Deposit::add_page`] allows for.
-    pub async fn deposits_page(&self, key: Key, page: PageQuery) -> Result<Page<Deposit>> {
-        let path = format!("accounts/{}/deposits", Bech32Key(key));
+    pub async fn deposits_page(&self, key: Key, page: impl Into<DepositsQuery>) -> Result<Page<Deposit>> {
+        let (path, page) = (format!("accounts/{}/deposits", Bech32Key(key)), page.into());
         let answer: Page<Deposit> = self.json(self.get(&path).query(&page)).await?;
         // A page may be empty, so a caller would follow for ever one that leads to itself. A list that starts over leads elsewhere.
         if answer.next.is_some() && answer.next == page.from {

@@ -54,9 +54,9 @@ impl Chain {
         watches: impl IntoIterator<Item = Watch>,
         sightings: impl IntoIterator<Item = Sighting>,
     ) -> Block {
-        let has_set = |epoch| self.tip_state.set_of(epoch).is_some();
+        let rules_of_set = |epoch| self.tip_state.rules_if_elected(&self.genesis.params, epoch);
         let body = Body {
-            extension: Some(Extension::fill(watches, sightings, header.basalt_height, has_set).into()),
+            extension: Some(Extension::fill(watches, sightings, header.basalt_height, rules_of_set).into()),
             ..body
         };
         Block::sign(self.network(), Header { body: body.digest(), ..header }, body, owner)

@@ -7,6 +7,7 @@ use primitives::{BasaltHeight, Epoch, codec};
 use serde::{Deserialize, Serialize};
 
 use super::params::BURIED_DEPTH;
+use super::rules::Rules;
 use super::sighting::Sighting;
 use super::watch::Watch;
 
@@ -35,16 +36,21 @@ pub struct Extension {
 
 impl Extension {
     /// The first of these that a block can record, if its header names the Basalt height `buried`. A valid extension loses nothing here.
+    ///
+    /// `rules_of_set` gives the rules under which an epoch's signer set was elected, if it has one.
     pub fn fill(
         watches: impl IntoIterator<Item = Watch>,
         sightings: impl IntoIterator<Item = Sighting>,
         buried: BasaltHeight,
-        has_set: impl Fn(Epoch) -> bool,
+        rules_of_set: impl Fn(Epoch) -> Option<Rules>,
     ) -> Self {
         // A free watch makes every node derive one address.
-        let watches = watches.into_iter().filter(|it| it.addresses() == 1 && has_set(it.epoch));
+        let watches =
+            watches.into_iter().filter(|it| it.addresses() == 1 && rules_of_set(it.epoch).is_some());
+        // A set whose credits name their payments needs no sighting.
+        let is_needed = |it: &Sighting| rules_of_set(it.epoch).is_some_and(|rules| !rules.names_payments());
         // Every node can judge a sighting as soon as it accepts the block. A miner could otherwise pile them up for a later moment.
-        let can_be_judged = |it: &Sighting| has_set(it.epoch) && it.height < buried.plus(BURIED_DEPTH);
+        let can_be_judged = |it: &Sighting| it.height < buried.plus(BURIED_DEPTH);
         // The newest heights are not counted, so that a few old payments cannot take the place of a new one.
         let mut heights = BTreeSet::new();
         let has_room = |it: &Sighting| {
@@ -52,7 +58,7 @@ impl Extension {
                 || heights.contains(&it.height)
                 || (heights.len() < MAX_BURIED_HEIGHTS && heights.insert(it.height))
         };
-        let sightings = sightings.into_iter().filter(can_be_judged).filter(has_room);
+        let sightings = sightings.into_iter().filter(is_needed).filter(can_be_judged).filter(has_room);
         Self {
             watches: watches.take(MAX_BLOCK_WATCHES).collect(),
             sightings: sightings.take(MAX_BLOCK_SIGHTINGS).collect(),

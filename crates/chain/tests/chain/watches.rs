@@ -133,6 +133,18 @@ fn what_a_block_records_for_free_is_bounded() {
 }
 
 #[test]
+fn no_block_sights_a_payment_to_a_set_whose_credits_name_their_payments() {
+    let verdicts = [5, chain::CHAIN_VERSION].map(|version| {
+        let net = Network::with(Genesis { version, ..Setup::default().genesis() });
+        let extension = Extension { watches: vec![watch(0, 7..=7)], sightings: vec![sighting(1)] };
+        let body = Body { extension: Some(extension.into()), ..Body::default() };
+        offer(&net, &mut net.chain(), &net.block(&net.genesis.header(), 0, body)).map(drop)
+    });
+
+    assert_eq!(verdicts, [Ok(()), Err(InvalidBlock::OverQuota.into())]);
+}
+
+#[test]
 fn a_watch_that_was_outbid_can_be_bought_again_at_the_new_price() {
     let net = Network::default();
     let mut chain = net.chain();

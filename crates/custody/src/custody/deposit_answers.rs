@@ -6,14 +6,13 @@ use bitcoin::{OutPoint, Transaction, Txid};
 use books::basalt::BasaltTx;
 use books::coins::Address;
 use books::follower::Follower;
-use chain::{BURIED_DEPTH, Chain, Credit, Watch};
+use chain::{Chain, Watch};
 use deposits::log::DepositLog;
-use deposits::status::deposits::{
-    self as status, DepositPage, DepositState, DepositStatus, Reader, forwards,
-};
+use deposits::released::undone::UndoneDeposits;
+use deposits::status::deposits::{self as status, DepositPage, DepositStatus, Reader, forwards};
+use deposits::status::deposits_list::Payee;
 use deposits::status::feed::{FeedPart, FeedPlace};
 use deposits::tracker::Tracker;
-use deposits::undone::UndoneDeposits;
 use deposits::watchlist::Watched;
 use policy::view::vaults::Vaults;
 use primitives::{BasaltHeight, Epoch, Key};
@@ -131,14 +130,12 @@ impl<'a> Deposits<'a> {
         status::unconfirmed(books, tx, watched.map(|it| (it, forwards(chain, books, it.epoch))))
     }
 
-    /// A page of an account's mined deposits, by the height at which they were paid, or else forwarded. An undone one has its credit's.
-    ///
-    /// A list keeps the order of the branch on which it began. If this node does not know that branch, the list starts over.
+    /// A page of an account's deposits, newest first.
     pub fn of_account(self, chain: &Chain, account: Key, from: Option<u64>, limit: usize) -> DepositPage {
-        self.reader(chain).map(|reader| reader.list(account, from, limit)).unwrap_or_default()
+        self.reader(chain).map(|reader| reader.list(Payee::Account(account), from, limit)).unwrap_or_default()
     }
 
-    /// A page of those that were paid, announced or spent at the height `since` or later. One that is unspent or stolen may come twice.
+    /// See [`Reader::changed`].
     pub fn changed(
         self,
         chain: &Chain,
@@ -147,22 +144,10 @@ impl<'a> Deposits<'a> {
         from: Option<u64>,
         limit: usize,
     ) -> DepositPage {
-        let rows = self.tracker.records.of_account(account, from.unwrap_or(u64::MAX));
-        let rows = rows.take_while(|row| row.height() >= since);
-        // In any other state, every node has read the change in its block. In these, a peer may have told of it later.
-        let counts = |it: &DepositStatus, height| {
-            height == it.changed_at
-                || matches!(
-                    it.state,
-                    DepositState::AwaitingForward { .. }
-                        | DepositState::NotForwarded { .. }
-                        | DepositState::Stolen { .. }
-                )
-        };
-        self.reader(chain).map(|reader| reader.page(account, rows, limit, counts)).unwrap_or_default()
+        self.reader(chain).map(|reader| reader.changed(account, since, from, limit)).unwrap_or_default()
     }
 
-    /// Up to `limit` of an account's saved deposits. They are the same at every node that has judged that account's sealed sightings.
+    /// Up to `limit` of an account's saved deposits. They are the same at every node that [may list them](Reader::check_account).
     pub fn feed(self, chain: &Chain, account: Key, from: FeedPlace, limit: usize) -> FeedPart {
         let unread = FeedPart { items: Vec::new(), next: from, has_more: true, is_waiting: true };
         self.reader(chain).map_or(unread, |reader| reader.feed(account, from, limit))
@@ -194,12 +179,6 @@ impl<'a> Deposits<'a> {
         self.log.is_done(chain, self.tracker)
     }
 
-    /// Whether this node has found every reclaim that is buried. Until then it would deny some that it has called final.
-    pub fn has_read_reclaims(self) -> bool {
-        let unread = self.tracker.spenders.oldest_unread().zip(self.follower.books());
-        unread.is_none_or(|(height, books)| books.confirmations(height) < BURIED_DEPTH)
-    }
-
     /// Whether this node knows the deposits that stay saved although a deep reorg has removed them.
     pub fn undone(self) -> UndoneDeposits {
         self.tracker.undone.state(&self.tracker.records)
@@ -210,10 +189,14 @@ impl<'a> Deposits<'a> {
         self.tracker.undone.wanted()
     }
 
-    /// Whether `account` has a saved deposit that this node cannot find. It could then be any of its payments, whatever Basalt shows now.
+    /// See [`Tracker::has_read_reclaims`].
+    pub fn has_read_reclaims(self) -> bool {
+        self.follower.books().is_none_or(|books| self.tracker.has_read_reclaims(books))
+    }
+
+    /// See [`Tracker::lacks_one_of`].
     pub fn lacks_one_of(self, account: Key) -> bool {
-        let is_lacking = |it: &Credit| it.account == account && !self.tracker.records.has_read(it);
-        self.tracker.undone.wanted_credits().any(is_lacking)
+        self.tracker.lacks_one_of(account)
     }
 
     /// The transaction of an undone credit or of one of its payments, without its witnesses.
@@ -221,7 +204,8 @@ impl<'a> Deposits<'a> {
         self.tracker.undone.transaction(txid)
     }
 
-    fn reader(self, chain: &'a Chain) -> Option<Reader<'a>> {
+    /// What gives the answers above, and says when they may be shown. There is none while a deep reorg has the books read anew.
+    pub fn reader(self, chain: &'a Chain) -> Option<Reader<'a>> {
         let Self { tracker, log, follower, .. } = self;
         Some(Reader { tracker, log, follower, books: follower.books()?, chain })
     }

@@ -5,8 +5,8 @@ use books::coins::{Address, FORWARDING_SETS};
 use chain::{Chain, Extension, Peg};
 use cosign::protocol::context::{Action, Context};
 use cosign::protocol::job::{Job, Task};
-use deposits::guesses::Guess;
 use deposits::records::Payment;
+use deposits::released::guesses::Guess;
 use deposits::status::deposits::forwards;
 use policy::priority::Priority;
 use policy::view::announcement::Announcement;
@@ -25,11 +25,18 @@ impl Custody {
 
     /// Takes on a payment that was mined before its address was [watched](Self::watch). The caller has seen it unspent with this many
     /// `confirmations` while Basalt's tip was `tip`. Returns false if that is not this node's tip, and the caller should look again.
-    pub fn track(&mut self, announcement: Announcement, confirmations: u32, tip: BlockHash) -> bool {
+    pub fn track(
+        &mut self,
+        chain: &Chain,
+        announcement: Announcement,
+        confirmations: u32,
+        tip: BlockHash,
+    ) -> bool {
         let Some(books) = self.follower.books().filter(|books| books.block() == tip) else { return false };
         let Some(mined) = self.tracker.records.source_at_depth(books, confirmations) else { return false };
         let payment = Payment { announcement, mined, spent: None };
         self.tracker.track(books, payment);
+        self.tracker.offer_sightings(chain);
         self.pool.add_own([announcement]);
         true
     }
@@ -57,7 +64,7 @@ impl Custody {
         // The last is tried first.
         let epochs = sets.into_iter().rev().map(SignerSet::epoch).collect();
         let terms = terms.iter().map(|it| (it.max_fee, it.customer)).collect();
-        self.log.judge.traces.add_guess(&Guess { outpoint, account, epochs, terms }, forward)
+        self.log.rereads.judge.traces.add_guess(&Guess { outpoint, account, epochs, terms }, forward)
     }
 
     /// Takes a transaction from a peer, if it is [wanted](super::Deposits::wanted_transactions).
@@ -84,29 +91,29 @@ impl Custody {
 
     /// Drops the offer of a peer that has gone.
     pub fn forget_offer(&mut self, from: Sender) {
-        self.log.judge.hearsay.forget(from);
+        self.log.forget(from);
     }
 
     /// Does a bounded part of [reading the log](super::Deposits::has_read_log).
     pub(super) fn read_deposit_log(&mut self, cx: &mut Context) {
         let Self { log, tracker, vaults, follower, .. } = self;
-        log.feed.follow(cx.chain, &tracker.records);
+        log.follow_credits(cx.chain, tracker);
         let Some(books) = follower.books() else { return };
         log.follow(cx.chain, books, tracker);
         tracker.offer_undone_payments();
         tracker.spenders.end_doubts(cx.chain, books, &tracker.records);
-        vaults.iter().for_each(|vault| log.judge.sets.add(vault));
+        vaults.iter().for_each(|vault| tracker.sets.add(vault));
         if follower.current(cx.now).is_none() {
             return;
         }
         tracker.look_up_late_payments(books, &mut self.pool);
-        let pages = tracker.watchlist.sealed.next_derivation(cx.chain, &mut log.judge.sets);
-        cx.actions.extend(log.judge.step(books, tracker, cx.now).map(Action::Basalt));
+        let pages = tracker.watchlist.sealed.next_derivation(cx.chain, &mut tracker.sets);
+        cx.actions.extend(log.rereads.step(books, tracker, cx.now).map(Action::Basalt));
         let mut set = None;
-        if log.judge.sets.is_wanting() {
+        if tracker.sets.is_wanting() {
             // The vaults in use are derived anyway, and the wanted one may be among them.
             if vaults.has_all(cx.chain, books) {
-                set = log.judge.sets.next_derivation(|epoch| cx.chain.sealed_set(epoch).cloned());
+                set = tracker.sets.next_derivation(|epoch| cx.chain.sealed_set(epoch).cloned());
             } else {
                 vaults.hurry();
             }

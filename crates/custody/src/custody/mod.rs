@@ -250,12 +250,11 @@ impl Custody {
         self.act(&mut cx, world.ready);
         if reads_log {
             self.read_deposit_log(&mut cx);
-            let is_done = self.deposits().has_read_log(chain)
-                && self.log.feed.height() >= chain.sealed().height
-                && self.log.judge.traces.is_idle();
+            let is_done = self.log.is_idle(chain, &self.tracker);
             self.reading =
                 if is_done { Timer::default() } else { Timer::started(cx.now, timeouts::BUSY_TICK) };
         }
+        self.tracker.offer_sightings(chain);
         self.announce(&cx, world.ready);
         self.ask_basalt(&mut cx);
         self.coordinator.iter_mut().for_each(|it| it.jobs_begun(cx.now, &cx.actions));
@@ -321,8 +320,7 @@ impl Custody {
         {
             let forwards = |epoch| forwards(cx.chain, books, epoch);
             self.tracker.block_connected(books, &block, &entries, forwards);
-            self.log.judge.block_connected(block, books, &self.tracker);
-            self.log.block_connected(cx.chain, books, &self.tracker);
+            self.log.block_connected(block, cx.chain, books, &self.tracker);
             self.note_recycle();
             if let Some(time) = self.follower.newest_time {
                 basalt::TIME.put(&*self.store, &(), &time);
@@ -357,7 +355,7 @@ impl Custody {
                 cx.actions.extend((!confirmed.is_empty()).then_some(Action::Announce(confirmed)));
             }
             Reply::OldBlock(block) => {
-                self.log.judge.handle_block(block, self.follower.books(), &mut self.tracker, cx.now)
+                self.log.rereads.handle_block(block, self.follower.books(), &mut self.tracker, cx.now)
             }
             Reply::Witnesses(witnesses) => {
                 self.tracker.spenders.handle_witnesses(witnesses, &self.tracker.records, cx.now)
@@ -393,7 +391,7 @@ impl Custody {
             (Outcome::Derived(vault), _) => {
                 self.vaults.derived(cx.now, vault);
             }
-            (Outcome::DerivedSighted(vault), _) => self.log.judge.sets.derived(&vault),
+            (Outcome::DerivedSighted(vault), _) => self.tracker.sets.derived(&vault),
             (Outcome::DerivedPages(pages), _) => {
                 let books = self.follower.books();
                 let forwards = |epoch| books.is_none_or(|books| forwards(cx.chain, books, epoch));
@@ -549,7 +547,8 @@ impl Custody {
             };
             Some((view, self.mempool.view(books)?))
         });
-        let deposits = KnownDeposits { pool: &self.pool, found: &found_payments::Tracked(&self.tracker) };
+        let deposits =
+            KnownDeposits { pool: &self.pool, found: &found_payments::Tracked(&self.tracker, cx.chain) };
         self.signer.step(cx, view.as_ref(), self.coordinator.as_mut(), deposits);
         if let Some((coordinator, (view, mempool))) = self.coordinator.as_mut().zip(view) {
             coordinator.step(cx, &view, &mempool, &self.pool, self.signer.signer.operation_time());

@@ -266,7 +266,7 @@ fn a_sighting_is_offered_until_it_is_recorded_and_again_after_a_reorg_of_either_
 
     seal_offers(&mut bench, shop());
     let (tip, node) = (bench.ledger.tip(), bench.nodes.get_mut(&shop()).unwrap());
-    assert!(node.track(Announcement { epoch: Epoch(0), deposit }, 1, tip));
+    assert!(node.track(&bench.chain, Announcement { epoch: Epoch(0), deposit }, 1, tip));
     assert_eq!((node.offer(&bench.chain), node.deposits().unsealed()), (Extension::default(), 0));
 
     bench.ledger.reorg(1).unwrap();

@@ -428,7 +428,7 @@ fn a_payment_that_no_node_watched_is_forwarded_once_it_is_announced_and_false_an
 
     let (tip, vault, node) = (bench.ledger.tip(), bench.vault(0), bench.nodes.get_mut(&shop()).unwrap());
     assert!(node.watch(&bench.chain, &vault, AddressTerms::plain(owner, LIMIT)));
-    assert!(node.track(Announcement { epoch: Epoch(0), deposit }, 5, tip));
+    assert!(node.track(&bench.chain, Announcement { epoch: Epoch(0), deposit }, 5, tip));
     mine(&mut bench, 2);
     assert!(matches!(state(&bench, &deposit), DepositState::Arrived { .. }));
 }
@@ -467,7 +467,7 @@ fn an_announced_payment_whose_address_is_not_watched_outlasts_a_restart() {
     let deposit = Deposit { outpoint, amount, account: owner, max_fee: LIMIT, customer: None };
     bench.mine(1);
     let (tip, node) = (bench.ledger.tip(), bench.nodes.get_mut(&shop()).unwrap());
-    assert!(node.track(Announcement { epoch: Epoch(0), deposit }, 1, tip));
+    assert!(node.track(&bench.chain, Announcement { epoch: Epoch(0), deposit }, 1, tip));
 
     bench.restart_all(|disk| {
         store::Store::sync(disk).unwrap();
@@ -487,7 +487,7 @@ fn so_does_it_outlast_a_reorg_that_moves_it_to_another_block() {
     let deposit = Deposit { outpoint, amount, account: owner, max_fee: LIMIT, customer: None };
     bench.mine(1);
     let (tip, node) = (bench.ledger.tip(), bench.nodes.get_mut(&shop()).unwrap());
-    assert!(node.track(Announcement { epoch: Epoch(0), deposit }, 1, tip));
+    assert!(node.track(&bench.chain, Announcement { epoch: Epoch(0), deposit }, 1, tip));
 
     bench.ledger.reorg(1).unwrap();
     bench.mine(1);

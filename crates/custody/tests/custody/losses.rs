@@ -4,7 +4,7 @@ use bitcoin::OutPoint;
 use chain::BURIED_DEPTH;
 use chain::testing::account;
 use custody::Losses;
-use deposits::undone::UndoneDeposits;
+use deposits::released::undone::UndoneDeposits;
 use primitives::{Epoch, Millis, Sats};
 
 use crate::bench::{Bench, COIN};

@@ -58,6 +58,7 @@ mod reorgs;
 mod repairs_attacked;
 mod rescans;
 mod reserve;
+mod saved_deposits;
 mod sessions;
 mod skipped_recycles;
 mod slow_signers;

@@ -1,21 +1,15 @@
-//! An account's saved deposits in the order of the sealed chain, each joined to its sighting.
-//!
-//! A credit names only the account. Whose payment it was is known for good once a true claim is sealed too, so
-//! a deposit is listed in full at the later of the two. Neither Basalt's best chain nor what one node has seen may count, or the feed would
-//! differ from node to node, and from day to day. A node that cannot tell yet ends its page there.
-
-use std::cell::LazyCell;
+//! An account's saved deposits in the order of the sealed chain. It is the log of its credits, and so the same at every node.
 
 use bitcoin::OutPoint;
-use chain::{BURIED_DEPTH, Credit};
+use chain::BURIED_DEPTH;
 use primitives::{Height, Key, Sats};
 
-use super::deposits::{Attribution, DepositState, DepositStatus, Reader};
-use crate::claims::Claim;
-use crate::feed::{Kind, Row};
+use super::deposits::{DepositState, DepositStatus, Reader};
+use crate::credits::Saved;
+use crate::pending;
 
 /// Bounds the work of one page, however many of its rows give no entry. Signing waits while they are read.
-const MOST_READS: usize = 2_000;
+pub(crate) const MOST_READS: usize = 2_000;
 
 /// A place in the feed, which is the same at every node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,7 +18,7 @@ pub struct FeedPlace {
     pub height: Height,
     /// The place among its credits and then its sightings.
     pub record: u32,
-    /// The place among the deposits that share one credit.
+    /// The place among the deposits that share one released credit.
     pub share: u32,
 }
 
@@ -35,9 +29,9 @@ pub struct FeedItem {
     pub next: FeedPlace,
     /// The output that the depositor made.
     pub outpoint: OutPoint,
-    /// Whether the chain says by now which address was paid. If not, the deposit is listed again once it does.
+    /// Whether it says which address was paid. A released deposit that does not is listed again once the chain does.
     pub is_attributed: bool,
-    /// Whether an earlier credit for it was undone, and this one has added to the balance once more. It then names no customer.
+    /// Whether an earlier credit for it was undone. It then names no customer.
     pub is_repeated: bool,
     /// The customer number of that address.
     pub customer: Option<u32>,
@@ -53,6 +47,25 @@ pub struct FeedItem {
     pub vault_output: OutPoint,
 }
 
+impl From<Saved> for FeedItem {
+    fn from(Saved { height, record, payment, is_repeat, amount, repaid, output, .. }: Saved) -> Self {
+        // A client that overlooks the kind must still credit nobody twice.
+        let first = if is_repeat { None } else { Some(payment) };
+        Self {
+            next: FeedPlace { height, record, share: 1 },
+            outpoint: payment.outpoint,
+            is_attributed: !is_repeat,
+            is_repeated: is_repeat,
+            customer: first.and_then(|it| it.address?.customer),
+            paid: first.map(|it| it.paid),
+            amount,
+            repaid,
+            credited_in: height,
+            vault_output: output,
+        }
+    }
+}
+
 /// A part of an account's feed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FeedPart {
@@ -66,122 +79,36 @@ pub struct FeedPart {
     pub is_waiting: bool,
 }
 
-/// This node cannot tell yet what a row says.
-struct Unsure;
-
 impl Reader<'_> {
     pub fn feed(&self, account: Key, from: FeedPlace, limit: usize) -> FeedPart {
-        let (feed, shares) = (&self.log.feed, self.tracker.records.shares());
-        let (mut items, mut next, mut reads, mut unsure_at) = (Vec::new(), from, 0, None);
-        while let Some(row) = feed.row_from(account, next.height, next.record) {
-            let place = |share| FeedPlace { height: row.height, record: row.record, share };
-            let deposits = match row.kind {
-                Kind::Credit => shares.of(account, row.output).collect(),
-                Kind::Sighting => vec![row.output],
-            };
-            let credit = LazyCell::new(|| {
-                self.chain.block_at(row.height)?.body.credits.into_iter().nth(row.record as usize)
-            });
-            for (share, deposit) in (0..).zip(deposits).filter(|&(share, _)| place(share) >= from) {
-                if items.len() >= limit || reads >= MOST_READS {
-                    let next = unsure_at.unwrap_or(place(share));
-                    return FeedPart { items, next, has_more: true, is_waiting: unsure_at.is_some() };
-                }
-                reads += 1;
-                // It reads on beyond the end of the page, so that the later payments are traced together with the first.
-                let first = self.tracker.records.credited_in(account, deposit);
-                let item = match (row.kind, first) {
-                    (Kind::Credit, Some(first)) if first < row.height => {
-                        Ok(credit.as_ref().and_then(|it| self.repeat(&row, it, deposit, place(share + 1))))
-                    }
-                    (Kind::Sighting, Some(first)) if first >= row.height => Ok(None),
-                    (_, Some(first)) => self.item(&row, deposit, first, place(share + 1)),
-                    (_, None) => Ok(None),
-                };
-                match item {
-                    Ok(item) => items.extend(item.filter(|_| unsure_at.is_none())),
-                    Err(Unsure) => unsure_at = unsure_at.or(Some(place(share))),
-                }
-            }
-            next = FeedPlace { record: row.record + 1, ..place(0) };
+        let credits = &self.log.credits;
+        if credits.unread(self.chain).is_some_and(|unread| from.height <= unread) {
+            return FeedPart { items: Vec::new(), next: from, has_more: true, is_waiting: true };
         }
-        let end = FeedPlace { height: feed.height().next(), ..FeedPlace::default() };
-        let is_waiting = unsure_at.is_some() || feed.height() < self.chain.sealed().height;
-        FeedPart { items, next: unsure_at.unwrap_or(from.max(end)), has_more: is_waiting, is_waiting }
-    }
+        let end = FeedPlace { height: credits.last().next(), ..FeedPlace::default() };
+        let is_waiting = credits.last() < self.chain.sealed().height;
+        let mut part = FeedPart { items: Vec::new(), next: from.max(end), has_more: is_waiting, is_waiting };
 
-    /// What a second `credit` has brought for a deposit, unless all of that has repaid the advance that the first one left.
-    fn repeat(&self, row: &Row, credit: &Credit, outpoint: OutPoint, next: FeedPlace) -> Option<FeedItem> {
-        let arrivals = self.tracker.records.arrivals(outpoint, row.account);
-        let arrival = arrivals.iter().find(|it| it.output == row.output)?;
-        let amount = if outpoint == row.output { credit.amount } else { arrival.credited.ok()? };
-        let repaid = self.chain.repaid_by(credit).saturating_sub(arrival.ahead);
-        (repaid < amount).then_some(FeedItem {
-            next,
-            outpoint,
-            is_attributed: false,
-            is_repeated: true,
-            customer: None,
-            paid: None,
-            amount,
-            repaid,
-            credited_in: row.height,
-            vault_output: row.output,
-        })
-    }
-
-    /// What `row` says of a deposit, if anything. It is the deposit's first credit, which is in the block `credited_in`, or a later sighting.
-    fn item(
-        &self,
-        row: &Row,
-        outpoint: OutPoint,
-        credited_in: Height,
-        next: FeedPlace,
-    ) -> Result<Option<FeedItem>, Unsure> {
-        let (records, is_credit) = (&self.tracker.records, matches!(row.kind, Kind::Credit));
-        // Basalt may have undone the credit, and the rewind be still unsealed.
-        let status = self.of_output(outpoint, row.account).ok_or(Unsure)?;
-        let (DepositState::Arrived { output, amount, .. } | DepositState::Kept { output, amount, .. }) =
-            status.state
-        else {
-            return Err(Unsure);
-        };
-        if records.shares().credited_in(row.account, output) != Some(credited_in) {
-            return Err(Unsure);
+        let until = credits.released_until(self.chain, Some(account));
+        if until > Height::ZERO && from.height <= until {
+            let released = self.released_feed(account, from, until, limit);
+            if released.has_more && released.next <= part.next {
+                part = released;
+            } else {
+                part.items = released.items;
+            }
         }
-        let (is_attributed, customer, paid) = if output == outpoint {
-            if !is_credit {
-                return Ok(None);
-            }
-            if status.is_unsure {
-                return Err(Unsure);
-            }
-            (true, None, status.paid)
-        } else {
-            match self.attribution(outpoint, row.account) {
-                Attribution::Unsure => return Err(Unsure),
-                Attribution::By(Claim { sighting, block })
-                    if block == row.height || (is_credit && block < row.height) =>
-                {
-                    (true, sighting.customer, Some(sighting.amount))
-                }
-                _ if is_credit => (false, None, None),
-                _ => return Ok(None),
-            }
-        };
-        let (repaid, vault_output) = (status.repaid, output);
-        Ok(Some(FeedItem {
-            next,
-            outpoint,
-            is_attributed,
-            is_repeated: false,
-            customer,
-            paid,
-            amount,
-            repaid,
-            credited_in,
-            vault_output,
-        }))
+        let record = from.record.saturating_add(u32::from(from.share > 0));
+        let saved = credits.of_account(account, from.height, record, limit.saturating_add(1));
+        part.items.extend(saved.into_iter().map(FeedItem::from));
+        part.items.retain(|it| it.next <= part.next);
+        part.items.sort_by_key(|it| it.next);
+        if part.items.len() > limit {
+            part.items.truncate(limit);
+            (part.next, part.has_more, part.is_waiting) =
+                (part.items.last().map_or(from, |it| it.next), true, false);
+        }
+        part
     }
 
     /// Some of the account's mined deposits that may yet enter its feed, and the output at which the others start.
@@ -192,14 +119,14 @@ impl Reader<'_> {
         limit: usize,
     ) -> (Vec<DepositStatus>, Option<OutPoint>) {
         let may_enter = |it: &DepositStatus| match it.state {
-            DepositState::Kept { .. } => false,
+            DepositState::Saved { .. } | DepositState::Kept { .. } => false,
             DepositState::Reclaimed { .. } | DepositState::Stolen { .. } | DepositState::Uncredited(_) => {
                 self.books.confirmations(it.changed_at) < BURIED_DEPTH
             }
             _ => true,
         };
         let records = &self.tracker.records;
-        let mut rows = records.shares().uncredited(account, from);
+        let mut rows = pending::of(&*records.store, account, from);
         let read = rows.by_ref().take(MOST_READS).filter(|&it| records.credited_in(account, it).is_none());
         let read = read.filter_map(|it| self.of_output(it, account));
         (read.filter(may_enter).take(limit).collect(), rows.next())

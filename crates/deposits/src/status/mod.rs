@@ -2,5 +2,6 @@
 
 pub mod deposits;
 mod deposits_cursor;
-mod deposits_list;
+pub mod deposits_list;
+pub mod doubt;
 pub mod feed;

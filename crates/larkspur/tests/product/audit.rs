@@ -13,7 +13,6 @@ use vault::Tier;
 use vault::testing::{Keyring, spend};
 
 use crate::deposits::{alice, pay, with_basalt_paused};
-use crate::http::answer;
 use crate::network::{NODES, Network, Pace, RECIPIENT, until};
 use crate::proxy;
 
@@ -237,15 +236,13 @@ async fn an_audit_passes_a_reclaim_and_finds_the_theft_of_a_payment_from_its_dep
     let network = in_its_first_epoch().await;
     let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
     let query = DepositAddressQuery { epoch: Some(Epoch::ZERO), max_fee: Some(Sats(256)), customer: None };
-    let sighted = async |account| {
-        let to = answer(async || node.deposit_address(account, query).await).await.unwrap();
-        let txid = pay(&network, &[(&to.script, COIN)]).await;
+    let watched = async |account| {
+        let is_safe = async || node.deposit_address(account, query).await.ok().filter(|it| it.copied);
+        let txid = pay(&network, &[(&until("its watch is sealed", is_safe).await.script, COIN)]).await;
         basalt.mine(1).await.unwrap();
-        until("it is sighted", async || node.deposits(txid).await.ok()?.pop().filter(|it| !it.provisional))
-            .await;
         OutPoint::new(txid, 0)
     };
-    let (_reclaimed, stolen) = (sighted(account).await, sighted(alice()).await);
+    let (_reclaimed, stolen) = (watched(account).await, watched(alice()).await);
     basalt.mine(vault::RECLAIM_AFTER_BLOCKS.into()).await.unwrap();
     until("it is reclaimed", async || network.run(&["wallet", "reclaim", RECIPIENT]).await.ok()).await;
     basalt.mine(1).await.unwrap();

@@ -33,6 +33,34 @@ async fn a_large_payment_to_a_default_address_is_credited_after_a_rise_in_fees()
 }
 
 #[tokio::test]
+async fn a_customers_deposits_and_those_of_one_address_are_listed_apart() {
+    let network = Network::running().await;
+    let seven = wallets_address(&network, &["--customer", "7"]).await;
+    let cheaper = wallets_address(&network, &["--customer", "7", "--max-fee", "16384sat"]).await;
+    let eight = wallets_address(&network, &["--customer", "8"]).await;
+    let txid = pay(&network, &[&seven, &cheaper, &eight].map(|to| (&to.script, COIN))).await;
+    let node = network.client("device-1");
+    until("all are saved", async || {
+        node.deposits(txid).await.ok().filter(|all| all.iter().all(|it| it.is_final))
+    })
+    .await;
+
+    let outputs = async |options: &[&str]| {
+        let listed =
+            answer(async || Ok(network.run(&[&["wallet", "deposits"], options].concat()).await?)).await;
+        let listed: Vec<api::Deposit> = from_value(listed.map_err(|it| it.code())?).unwrap();
+        Ok(BTreeSet::from_iter(listed.iter().map(|it| it.vout)))
+    };
+    assert_eq!(outputs(&["--customer", "7"]).await, Ok([0, 1].into()));
+    assert_eq!(outputs(&["--customer", "9"]).await, Ok([].into()));
+    assert_eq!(outputs(&["--address", &cheaper.address]).await, Ok([1].into()));
+    let strangers = address(&node, SecretKey::from_seed(b"stranger").key(), None).await;
+    for unknown in [strangers.address.as_str(), RECIPIENT] {
+        assert_eq!(outputs(&["--address", unknown]).await, Err(Some(api::ErrorCode::NotFound)));
+    }
+}
+
+#[tokio::test]
 async fn a_late_payment_is_deposited_again_for_the_same_customer() {
     let network = with_basalt_paused().await;
     let (node, basalt) = (network.client("device-1"), network.basalt());
@@ -63,9 +91,7 @@ async fn a_late_payment_is_deposited_again_for_the_same_customer() {
     assert_eq!(reaches(&node, late, DepositState::Reclaimed).await.spent_by, Some(saved.txid));
     let is_saved = |it: &api::FeedEntry| it.kind == FeedEntryKind::Saved;
     let is_settled = |it: &api::FeedPage| it.pending.is_empty() && it.items.iter().any(is_saved);
-    let mut entries = until("the feed has it", async || feed().await.filter(is_settled)).await.items;
-    // Its credit may be sealed before its sighting.
-    entries.retain(|it| (it.kind, it.txid) != (FeedEntryKind::Unattributed, saved.txid));
+    let entries = until("the feed has it", async || feed().await.filter(is_settled)).await.items;
     let entries = Vec::from_iter(entries.iter().map(|it| (it.txid, it.customer, it.paid)));
     assert_eq!(entries, [(saved.txid, Some(7), Some(rest))]);
 }
@@ -257,7 +283,7 @@ async fn a_sponsor_buys_watches_for_the_addresses_that_it_gave_out_before_a_rest
         .await;
 }
 
-/// Blocks record 32 free watches each, and 256 sightings, so at first most of these payments are known only to the node that gave them out.
+/// Blocks record 32 free watches each, so at first most of these payments are known only to the node that gave them out.
 #[tokio::test]
 async fn a_stream_calls_no_deposit_final_before_it_names_the_customer_although_the_node_that_knew_it_is_lost()
 {

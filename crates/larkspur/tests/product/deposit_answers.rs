@@ -23,7 +23,8 @@ use vault::Tier;
 use vault::testing::{Keyring, spend};
 
 use crate::deposits::{
-    address, alice, memo_to_the_baton, pay, reaches, until_copied, unwatched, with_basalt_paused,
+    address, alice, memo_to_the_baton, pay, reaches, released_with_basalt_paused, until_copied, unwatched,
+    with_basalt_paused,
 };
 use crate::http::answer;
 use crate::network::{NODES, Network, RECIPIENT, TIMEOUT, free_port, until};
@@ -91,8 +92,8 @@ async fn a_node_that_comes_back_with_an_empty_disk_does_not_take_back_a_saved_de
 
 /// Basalt shows it the payment that was forwarded. It can learn of the other only from its sighting.
 #[tokio::test]
-async fn nor_does_it_leave_out_one_output_of_a_transaction_because_it_knows_another() {
-    let mut network = Network::running().await;
+async fn a_wiped_node_leaves_out_no_sighted_output_of_a_transaction_because_it_knows_another() {
+    let mut network = Network::released().await.started().await;
     let node = network.client("producer-3");
     let forwarded = address(&node, network.key("wallet"), None).await;
     let too_cheap = address(&node, alice(), Some(Sats(1))).await;
@@ -156,7 +157,7 @@ async fn unknown_payments(network: &Network, count: usize) -> AnnounceDeposit {
 /// At any time, some of the account's payments are provisional. There are more than the test has the patience for.
 #[tokio::test]
 async fn a_stranger_that_keeps_announcing_an_accounts_dust_does_not_withhold_its_list() {
-    let network = with_basalt_paused().await;
+    let network = released_with_basalt_paused().await;
     let (node, dust) = (network.client("producer-3"), unknown_payments(&network, MAX_PAGE).await);
     let announcing = async {
         for vout in 1.. {
@@ -189,7 +190,7 @@ async fn a_stranger_that_keeps_announcing_an_accounts_dust_does_not_withhold_its
 
 #[tokio::test]
 async fn every_route_calls_a_payment_provisional_until_no_node_can_deny_it() {
-    let mut network = with_basalt_paused().await;
+    let mut network = released_with_basalt_paused().await;
     let (node, payment) = (network.client("producer-3"), unknown_payments(&network, 1).await);
     network.kill_between_seals(["device-3", "device-4"]).await;
 
@@ -359,22 +360,8 @@ async fn a_saved_deposit_stays_saved_after_a_recovery_since_the_account_keeps_th
 /// No node can get the stale block, so the wiped one lacks that deposit for good.
 #[tokio::test]
 async fn a_node_that_cannot_find_a_saved_deposit_refuses_to_list_those_of_that_account_alone() {
-    let mut network = Network::founded().await;
-    let url = no_stale_blocks::start(network.basalt()).await;
-    for node in NODES {
-        network.configure(node, |config| config.basalt.url = url.clone().into());
-        network.start(node);
-    }
-    for node in NODES {
-        network.until(node, "it is ready", |status| status.sync_state == SyncState::Ready).await;
-    }
-    let [alice, bob] = ["alice", "bob"].map(|name| SecretKey::from_seed(name.as_bytes()).key());
-    recover_from_a_lost_deposit(&network, alice).await;
-
-    network.kill("producer-3");
-    fs::remove_dir_all(network.path("producer-3")).unwrap();
-    network.start("producer-3");
-    let wiped = network.client("producer-3");
+    let (network, alice) = wiped_after_a_reorg_that_no_server_remembers(Network::released().await).await;
+    let (wiped, bob) = (network.client("producer-3"), SecretKey::from_seed(b"bob").key());
     let list = async |account| wiped.deposits_page(account, PageQuery::default()).await;
 
     assert_eq!(answer(async || list(bob).await).await.unwrap().items, []);
@@ -388,6 +375,37 @@ async fn a_node_that_cannot_find_a_saved_deposit_refuses_to_list_those_of_that_a
     let mut stream = answer(async || wiped.events_with_deposits(None, alice).await).await.unwrap();
     let Some(api::Event::Status(status)) = stream.next().await.unwrap() else { panic!("it has no status") };
     assert_ne!(status.sync_state, SyncState::Ready, "a stream that lacks her deposit says that it is ready");
+}
+
+#[tokio::test]
+async fn a_wiped_node_lists_a_saved_deposit_whose_blocks_no_server_has() {
+    let (network, alice) = wiped_after_a_reorg_that_no_server_remembers(Network::founded().await).await;
+    let wiped = network.client("producer-3");
+
+    let listed = answer(async || wiped.account_deposits(alice, 10).await).await.unwrap();
+    let feed = answer(async || wiped.deposit_feed(alice, api::FeedQuery::default()).await).await.unwrap();
+
+    let balance = saved_balance(&wiped, alice).await;
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| (it.is_final, it.amount))), [(true, Some(balance))]);
+    assert_eq!(Vec::from_iter(feed.items.iter().map(|it| (it.txid, it.amount))), [(listed[0].txid, balance)]);
+}
+
+async fn wiped_after_a_reorg_that_no_server_remembers(mut network: Network) -> (Network, primitives::Key) {
+    let url = no_stale_blocks::start(network.basalt()).await;
+    for node in NODES {
+        network.configure(node, |config| config.basalt.url = url.clone().into());
+        network.start(node);
+    }
+    for node in NODES {
+        network.until(node, "it is ready", |status| status.sync_state == SyncState::Ready).await;
+    }
+    let alice = alice();
+    recover_from_a_lost_deposit(&network, alice).await;
+
+    network.kill("producer-3");
+    fs::remove_dir_all(network.path("producer-3")).unwrap();
+    network.start("producer-3");
+    (network, alice)
 }
 
 #[tokio::test]
@@ -410,7 +428,15 @@ async fn a_saved_deposit_has_added_its_amount_to_the_balance_even_if_the_account
 
 #[tokio::test]
 async fn a_deposit_that_the_keys_of_its_old_set_have_taken_is_not_said_to_be_reclaimed_by_its_owner() {
-    let mut network = with_basalt_paused().await;
+    steal_a_deposit(with_basalt_paused().await, false).await;
+}
+
+#[tokio::test]
+async fn the_theft_of_a_payment_to_an_older_set_is_final_at_every_node() {
+    steal_a_deposit(released_with_basalt_paused().await, true).await;
+}
+
+async fn steal_a_deposit(mut network: Network, becomes_final: bool) {
     let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
     let query =
         api::DepositAddressQuery { epoch: Some(Epoch::ZERO), max_fee: Some(Sats(256)), customer: None };
@@ -431,14 +457,19 @@ async fn a_deposit_that_the_keys_of_its_old_set_have_taken_is_not_said_to_be_rec
     basalt.rpc::<Value>("sendrawtransaction", json!([serialize_hex(&theft), 0])).await.unwrap();
     basalt.mine(chain::BURIED_DEPTH).await.unwrap();
 
-    let is_spent =
-        |it: &Deposit| it.spent_by.is_some() && !it.provisional && it.confirmations >= chain::BURIED_DEPTH;
+    let is_spent = |it: &Deposit| {
+        it.spent_by.is_some() && it.provisional != becomes_final && it.confirmations >= chain::BURIED_DEPTH
+    };
     let Deposit { state, is_final, problem, .. } =
         until("it has read the theft", async || node.deposits(txid).await.ok()?.pop().filter(is_spent)).await;
     assert_eq!(
         (state, is_final, problem.map(|it| it.cause)),
-        (DepositState::Lost, true, Some(api::DepositCause::Stolen))
+        (DepositState::Lost, becomes_final, Some(api::DepositCause::Stolen))
     );
+
+    if !becomes_final {
+        return;
+    }
 
     // The first answers of a node with an empty disk say the same.
     network.kill("producer-3");

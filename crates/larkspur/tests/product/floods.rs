@@ -170,8 +170,8 @@ async fn a_lookup_of_more_deposits_than_its_client_can_afford_is_answered_and_th
         script_pubkey: until("it gives an address", give).await.script,
     };
     let txid = network.basalt().faucet(vec![dust; 2_200], None).await.unwrap();
-    let is_sealed = |all: &Vec<api::Deposit>| all.iter().all(|it| !it.provisional);
-    until("they are sighted", async || operator.deposits(txid).await.ok().filter(is_sealed)).await;
+    let are_mined = |all: &Vec<api::Deposit>| all.iter().all(|it| it.confirmations > 0);
+    until("they are mined", async || operator.deposits(txid).await.ok().filter(are_mined)).await;
 
     answer(async || stranger.withdrawals(api::PageQuery::starting_at(0)).await).await.unwrap();
     let is_ready = |it: &Result<_, _>| *it != Err(Some(api::ErrorCode::NotReady));

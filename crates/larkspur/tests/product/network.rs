@@ -91,11 +91,23 @@ pub(crate) struct Network {
 impl Network {
     /// A running network, with 10 BTC in the account of `wallet.key`.
     pub(crate) async fn running() -> Self {
-        let mut network = Self::founded().await;
-        NODES.into_iter().for_each(|node| network.start(node));
+        Self::founded().await.started().await
+    }
+
+    pub(crate) async fn started(mut self) -> Self {
+        NODES.into_iter().for_each(|node| self.start(node));
         for node in NODES {
-            network.until(node, "it is ready", |status| status.sync_state == SyncState::Ready).await;
+            self.until(node, "it is ready", |status| status.sync_state == SyncState::Ready).await;
         }
+        self
+    }
+
+    /// The files of a network as release 0.3.0 founded it, whose sets need sightings.
+    pub(crate) async fn released() -> Self {
+        let network = Self::founded().await;
+        let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+        let genesis = chain::Genesis { version: 5, extensions: Default::default(), ..genesis };
+        network.write("genesis.json", &serde_json::to_string(&genesis).unwrap());
         network
     }
 

@@ -53,6 +53,6 @@ impl Replica {
         confirmations: u32,
         tip: bitcoin::BlockHash,
     ) -> bool {
-        self.cx.custody.track(announcement, confirmations, tip)
+        self.cx.custody.track(&self.cx.chain, announcement, confirmations, tip)
     }
 }

@@ -1,6 +1,6 @@
 //! How current the node is. The [reads](super::reads) rest on this.
 
-use primitives::{Key, Now};
+use primitives::Now;
 
 use super::Replica;
 use crate::needs::{Proof, Scope};
@@ -83,15 +83,5 @@ impl Replica {
         let chain = &self.cx.chain;
         let by = |wall| chain.may_have_missed_an_office(chain.genesis().slot_at(wall));
         by(now.wall) || self.roll_calls.reckon_wall(now).is_none_or(by)
-    }
-
-    /// Whether it may say that `account` has no more deposits than it knows, apart from provisional ones.
-    pub fn may_list_deposits(&self, account: Key) -> bool {
-        self.cx.custody.deposits().has_judged_account(&self.cx.chain, account)
-    }
-
-    /// The same for the outputs of a transaction.
-    pub fn may_list_outputs(&self, txid: bitcoin::Txid) -> bool {
-        self.cx.custody.deposits().has_judged_transaction(&self.cx.chain, txid)
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use api::{
-    AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositState, ErrorCode, MAX_PAGE, Page,
-    PageQuery,
+    AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositState, DepositsQuery, ErrorCode,
+    MAX_PAGE, Page,
 };
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
@@ -62,16 +62,16 @@ pub(super) async fn refuse_memo() -> HttpError {
     )
 }
 
-/// An account's mined deposits, newest first, as far as this node has recorded them.
-#[utoipa::path(get, path = "/accounts/{key}/deposits", tag = "deposits", params(("key" = String, Path), PageQuery), responses((status = OK, body = Page<Deposit>)))]
+/// The deposits of an account, or of one of its customers or addresses, newest first: all that are saved, and the others that this node has seen mined.
+#[utoipa::path(get, path = "/accounts/{key}/deposits", tag = "deposits", params(("key" = String, Path), DepositsQuery), responses((status = OK, body = Page<Deposit>)))]
 pub(super) async fn account_deposits(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
     Path(Bech32Key(account)): Path<Bech32Key>,
-    Query(query): Query<PageQuery>,
+    Query(query): Query<DepositsQuery>,
 ) -> Result<Json<Page<Deposit>>> {
     quota.spend_on(query.length())?;
-    let page = app.read_deposits(move |view| view.deposits_of(account)?.of_account(account, query)).await?;
+    let page = app.read_deposits(move |view| view.deposits_of(account)?.of_account(account, &query)).await?;
     let items = with_pending_reclaims(&app, &quota, page.items).await?;
     Ok(Json(Page { items, next: page.next }))
 }
@@ -87,7 +87,7 @@ pub(super) async fn deposits(
     if deposits.is_empty() {
         // A sighting may have been judged since, and that may be why the node no longer doubts.
         let found = app.read_deposits(move |view| {
-            let mined = view.deposits()?.mined(txid)?;
+            let mined = view.deposits().mined(txid)?;
             if mined.is_empty() { Err(view.no_deposit(txid)) } else { Ok(mined) }
         });
         deposits = found.await?;
@@ -97,8 +97,8 @@ pub(super) async fn deposits(
 
 /// Announce a payment to a deposit address, so that this node has it forwarded.
 ///
-/// It is needed only if no node watches the address. The payment may be mined or in the mempool. Its entry is provisional until a sighting of it
-/// is sealed. If it has been forwarded and its entry lacks the address, the node looks for it on Basalt, and fills that in later.
+/// It is needed only if no node watches the address. The payment may be mined or in the mempool. Its entry is provisional until its credit
+/// is sealed. If a set from before version 3 of the rules has forwarded it, and its entry lacks the address, the node looks for it on Basalt.
 #[utoipa::path(post, path = "/deposits", tag = "deposits", request_body = AnnounceDeposit, responses((status = OK, body = Vec<Deposit>)))]
 pub(super) async fn announce(
     State(app): State<App>,
@@ -150,7 +150,7 @@ async fn trace_forwarded(app: &App, asked: AnnounceDeposit) -> Result<bool> {
     let is_meant =
         |it: &&Deposit| it.account == Some(asked.account) && asked.vout.is_none_or(|vout| vout == it.vout);
     let lacks_address = |it: &&Deposit| it.epoch.is_none() && it.amount.is_some() && it.spent_by.is_some();
-    let known = app.read_deposits(move |view| view.deposits()?.mined(asked.txid)).await?;
+    let known = app.read_deposits(move |view| view.deposits().mined(asked.txid)).await?;
     let outpoints =
         known.iter().filter(is_meant).filter(lacks_address).map(|it| OutPoint::new(it.txid, it.vout));
     // More are a burst whose sightings are on their way, or else their owner can name each.
@@ -247,14 +247,14 @@ async fn find(app: &App, quota: &ClientQuota, txid: Txid) -> Result<Vec<Deposit>
     let payer = quota.clone();
     let charge = move |found: &Vec<Deposit>| payer.owe_for(found.len());
     let charge_again = charge.clone();
-    let mined = app.read_deposits(move |view| view.deposits()?.mined(txid).inspect(charge)).await?;
+    let mined = app.read_deposits(move |view| view.deposits().mined(txid).inspect(charge)).await?;
     if !mined.is_empty() {
         return Ok(mined);
     }
     quota.owe_for(LOOKUP_COST);
     let (pending, tip) = app.node.basalt.in_mempool(txid).await?;
     let found = app.read(BOTH_CHAINS, move |view| {
-        let reader = view.deposits()?;
+        let reader = view.deposits();
         let found = match (reader.mined(txid)?, pending) {
             (mined, _) if !mined.is_empty() => Ok(mined),
             (_, Some(tx)) => reader.unconfirmed(&tx),

@@ -5,6 +5,7 @@ use bitcoin::TapNodeHash;
 use bitcoin::hashes::Hash;
 use books::coins::Address;
 use chain::Watch;
+use deposits::watchlist::Watched;
 use primitives::Key;
 use vault::{CUSTOMER_FEE_LIMIT, DepositAddresses, Vault};
 
@@ -46,9 +47,13 @@ impl View<'_> {
 
     /// `address` is `None` if it is not Taproot.
     pub(crate) fn watch_of(&self, address: Option<Address>) -> Result<Watch> {
+        self.watched(address).map(|it| Watch::of(it.epoch, it.terms()))
+    }
+
+    pub(super) fn watched(&self, address: Option<Address>) -> Result<Watched> {
         let deposits = self.custody.deposits();
         match address.and_then(|address| deposits.watched(address)) {
-            Some(it) => Ok(Watch::of(it.epoch, it.terms())),
+            Some(it) => Ok(it),
             None if address.is_none() || deposits.has_read_watches(self.chain) => {
                 Err(HttpError::new(ErrorCode::NotFound, "this node watches no such deposit address"))
             }

@@ -1,19 +1,18 @@
 //! Where each deposit is, and what its owner should do if it is stuck.
 
-use std::collections::BTreeSet;
-
 use api::{
-    Deposit, DepositCause, DepositProblem, DepositState as State, ErrorCode, MAX_PAGE, Page, PageQuery,
+    Deposit, DepositCause, DepositProblem, DepositState as State, DepositsQuery, ErrorCode, MAX_PAGE, Page,
 };
 use bitcoin::{BlockHash, Txid};
 use books::basalt::BasaltTx;
 use chain::{BURIED_DEPTH, Credit};
 use deposits::records::Uncredited;
-use deposits::status::deposits::{DepositState, DepositStatus};
-use deposits::undone::UndoneDeposits;
+use deposits::status::deposits::{DepositState, DepositStatus, Reader};
+use deposits::status::deposits_list::Payee;
+use deposits::status::doubt::Doubt;
 use policy::tx::forward::ForwardFees;
 use policy::view::pool::AGED_AFTER_BLOCKS;
-use primitives::{BasaltHeight, Bech32Key, Key, Sats};
+use primitives::{BasaltHeight, Bech32Key, Height, Key, Sats};
 
 use super::View;
 use super::deposit_delay::{DepositDelays, immature};
@@ -29,54 +28,52 @@ const NO_REFUND: &str = "It has gone to the vault's reserve, and cannot be refun
 /// What the answers about many deposits have in common.
 pub(crate) struct Deposits<'a> {
     view: &'a View<'a>,
+    /// Whether both chains have the same log of credits. Only then does a credit's number show that it is recorded.
+    backs_credits: bool,
     fees: Option<ForwardFees>,
     delays: DepositDelays,
 }
 
+impl From<Doubt> for HttpError {
+    fn from(Doubt { message, what_to_do }: Doubt) -> Self {
+        match what_to_do {
+            Some(what_to_do) => Self::advise(ErrorCode::NotReady, message, what_to_do),
+            None => Self::new(ErrorCode::NotReady, message),
+        }
+    }
+}
+
 impl View<'_> {
-    /// A credit's number shows that it is recorded only while both chains have the same log of credits.
-    pub(crate) fn deposits(&self) -> Result<Deposits<'_>> {
-        if !self.custody.basalt().backs_credits(self.chain) {
-            let message = "this node has not seen all of Larkspur's credits on Basalt, or a rewind of them awaits its seal";
-            return Err(HttpError::new(ErrorCode::NotReady, message));
-        }
-        if !self.custody.deposits().has_read_reclaims()
-            || self.custody.deposits().undone() == UndoneDeposits::Reading
-        {
-            return Err(HttpError::new(
-                ErrorCode::NotReady,
-                "this node is still reading reclaimed or undone deposits from Basalt",
-            ));
-        }
-        Ok(Deposits {
+    pub(crate) fn deposits(&self) -> Deposits<'_> {
+        Deposits {
             view: self,
+            backs_credits: self.custody.basalt().backs_credits(self.chain),
             fees: self.custody.basalt().forward_fees(self.chain),
             delays: DepositDelays::new(self),
-        })
+        }
     }
 
     /// The same for an answer that would leave out any deposit of `account` which this node does not know.
     pub(crate) fn deposits_of(&self, account: Key) -> Result<Deposits<'_>> {
-        let deposits = self.deposits()?;
-        if !self.replica.may_list_deposits(account) {
-            return Err(lacks_payments());
-        }
-        deposits.check_account(account).map(|()| deposits)
+        self.deposit_reader()?.check_account(account, Height::ZERO)?;
+        Ok(self.deposits())
     }
 
     /// The answer for a transaction in which this node knows no deposit. It is a refusal if the node may have missed a saved one.
     pub(crate) fn no_deposit(&self, txid: Txid) -> HttpError {
-        if self.custody.deposits().undone() != UndoneDeposits::Known {
-            return lacks_undone_deposits();
-        }
-        if !self.replica.may_list_outputs(txid) {
-            return lacks_payments();
+        if let Err(refusal) = self.deposits().describe_all(txid, &[]) {
+            return refusal;
         }
         HttpError::advise(
             ErrorCode::NotFound,
-            "neither the two chains nor this node know a deposit in that transaction, but a payment to an address that nobody watches must first be announced",
+            "that transaction has no saved deposit, and this node has seen no other in it, but a payment to an address that it does not watch must first be announced",
             "If it pays a deposit address, announce it with `larkspur wallet announce` or POST /v1/deposits.",
         )
+    }
+
+    pub(super) fn deposit_reader(&self) -> Result<Reader<'_>> {
+        let reader = self.custody.deposits().reader(self.chain);
+        reader.ok_or_else(|| HttpError::new(ErrorCode::NotReady, "this node is reading Basalt anew"))
     }
 
     pub(crate) fn basalt_block(&self) -> Option<BlockHash> {
@@ -85,39 +82,49 @@ impl View<'_> {
 }
 
 impl Deposits<'_> {
-    /// All of a transaction's deposits, or none. Basalt shows some to every node, but only their sightings show the rest.
+    /// All of a transaction's mined or saved deposits. If it gives none, only [`View::no_deposit`] may say that there are none.
     pub(crate) fn mined(&self, txid: Txid) -> Result<Vec<Deposit>> {
         let known = self.view.custody.deposits().of_transaction(self.view.chain, txid);
-        if !known.is_empty() && !self.view.replica.may_list_outputs(txid) {
-            return Err(lacks_payments());
-        }
-        self.describe_all(&known)
+        if known.is_empty() { Ok(Vec::new()) } else { self.describe_all(txid, &known) }
     }
 
     pub(crate) fn unconfirmed(&self, tx: &BasaltTx) -> Result<Vec<Deposit>> {
-        self.describe_all(&self.view.custody.deposits().unconfirmed(self.view.chain, tx))
+        let known = self.view.custody.deposits().unconfirmed(self.view.chain, tx);
+        if known.is_empty() { Ok(Vec::new()) } else { self.describe_all(tx.txid, &known) }
     }
 
-    fn describe_all(&self, deposits: &[DepositStatus]) -> Result<Vec<Deposit>> {
-        let unsure = deposits.iter().filter(|it| !matches!(it.state, DepositState::Kept { .. }));
-        BTreeSet::from_iter(unsure.filter_map(|it| it.account))
-            .into_iter()
-            .try_for_each(|it| self.check_account(it))?;
-        check_sure(deposits)?;
+    fn describe_all(&self, txid: Txid, deposits: &[DepositStatus]) -> Result<Vec<Deposit>> {
+        self.view.deposit_reader()?.check_transaction(txid, deposits)?;
         Ok(deposits.iter().map(|it| self.describe(it)).collect())
     }
 
-    /// A payment that was saved stays so, although Basalt may show it as waiting, or as forwarded for another amount.
-    fn check_account(&self, account: Key) -> Result<()> {
-        if self.view.custody.deposits().lacks_one_of(account) { Err(lacks_undone_deposits()) } else { Ok(()) }
+    /// The mined and the saved ones, newest first.
+    pub(crate) fn of_account(&self, account: Key, query: &DepositsQuery) -> Result<Page<Deposit>> {
+        let (items, next) =
+            self.view.deposit_reader()?.list(self.payee(account, query)?, query.from, query.length());
+        self.view.deposit_reader()?.check_entries(&items)?;
+        Ok(Page { items, next }.map(|it| self.describe(&it)))
     }
 
-    /// The mined ones, newest first.
-    pub(crate) fn of_account(&self, account: Key, query: PageQuery) -> Result<Page<Deposit>> {
-        let (deposits, chain) = (self.view.custody.deposits(), self.view.chain);
-        let (items, next) = deposits.of_account(chain, account, query.from, query.length());
-        check_sure(&items)?;
-        Ok(Page { items, next }.map(|it| self.describe(&it)))
+    fn payee(&self, account: Key, query: &DepositsQuery) -> Result<Payee> {
+        let address = match (query.customer, &query.address) {
+            (None, None) => return Ok(Payee::Account(account)),
+            (Some(customer), None) => return Ok(Payee::Customer(account, customer)),
+            (None, Some(address)) => books::coins::Address::of(&api::script_of(address)?),
+            (Some(_), Some(_)) => {
+                return Err(HttpError::new(
+                    ErrorCode::Malformed,
+                    "give `customer` or `address`, but not both",
+                ));
+            }
+        };
+        let watched = self.view.watched(address)?;
+        if watched.account != account {
+            let message =
+                format!("that is a deposit address of another account, {}", Bech32Key(watched.account));
+            return Err(HttpError::new(ErrorCode::NotFound, message));
+        }
+        Ok(Payee::Address(watched))
     }
 
     /// The next part of what an event stream must look at.
@@ -138,7 +145,7 @@ impl Deposits<'_> {
                 None,
             ),
         };
-        check_sure(&found)?;
+        self.view.deposit_reader()?.check_entries(&found)?;
         let tip = self.view.basalt_height().unwrap_or_default();
         Ok(Answer {
             deposits: found.iter().map(|it| (it.changed_at, self.describe(it))).collect(),
@@ -153,7 +160,9 @@ impl Deposits<'_> {
         let (confirmations, problem) =
             (self.confirmations(since), self.problem(status).or_else(|| self.advance(status, state)));
         let (amount, spent_by, reclaim_from) = match status.state {
-            DepositState::Arrived { output, amount, .. } | DepositState::Kept { output, amount, .. } => {
+            DepositState::Arrived { output, amount, .. }
+            | DepositState::Saved { output, amount, .. }
+            | DepositState::Kept { output, amount, .. } => {
                 (Some(amount), (output != status.outpoint).then_some(output.txid), None)
             }
             DepositState::AwaitingForward { reclaim_from } | DepositState::NotForwarded { reclaim_from } => {
@@ -214,15 +223,17 @@ impl Deposits<'_> {
             DepositState::NotForwarded { .. } => (State::NotForwarded, status.mined_at),
             DepositState::Reclaimed { height, .. } => (State::Reclaimed, Some(*height)),
             DepositState::Stolen { height, .. } => (State::Lost, Some(*height)),
-            DepositState::Kept { height, .. } => (State::Saved, *height),
+            DepositState::Saved { height, .. } | DepositState::Kept { height, .. } => (State::Saved, *height),
             DepositState::Uncredited(_) => (State::Lost, status.mined_at),
             DepositState::Arrived { credit: None, .. } => (State::Confirming, None),
             DepositState::Arrived { credit: Some(credit), .. } => {
-                let has = |last: Option<&Credit>| last.is_some_and(|last| credit.number <= last.number);
+                let has = |last: Option<&Credit>| {
+                    self.backs_credits && last.is_some_and(|last| credit.number <= last.number)
+                };
                 let state =
                     match (has(self.view.chain.last_sealed_credit()), has(self.view.chain.last_credit())) {
-                        (true, _) => State::Saved,
-                        (false, true) => State::Credited,
+                        (true, _) if status.is_released => State::Saved,
+                        (true, _) | (false, true) => State::Credited,
                         (false, false) => State::Confirming,
                     };
                 (state, Some(credit.basalt_height))
@@ -301,7 +312,10 @@ impl Deposits<'_> {
                 format!("the keys of its address's signers have taken it, in transaction {by}"),
                 "It cannot be refunded. Pay that address no more, and tell the network's operators.",
             )),
-            DepositState::Arrived { .. } | DepositState::Kept { .. } | DepositState::Reclaimed { .. } => None,
+            DepositState::Arrived { .. }
+            | DepositState::Saved { .. }
+            | DepositState::Kept { .. }
+            | DepositState::Reclaimed { .. } => None,
         }
     }
 
@@ -320,36 +334,6 @@ impl Deposits<'_> {
             "Count only `amount` less `repaid` as new money, once the deposit is saved.",
         ))
     }
-}
-
-fn check_sure(deposits: &[DepositStatus]) -> Result<()> {
-    match deposits.iter().find(|it| it.is_unsure).map(|it| &it.state) {
-        None => Ok(()),
-        Some(deposits::status::deposits::DepositState::Arrived { .. }) => Err(HttpError::new(
-            ErrorCode::NotReady,
-            "since its upgrade this node is reading Basalt again, to learn what became of a deposit",
-        )),
-        Some(DepositState::AwaitingForward { .. } | DepositState::NotForwarded { .. }) => {
-            Err(HttpError::new(
-                ErrorCode::NotReady,
-                "a payment has left its deposit address, and this node is looking for the transaction that spent it",
-            ))
-        }
-        Some(_) => Err(lacks_undone_deposits()),
-    }
-}
-
-fn lacks_payments() -> HttpError {
-    let message = "this node has yet to check some sealed sightings of payments against Basalt";
-    HttpError::new(ErrorCode::NotReady, message)
-}
-
-fn lacks_undone_deposits() -> HttpError {
-    HttpError::advise(
-        ErrorCode::NotReady,
-        "this node cannot tell, because a deep reorg has removed saved deposits, and neither its Basalt server nor a peer has sent their transactions",
-        "Try again, or ask a node that has kept its disk since that reorg, or whose Basalt server has. Balances are right at every node.",
-    )
 }
 
 fn cannot_pay(

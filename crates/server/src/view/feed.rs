@@ -9,8 +9,7 @@ use crate::error::{HttpError, Result};
 
 impl View<'_> {
     pub(crate) fn feed(&self, account: Key, query: FeedQuery) -> Result<FeedPage> {
-        // Until this node has judged the account's sightings, it would pass over entries that other nodes list.
-        let deposits = self.deposits_of(account)?;
+        let (deposits, reader) = (self.deposits(), self.deposit_reader()?);
         let FeedCursor { height, record, share } = query.cursor.unwrap_or_default();
         // It would pass over entries that are yet to come.
         if height > self.chain.sealed().height.next() {
@@ -19,17 +18,16 @@ impl View<'_> {
                 "that cursor lies beyond the sealed blocks of this network",
             ));
         }
+        reader.check_account(account, height)?;
         let limit = query.length();
-        let part =
-            self.custody.deposits().feed(self.chain, account, FeedPlace { height, record, share }, limit);
+        let part = reader.feed(account, FeedPlace { height, record, share }, limit);
         // A client that is told of `more` asks again at once.
         if part.is_waiting && part.items.is_empty() {
             let message =
                 "this node has yet to read the next sealed blocks, or to find a payment that they name";
             return Err(HttpError::new(ErrorCode::NotReady, message));
         }
-        let (pending, pending_next) =
-            self.custody.deposits().pending(self.chain, account, query.pending_from, limit);
+        let (pending, pending_next) = reader.pending(account, query.pending_from, limit);
         Ok(FeedPage {
             items: part.items.into_iter().map(entry).collect(),
             cursor: cursor(part.next),

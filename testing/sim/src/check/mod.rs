@@ -6,13 +6,13 @@
 
 mod books;
 mod elections;
+mod feeds;
 mod fees;
 mod forwards;
 mod freshness;
 mod payments;
 mod prices;
 mod records;
-mod sightings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,10 +63,12 @@ pub enum Violation {
     PaidUnsaved(Txid),
     #[error("deposit {0} was not credited once, or not in full")]
     WrongCredit(OutPoint),
-    #[error("{0} denies or misreports payment {1}, whose sighting is sealed")]
+    #[error("{0} denies or misreports payment {1}, whose credit or sighting is sealed")]
     DeniedPayment(HostId, OutPoint),
     #[error("the feed of {0:?} lists {1} unlike another node's, untruly, or twice")]
     WrongFeed(HostId, OutPoint),
+    #[error("{0} gives no feed although no set is older than version 3: {1}")]
+    NeedlessDoubt(HostId, &'static str),
     #[error("forward {0} {1}")]
     WrongForward(Txid, &'static str),
     #[error("the block at {0} has a price that no payout posted")]
@@ -108,6 +110,7 @@ pub struct Checker {
     /// The addresses that were called safe to forget, each with the number of transactions that had been signed by then.
     forgotten: BTreeMap<Epoch, usize>,
     history: freshness::History,
+    pub(crate) feeds: feeds::Feeds,
     accomplice: Option<Accomplice>,
     /// The keys that have been hostile at some time.
     compromised: BTreeSet<Key>,
@@ -292,8 +295,6 @@ impl Checker {
     /// against the earlier ones, and [`work_left`](Self::work_left) waits for old addresses to empty while new elections go on.
     pub fn audit(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         self.check_payments(cluster.signed(), cluster, users)?;
-        sightings::check(cluster, users)?;
-        sightings::check_feeds(cluster, users)?;
         self.check_sweeps(cluster.signed(), cluster, users)?;
         self.check_forwards(cluster.signed(), users)?;
         self.check_forgotten(cluster)?;

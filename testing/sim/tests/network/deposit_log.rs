@@ -16,6 +16,22 @@ use crate::{run_until, seconds};
 
 const DUST: Sats = Sats(1_000);
 
+/// Whether a node has judged the sealed sightings of an account or a transaction.
+trait MayList {
+    fn may_list_deposits(&self, account: Key) -> bool;
+    fn may_list_outputs(&self, txid: Txid) -> bool;
+}
+
+impl MayList for replica::Replica {
+    fn may_list_deposits(&self, account: Key) -> bool {
+        self.custody().deposits().has_judged_account(self.chain(), account)
+    }
+
+    fn may_list_outputs(&self, txid: Txid) -> bool {
+        self.custody().deposits().has_judged_transaction(self.chain(), txid)
+    }
+}
+
 fn owner() -> Key {
     chain::testing::account(1).key()
 }

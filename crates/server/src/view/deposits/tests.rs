@@ -20,7 +20,8 @@ fn saved_deposit(is_provisional: bool) -> Deposit {
     let record = Storage::in_stores(store.clone(), MemoryStore::shared());
     let replica = Replica::open(config, store, record, Network::LATE).unwrap();
     let view = View::new(&replica, Network::LATE);
-    let deposits = Deposits { view: &view, fees: None, delays: DepositDelays::new(&view) };
+    let deposits =
+        Deposits { view: &view, backs_credits: true, fees: None, delays: DepositDelays::new(&view) };
 
     deposits.describe(&DepositStatus {
         outpoint: OutPoint::null(),
@@ -33,6 +34,7 @@ fn saved_deposit(is_provisional: bool) -> Deposit {
         reclaimed_from: None,
         sighted_in: None,
         is_provisional,
+        is_released: true,
         is_unsure: false,
         state: DepositState::Kept { output: OutPoint::null(), amount: Sats(1), height: None },
     })

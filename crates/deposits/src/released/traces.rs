@@ -17,10 +17,9 @@ use store::SharedStore;
 
 use super::evidence::pays;
 use super::guesses::{self, Guess, GuessId};
-use super::records::{Payment, Records, Source};
-use super::sets::Sets;
 use super::signed;
-use super::tracker::Tracker;
+use crate::records::{Payment, Records, Source};
+use crate::tracker::Tracker;
 
 /// Votes wait while addresses are derived, and this many take about 20 ms.
 const CHECKS_PER_STEP: usize = 512;
@@ -58,7 +57,7 @@ pub struct Traces {
 }
 
 impl Traces {
-    pub(super) fn new(store: SharedStore) -> Self {
+    pub(crate) fn new(store: SharedStore) -> Self {
         Self { store, asked: RefCell::default(), open: BTreeMap::new(), tip: None }
     }
 
@@ -75,7 +74,7 @@ impl Traces {
     }
 
     /// Has these checked against the undone transactions that they name.
-    pub(super) fn add_hearsay(&mut self, sightings: &[Sighting], tracker: &Tracker) {
+    pub(crate) fn add_hearsay(&mut self, sightings: &[Sighting], tracker: &Tracker) {
         for of_transaction in sightings.chunk_by(|a, b| a.outpoint.txid == b.outpoint.txid) {
             let Some(tx) = tracker.undone.transaction(of_transaction[0].outpoint.txid) else { continue };
             for sighting in of_transaction.iter().take(MAX_POOLED.saturating_sub(self.open.len())) {
@@ -121,12 +120,7 @@ impl Traces {
     }
 
     /// Does a bounded part of the work, and returns the height of the block that it must [search](Self::search) next.
-    pub(super) fn step(
-        &mut self,
-        books: &Books,
-        tracker: &mut Tracker,
-        sets: &mut Sets,
-    ) -> Option<BasaltHeight> {
+    pub(crate) fn step(&mut self, books: &Books, tracker: &mut Tracker) -> Option<BasaltHeight> {
         if self.tip.replace(books.block()) != Some(books.block()) {
             self.open.retain(|_, trace| match trace.progress {
                 Progress::Searching { forward, .. } => tracker.records.is_on_best_chain(books, forward),
@@ -141,7 +135,7 @@ impl Traces {
             let is_over = match trace.progress {
                 _ if tracker.payment(books, outpoint).is_some() => true,
                 Progress::Searching { next, .. } => tracker.records.source_at(books, next).is_none(),
-                Progress::Found { .. } => trace.check(outpoint, books, tracker, sets, &mut checks).is_some(),
+                Progress::Found { .. } => trace.check(outpoint, books, tracker, &mut checks).is_some(),
             };
             if is_over {
                 trace.guesses.iter().for_each(|it| guesses::remove(&*self.store, it));
@@ -201,7 +195,7 @@ impl Traces {
     }
 
     /// Takes a block of the best chain.
-    pub(super) fn search(&mut self, block: &BasaltBlock, source: Source, records: &Records) {
+    pub(crate) fn search(&mut self, block: &BasaltBlock, source: Source, records: &Records) {
         for tx in &block.transactions {
             let outputs = OutPoint::new(tx.txid, 0)..=OutPoint::new(tx.txid, u32::MAX);
             for (outpoint, trace) in self.open.range_mut(outputs) {
@@ -227,7 +221,6 @@ impl Trace {
         outpoint: OutPoint,
         books: &Books,
         tracker: &mut Tracker,
-        sets: &mut Sets,
         checks: &mut usize,
     ) -> Option<()> {
         let Progress::Found { output, mined } = &self.progress else { return None };
@@ -242,7 +235,7 @@ impl Trace {
             let Some(said) = claim.map(|it| it.sighting).or(lead) else {
                 return Some(());
             };
-            let set = sets.get(said.epoch)?;
+            let set = tracker.sets.get(said.epoch)?;
             if output.as_ref().is_some_and(|output| pays(output, &said, &set)) {
                 let mined = mined.unwrap_or(Source { height: said.height, block: BlockHash::all_zeros() });
                 tracker.track(books, Payment { announcement: Announcement::from(&said), mined, spent: None });

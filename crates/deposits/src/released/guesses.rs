@@ -9,7 +9,7 @@ use store::{Store, Table};
 
 const GUESSES: Table<GuessId, Guess> = Table::new("deposits/guesses");
 
-pub(super) type GuessId = [u8; 32];
+pub(crate) type GuessId = [u8; 32];
 
 /// The addresses that one announcement can mean.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -23,12 +23,12 @@ pub struct Guess {
 }
 
 impl Guess {
-    pub(super) fn id(&self) -> GuessId {
+    pub(crate) fn id(&self) -> GuessId {
         Digest::of("guess", self).0
     }
 
     /// Their amounts are zero.
-    pub(super) fn announcements(&self) -> impl Iterator<Item = Announcement> {
+    pub(crate) fn announcements(&self) -> impl Iterator<Item = Announcement> {
         let (outpoint, account, amount) = (self.outpoint, self.account, Sats::ZERO);
         self.epochs.iter().flat_map(move |&epoch| {
             self.terms.iter().map(move |&(max_fee, customer)| Announcement {
@@ -39,14 +39,14 @@ impl Guess {
     }
 }
 
-pub(super) fn add(store: &dyn Store, guess: &Guess) {
+pub(crate) fn add(store: &dyn Store, guess: &Guess) {
     GUESSES.put(store, &guess.id(), guess);
 }
 
-pub(super) fn all(store: &dyn Store) -> impl Iterator<Item = Guess> {
+pub(crate) fn all(store: &dyn Store) -> impl Iterator<Item = Guess> {
     GUESSES.under(store, ())
 }
 
-pub(super) fn remove(store: &dyn Store, id: &GuessId) {
+pub(crate) fn remove(store: &dyn Store, id: &GuessId) {
     GUESSES.remove(store, id);
 }

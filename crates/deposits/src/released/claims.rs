@@ -9,7 +9,7 @@ use chain::Sighting;
 use primitives::{BasaltHeight, Height};
 use store::{Store, Table};
 
-use super::records::{OutputKey, output_key};
+use crate::records::{OutputKey, output_key};
 
 /// By content, and then by block. False ones stay until a trace refutes them.
 const CLAIMS: Table<(Content, Height), Claim> = Table::new("deposits/claims");
@@ -29,14 +29,14 @@ pub(crate) struct Claim {
 }
 
 /// Those of the blocks that the [feed](super::feed) has read.
-pub(crate) struct Claims<'a>(pub(super) &'a dyn Store);
+pub(crate) struct Claims<'a>(pub(crate) &'a dyn Store);
 
 impl<'a> Claims<'a> {
-    pub(super) fn add(&self, claim: Claim) {
+    pub(crate) fn add(&self, claim: Claim) {
         CLAIMS.put(self.0, &(content(&claim.sighting), claim.block), &claim);
     }
 
-    pub(super) fn remove(&self, claim: &Claim) {
+    pub(crate) fn remove(&self, claim: &Claim) {
         CLAIMS.remove(self.0, &(content(&claim.sighting), claim.block));
     }
 

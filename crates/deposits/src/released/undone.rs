@@ -15,7 +15,7 @@ use chain::{Chain, Credit};
 use primitives::{BasaltHeight, BlockId, Key, Millis, Timer};
 use store::{SharedStore, Table};
 
-use super::records::{Records, Source};
+use crate::records::{Records, Source};
 use crate::timeouts;
 
 /// By txid, without their witnesses.
@@ -70,7 +70,7 @@ pub struct Undone {
 }
 
 impl Undone {
-    pub(super) fn open(store: SharedStore) -> Self {
+    pub(crate) fn open(store: SharedStore) -> Self {
         let (sealed, recorded, payers, new_payers, searches, asked) = Default::default();
         Self { store, sealed, recorded, payers, new_payers, searches, asked }
     }
@@ -81,7 +81,7 @@ impl Undone {
         }
         let mut all = BTreeMap::<_, (Source, Wanted)>::new();
         let mut last: Option<(Txid, BasaltTx)> = None;
-        for credit in chain.all_undone_credits() {
+        for credit in chain.all_undone_credits().filter(|it| it.payment.is_none()) {
             let (_, wanted) =
                 all.entry(credit.basalt_block).or_insert((block_of(&credit), Wanted::default()));
             let txid = credit.deposit.txid;
@@ -130,12 +130,12 @@ impl Undone {
         deserialize(&TRANSACTIONS.get(&*self.store, &txid.to_byte_array())?).ok()
     }
 
-    pub(super) fn has_payer(&self, txid: Txid) -> bool {
+    pub(crate) fn has_payer(&self, txid: Txid) -> bool {
         self.payers.contains(&txid)
     }
 
     /// Each stored payer comes once after every start.
-    pub(super) fn take_new_payers(&mut self) -> Vec<Txid> {
+    pub(crate) fn take_new_payers(&mut self) -> Vec<Txid> {
         std::mem::take(&mut self.new_payers)
     }
 

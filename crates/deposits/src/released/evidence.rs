@@ -7,24 +7,24 @@ use books::basalt::BasaltBlock;
 use chain::{Sighted, Sighting};
 use vault::DepositAddresses;
 
-use super::records::{Payment, Source, Spending};
+use crate::records::{Payment, Source, Spending};
 
 /// What a true sighting shows.
-pub(super) enum Fact {
+pub(crate) enum Fact {
     Paid(Payment),
     /// It does not show whose the output was.
     Spent(Spending),
 }
 
 /// What one block did to the outputs of some sightings.
-pub(super) struct Evidence<'a> {
+pub(crate) struct Evidence<'a> {
     source: Source,
     outputs: BTreeMap<Txid, &'a [TxOut]>,
     spenders: BTreeMap<OutPoint, Txid>,
 }
 
 impl<'a> Evidence<'a> {
-    pub(super) fn gather(
+    pub(crate) fn gather(
         block: &'a BasaltBlock,
         source: Source,
         about: impl Iterator<Item = OutPoint>,
@@ -40,7 +40,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// `set` has the addresses of the sighting's epoch.
-    pub(super) fn judge(&self, sighting: &Sighting, set: &DepositAddresses) -> Option<Fact> {
+    pub(crate) fn judge(&self, sighting: &Sighting, set: &DepositAddresses) -> Option<Fact> {
         let (outpoint, mined) = (sighting.outpoint, self.source);
         if sighting.event == Sighted::Spent {
             return Some(Fact::Spent(Spending { by: *self.spenders.get(&outpoint)?, mined }));
@@ -58,6 +58,6 @@ impl<'a> Evidence<'a> {
 ///
 /// The script commits to the account, the limit and the customer number. Without this check, a miner could show a stranger's payment
 /// under its own number at an exchange, and be credited there.
-pub(super) fn pays(output: &TxOut, sighting: &Sighting, set: &DepositAddresses) -> bool {
+pub(crate) fn pays(output: &TxOut, sighting: &Sighting, set: &DepositAddresses) -> bool {
     output.value.to_sat() == sighting.amount.0 && output.script_pubkey == set.script_of(sighting.terms())
 }

@@ -1,38 +1,24 @@
-//! Which of an account's deposits share each credit, and which have no sealed credit yet.
+//! Which of an account's deposits share each credit.
 
 use std::collections::BTreeMap;
 
-use bitcoin::hashes::Hash;
-use bitcoin::{OutPoint, Txid};
+use bitcoin::OutPoint;
 use primitives::{Height, Key, Sats};
 use store::{Store, Table, TableKey};
+
+use crate::pending::{self, Output, Part, key_of, output_at_end};
 
 /// The deposits in each output to the vault, by what the account's earlier ones bring to it. That is the order of a forward's inputs.
 const SHARES: Table<(Part, (u64, Output)), ()> = Table::new("deposits/shares");
 /// The block that first credited an account for an output to the vault. After a deep reorg, another may do it again.
 const CREDITED_IN: Table<Part, Height> = Table::new("deposits/credited-in");
-/// On any branch of Basalt. A deposit that is reclaimed or stolen keeps its row, since a reorg can undo that.
-const UNCREDITED: Table<Part, ()> = Table::new("deposits/uncredited");
-
-type Output = ([u8; 32], [u8; 4]);
-/// An account's part of an output.
-type Part = ([u8; 32], Output);
-
-fn key_of(OutPoint { txid, vout }: OutPoint) -> Output {
-    (txid.to_byte_array(), vout.to_be_bytes())
-}
-
-fn output_at_end((key, _): (Vec<u8>, Vec<u8>)) -> Option<OutPoint> {
-    let (rest, vout) = key.split_last_chunk()?;
-    Some(OutPoint::new(Txid::from_byte_array(*rest.last_chunk()?), u32::from_be_bytes(*vout)))
-}
 
 /// A node that catches up reads this many deposits in far more blocks than lie between each and its credit.
 const MOST_RECENT: usize = 32_768;
 
 /// A copy of the shares of the outputs that were read last. On disk, each credit would have to search every segment for them.
 #[derive(Default)]
-pub(super) struct Recent {
+pub(crate) struct Recent {
     /// An output has all of an account's deposits here or none, in the order of the accounts.
     outputs: BTreeMap<OutPoint, Vec<(Key, OutPoint)>>,
     deposits: usize,
@@ -40,7 +26,7 @@ pub(super) struct Recent {
 
 impl Recent {
     /// `shares` must be all that `output` has.
-    pub(super) fn add(&mut self, output: OutPoint, mut shares: Vec<(Key, OutPoint)>) {
+    pub(crate) fn add(&mut self, output: OutPoint, mut shares: Vec<(Key, OutPoint)>) {
         if self.deposits > MOST_RECENT {
             *self = Self::default();
         }
@@ -63,24 +49,19 @@ impl Recent {
     }
 }
 
-pub struct Shares<'a>(pub(super) &'a dyn Store);
+pub struct Shares<'a>(pub(crate) &'a dyn Store);
 
 impl<'a> Shares<'a> {
-    /// Notes a deposit for which no credit is sealed.
-    pub(super) fn add_uncredited(&self, account: Key, deposit: OutPoint) {
-        UNCREDITED.put(self.0, &(account.0, key_of(deposit)), &());
-    }
-
     /// Notes a deposit that has reached the vault in `output`, behind others of the same account that bring `ahead`.
-    pub(super) fn add(&self, account: Key, deposit: OutPoint, output: OutPoint, ahead: Sats) {
+    pub(crate) fn add(&self, account: Key, deposit: OutPoint, output: OutPoint, ahead: Sats) {
         SHARES.put(self.0, &((account.0, key_of(output)), (ahead.0, key_of(deposit))), &());
     }
 
     /// Notes the first sealed credit for an output.
-    pub(super) fn credit(&self, account: Key, output: OutPoint, height: Height, recent: &mut Recent) {
+    pub(crate) fn credit(&self, account: Key, output: OutPoint, height: Height, recent: &mut Recent) {
         CREDITED_IN.put(self.0, &(account.0, key_of(output)), &height);
         for deposit in recent.take(account, output).unwrap_or_else(|| self.of(account, output).collect()) {
-            UNCREDITED.remove(self.0, &(account.0, key_of(deposit)));
+            pending::remove(self.0, account, deposit);
         }
     }
 
@@ -92,16 +73,5 @@ impl<'a> Shares<'a> {
     pub fn of(&self, account: Key, output: OutPoint) -> impl Iterator<Item = OutPoint> + use<'a> {
         let part = (account.0, key_of(output)).to_key_bytes();
         store::rows_under(self.0, SHARES.name(), part).filter_map(output_at_end)
-    }
-
-    /// An account's deposits that had no sealed credit when they were noted, starting with `from`. After a deep reorg, one may have had it.
-    pub(crate) fn uncredited(
-        &self,
-        account: Key,
-        from: Option<OutPoint>,
-    ) -> impl Iterator<Item = OutPoint> + use<'a> {
-        let from = (account.0, from.map(key_of).unwrap_or_default()).to_key_bytes();
-        let rows = store::rows_from(self.0, UNCREDITED.name(), from);
-        rows.take_while(move |(key, _)| key.starts_with(&account.0)).filter_map(output_at_end)
     }
 }

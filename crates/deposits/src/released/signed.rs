@@ -17,16 +17,16 @@ const SIGNED: Table<([u8; 32], u64), Signed> = Table::new("deposits/signed");
 const MOST_KEPT: u64 = 32;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Signed {
+pub(crate) struct Signed {
     coordinator: Key,
     number: u64,
     #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
-    pub(super) forward: Txid,
-    pub(super) payments: Vec<Announcement>,
+    pub(crate) forward: Txid,
+    pub(crate) payments: Vec<Announcement>,
 }
 
 /// Returns whether it has written anything.
-pub(super) fn add(store: &dyn Store, coordinator: Key, forward: Txid, payments: Vec<Announcement>) -> bool {
+pub(crate) fn add(store: &dyn Store, coordinator: Key, forward: Txid, payments: Vec<Announcement>) -> bool {
     if payments.is_empty() {
         return false;
     }
@@ -42,11 +42,11 @@ pub(super) fn add(store: &dyn Store, coordinator: Key, forward: Txid, payments: 
     true
 }
 
-pub(super) fn all(store: &dyn Store) -> impl Iterator<Item = Signed> {
+pub(crate) fn all(store: &dyn Store) -> impl Iterator<Item = Signed> {
     SIGNED.under(store, ())
 }
 
-pub(super) fn remove(store: &dyn Store, signed: &Signed) {
+pub(crate) fn remove(store: &dyn Store, signed: &Signed) {
     SIGNED.remove(store, &(signed.coordinator.0, signed.number));
 }
 

@@ -22,7 +22,7 @@ fn place_of(store: &dyn Store, sighting: &Sighting) -> Option<Place> {
     places(sighting).into_iter().find(|place| QUEUE.get(store, place).is_some())
 }
 
-pub(super) fn len(store: &dyn Store) -> u64 {
+pub(crate) fn len(store: &dyn Store) -> u64 {
     LENGTH.get(store, &()).unwrap_or_default()
 }
 
@@ -34,14 +34,14 @@ pub fn add(store: &dyn Store, sighting: &Sighting, can_wait: bool) {
     }
 }
 
-pub(super) fn remove(store: &dyn Store, sighting: &Sighting) {
+pub(crate) fn remove(store: &dyn Store, sighting: &Sighting) {
     if let Some(place) = place_of(store, sighting) {
         QUEUE.remove(store, &place);
         LENGTH.put(store, &(), &len(store).saturating_sub(1));
     }
 }
 
-pub(super) fn first(store: &dyn Store, count: usize) -> Vec<Sighting> {
+pub(crate) fn first(store: &dyn Store, count: usize) -> Vec<Sighting> {
     // A scan for more rows than there are would step over every deleted one.
     match count.min(len(store) as usize) {
         0 => Vec::new(),

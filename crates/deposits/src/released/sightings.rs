@@ -18,7 +18,7 @@ const SUBJECTS: Table<(Subject, [u8; 32]), Subject> = Table::new("deposits/unjud
 /// The bytes of an account or of a txid. Only answers about those two wait for a sighting.
 pub(crate) type Subject = [u8; 32];
 
-pub(super) fn subjects(sighting: &Sighting) -> [Subject; 2] {
+pub(crate) fn subjects(sighting: &Sighting) -> [Subject; 2] {
     [sighting.account.0, *sighting.outpoint.txid.as_ref()]
 }
 
@@ -27,7 +27,7 @@ pub(crate) struct Sightings {
 }
 
 impl Sightings {
-    pub(super) fn new(store: SharedStore) -> Self {
+    pub(crate) fn new(store: SharedStore) -> Self {
         Self { store }
     }
 
@@ -36,17 +36,17 @@ impl Sightings {
         TRUE.get(&*self.store, &sighting.digest().0)
     }
 
-    pub(super) fn add_true(&self, sighting: &Sighting, block: Height) {
+    pub(crate) fn add_true(&self, sighting: &Sighting, block: Height) {
         if self.sealed_in(sighting).is_none_or(|first| block < first) {
             TRUE.put(&*self.store, &sighting.digest().0, &block);
         }
     }
 
-    pub(super) fn add_block(&self, block: Height, named: BasaltHeight) {
+    pub(crate) fn add_block(&self, block: Height, named: BasaltHeight) {
         NAMED.put(&*self.store, &(named.0.into(), block), &(named, block));
     }
 
-    pub(super) fn blocks_naming(&self, height: BasaltHeight) -> impl Iterator<Item = Height> {
+    pub(crate) fn blocks_naming(&self, height: BasaltHeight) -> impl Iterator<Item = Height> {
         let from = move |block| {
             let (named, block) = NAMED.scan(&*self.store, &(height.0.into(), block), 1).pop()?;
             (named == height).then_some(block)
@@ -54,7 +54,7 @@ impl Sightings {
         std::iter::successors(from(Height::ZERO), move |block| from(block.next()))
     }
 
-    pub(super) fn add_unjudged(&self, sighting: &Sighting, block: Height) {
+    pub(crate) fn add_unjudged(&self, sighting: &Sighting, block: Height) {
         let (store, key) = (&*self.store, (sighting.height.0.into(), sighting.digest().0));
         if UNJUDGED.get(store, &key).is_none_or(|(_, first)| block < first) {
             UNJUDGED.put(store, &key, &(*sighting, block));
@@ -62,18 +62,18 @@ impl Sightings {
         }
     }
 
-    pub(super) fn remove_unjudged(&self, sighting: &Sighting) {
+    pub(crate) fn remove_unjudged(&self, sighting: &Sighting) {
         let (store, digest) = (&*self.store, sighting.digest().0);
         UNJUDGED.remove(store, &(sighting.height.0.into(), digest));
         subjects(sighting).into_iter().for_each(|subject| SUBJECTS.remove(store, &(subject, digest)));
     }
 
-    pub(super) fn has_unjudged(&self, subject: Subject) -> bool {
+    pub(crate) fn has_unjudged(&self, subject: Subject) -> bool {
         SUBJECTS.scan(&*self.store, &(subject, [0; 32]), 1) == [subject]
     }
 
     /// Up to `limit` of those at the greatest height that has any and is not above `highest`.
-    pub(super) fn unjudged(&self, highest: BasaltHeight, limit: usize) -> Vec<(Sighting, Height)> {
+    pub(crate) fn unjudged(&self, highest: BasaltHeight, limit: usize) -> Vec<(Sighting, Height)> {
         let Some((last, _)) = UNJUDGED.floor(&*self.store, &(highest.0.into(), [u8::MAX; 32])) else {
             return Vec::new();
         };

@@ -1,4 +1,4 @@
-//! Where the sealed chain credits each account, or sights a payment that it has credited before. Every node has the same credits.
+//! Where the sealed chain has a released credit for each account, or sights a payment that it has credited before.
 //!
 //! A sighting has a row unless this node knows that it comes before its credit. Whether it is true is left to whoever reads the row.
 
@@ -12,7 +12,8 @@ use primitives::{Height, Key, codec};
 use store::{SharedStore, Store, Table};
 
 use super::claims::Claim;
-use super::records::Records;
+use crate::credits::Credits;
+use crate::records::Records;
 
 const ROWS: Table<([u8; 32], (Height, u64)), Row> = Table::new("deposits/feed");
 /// The blocks up to this one have been read.
@@ -60,18 +61,28 @@ impl Feed {
     }
 
     /// Reads the next sealed blocks. It waits at a credit whose deposits this node has yet to see on Basalt.
-    pub fn follow(&mut self, chain: &Chain, records: &Records) {
-        let is_known =
-            |it: &Credit| records.has_read(it) || chain.undone_credit(it.deposit, it.account).is_some();
+    pub(crate) fn follow(&mut self, chain: &Chain, credits: &Credits, records: &Records) {
+        if credits.released_until(chain, None) <= self.read {
+            self.read = self.read.max(credits.last());
+            return;
+        }
+        let is_known = |it: &Credit| {
+            it.payment.is_some()
+                || records.has_read(it)
+                || chain.undone_credit(it.deposit, it.account).is_some()
+        };
         // Only a rewind lets an output be credited again, and looking each one up would take a new node minutes.
         let (mut read, has_rewound) = (0, LazyCell::new(|| chain.has_undone_any_credit()));
         // It passes an undone credit whose transaction it lacks, so as to hold up no other account.
         let unknown = LazyCell::new(|| {
             BTreeSet::from_iter(
-                chain.all_undone_credits().filter(|it| !records.has_read(it)).map(|it| it.account),
+                chain
+                    .all_undone_credits()
+                    .filter(|it| it.payment.is_none() && !records.has_read(it))
+                    .map(|it| it.account),
             )
         });
-        for height in (self.read.next().0..=chain.sealed().height.0).take(BLOCKS_AT_ONCE).map(Height) {
+        for height in (self.read.next().0..=credits.last().0).take(BLOCKS_AT_ONCE).map(Height) {
             let Some(block) = chain.block_at(height).filter(|it| it.body.credits.iter().all(is_known)) else {
                 break;
             };
@@ -106,12 +117,7 @@ impl Feed {
         let mut sighted = BTreeSet::new();
         for (record, &(kind, account, output)) in (0..).zip(&all) {
             let is_news = match kind {
-                // A forward that names its payments has a credit for each, and the first one's row lists them all.
-                Kind::Credit
-                    if !has_rewound()
-                        && records.shares().credited_in(account, output).is_some()
-                        && body.credits[record as usize].payment.is_some() =>
-                {
+                Kind::Credit if body.credits.get(record as usize).is_some_and(|it| it.payment.is_some()) => {
                     false
                 }
                 Kind::Credit => {

@@ -1,0 +1,219 @@
+//! A deposit to a set that was elected under version 3 of the rules is final exactly when its credit is sealed.
+
+use bitcoin::OutPoint;
+use chain::testing::account;
+use chain::{BURIED_DEPTH, Rules};
+use deposits::status::deposits::{DepositState, DepositStatus, Reader};
+use deposits::status::deposits_list::Payee;
+use deposits::status::feed::{FeedItem, FeedPlace};
+use deposits::watchlist::Watched;
+use policy::tx::deposit::Deposit;
+use primitives::{Epoch, Height, Key, Millis};
+use store::{MemoryStore, Store};
+
+use crate::bench::{Bench, COIN};
+use crate::deposit_answers::{peer, wipe_the_shop};
+use crate::deposit_log::{customer, offer, seal_offers};
+use crate::deposits::amend_the_rules;
+use crate::forwarding::{LIMIT, mine, pay_to, shop};
+
+/// The last set that the network elects before its amendment, and the first after it.
+const OLD_SET: usize = 1;
+const NEW_SET: usize = 2;
+
+fn amend(bench: &mut Bench) {
+    amend_the_rules(bench, Rules::THIRD);
+    bench.hand_over();
+    bench.run(Millis(4_000));
+}
+
+fn amended() -> Bench {
+    let mut bench = Bench::new(&[COIN; 5]);
+    amend(&mut bench);
+    bench
+}
+
+fn owner() -> Key {
+    account(1).key()
+}
+
+fn reader(bench: &Bench, node: Key) -> Reader<'_> {
+    bench.nodes[&node].deposits().reader(&bench.chain).unwrap()
+}
+
+/// What the API would say of it.
+fn entry(bench: &Bench, node: Key, deposit: &Deposit) -> Option<DepositStatus> {
+    let (reader, txid) = (reader(bench, node), deposit.outpoint.txid);
+    let mut found = reader.of_transaction(txid);
+    reader.check_transaction(txid, &found).unwrap();
+    found.pop()
+}
+
+fn feed_from(bench: &Bench, node: Key, mut from: FeedPlace, limit: usize) -> Vec<FeedItem> {
+    let (reader, mut items) = (reader(bench, node), Vec::new());
+    loop {
+        reader.check_account(owner(), from.height).unwrap();
+        let part = reader.feed(owner(), from, limit);
+        assert!(part.items.len() <= limit && !part.is_waiting);
+        items.extend(part.items);
+        if !part.has_more {
+            return items;
+        }
+        from = part.next;
+    }
+}
+
+fn feed(bench: &Bench, node: Key) -> Vec<FeedItem> {
+    feed_from(bench, node, FeedPlace::default(), 100)
+}
+
+/// It reads one entry at a time.
+fn listed(bench: &Bench, node: Key, payee: Payee) -> Vec<OutPoint> {
+    let page = |from| reader(bench, node).list(payee, from, 1);
+    let pages = std::iter::successors(Some(page(None)), |(_, next)| Some(page(Some((*next)?))));
+    pages.flat_map(|(deposits, _)| deposits).map(|it| it.outpoint).collect()
+}
+
+/// A payment to an older set is swept too.
+fn save(bench: &mut Bench) {
+    mine(bench, 4 + BURIED_DEPTH);
+    bench.save(&[]);
+}
+
+#[test]
+fn an_entry_is_provisional_until_its_credit_is_sealed_and_then_the_same_at_every_node() {
+    let mut bench = amended();
+    let deposit = pay_to(&mut bench, NEW_SET, customer(7), 400_000);
+    bench.down.insert(peer());
+    for _ in 0..2 + BURIED_DEPTH {
+        mine(&mut bench, 1);
+        assert!(entry(&bench, shop(), &deposit).unwrap().is_provisional);
+        assert_eq!(offer(&mut bench, shop()).sightings, []);
+    }
+    bench.record(&[]);
+    bench.run(Millis(100));
+    assert!(entry(&bench, shop(), &deposit).unwrap().is_provisional, "its block is not sealed");
+
+    bench.save(&[]);
+
+    let saved = entry(&bench, shop(), &deposit).unwrap();
+    assert!(!saved.is_provisional && matches!(saved.state, DepositState::Saved { .. }));
+    assert_eq!(saved.announcement.map(|it| (it.epoch, it.deposit)), Some((Epoch(2), deposit)));
+    assert_eq!(reader(&bench, shop()).pending(owner(), None, 10).0, []);
+    // No watch was ever recorded, and no old block can be read again.
+    (bench.fails_old_blocks, bench.keeps_stale_blocks) = (true, false);
+    wipe_the_shop(&mut bench);
+    assert_eq!(
+        [shop(), peer()].map(|node| entry(&bench, node, &deposit)),
+        [Some(saved.clone()), Some(saved)]
+    );
+    assert_eq!(Vec::from_iter(feed(&bench, shop()).iter().map(|it| it.customer)), [Some(7)]);
+}
+
+#[test]
+fn a_reorg_of_a_saved_deposit_neither_changes_nor_withholds_its_entry() {
+    let mut bench = amended();
+    let fork = bench.ledger.height();
+    let deposit = pay_to(&mut bench, NEW_SET, customer(7), 400_000);
+    save(&mut bench);
+    let said = |bench: &Bench| (entry(bench, shop(), &deposit), feed(bench, shop()));
+    let before = said(&bench);
+
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.run(Millis(1_000));
+
+    assert!(!bench.nodes[&shop()].basalt().backs_credits(&bench.chain));
+    assert_eq!((before.1.len(), said(&bench)), (1, before));
+}
+
+#[test]
+fn one_feed_has_the_payments_to_older_and_newer_sets_and_every_cursor_stays_good() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    pay_to(&mut bench, 0, customer(1), 400_000);
+    mine(&mut bench, 1);
+    seal_offers(&mut bench, shop());
+    save(&mut bench);
+    let before = feed(&bench, shop());
+    amend(&mut bench);
+
+    // The credit of the older set's payment comes before its sighting, and newer ones come around both.
+    for (set, number) in [(OLD_SET, 2), (NEW_SET, 3), (NEW_SET, 4)] {
+        pay_to(&mut bench, set, customer(number), 400_000);
+    }
+    save(&mut bench);
+    bench.hand_over();
+    save(&mut bench);
+    seal_offers(&mut bench, shop());
+    pay_to(&mut bench, NEW_SET + 1, customer(5), 400_000);
+    save(&mut bench);
+
+    let items = feed(&bench, shop());
+    let customers = Vec::from_iter(items.iter().map(|it| it.customer));
+    assert!(
+        matches!(customers[..], [Some(1), Some(3 | 4), Some(3 | 4), None, Some(2), Some(5)]),
+        "{customers:?}"
+    );
+    assert_eq!(items[..1], before);
+    wipe_the_shop(&mut bench);
+    for (node, limit) in [(shop(), 1), (shop(), 2), (peer(), 100)] {
+        assert_eq!(feed_from(&bench, node, FeedPlace::default(), limit), items);
+        for (read, item) in (1..).zip(&items) {
+            assert_eq!(feed_from(&bench, node, item.next, limit), items[read..]);
+        }
+    }
+}
+
+#[test]
+fn a_customers_list_has_its_payments_to_every_set_and_an_address_has_only_its_own() {
+    let mut bench = amended();
+    let [old, _, new] = [(OLD_SET, 7), (NEW_SET, 8), (NEW_SET, 7)].map(|(set, number)| {
+        let deposit = pay_to(&mut bench, set, customer(number), 400_000);
+        mine(&mut bench, 2);
+        deposit.outpoint
+    });
+    seal_offers(&mut bench, shop());
+    save(&mut bench);
+    let waiting = pay_to(&mut bench, NEW_SET, customer(7), 400).outpoint;
+    mine(&mut bench, 1);
+    wipe_the_shop(&mut bench);
+
+    let address =
+        |epoch| Payee::Address(Watched { epoch, account: owner(), max_fee: LIMIT, customer: Some(7) });
+    for node in [shop(), peer()] {
+        assert_eq!(listed(&bench, node, Payee::Customer(owner(), 7)), [waiting, new, old]);
+        assert_eq!(
+            [1, 2].map(|it| listed(&bench, node, address(Epoch(it)))),
+            [vec![old], vec![waiting, new]]
+        );
+        assert_eq!(listed(&bench, node, Payee::Customer(account(2).key(), 7)), []);
+    }
+}
+
+/// Release 0.3.0 wrote neither the index of credits nor the customers' lists.
+#[test]
+fn an_upgraded_store_gets_its_customers_lists_and_reads_its_old_blocks_backwards() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay_to(&mut bench, 0, customer(7), 400_000);
+    mine(&mut bench, 1);
+    seal_offers(&mut bench, shop());
+    save(&mut bench);
+    let before = feed(&bench, shop());
+    let store = MemoryStore::shared();
+    let new_tables = ["deposits/saved-span", "deposits/last-released", "deposits/customers-listed"];
+    for (table, key, value) in bench.stores[&shop()].rows() {
+        if !new_tables.contains(&table) && (table != "deposits/by-account" || key.starts_with(&owner().0)) {
+            store.put(table, key, Some(value));
+        }
+    }
+
+    let secret = (0..4)
+        .map(chain::testing::producer)
+        .chain((0..15).map(chain::testing::device))
+        .find(|it| it.key() == shop());
+    bench.restart(secret.unwrap(), store);
+    amend(&mut bench);
+
+    assert_eq!(listed(&bench, shop(), Payee::Customer(owner(), 7)), [deposit.outpoint]);
+    assert_eq!(reader(&bench, shop()).check_account(owner(), Height::ZERO), Ok(()));
+    assert_eq!((before.len(), feed(&bench, shop())), (1, before));
+}

@@ -1,0 +1,143 @@
+//! The feed's entries for released deposits.
+//!
+//! A credit names only the account. Whose payment it was is known for good once a true claim is sealed too, so
+//! a deposit is listed in full at the later of the two. Neither Basalt's best chain nor what one node has seen may count, or the feed would
+//! differ from node to node, and from day to day. A node that cannot tell yet ends its page there.
+
+use std::cell::LazyCell;
+
+use bitcoin::OutPoint;
+use chain::Credit;
+use primitives::{Height, Key};
+
+use super::answers::Attribution;
+use super::claims::Claim;
+use super::feed::{Kind, Row};
+use crate::status::deposits::{DepositState, Reader};
+use crate::status::feed::{FeedItem, FeedPart, FeedPlace, MOST_READS};
+
+/// This node cannot tell yet what a row says.
+struct Unsure;
+
+impl Reader<'_> {
+    /// The released part of the feed, none of which lies above the block `until`.
+    pub(crate) fn released_feed(
+        &self,
+        account: Key,
+        from: FeedPlace,
+        until: Height,
+        limit: usize,
+    ) -> FeedPart {
+        let (feed, shares) = (&self.log.released_feed, self.tracker.records.shares());
+        let (mut items, mut next, mut reads, mut unsure_at) = (Vec::new(), from, 0, None);
+        while let Some(row) = feed.row_from(account, next.height, next.record) {
+            let place = |share| FeedPlace { height: row.height, record: row.record, share };
+            let deposits = match row.kind {
+                Kind::Credit => shares.of(account, row.output).collect(),
+                Kind::Sighting => vec![row.output],
+            };
+            let credit = LazyCell::new(|| {
+                self.chain.block_at(row.height)?.body.credits.into_iter().nth(row.record as usize)
+            });
+            for (share, deposit) in (0..).zip(deposits).filter(|&(share, _)| place(share) >= from) {
+                if items.len() >= limit || reads >= MOST_READS {
+                    let next = unsure_at.unwrap_or(place(share));
+                    return FeedPart { items, next, has_more: true, is_waiting: unsure_at.is_some() };
+                }
+                reads += 1;
+                // It reads on beyond the end of the page, so that the later payments are traced together with the first.
+                let first = self.tracker.records.credited_in(account, deposit);
+                let item = match (row.kind, first) {
+                    (Kind::Credit, Some(first)) if first < row.height => {
+                        Ok(credit.as_ref().and_then(|it| self.repeat(&row, it, deposit, place(share + 1))))
+                    }
+                    (Kind::Sighting, Some(first)) if first >= row.height => Ok(None),
+                    (_, Some(first)) => self.item(&row, deposit, first, place(share + 1)),
+                    (_, None) => Ok(None),
+                };
+                match item {
+                    Ok(item) => items.extend(item.filter(|_| unsure_at.is_none())),
+                    Err(Unsure) => unsure_at = unsure_at.or(Some(place(share))),
+                }
+            }
+            next = FeedPlace { record: row.record + 1, ..place(0) };
+        }
+        let end = FeedPlace { height: feed.height().next(), ..FeedPlace::default() };
+        let is_waiting = unsure_at.is_some() || feed.height() < until;
+        FeedPart { items, next: unsure_at.unwrap_or(from.max(end)), has_more: is_waiting, is_waiting }
+    }
+
+    /// What a second `credit` has brought for a deposit, unless all of that has repaid the advance that the first one left.
+    fn repeat(&self, row: &Row, credit: &Credit, outpoint: OutPoint, next: FeedPlace) -> Option<FeedItem> {
+        let arrivals = self.tracker.records.arrivals(outpoint, row.account);
+        let arrival = arrivals.iter().find(|it| it.output == row.output)?;
+        let amount = if outpoint == row.output { credit.amount } else { arrival.credited.ok()? };
+        let repaid = self.chain.repaid_by(credit).saturating_sub(arrival.ahead);
+        (repaid < amount).then_some(FeedItem {
+            next,
+            outpoint,
+            is_attributed: false,
+            is_repeated: true,
+            customer: None,
+            paid: None,
+            amount,
+            repaid,
+            credited_in: row.height,
+            vault_output: row.output,
+        })
+    }
+
+    /// What `row` says of a deposit, if anything. It is the deposit's first credit, which is in the block `credited_in`, or a later sighting.
+    fn item(
+        &self,
+        row: &Row,
+        outpoint: OutPoint,
+        credited_in: Height,
+        next: FeedPlace,
+    ) -> Result<Option<FeedItem>, Unsure> {
+        let (records, is_credit) = (&self.tracker.records, matches!(row.kind, Kind::Credit));
+        // Basalt may have undone the credit, and the rewind be still unsealed.
+        let status = self.of_output(outpoint, row.account).ok_or(Unsure)?;
+        let (DepositState::Arrived { output, amount, .. } | DepositState::Kept { output, amount, .. }) =
+            status.state
+        else {
+            return Err(Unsure);
+        };
+        if records.shares().credited_in(row.account, output) != Some(credited_in) {
+            return Err(Unsure);
+        }
+        let (is_attributed, customer, paid) = if output == outpoint {
+            if !is_credit {
+                return Ok(None);
+            }
+            if status.is_unsure {
+                return Err(Unsure);
+            }
+            (true, None, status.paid)
+        } else {
+            match self.attribution(outpoint, row.account) {
+                Attribution::Unsure => return Err(Unsure),
+                Attribution::By(Claim { sighting, block })
+                    if block == row.height || (is_credit && block < row.height) =>
+                {
+                    (true, sighting.customer, Some(sighting.amount))
+                }
+                _ if is_credit => (false, None, None),
+                _ => return Ok(None),
+            }
+        };
+        let (repaid, vault_output) = (status.repaid, output);
+        Ok(Some(FeedItem {
+            next,
+            outpoint,
+            is_attributed,
+            is_repeated: false,
+            customer,
+            paid,
+            amount,
+            repaid,
+            credited_in,
+            vault_output,
+        }))
+    }
+}

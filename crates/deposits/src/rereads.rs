@@ -1,0 +1,132 @@
+//! Reading Basalt's blocks again, one at a time: to [look back](crate::look_back), for the thefts of payments that were
+//! [learnt of late](crate::learnt_late), and for the [judge](crate::released::judge) of sightings.
+//!
+//! They take turns, so none can starve another. A read that fails is made again.
+
+use std::sync::Arc;
+
+use books::basalt::{BasaltBlock, Request};
+use books::ledger::Books;
+use books::timeouts::BLOCK_RETRY_AFTER;
+use primitives::{Millis, Timer};
+use store::SharedStore;
+
+use crate::look_back::LookBack;
+use crate::records::{Payment, Source};
+use crate::released::judge::{Case, Judge};
+use crate::tracker::Tracker;
+
+const TURNS: u8 = 2 + Judge::TURNS;
+
+/// What a block is read for.
+enum Purpose {
+    LookBack,
+    MissedThefts,
+    Released(Case),
+}
+
+pub struct Rereads {
+    pub(crate) look_back: LookBack,
+    pub judge: Judge,
+    /// The block that was connected or read last.
+    at_hand: Option<Arc<BasaltBlock>>,
+    asked: Option<(Source, Purpose)>,
+    turn: u8,
+    retry: Timer,
+}
+
+impl Rereads {
+    pub(crate) fn open(store: SharedStore) -> Self {
+        let (at_hand, asked, turn, retry) = Default::default();
+        Self {
+            look_back: LookBack::open(store.clone()),
+            judge: Judge::open(store),
+            at_hand,
+            asked,
+            turn,
+            retry,
+        }
+    }
+
+    /// Takes the block that the tracker has just read.
+    pub(crate) fn block_connected(&mut self, block: Arc<BasaltBlock>, books: &Books, tracker: &Tracker) {
+        self.look_back.searched(books.height(), &block, &tracker.watchlist.sealed);
+        self.at_hand = Some(block);
+    }
+
+    /// Does what the block at hand allows, and returns the next request unless one is outstanding.
+    pub fn step(&mut self, books: &Books, tracker: &mut Tracker, now: Millis) -> Option<Request> {
+        if self.asked.is_some() || self.retry.is_running(now) {
+            return None;
+        }
+        for _ in 0..TURNS {
+            self.turn = (self.turn + 1) % TURNS;
+            let next = match self.turn.checked_sub(Judge::TURNS) {
+                None => self
+                    .judge
+                    .next(self.turn, books, tracker, now)
+                    .map(|(it, case)| (it, Purpose::Released(case))),
+                Some(0) => self
+                    .look_back
+                    .step(&tracker.watchlist.sealed, books.height())
+                    .map(|it| (it, Purpose::LookBack)),
+                Some(_) => tracker.next_to_search(books).map(|it| (it, Purpose::MissedThefts)),
+            };
+            let Some((height, purpose)) = next else { continue };
+            let source = tracker.records.source_at(books, height)?;
+            let Some(block) = self.at_hand.clone().filter(|it| it.hash == source.block) else {
+                self.asked = Some((source, purpose));
+                return Some(Request::OldBlock(source.block));
+            };
+            self.read(&block, source, purpose, books, tracker, now);
+        }
+        None
+    }
+
+    /// Takes Basalt's answer. There are no `books` while a deep reorg has them read anew.
+    pub fn handle_block(
+        &mut self,
+        block: Option<Arc<BasaltBlock>>,
+        books: Option<&Books>,
+        tracker: &mut Tracker,
+        now: Millis,
+    ) {
+        let Some((source, purpose)) = self.asked.take() else { return };
+        let Some(block) = block.filter(|it| it.hash == source.block) else {
+            if matches!(purpose, Purpose::Released(Case::Sealed(_))) {
+                self.judge.pass_over(source.height);
+            }
+            return self.retry.start(now, BLOCK_RETRY_AFTER);
+        };
+        if let Some(books) = books.filter(|it| tracker.records.is_on_best_chain(it, source)) {
+            self.read(&block, source, purpose, books, tracker, now);
+            self.at_hand = Some(block);
+        }
+    }
+
+    fn read(
+        &mut self,
+        block: &BasaltBlock,
+        source: Source,
+        purpose: Purpose,
+        books: &Books,
+        tracker: &mut Tracker,
+        now: Millis,
+    ) {
+        match purpose {
+            Purpose::LookBack => {
+                let found = block.transactions.iter().flat_map(|tx| tracker.watchlist.payments(tx));
+                for announcement in Vec::from_iter(found) {
+                    tracker.track(books, Payment { announcement, mined: source, spent: None });
+                }
+                self.look_back.searched(source.height, block, &tracker.watchlist.sealed);
+            }
+            Purpose::MissedThefts => {
+                for (outpoint, spending) in tracker.learnt_late.search(block, source) {
+                    tracker.learn_spend(books, outpoint, spending);
+                }
+            }
+            Purpose::Released(case) => self.judge.read(block, source, case, books, tracker, now),
+        }
+    }
+}
