@@ -53,6 +53,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [spare-connectors](spare-connectors.md): a way round a forward that the market has left behind.
 - [joint-forwards-outside-halts](joint-forwards-outside-halts.md): an older set's deposits can go by the baton's connector, in turns.
 - [deposits-in-the-log](deposits-in-the-log.md): watches and sightings in blocks, in place of a second replication protocol.
+- [log-of-credits](log-of-credits.md): a deposit is final when its credit is sealed, and what older sets still need.
 - [whose-deposit](whose-deposit.md): why a customer follows from the sealed blocks and a txid alone.
 - [customer-numbers](customer-numbers.md): one account for a million customers.
 - [rescan](rescan.md): why the books keep nothing for strangers, and read the last blocks again at a handover.
@@ -541,7 +542,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [clients-misread-a-list-of-deposits](bug-clients-misread-a-list-of-deposits.md): a list of deposits repeated items, failed or ended early.
 - [list-starts-over-for-released-clients](bug-list-starts-over-for-released-clients.md): after a reorg, a client of 0.2.0 repeated deposits or ended their list early.
 - [deposit-cursor-is-refused](bug-deposit-cursor-is-refused.md): a node refused its own cursor after a reorg and a restart, or after 383 blocks.
-- [server-lacks-an-old-block](bug-server-lacks-an-old-block.md): some accounts' deposits stay `not_ready` while Basalt's server lacks a block. This is open.
+- [server-lacks-an-old-block](bug-server-lacks-an-old-block.md): some accounts' deposits stay `not_ready` while Basalt's server lacks a block. This is open for sets from before version 3.
 - [pending-goes-back-to-saved](bug-pending-goes-back-to-saved.md): a change of Basalt server can take back `pending`. This is open.
 - [copied-goes-back](bug-copied-goes-back.md): `copied` went from true to false at a wiped node.
 - [restart-forgets-an-acceptance](bug-restart-forgets-an-acceptance.md): open: a restart forgets that the operator had accepted a loss.
@@ -606,7 +607,7 @@ The threat model's [open risks](../docs/security.md#open-risks) are the ones tha
 - [long-list-never-ends](bug-long-list-never-ends.md): the client started a long list over whenever the rate limit refused a page.
 - [status-fails-while-stopping](bug-status-fails-while-stopping.md): `/status` answered 503 between a signal and the end of the process.
 - [nil-after-a-forgotten-vote](bug-nil-after-a-forgotten-vote.md): a device that has lost its record can vote nil in a round in which it voted for a block. This is open.
-- [saved-deposit-is-not-final](bug-saved-deposit-is-not-final.md): a deposit whose credit is sealed before its sighting is `saved` and not `final`. This is open.
+- [saved-deposit-is-not-final](bug-saved-deposit-is-not-final.md): a deposit whose credit is sealed before its sighting is `saved` and not `final`. This is open for sets from before version 3.
 - [stream-misses-a-confirmed-payout](bug-stream-misses-a-confirmed-payout.md): a node that had missed the newest undone payout did not correct the confirmed ones before it.
 - [stream-repeats-for-an-old-reorg](bug-stream-repeats-for-an-old-reorg.md): a stream that moved to another node repeated payments for a reorg from before it began.
 - [network-begins-before-its-start](bug-network-begins-before-its-start.md): nodes that were started over 10 s before `start_ms` began the chain at once.

@@ -173,7 +173,9 @@ def read_rewind(reader: Reader) -> list[Credit]:
     return undone
 
 
-def format_errors(version: int, chain: Iterable[Block], amended: Mapping[int, int], epoch_blocks: int) -> Iterator[tuple[Block, str | None]]:
+def format_errors(
+    version: int, chain: Iterable[Block], amended: Mapping[int, int], epoch_blocks: int
+) -> Iterator[tuple[Block, str | None]]:
     """Each block from height 1 on, with what is wrong with its format under that version of genesis.
 
     `amended` has each later version of the rules, by the height of the block that brought it into force.

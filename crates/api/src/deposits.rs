@@ -45,8 +45,7 @@ pub struct AnnounceDeposit {
     /// The account whose address it pays.
     #[schema(value_type = String)]
     pub account: Bech32Key,
-    /// The output. It is needed only if the transaction's first 3,300 outputs are spent, and the node's Basalt keeps no transaction index,
-    /// or if over 16 of the account's outputs are forwarded and lack their addresses.
+    /// The output. It is needed only if the transaction's first 3,300 outputs are spent, and the node's Basalt keeps no transaction index.
     pub vout: Option<u32>,
     /// The address's signer set. By default the node tries all that still forward.
     pub epoch: Option<Epoch>,

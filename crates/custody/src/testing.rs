@@ -1,6 +1,8 @@
 //! The signing policy and the books without a network around them, for the model and the fuzzers.
 //! Misuse panics, as a test should.
 
+mod deposits;
+
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 

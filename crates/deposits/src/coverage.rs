@@ -55,14 +55,6 @@ pub(super) fn add(store: &dyn Store, watch: &Watch) {
     COVERED.put(store, &(new.series, new.first), &new);
 }
 
-/// Forgets every range of the series of `watch`.
-pub(super) fn remove_series(store: &dyn Store, watch: &Watch) {
-    let series = Range::from(watch).series;
-    for range in Vec::from_iter(COVERED.under(store, series)) {
-        COVERED.remove(store, &(series, range.first));
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

@@ -13,7 +13,6 @@
     reason = "only our own crates use this one, and a comment should say more than a name does"
 )]
 
-mod branches;
 mod coverage;
 pub mod credits;
 mod index;

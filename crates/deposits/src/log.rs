@@ -62,7 +62,6 @@ impl DepositLog {
 
     /// Takes in their watches and sightings.
     pub fn follow(&mut self, chain: &Chain, books: &Books, tracker: &mut Tracker) {
-        tracker.watchlist.sealed.search(chain, self.read);
         if let Some(epoch) = tracker.watchlist.sealed.done_up_to() {
             self.awaited = Some((epoch, Vec::new()));
         }

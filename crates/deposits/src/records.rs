@@ -3,7 +3,6 @@
 //! Nothing here is ever undone. Each row names the Basalt block that it was read from, and counts only while that block is on the
 //! best chain. Reading a block twice, as happens after a restart, writes the same rows.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 
@@ -20,9 +19,7 @@ use policy::view::announcement::Announcement;
 use primitives::{BasaltHeight, Digest, Height, Key, Sats, codec};
 use store::{SharedStore, Store, Table};
 
-use crate::branches::Branches;
 use crate::released::arrivals as released;
-use crate::released::shares::Recent;
 use crate::{credits, pending};
 
 /// The hash of each block. It is read for every payment, so it is kept apart from the list below, which grows with the block's payments.
@@ -212,13 +209,11 @@ pub enum Uncredited {
 
 pub struct Records {
     pub(crate) store: SharedStore,
-    pub(crate) recent: RefCell<Recent>,
-    branches: RefCell<Branches>,
 }
 
 impl Records {
     pub(crate) fn new(store: SharedStore) -> Self {
-        Self { store, recent: RefCell::default(), branches: RefCell::default() }
+        Self { store }
     }
 
     /// The block at `height` on the best chain.
@@ -236,40 +231,6 @@ impl Records {
         self.source_at(books, source.height) == Some(source)
     }
 
-    /// The blocks at `height` that this process has lately read, on any branch.
-    pub(crate) fn rivals_at(&self, height: BasaltHeight) -> Vec<Source> {
-        self.branches.borrow().at(height)
-    }
-
-    /// The undone blocks of the branch that ends at `top`, highest first, if this process has read them all.
-    pub(crate) fn undone_up_to(&self, books: &Books, top: Source) -> Option<Vec<Source>> {
-        // The records lack the block of genesis.
-        let is_best = |it: Source| {
-            it.height <= books.height() && self.source_at(books, it.height).is_none_or(|best| best == it)
-        };
-        self.branches.borrow().undone_up_to(top, is_best)
-    }
-
-    /// Whether a row of `deposit` named that block, until a reorg moved it.
-    pub(crate) fn has_moved(&self, deposit: OutPoint, from: Source) -> bool {
-        self.branches.borrow().has_moved(deposit, from)
-    }
-
-    /// Call it before a block's deposits are recorded.
-    pub(crate) fn begin_block(&self, source: Source, parent: BlockHash) {
-        self.branches.borrow_mut().add(source, parent);
-    }
-
-    /// Call it before a row of `deposit` is replaced. `former` reads the block that the row names.
-    pub(crate) fn note_move(&self, deposit: OutPoint, former: impl FnOnce() -> Option<Source>, new: Source) {
-        let mut branches = self.branches.borrow_mut();
-        if branches.has_forked()
-            && let Some(former) = former().filter(|&it| it != new)
-        {
-            branches.note_move(deposit, former);
-        }
-    }
-
     pub(crate) fn add_block(&self, source: Source, changed: impl IntoIterator<Item = Txid>) {
         let height = source.height.0.into();
         if HASHES.get(&*self.store, &height).is_none() {
@@ -281,7 +242,6 @@ impl Records {
 
     pub(crate) fn add_payment(&self, payment: &Payment) {
         let deposit = payment.announcement.deposit;
-        self.note_move(deposit.outpoint, || Some(self.payment(deposit.outpoint)?.mined), payment.mined);
         PAYMENTS.put(&*self.store, &output_key(deposit.outpoint), payment);
         note_if_uncredited(&*self.store, deposit.account, deposit.outpoint);
         self.list(deposit.account, Some(deposit.customer), payment.mined.height, deposit.outpoint);
@@ -310,7 +270,6 @@ impl Records {
                 Some(tx) => paid_directly(coins, tx, mined, entries.rules),
                 None => paid_early(coins, mined, entries.deposit_fee),
             };
-            self.note_recent(&arrivals);
             for arrival in arrivals {
                 self.add_arrival(
                     &Arrival { paid: self.saved_payment(&arrival).or(arrival.paid), ..arrival },
@@ -345,8 +304,6 @@ impl Records {
     }
 
     pub(crate) fn add_arrival(&self, arrival: &Arrival, may_be_credited: bool) {
-        let former = || Some(ARRIVALS.get(&*self.store, &arrival.key())?.mined);
-        self.note_move(arrival.deposit, former, arrival.mined);
         ARRIVALS.put(&*self.store, &arrival.key(), arrival);
         let Some(account) = arrival.account else { return };
         let customer = arrival.payment.and_then(|it| it.address).map(|it| it.customer);

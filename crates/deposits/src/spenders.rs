@@ -134,7 +134,6 @@ impl Spenders {
                 if self.reclaim(deposit) != Some(reclaim) {
                     AMOUNTS.put(&*self.store, &output_key(deposit), &spent.value.into());
                 }
-                records.note_move(deposit, || Some(self.reclaim(deposit)?.spent.mined), mined);
                 RECLAIMS.put(&*self.store, &output_key(deposit), &reclaim);
                 records.add_to_account(account, mined.height, deposit);
             }

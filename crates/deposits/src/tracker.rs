@@ -1,6 +1,6 @@
 //! Finds the payments to the deposit addresses that this node watches, and announces each until it is forwarded.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Txid};
 use books::basalt::{BasaltBlock, BasaltTx};
@@ -21,7 +21,7 @@ use crate::waiting::Waiting;
 use crate::watchlist::Watchlist;
 
 pub struct Tracker {
-    pub(crate) store: SharedStore,
+    pub store: SharedStore,
     pub sets: Sets,
     pub watchlist: Watchlist,
     pub records: Records,
@@ -64,7 +64,6 @@ impl Tracker {
         forwards: impl Fn(Epoch) -> bool,
     ) {
         let source = Source { height: books.height(), block: block.hash };
-        self.records.begin_block(source, block.parent);
         // This block may replace a buried one. The payments that it had forwarded were closed, and must be announced again.
         for txid in self.records.changed_at(source.height) {
             self.records.payments_of(txid).for_each(|payment| self.waiting.add(payment));
@@ -186,13 +185,21 @@ impl Tracker {
 
     /// The unspent, mature payments that can pay `least_fee` and whose sets still forward, each with the blocks that it has waited.
     pub fn forwardable(&self, view: &View, least_fee: Sats) -> impl Iterator<Item = (Announcement, u32)> {
-        let is_waiting = move |payment: &&Payment| {
-            payment.announcement.deposit.affordable_fee() >= least_fee
-                && view.books.is_mature(&payment.announcement.deposit.outpoint)
-                && self.records.is_on_best_chain(view.books, payment.mined)
-                && payment.spent.is_none_or(|it| !self.records.is_on_best_chain(view.books, it.mined))
-                && view.vault_of(payment.announcement.epoch).is_some_and(|vault| view.forwards(vault))
-        };
+        // Thousands of them share a few blocks and sets, so each of those is looked up once.
+        let (mut blocks, mut sets) = (BTreeMap::new(), BTreeMap::new());
+        let is_waiting =
+            move |&&Payment { announcement: Announcement { epoch, deposit }, mined, spent }: &&Payment| {
+                let mut stands = |it: Source| {
+                    *blocks.entry(it.block).or_insert_with(|| self.records.is_on_best_chain(view.books, it))
+                };
+                deposit.affordable_fee() >= least_fee
+                    && view.books.is_mature(&deposit.outpoint)
+                    && stands(mined)
+                    && spent.is_none_or(|it| !stands(it.mined))
+                    && *sets
+                        .entry(epoch)
+                        .or_insert_with(|| view.vault_of(epoch).is_some_and(|it| view.forwards(it)))
+            };
         self.waiting.iter().filter(is_waiting).map(|&Payment { announcement, mined, .. }| {
             (announcement, view.books.spendable_for(&announcement.deposit.outpoint, mined.height))
         })

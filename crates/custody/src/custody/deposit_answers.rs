@@ -2,20 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Transaction, Txid};
+use bitcoin::{Transaction, Txid};
 use books::basalt::BasaltTx;
 use books::coins::Address;
 use books::follower::Follower;
 use chain::{Chain, Watch};
 use deposits::log::DepositLog;
-use deposits::released::undone::UndoneDeposits;
-use deposits::status::deposits::{self as status, DepositPage, DepositStatus, Reader, forwards};
-use deposits::status::deposits_list::Payee;
-use deposits::status::feed::{FeedPart, FeedPlace};
+use deposits::status::deposits::{self as status, DepositStatus, Reader, forwards};
 use deposits::tracker::Tracker;
 use deposits::watchlist::Watched;
 use policy::view::vaults::Vaults;
-use primitives::{BasaltHeight, Epoch, Key};
+use primitives::Epoch;
 use vault::Vault;
 
 use super::Custody;
@@ -23,23 +20,16 @@ use super::Custody;
 /// What this node knows of deposits and their addresses.
 #[derive(Clone, Copy)]
 pub struct Deposits<'a> {
-    follower: &'a Follower,
+    pub(crate) follower: &'a Follower,
     vaults: &'a Vaults,
-    tracker: &'a Tracker,
-    log: &'a DepositLog,
-    store: &'a dyn store::Store,
+    pub(crate) tracker: &'a Tracker,
+    pub(crate) log: &'a DepositLog,
 }
 
 impl Custody {
     /// What this node knows of deposits and their addresses.
     pub fn deposits(&self) -> Deposits<'_> {
-        Deposits {
-            follower: &self.follower,
-            vaults: &self.vaults,
-            tracker: &self.tracker,
-            log: &self.log,
-            store: &*self.store,
-        }
+        Deposits { follower: &self.follower, vaults: &self.vaults, tracker: &self.tracker, log: &self.log }
     }
 }
 
@@ -112,17 +102,6 @@ impl<'a> Deposits<'a> {
         all
     }
 
-    /// Whether a memo for one account credits whatever is paid from now on, short of a deep reorg.
-    pub fn takes_any_amount(self) -> bool {
-        let rules_after = |buried: BasaltHeight| books::stored::deposit_rules_at(self.store, buried.plus(1));
-        chain::Peg::buried(self.follower).is_some_and(|it| rules_after(it).credits_whole_memo())
-    }
-
-    /// What one mined output has paid `account`.
-    pub fn of_output(self, chain: &Chain, outpoint: OutPoint, account: Key) -> Option<DepositStatus> {
-        self.reader(chain)?.of_output(outpoint, account)
-    }
-
     /// The deposits that a transaction in the mempool would make: to the addresses that this node watches, and to the vault.
     pub fn unconfirmed(self, chain: &Chain, tx: &BasaltTx) -> Vec<DepositStatus> {
         let Some(books) = self.follower.books() else { return Vec::new() };
@@ -130,73 +109,14 @@ impl<'a> Deposits<'a> {
         status::unconfirmed(books, tx, watched.map(|it| (it, forwards(chain, books, it.epoch))))
     }
 
-    /// A page of an account's deposits, newest first.
-    pub fn of_account(self, chain: &Chain, account: Key, from: Option<u64>, limit: usize) -> DepositPage {
-        self.reader(chain).map(|reader| reader.list(Payee::Account(account), from, limit)).unwrap_or_default()
-    }
-
-    /// See [`Reader::changed`].
-    pub fn changed(
-        self,
-        chain: &Chain,
-        account: Key,
-        since: BasaltHeight,
-        from: Option<u64>,
-        limit: usize,
-    ) -> DepositPage {
-        self.reader(chain).map(|reader| reader.changed(account, since, from, limit)).unwrap_or_default()
-    }
-
-    /// Up to `limit` of an account's saved deposits. They are the same at every node that [may list them](Reader::check_account).
-    pub fn feed(self, chain: &Chain, account: Key, from: FeedPlace, limit: usize) -> FeedPart {
-        let unread = FeedPart { items: Vec::new(), next: from, has_more: true, is_waiting: true };
-        self.reader(chain).map_or(unread, |reader| reader.feed(account, from, limit))
-    }
-
-    /// Up to `limit` of its mined deposits that may yet enter the feed, and the output at which the others start.
-    pub fn pending(
-        self,
-        chain: &Chain,
-        account: Key,
-        from: Option<OutPoint>,
-        limit: usize,
-    ) -> (Vec<DepositStatus>, Option<OutPoint>) {
-        self.reader(chain).map(|reader| reader.pending(account, from, limit)).unwrap_or_default()
-    }
-
-    /// Whether it has judged every sealed sighting that names `account`. Until then it may lack a payment that others call binding.
-    pub fn has_judged_account(self, chain: &Chain, account: Key) -> bool {
-        self.log.has_judged(account.0, chain, self.tracker)
-    }
-
-    /// The same for the outputs of a transaction.
-    pub fn has_judged_transaction(self, chain: &Chain, txid: Txid) -> bool {
-        self.log.has_judged(*txid.as_ref(), chain, self.tracker)
-    }
-
     /// Whether it has judged all sealed sightings, derived all sealed watches, and looked for their payments in the last week's blocks.
     pub fn has_read_log(self, chain: &Chain) -> bool {
         self.log.is_done(chain, self.tracker)
     }
 
-    /// Whether this node knows the deposits that stay saved although a deep reorg has removed them.
-    pub fn undone(self) -> UndoneDeposits {
-        self.tracker.undone.state(&self.tracker.records)
-    }
-
     /// The transactions of undone credits, and of their payments, that this node has yet to find.
     pub fn wanted_transactions(self) -> BTreeSet<Txid> {
         self.tracker.undone.wanted()
-    }
-
-    /// See [`Tracker::has_read_reclaims`].
-    pub fn has_read_reclaims(self) -> bool {
-        self.follower.books().is_none_or(|books| self.tracker.has_read_reclaims(books))
-    }
-
-    /// See [`Tracker::lacks_one_of`].
-    pub fn lacks_one_of(self, account: Key) -> bool {
-        self.tracker.lacks_one_of(account)
     }
 
     /// The transaction of an undone credit or of one of its payments, without its witnesses.

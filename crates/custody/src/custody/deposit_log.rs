@@ -1,17 +1,16 @@
 //! How deposits become known: from clients, from peers, and from the watches and sightings in blocks. None is taken on trust.
 
-use bitcoin::{BlockHash, OutPoint, Transaction};
-use books::coins::{Address, FORWARDING_SETS};
+use bitcoin::{BlockHash, Transaction};
+use books::coins::Address;
 use chain::{Chain, Extension, Peg};
 use cosign::protocol::context::{Action, Context};
 use cosign::protocol::job::{Job, Task};
 use deposits::records::Payment;
-use deposits::released::guesses::Guess;
 use deposits::status::deposits::forwards;
 use policy::priority::Priority;
 use policy::view::announcement::Announcement;
-use primitives::{Epoch, Sender};
-use vault::{AddressTerms, SignerSet, Vault};
+use primitives::Sender;
+use vault::{AddressTerms, Vault};
 
 use super::Custody;
 
@@ -39,32 +38,6 @@ impl Custody {
         self.tracker.offer_sightings(chain);
         self.pool.add_own([announcement]);
         true
-    }
-
-    /// Looks for a forwarded payment that this node does not know, and takes it on if its address has one of these `terms`, which are all
-    /// of one account. It tries the set of `epoch`, or else the last ones before the forward. Returns false if it has no room just now.
-    pub fn trace(
-        &mut self,
-        chain: &Chain,
-        outpoint: OutPoint,
-        epoch: Option<Epoch>,
-        terms: &[AddressTerms],
-    ) -> bool {
-        let Some((books, &AddressTerms { account, .. })) = self.follower.books().zip(terms.first()) else {
-            return true;
-        };
-        let Some(forward) = self.tracker.forward_of(books, outpoint, account).map(|it| it.mined) else {
-            return true;
-        };
-        let last_deadline = forward.height.plus(self.genesis.params.emergency_delay_blocks);
-        let is_meant =
-            |set: &&SignerSet| epoch.map_or(set.deadline() <= last_deadline, |it| it == set.epoch());
-        // Some of them may never have taken office, and so not count among those that forward.
-        let sets = Vec::from_iter(chain.elected_from(0).rev().filter(is_meant).take(2 * FORWARDING_SETS));
-        // The last is tried first.
-        let epochs = sets.into_iter().rev().map(SignerSet::epoch).collect();
-        let terms = terms.iter().map(|it| (it.max_fee, it.customer)).collect();
-        self.log.rereads.judge.traces.add_guess(&Guess { outpoint, account, epochs, terms }, forward)
     }
 
     /// Takes a transaction from a peer, if it is [wanted](super::Deposits::wanted_transactions).

@@ -193,19 +193,20 @@ fn a_coordinator_that_makes_up_payments_has_a_signer_write_only_about_ten_forwar
 }
 
 #[test]
-fn a_client_can_name_the_customer_of_an_old_forwarded_payment_that_every_node_has_forgotten() {
+fn a_forwarded_payment_that_every_node_has_forgotten_gets_its_customer_once_its_address_is_watched_again() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let deposit = pay_as(&mut bench, 7, 400_000);
     mine(&mut bench, 2 + BURIED_DEPTH);
     bench.save(&[]);
     bench.restart_all(|_| MemoryStore::shared());
-    (0..=RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
     bench.run(Millis(2_000));
 
     for (customer, listed) in [(666, &[(false, None)][..]), (7, &[(false, None), (true, Some(7))])] {
         let terms = Deposit { customer: Some(customer), ..deposit }.terms();
-        assert!(bench.nodes.get_mut(&shop()).unwrap().trace(&bench.chain, deposit.outpoint, None, &[terms]));
-        bench.run(Millis(1_000));
+        let vault = bench.vault(0);
+        assert!(bench.nodes.get_mut(&shop()).unwrap().watch(&bench.chain, &vault, terms));
+        // The watch is sealed first, and then the sighting that it leads to.
+        seal_offers(&mut bench, shop());
         seal_offers(&mut bench, shop());
         assert_eq!(customers(&mut bench, peer()), listed);
     }
@@ -494,52 +495,4 @@ fn the_migration_mends_a_feed_of_the_last_release_and_keeps_its_cursors() {
 
     assert_eq!(whole_feed(&mut bench, peer()), feed);
     assert_eq!(rest(&bench).items, feed[1..]);
-}
-
-/// Customer 7's payment is saved, and no node knows whose it was. Basalt sends no old blocks just now.
-fn with_a_forgotten_payment() -> (Bench, Deposit) {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    let deposit = pay_as(&mut bench, 7, 400_000);
-    mine(&mut bench, 2 + BURIED_DEPTH);
-    bench.save(&[]);
-    bench.restart_all(|_| MemoryStore::shared());
-    bench.run(Millis(2_000));
-    bench.fails_old_blocks = true;
-    (bench, deposit)
-}
-
-/// Returns whether the shop has accepted the announcement.
-fn announce_as(bench: &mut Bench, deposit: Deposit, customer: u32) -> bool {
-    let terms = Deposit { customer: Some(customer), ..deposit }.terms();
-    bench.nodes.get_mut(&shop()).unwrap().trace(&bench.chain, deposit.outpoint, None, &[terms])
-}
-
-fn customer_once_basalt_answers(bench: &mut Bench, deposit: &Deposit) -> Option<u32> {
-    bench.fails_old_blocks = false;
-    bench.run(Millis(5_000));
-    statuses(bench, deposit)[0].announcement?.deposit.customer
-}
-
-#[test]
-fn the_announcement_of_a_forwarded_payment_outlasts_a_restart() {
-    let (mut bench, deposit) = with_a_forgotten_payment();
-    assert!(announce_as(&mut bench, deposit, 7) && announce_as(&mut bench, deposit, 666));
-
-    bench.restart(producer(3), bench.stores[&shop()].clone());
-
-    assert_eq!(customer_once_basalt_answers(&mut bench, &deposit), Some(7));
-    assert!(bench.stores[&shop()].rows().iter().all(|(table, ..)| *table != "deposits/guesses"));
-}
-
-#[test]
-fn an_announcement_that_a_strangers_guesses_leave_no_room_for_is_refused_and_not_dropped() {
-    let (mut bench, deposit) = with_a_forgotten_payment();
-    (1_000..3_000).for_each(|customer| _ = announce_as(&mut bench, deposit, customer));
-
-    assert!(!announce_as(&mut bench, deposit, 7));
-
-    assert_eq!(customer_once_basalt_answers(&mut bench, &deposit), None);
-    assert!(bench.stores[&shop()].rows().iter().all(|(table, ..)| *table != "deposits/guesses"));
-    assert!(announce_as(&mut bench, deposit, 7));
-    assert_eq!(customer_once_basalt_answers(&mut bench, &deposit), Some(7));
 }

@@ -261,8 +261,12 @@ fn a_theft_that_a_node_hears_of_late_is_among_its_newest_changes() {
     wipe_the_shop(&mut bench);
     let since = BasaltHeight(bench.ledger.height());
 
-    let (changed, _) =
-        bench.nodes[&shop()].deposits().changed(&bench.chain, deposit.account, since, None, 10);
+    let (changed, _) = bench.nodes[&shop()].deposits().reader(&bench.chain).unwrap().changed(
+        deposit.account,
+        since,
+        None,
+        10,
+    );
     assert!(matches!(changed[..], [DepositStatus { state: DepositState::Stolen { .. }, .. }]), "{changed:?}");
 }
 

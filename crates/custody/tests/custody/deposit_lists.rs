@@ -1,4 +1,4 @@
-//! A reader that only follows `next` gets each of an account's deposits, and only once if its node knows the cursor's branch.
+//! A reader that only follows `next` gets each of an account's deposits. After a reorg, the list may start over.
 
 use bitcoin::OutPoint;
 use chain::testing::{account, device};
@@ -22,7 +22,7 @@ fn shuffle(bench: &mut Bench, fork: u32, deposits: &[OutPoint], rng: &mut ChaCha
 }
 
 #[test]
-fn each_deposit_is_listed_once_however_reorgs_move_them_between_the_pages() {
+fn no_deposit_is_left_out_however_reorgs_move_them_between_the_pages() {
     for seed in 0..8 {
         let (mut rng, mut bench) = (ChaCha8Rng::seed_from_u64(seed), Bench::with_connector(&[COIN; 5]));
         bench.mute = devices(0..15);
@@ -36,12 +36,15 @@ fn each_deposit_is_listed_once_however_reorgs_move_them_between_the_pages() {
         lower.mine_privately(deposits.iter().map(|it| bench.ledger.transaction(&it.txid).unwrap().clone()));
 
         let (mut listed, mut from) = (Vec::new(), None);
-        loop {
+        for reorgs in 0.. {
             let node = bench.nodes[&shop()].deposits();
             let (page, next) = node.of_account(&bench.chain, account(1).key(), from, 2);
             listed.extend(page.iter().map(|it| it.outpoint));
             let Some(next) = next else { break };
             assert_ne!(from.replace(next), Some(next), "a client stops at a page that leads to itself");
+            if reorgs >= 3 {
+                continue;
+            }
             if rng.random() {
                 while lower.height() <= bench.ledger.height() {
                     lower.mine_privately([]);
@@ -54,6 +57,7 @@ fn each_deposit_is_listed_once_however_reorgs_move_them_between_the_pages() {
         }
 
         listed.sort();
+        listed.dedup();
         deposits.sort();
         assert_eq!(listed, deposits, "seed {seed}");
     }
@@ -83,7 +87,7 @@ fn rest_of_list(bench: &Bench, node: Key, mut from: u64) -> Vec<OutPoint> {
 }
 
 #[test]
-fn a_node_that_never_read_the_cursors_branch_skips_no_deposit() {
+fn a_list_starts_over_at_any_node_if_its_cursors_block_is_undone() {
     let (mut bench, [older, newer], next) = with_a_list_half_read();
     let swapped = [newer, older].map(|it| bench.ledger.transaction(&it.txid).unwrap().clone());
 
@@ -92,7 +96,7 @@ fn a_node_that_never_read_the_cursors_branch_skips_no_deposit() {
     bench.restart(device(7), store::MemoryStore::shared());
     bench.mine(1);
 
-    assert_eq!(rest_of_list(&bench, shop(), next), [older]);
+    assert_eq!(rest_of_list(&bench, shop(), next), [older, newer]);
     assert_eq!(rest_of_list(&bench, device(7).key(), next), [older, newer]);
 }
 

@@ -14,7 +14,7 @@ use store::{MemoryStore, Store};
 use vault::{AddressTerms, DepositAddress, RECLAIM_AFTER_BLOCKS};
 
 use crate::bench::{Bench, COIN, devices, open_script};
-use crate::deposit_answers::{peer, statuses, steal, upgrade_the_shop, with_a_ripe_payment};
+use crate::deposit_answers::{peer, statuses, steal, with_a_ripe_payment};
 use crate::deposits::spend_as_old_signers;
 use crate::forwarding::{LIMIT, mine, pay, pay_to, reclaim, shop, state};
 
@@ -439,37 +439,6 @@ fn a_watch_that_was_bought_ahead_counts_once_its_set_is_elected_and_after_a_rest
         None,
         "it only begins like a watched address"
     );
-}
-
-#[test]
-fn the_upgrade_watches_again_the_last_epoch_that_release_0_2_0_had_dropped() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    for numbers in [0..=99, 100..=199] {
-        buy(&mut bench, customers(numbers));
-        bench.save(&[]);
-    }
-    bench.run(Millis(2_000));
-    let disk = MemoryStore::shared();
-    for (table, key, mut value) in bench.stores[&shop()].rows() {
-        // That row ends with the oldest epoch that is still watched.
-        if table == "deposits/watch-progress" {
-            *value.last_chunk_mut().unwrap() = 1u32.to_le_bytes();
-        }
-        disk.put(table, key, Some(value).filter(|_| !table.starts_with("deposits/address-")));
-    }
-    bench.restart(producer(3), disk);
-    let missed = pay_unasked(&mut bench, 0, customer(7));
-    bench.mine(1);
-    let is_watched =
-        |bench: &Bench, deposit| statuses(bench, deposit).iter().any(|it| it.announcement.is_some());
-    assert!(!is_watched(&bench, &missed));
-
-    upgrade_the_shop(&mut bench, &[]);
-    bench.run(Millis(2_000));
-    let later = pay_unasked(&mut bench, 0, customer(150));
-    bench.mine(1);
-
-    assert!(is_watched(&bench, &missed) && is_watched(&bench, &later));
 }
 
 /// A block has recorded the watch, and the only node that looked for its payments has lost its disk.

@@ -73,7 +73,7 @@ fn save_as_the_first_release(bench: &mut Bench) {
 
 #[test]
 #[should_panic(expected = "a final entry has changed")]
-fn a_final_deposit_that_every_node_of_the_first_release_has_forgotten_does_not_change_when_it_is_announced() {
+fn a_final_deposit_that_every_node_of_the_first_release_has_forgotten_does_not_change_when_it_is_found() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let deposit = pay(&mut bench, 0, 1, 400_000, LIMIT);
     mine(&mut bench, 2 + BURIED_DEPTH);
@@ -83,12 +83,9 @@ fn a_final_deposit_that_every_node_of_the_first_release_has_forgotten_does_not_c
     bench.save(&[]);
     let before = entry(&bench, shop(), deposit.outpoint).unwrap();
 
-    assert!(bench.nodes.get_mut(&shop()).unwrap().trace(
-        &bench.chain,
-        deposit.outpoint,
-        None,
-        &[deposit.terms()]
-    ));
+    let vault = bench.vault(0);
+    assert!(bench.nodes.get_mut(&shop()).unwrap().watch(&bench.chain, &vault, deposit.terms()));
+    crate::deposit_log::seal_offers(&mut bench, shop());
     bench.run(Millis(2_000));
 
     let after = entry(&bench, shop(), deposit.outpoint).unwrap();

@@ -76,19 +76,6 @@ impl Records {
         Claims(&*self.store)
     }
 
-    /// Notes the first sealed credit for an output.
-    pub(crate) fn credit(&self, account: Key, output: OutPoint, height: Height) {
-        self.shares().credit(account, output, height, &mut self.recent.borrow_mut());
-    }
-
-    pub(crate) fn note_recent(&self, arrivals: &[Arrival]) {
-        for of_output in arrivals.chunk_by(|a, b| a.output == b.output) {
-            let released = of_output.iter().filter(|it| it.payment.is_none());
-            let shares = released.filter_map(|it| Some((it.credited_account()?, it.deposit)));
-            self.recent.borrow_mut().add(of_output[0].output, shares.collect());
-        }
-    }
-
     /// Release 0.3.0 kept no list for each customer, and an operator may have gone back to it for a while.
     pub(crate) fn list_by_customer(&self) {
         let store = &*self.store;

@@ -122,7 +122,7 @@ impl Feed {
                 }
                 Kind::Credit => {
                     if !(has_rewound() && is_earlier(records.shares().credited_in(account, output))) {
-                        records.credit(account, output, height);
+                        records.shares().credit(account, output, height);
                     }
                     true
                 }

@@ -13,7 +13,6 @@ mod doubts;
 mod entries;
 mod evidence;
 pub mod feed;
-pub mod guesses;
 pub(crate) mod hearsay;
 pub mod judge;
 mod offering;

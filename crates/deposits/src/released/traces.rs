@@ -16,7 +16,6 @@ use primitives::{BasaltHeight, Key, Sats};
 use store::SharedStore;
 
 use super::evidence::pays;
-use super::guesses::{self, Guess, GuessId};
 use super::signed;
 use crate::records::{Payment, Records, Source};
 use crate::tracker::Tracker;
@@ -24,14 +23,12 @@ use crate::tracker::Tracker;
 /// Votes wait while addresses are derived, and this many take about 20 ms.
 const CHECKS_PER_STEP: usize = 512;
 
-/// More than the addresses that one announcement can mean.
+/// Peers and coordinators can say anything of a payment.
 const MOST_LEADS: usize = 1_024;
 
 struct Trace {
     /// What has been said of the payment's address besides its claims. Their amounts do not count.
     leads: Vec<Sighting>,
-    /// The stored guesses that gave some of those.
-    guesses: Vec<GuessId>,
     progress: Progress,
 }
 
@@ -84,37 +81,8 @@ impl Traces {
         }
     }
 
-    /// Has a payment that the best chain has forwarded checked against the addresses that a client names. Returns false if it has no room.
-    pub fn add_guess(&mut self, guess: &Guess, forward: Source) -> bool {
-        let has_room = self.follow(guess, forward);
-        if has_room {
-            guesses::add(&*self.store, guess);
-        }
-        has_room
-    }
-
-    /// Takes on all the leads of `guess`, or returns false.
-    fn follow(&mut self, guess: &Guess, forward: Source) -> bool {
-        if self.open.len() >= MAX_POOLED && !self.open.contains_key(&guess.outpoint) {
-            return false;
-        }
-        let trace = self.add(guess.outpoint, None, Progress::Searching { forward, next: forward.height });
-        if trace.guesses.contains(&guess.id()) {
-            return true;
-        }
-        let has_room =
-            trace.leads.len().max(trace.guesses.len()) + guess.announcements().count() < MOST_LEADS;
-        if has_room {
-            let lead = |announcement| Payment { announcement, mined: forward, spent: None }.sighting();
-            trace.leads.extend(guess.announcements().map(lead));
-            trace.guesses.push(guess.id());
-        }
-        has_room
-    }
-
     fn add(&mut self, outpoint: OutPoint, lead: Option<Sighting>, progress: Progress) -> &mut Trace {
-        let trace =
-            self.open.entry(outpoint).or_insert(Trace { leads: Vec::new(), guesses: Vec::new(), progress });
+        let trace = self.open.entry(outpoint).or_insert(Trace { leads: Vec::new(), progress });
         trace.leads.extend(lead.filter(|it| trace.leads.len() < MOST_LEADS && !trace.leads.contains(it)));
         trace
     }
@@ -127,7 +95,6 @@ impl Traces {
                 Progress::Found { .. } => true,
             });
             self.add_signed(books, tracker);
-            self.add_stored_guesses(books, tracker);
         }
         self.add_asked(books, tracker);
         let mut checks = CHECKS_PER_STEP;
@@ -137,9 +104,6 @@ impl Traces {
                 Progress::Searching { next, .. } => tracker.records.source_at(books, next).is_none(),
                 Progress::Found { .. } => trace.check(outpoint, books, tracker, &mut checks).is_some(),
             };
-            if is_over {
-                trace.guesses.iter().for_each(|it| guesses::remove(&*self.store, it));
-            }
             !is_over
         });
         let heights = self.open.values().filter_map(|it| match it.progress {
@@ -147,15 +111,6 @@ impl Traces {
             Progress::Found { .. } => None,
         });
         heights.max()
-    }
-
-    /// A restart or a reorg may have ended their traces.
-    fn add_stored_guesses(&mut self, books: &Books, tracker: &Tracker) {
-        for guess in guesses::all(&*self.store.clone()) {
-            if let Some(forward) = tracker.forward_of(books, guess.outpoint, guess.account) {
-                self.follow(&guess, forward.mined);
-            }
-        }
     }
 
     fn add_signed(&mut self, books: &Books, tracker: &Tracker) {

@@ -1,7 +1,7 @@
 //! The cursor of an account's deposits, which is a position in Basalt's chain.
 //!
 //! A reorg can move a deposit up past the reader. So near the tip, the cursor also names the highest block that the reader has yet to
-//! finish, and so the branch whose order the list keeps. It all fits a JavaScript number: from the highest bit, a flag,
+//! finish. It all fits a JavaScript number: from the highest bit, a flag,
 //! the end of the block's height, a place in it, and part of its hash.
 
 use primitives::{BasaltHeight, Digest};
@@ -44,7 +44,7 @@ impl<F: Fn(BasaltHeight) -> Digest> Cursors<F> {
     }
 }
 
-pub(crate) fn height_of(position: u64) -> BasaltHeight {
+fn height_of(position: u64) -> BasaltHeight {
     BasaltHeight((position >> ORDER_BITS) as u32)
 }
 

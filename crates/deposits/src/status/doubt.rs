@@ -22,7 +22,8 @@ impl Doubt {
 }
 
 const NEW_BLOCKS: Doubt = Doubt::passing("this node has yet to read the credits of its newest sealed blocks");
-const OLD_BLOCKS: Doubt = Doubt {
+/// Only a node that has started from a snapshot has this one.
+pub const OLD_BLOCKS: Doubt = Doubt {
     message: "this node has started from a snapshot, and has yet to read the credits of the blocks before it",
     what_to_do: Some("Try again later, or ask a node that has all blocks."),
 };

@@ -36,16 +36,6 @@ impl Replica {
         self.cx.custody.watch(&self.cx.chain, vault, terms)
     }
 
-    /// Looks for a forwarded payment whose address it does not know. See [`custody::Custody::trace`].
-    pub fn trace_deposit(
-        &mut self,
-        outpoint: bitcoin::OutPoint,
-        epoch: Option<primitives::Epoch>,
-        terms: &[vault::AddressTerms],
-    ) -> bool {
-        self.cx.custody.trace(&self.cx.chain, outpoint, epoch, terms)
-    }
-
     /// Takes on a payment that was mined before its address was watched. See [`custody::Custody::track`].
     pub fn track_deposit(
         &mut self,

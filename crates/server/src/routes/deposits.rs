@@ -23,8 +23,6 @@ use crate::view::need::BOTH_CHAINS;
 const ADDRESS_COST: usize = 200;
 /// A question to Basalt is charged like a page of this many items.
 const LOOKUP_COST: usize = 40;
-/// The most forwarded outputs that one announcement has traced. Each may take hundreds of derivations.
-const MOST_TRACED: usize = 16;
 /// How often an announcement looks at Basalt before it gives up on this node reaching the same tip.
 const TRACK_ATTEMPTS: usize = 10;
 
@@ -98,7 +96,7 @@ pub(super) async fn deposits(
 /// Announce a payment to a deposit address, so that this node has it forwarded.
 ///
 /// It is needed only if no node watches the address. The payment may be mined or in the mempool. Its entry is provisional until its credit
-/// is sealed. If a set from before version 3 of the rules has forwarded it, and its entry lacks the address, the node looks for it on Basalt.
+/// is sealed.
 #[utoipa::path(post, path = "/deposits", tag = "deposits", request_body = AnnounceDeposit, responses((status = OK, body = Vec<Deposit>)))]
 pub(super) async fn announce(
     State(app): State<App>,
@@ -107,10 +105,7 @@ pub(super) async fn announce(
 ) -> Result<Json<Vec<Deposit>>> {
     check_account(asked.account.0)?;
     quota.spend_on(MAX_PAGE)?;
-    let is_forwarded = trace_forwarded(&app, asked).await?;
-    // The set of a forwarded payment may have retired since.
-    let vaults = app.read(BOTH_CHAINS, move |view| view.forwarding_payments(asked.epoch)).await?;
-    let vaults = if is_forwarded { vaults.unwrap_or_default() } else { vaults? };
+    let vaults = app.read(BOTH_CHAINS, move |view| view.forwarding_payments(asked.epoch)).await??;
     let outputs = app.node.basalt.outputs(asked.txid, asked.vout).await?;
     let needs_vout = outputs.is_empty() && asked.vout.is_none();
     // Basalt has then been asked for every output that the transaction could have.
@@ -143,29 +138,6 @@ pub(super) async fn announce(
         ));
     }
     Ok(Json(deposits))
-}
-
-/// Has the node look for the announced outputs that are forwarded, and whose addresses it does not know. Returns whether there are any.
-async fn trace_forwarded(app: &App, asked: AnnounceDeposit) -> Result<bool> {
-    let is_meant =
-        |it: &&Deposit| it.account == Some(asked.account) && asked.vout.is_none_or(|vout| vout == it.vout);
-    let lacks_address = |it: &&Deposit| it.epoch.is_none() && it.amount.is_some() && it.spent_by.is_some();
-    let known = app.read_deposits(move |view| view.deposits().mined(asked.txid)).await?;
-    let outpoints =
-        known.iter().filter(is_meant).filter(lacks_address).map(|it| OutPoint::new(it.txid, it.vout));
-    // More are a burst whose sightings are on their way, or else their owner can name each.
-    let outpoints = Vec::from_iter(outpoints.take(MOST_TRACED));
-    if outpoints.is_empty() {
-        return Ok(false);
-    }
-    let terms = terms_meant_by(asked);
-    let has_room = app
-        .mutate(move |replica, _| outpoints.iter().all(|&it| replica.trace_deposit(it, asked.epoch, &terms)));
-    if has_room.await? {
-        Ok(true)
-    } else {
-        Err(HttpError::new(ErrorCode::Busy, "this node is looking for too many payments"))
-    }
 }
 
 fn terms_meant_by(

@@ -129,23 +129,19 @@ impl Deposits<'_> {
 
     /// The next part of what an event stream must look at.
     pub(crate) fn for_feed(&self, account: Key, query: Query) -> Result<Answer> {
-        let View { custody, chain, .. } = self.view;
+        let (custody, reader) = (self.view.custody, self.view.deposit_reader()?);
         let mark_at = |height| Mark { height, block: custody.basalt().block_at(height) };
         let has_mark = matches!(query, Query::Changes { mark: Some(it), .. } if it == mark_at(it.height));
         let (found, next) = match query {
             Query::Changes { first, mark, from } => {
                 let since = mark.filter(|_| has_mark).map_or(first, |mark| mark.height.max(first));
-                custody.deposits().changed(chain, account, since, from, MAX_PAGE)
+                reader.changed(account, since, from, MAX_PAGE)
             }
-            Query::Outputs(outputs) => (
-                outputs
-                    .into_iter()
-                    .filter_map(|it| custody.deposits().of_output(chain, it, account))
-                    .collect(),
-                None,
-            ),
+            Query::Outputs(outputs) => {
+                (outputs.into_iter().filter_map(|it| reader.of_output(it, account)).collect(), None)
+            }
         };
-        self.view.deposit_reader()?.check_entries(&found)?;
+        reader.check_entries(&found)?;
         let tip = self.view.basalt_height().unwrap_or_default();
         Ok(Answer {
             deposits: found.iter().map(|it| (it.changed_at, self.describe(it))).collect(),

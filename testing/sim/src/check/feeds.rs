@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::OutPoint;
 use chain::Chain;
 use deposits::status::deposits::{DepositState, DepositStatus, Reader};
+use deposits::status::doubt::OLD_BLOCKS;
 use deposits::status::feed::{FeedItem, FeedPlace};
 use primitives::{Height, Key};
 
@@ -18,6 +19,8 @@ const PAGE: usize = 2;
 #[derive(Default)]
 pub(crate) struct Feeds {
     longest: BTreeMap<Key, Vec<FeedItem>>,
+    /// The furthest cursor of each feed.
+    reached: BTreeMap<Key, FeedPlace>,
     /// The entries of the deposits whose credits name them.
     entries: BTreeMap<(OutPoint, Key), DepositStatus>,
 }
@@ -33,7 +36,9 @@ impl Feeds {
         for account in accounts(users) {
             match reader.check_account(account, Height::ZERO) {
                 Ok(()) => self.check_feed(&reader, users, host, account)?,
-                Err(doubt) if was_born_amended => return Err(Violation::NeedlessDoubt(host, doubt.message)),
+                Err(doubt) if was_born_amended && doubt != OLD_BLOCKS => {
+                    return Err(Violation::NeedlessDoubt(host, doubt.message));
+                }
                 Err(_) => {}
             }
         }
@@ -48,6 +53,8 @@ impl Feeds {
         account: Key,
     ) -> Result<(), Violation> {
         let (items, end) = read(reader, account);
+        let reached = self.reached.entry(account).or_default();
+        *reached = end.max(*reached);
         let (longest, mut named) = (self.longest.entry(account).or_default(), BTreeSet::new());
         if let Some(missed) = longest.get(items.len()).filter(|it| it.next <= end) {
             return Err(Violation::WrongFeed(host, missed.outpoint));
@@ -86,6 +93,7 @@ impl Feeds {
     pub(crate) fn audit(&mut self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         cluster.hosts().try_for_each(|host| self.ask(cluster, users, host))?;
         let chains = cluster.honest_hosts().filter_map(|host| Some((host, cluster.replica(host)?.chain())));
+        let chains = chains.filter(|(_, chain)| chain.first_height() == Height::ZERO);
         let Some((host, chain)) = chains.min_by_key(|(_, chain)| chain.sealed().height) else {
             return Ok(());
         };
@@ -93,6 +101,14 @@ impl Feeds {
         for (height, credit) in sealed_credits(chain).filter(|(_, it)| accounts.contains(&it.account)) {
             let is_first = credited.insert((credit.origin(), credit.account));
             let Some(payment) = credit.payment else { continue };
+            // An older set's deposit can hold a feed up, if a deep reorg has left every node unsure of it.
+            let is_reached = self.reached.get(&credit.account).is_some_and(|it| it.height > height);
+            if !is_reached
+                && cluster.has_undone_buried_blocks()
+                && !cluster.genesis().first_rules().names_payments()
+            {
+                continue;
+            }
             let is_its_entry = |it: &&FeedItem| {
                 (it.credited_in, it.outpoint, it.amount) == (height, payment.outpoint, credit.amount)
             };
@@ -144,6 +160,8 @@ fn sealed_credits(chain: &Chain) -> impl Iterator<Item = (Height, chain::Credit)
 /// Once a node calls the sighting of a payment to an older set sealed, none denies it.
 fn check_sightings(cluster: &Cluster, users: &Users) -> Result<(), Violation> {
     let hosts = cluster.honest_hosts().filter_map(|host| Some((host, cluster.replica(host)?)));
+    // One that has started from a snapshot cannot tell what the blocks that it lacks have sighted.
+    let hosts = hosts.filter(|(_, it)| it.chain().first_height() == Height::ZERO);
     let hosts =
         Vec::from_iter(hosts.filter(|(_, it)| it.custody().basalt().block() == Some(cluster.ledger().tip())));
     for payment in &users.depositors.payments {

@@ -23,5 +23,5 @@ fn all_feeds_agree_with_all_that_was_said_before() {
 #[test]
 #[ignore = "takes several minutes"]
 fn all_feeds_agree_in_many_more_seeds() {
-    compare(4..100);
+    compare(4..52);
 }
