@@ -159,10 +159,9 @@ pub(crate) fn run(mut input: &[u8]) -> Outcome {
         sheet.audit();
         outcome = Outcome::taken_if(outcome == Outcome::Taken || !sheet.credits.is_empty());
     }
-    assert_eq!(
-        borsh::from_slice::<Books>(&encode(&sheet.books)).expect("a snapshot can be read"),
-        sheet.books
-    );
+    let store = store::MemoryStore::shared();
+    books::stored::save(store.clone(), &sheet.books);
+    assert_eq!(books::stored::load(store, START.0.basalt.height).as_ref(), Some(&sheet.books));
     while let Some(before) = earlier.pop() {
         assert!(disconnect_block(&mut sheet.books));
         sheet.return_to(before);
