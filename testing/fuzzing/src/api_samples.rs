@@ -57,7 +57,7 @@ fn text((schema, field): (&str, &str)) -> String {
         "account" | "coordinator" | "to" => Bech32Key(key).to_string(),
         "key" if schema == "Account" => Bech32Key(key).to_string(),
         "address" => api::address_of(&recipient(0)).expect("the script has an address"),
-        "baton" | "deposit" | "outpoint" | "pending_next" | "vault_output" => {
+        "baton" | "deposit" | "outpoint" | "output" | "payment" | "pending_next" | "vault_output" => {
             format!("{}:1", hex::encode(key.0))
         }
         "cursor" => "1-2-3".into(),
