@@ -28,3 +28,12 @@ after each pause, and when Basalt takes one, all are cleared.
 
 A payout's and a sweep's inputs are derived by every signer, and their terms have no field for leaving one out. Adding one would change the wire, and would let a hostile coordinator choose many small inputs. The only
 input of theirs that we know Basalt to refuse is a [young coinbase](coinbases.md), which the books now know. A refused sweep holds up no other batch, but it does hold its own 98 coins.
+
+## A payout's input, looked at again
+
+We still know of no mature coin in the books that Basalt refuses, so such a coin would still hold the queue. Two rules could end that under version 3, and neither is built.
+
+| Option | What it costs |
+|---|---|
+| After some blocks without a payout, every builder leaves out the coins that the Basalt height selects | The first payout after any outage could lack the coins that it needs, and wait a block. |
+| The coordinator names coins to leave out, in the field of the terms that version 3 no longer uses | Devices need a new rule of thrift, or a hostile coordinator could skip the large coins and spend the day's fee limit on small ones. |

@@ -15,11 +15,11 @@ fn read_heights() -> Read<Result<Heights, Unready>> {
     })
 }
 
-fn basalt_height(cluster: &Cluster, host: HostId) -> Option<BasaltHeight> {
+pub(crate) fn basalt_height(cluster: &Cluster, host: HostId) -> Option<BasaltHeight> {
     cluster.replica(host).unwrap().custody().basalt().height()
 }
 
-fn begin<T>(cluster: &mut Cluster, host: HostId, read: Read<T>) -> Read<T> {
+pub(crate) fn begin<T>(cluster: &mut Cluster, host: HostId, read: Read<T>) -> Read<T> {
     let Some(Progress::Waits(read, _)) = cluster.call(host, |replica, now| read.advance(replica, now)) else {
         panic!("{host} holds no roll call")
     };
@@ -27,7 +27,7 @@ fn begin<T>(cluster: &mut Cluster, host: HostId, read: Read<T>) -> Read<T> {
 }
 
 /// Stops every Basalt server where Basalt is now, and returns that height once Basalt has gone on.
-fn hold_all_servers(cluster: &mut Cluster) -> u32 {
+pub(crate) fn hold_all_servers(cluster: &mut Cluster) -> u32 {
     let mut hold = || {
         let height = cluster.ledger().height();
         cluster.hosts().for_each(|host| cluster.hold_server_at(host, Some(height)));

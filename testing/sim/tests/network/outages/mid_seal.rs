@@ -1,10 +1,11 @@
 //! The devices lose their quorum in the middle of a seal.
 
-use primitives::Millis;
-use replica::{Needs, Read};
+use primitives::{BasaltHeight, Millis};
+use replica::{Needs, Read, Unready};
 use sim::{Cluster, FederationSize, HostId, Topology};
 
 use crate::lost_disks::quiet_network;
+use crate::reads::{basalt_height, begin, hold_all_servers};
 use crate::{answers, await_answer, await_first_precommits, chain, run_until, seconds};
 
 fn is_locked(cluster: &Cluster, host: HostId) -> bool {
@@ -45,10 +46,7 @@ fn nodes_tell_of_saved_payments_although_the_quorum_has_died_in_the_middle_of_a_
 fn in_the_middle_of_a_seal_a_node_tells_of_payments_only_at_the_devices_height_on_basalt() {
     for is_ahead in [false, true] {
         let (mut cluster, _, follower) = lose_two_after_their_prevotes(false);
-        let height = cluster.ledger().height() + 1;
-        cluster.hosts().for_each(|host| cluster.hold_server_at(host, Some(height)));
-        run_until(&mut cluster, |it| it.ledger().height() > height);
-        cluster.run_for(seconds(2));
+        let height = hold_all_servers(&mut cluster);
         assert!(tells_of_payments(&mut cluster, follower));
 
         let released = cluster.hosts().filter(|&it| (it == follower) == is_ahead);
@@ -59,13 +57,22 @@ fn in_the_middle_of_a_seal_a_node_tells_of_payments_only_at_the_devices_height_o
 }
 
 #[test]
-fn a_node_that_loses_its_server_in_the_middle_of_a_seal_tells_of_no_payment() {
+fn a_node_that_loses_its_server_during_such_a_call_tells_of_no_block_that_the_devices_lack() {
     let (mut cluster, _, follower) = lose_two_after_their_prevotes(false);
+    let cluster = &mut cluster;
+    let height = hold_all_servers(cluster);
+    let [of_basalt, of_larkspur] = [Needs::BOTH_CHAINS, Needs::LARKSPUR]
+        .map(|needs| begin(cluster, follower, Read::of(needs.despite_an_open_seal(), |_, _| ())));
+    cluster.run_for(seconds(1));
+    cluster.hold_server_at(follower, Some(height + 1));
+    run_until(cluster, |it| basalt_height(it, follower) == Some(BasaltHeight(height + 1)));
+
+    // Both answers are made now, and wait for a second roll call.
+    let [of_basalt, of_larkspur] = [of_basalt, of_larkspur].map(|read| begin(cluster, follower, read));
     cluster.hide_basalt(&[follower]);
-    cluster.run_for(seconds(10));
-    let of_larkspur = Read::of(Needs::LARKSPUR.despite_an_open_seal(), |_, _| ());
-    assert_eq!(await_answer(&mut cluster, follower, of_larkspur), Ok(()));
-    assert!(!tells_of_payments(&mut cluster, follower));
+
+    assert_eq!(await_answer(cluster, follower, of_larkspur), Ok(()));
+    assert_eq!(await_answer(cluster, follower, of_basalt), Err(Unready::NoWord));
 }
 
 /// The others cannot tell this from the death of those two.
