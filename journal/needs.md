@@ -27,6 +27,7 @@ This one has a narrower rule: **an answer is given only if a current node would 
 |---|---|
 | Cut a page short at the seal | It would serve more calls, but a short page is another answer than a current node's. Receipts ask for exact pages. |
 | Say `not_found` when the best chain lacks a request | That is safe, but a node would call a request unknown where another says that it was cancelled. |
+| Serve the feed of deposits | Its page ends with what is pending, which an unseen seal may have saved. |
 | One shared read that settles for the weaker roll call | It changes the timing of every call on a healthy network. |
 | Try the weaker one after the first has failed | For the length of a lease, a refusal would take 6 s. |
 | **Begin the weaker one when the first fails or takes 100 ms** | A healthy network seldom gets there. Sending a request already worked so, and now shares that read with all other clients. |

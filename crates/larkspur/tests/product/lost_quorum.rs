@@ -1,9 +1,10 @@
 //! What nodes still answer when the devices stop in the middle of a seal, and when all are down.
 
-use api::{ClientError, ErrorCode, PageQuery, RequestStatus, State, SyncState};
-use primitives::{Bech32Key, RequestId, Seq};
+use api::{ClientError, DepositState, ErrorCode, PageQuery, RequestStatus, State, SyncState};
+use primitives::{Bech32Key, RequestId, Sats, Seq};
 use serde_json::from_value;
 
+use crate::deposits::{address, alice, pay};
 use crate::network::{EMERGENCY_DELAY, NODES, Network, Pace, RECIPIENT, until};
 
 const SLOW: &str = "device-3";
@@ -53,6 +54,8 @@ async fn nodes_answer_what_no_open_seal_can_change_and_nothing_else() {
     for node in NODES {
         network.until(node, "it is ready", |it| it.sync_state == SyncState::Ready).await;
     }
+    let script = address(&network.client(SURVIVOR), alice(), None).await.script;
+    let saved = pay(&network, &[(&script, Sats(1_000_000))]).await;
     let payee = Bech32Key(network.key("device-1")).to_string();
     let transfer = ["wallet", "transfer", "1000sat", &payee, "--reference", "move-1", "--wait"];
     let transfer: RequestStatus = from_value(network.run(&transfer).await.unwrap()).unwrap();
@@ -61,7 +64,12 @@ async fn nodes_answer_what_no_open_seal_can_change_and_nothing_else() {
     let txid = |it: &RequestStatus| it.withdrawal.as_ref().and_then(|it| it.payment).map(|it| it.txid);
     let unknown = RequestId([7; 32]);
 
+    let is_final =
+        async || network.client(SURVIVOR).deposits(saved).await.ok()?.pop().filter(|it| it.is_final);
+    until("the deposit is final", is_final).await;
+
     lose_the_quorum_in_the_middle_of_a_seal(&mut network, paid.id).await;
+    let unsaved = pay(&network, &[(&script, Sats(1_000_000))]).await;
 
     for node in [SURVIVOR, PRODUCER].map(|it| network.client(it)) {
         let told = until("it tells of the payment", async || node.request(paid.id).await.ok()).await.unwrap();
@@ -71,11 +79,14 @@ async fn nodes_answer_what_no_open_seal_can_change_and_nothing_else() {
         let both = async || node.requests(vec![transfer.id, paid.id]).await.ok();
         let states = until("it looks both up", both).await.into_iter().map(|it| it.unwrap().state);
         assert_eq!(Vec::from_iter(states), [State::Saved, State::Paid]);
+        let told = until("it tells of the deposit", async || node.deposits(saved).await.ok()).await;
+        assert_eq!(Vec::from_iter(told.iter().map(|it| it.state)), [DepositState::Saved]);
 
         let unsealed = PageQuery { from: Some(node.status().await.unwrap().sealed.height.0), limit: Some(2) };
         assert!(is_refused(node.raw_blocks(unsealed).await));
         assert!(is_refused(node.requests(vec![paid.id, unknown]).await));
         assert!(is_refused(node.withdrawal(Seq(1)).await));
+        assert!(is_refused(node.deposits(unsaved).await));
         assert!(is_refused(node.account(network.key("device-1")).await));
     }
     let later = ["wallet", "receipt", "--reference", "order-1", "--out", "first.json"];

@@ -18,6 +18,7 @@ use crate::error::{HttpError, Result};
 use crate::limits::ClientQuota;
 use crate::timeouts;
 use crate::view::need::BOTH_CHAINS;
+use crate::view::or_else_soon;
 
 /// A watched address takes room on disk for a week, so it is charged like a page of this many items.
 const ADDRESS_COST: usize = 200;
@@ -81,7 +82,8 @@ pub(super) async fn deposits(
     Extension(quota): Extension<ClientQuota>,
     Path(txid): Path<Txid>,
 ) -> Result<Json<Vec<Deposit>>> {
-    let mut deposits = find(&app, &quota, txid).await?;
+    let mut deposits =
+        or_else_soon(find(&app, &quota, txid), app.final_deposits(txid, quota.clone())).await?;
     if deposits.is_empty() {
         // A sighting may have been judged since, and that may be why the node no longer doubts.
         let found = app.read_deposits(move |view| {

@@ -5,6 +5,7 @@
 //! | `/requests/{id}`, `/requests/lookup` | saved requests other than withdrawals | yes | yes |
 //! | `/requests/{id}`, `/withdrawals/{seq}` | a saved withdrawal and its payment | yes | only with `even_if_behind` |
 //! | `/requests/lookup`, `/withdrawals` | saved withdrawals and their payments | yes | no |
+//! | `/deposits/{txid}` | a transaction whose deposits are all saved | yes | no |
 //! | `/accounts/{key}/request` | a saved payment, by its reference or its id | yes | yes |
 //! | `/blocks`, `/blocks/raw` | a page of sealed blocks | yes | yes |
 //! | `/vault/waypoints` | Basalt alone | yes | only with `even_if_behind` |
@@ -13,12 +14,16 @@
 //! chain. So no answer here may show a balance, call anything unsaved or unknown, or end a list that such a seal could lengthen. Only the devices' words show that the
 //! node's Basalt server has not stalled, so without them no answer may show a payment.
 
-use api::{BehindQuery, Page, PageQuery, RequestQuery, RequestStatus, Waypoint};
+use api::{BehindQuery, Deposit, DepositState, Page, PageQuery, RequestQuery, RequestStatus, Waypoint};
+use bitcoin::Txid;
 use chain::{Block, Request};
 use primitives::{Height, Key, RequestId, Seq};
 use replica::{Needs, Standing, Unready};
 
-use super::Snapshot;
+use super::{Snapshot, View};
+use crate::app::Shared;
+use crate::error;
+use crate::limits::ClientQuota;
 
 /// What is final in a snapshot.
 #[derive(Clone, Copy)]
@@ -92,5 +97,20 @@ impl<'a> Final<'a> {
     fn may_show(self, status: &RequestStatus) -> bool {
         status.height.is_some_and(|it| it <= self.height)
             && (self.may_show_basalt || status.withdrawal.is_none())
+    }
+}
+
+impl Shared {
+    /// Only the replica's thread can describe a deposit. Basalt shows each forward before any block credits it, so a deposit that an open
+    /// seal has saved is listed here as one that is not.
+    pub(crate) async fn final_deposits(&self, txid: Txid, quota: ClientQuota) -> error::Result<Vec<Deposit>> {
+        let read = self.run(Final::ROLL_CALL, move |replica, now| {
+            View::new(replica, now).deposits().mined(txid).inspect(|found| quota.owe_for(found.len()))
+        });
+        let found = read.await??;
+        if found.is_empty() || !found.iter().all(|it| it.is_final && it.state == DepositState::Saved) {
+            return Err(Unready::NoWord.into());
+        }
+        Ok(found)
     }
 }

@@ -105,7 +105,7 @@ impl Shared {
         .await
     }
 
-    async fn run<T: Send + 'static>(
+    pub(super) async fn run<T: Send + 'static>(
         &self,
         needs: Needs,
         look: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
@@ -126,7 +126,7 @@ impl Shared {
     }
 }
 
-/// The first success of two reads, or else the refusal of the `first`. The other begins once that has failed or is slow, since a seal that
+/// The first success of two reads, or else the refusal of the `first`. The other begins once that is `not_ready` or slow, since a seal that
 /// will never come keeps a roll call waiting for seconds.
 pub(crate) async fn or_else_soon<T>(
     first: impl Future<Output = Result<T>>,
@@ -134,8 +134,8 @@ pub(crate) async fn or_else_soon<T>(
 ) -> Result<T> {
     let mut first = pin!(first);
     let refusal = match tokio::time::timeout(timeouts::SHARED_ROLL_CALL, &mut first).await {
-        Ok(Ok(answer)) => return Ok(answer),
-        Ok(Err(refusal)) => Some(refusal),
+        Ok(Err(refusal)) if refusal.0.code == ErrorCode::NotReady => Some(refusal),
+        Ok(answer) => return answer,
         Err(_) => None,
     };
     let second = pin!(second);
