@@ -35,4 +35,5 @@ Every disk, memory and message is the same in both, and so is Basalt. Today's ru
 | A start before the time in genesis | A restored machine can boot with the time of its snapshot. It also does nothing for a late start. |
 | A transaction on Basalt before the first vote, which names each founder's process | This is sound, since the baton is spent once. But it must then precede every founding, so each network would wait for Basalt's blocks and begin with a payout of a new kind. |
 
-What remains is to need fewer memories. Eight marks of 15 are enough today, since those devices are then witnesses for the rest.
+What remains is to need fewer memories. Eight marks of 15 are enough, since those devices are then witnesses for the rest. So are the marks of two thirds of the weight, since those members
+then [vouch](building-the-vouch.md) for devices that have all rebooted.
