@@ -74,7 +74,7 @@ pub fn make(draft: Draft, store: &dyn Store, stay: &[Commitment]) -> Result<Comm
         needed.extend(manifest(store, *root).iter().flat_map(Manifest::chunks).map(|chunk| chunk.digest));
     }
     shelf.names().into_iter().filter(|name| !needed.contains(name)).for_each(|name| shelf.remove(name));
-    draft.make(Some(&*shelf)).map(|(commitment, _)| commitment)
+    draft.make(Some(&*shelf))
 }
 
 /// See [`load_snapshot`]. The store then keeps the snapshot for others.

@@ -5,6 +5,7 @@
 
 use basalt_headers::Tip;
 use chain::{Credit, Cut, Genesis, Loader, Peg};
+use primitives::{Epoch, FeeRate, Seq};
 use snapshot::{Commitment, Manifest, Reader, SnapshotError, Writer};
 use store::{SharedStore, Shelf, Store};
 
@@ -19,6 +20,18 @@ pub struct Draft {
     books: Books,
     /// It has the logs of those books, and of later blocks.
     store: SharedStore,
+}
+
+/// What Basalt's blocks have added up to beside the books. Each list may go on past them.
+pub trait Logs {
+    /// The log of credits, from this one on.
+    fn credits_from(&self, number: u64) -> impl Iterator<Item = Credit>;
+
+    /// The payouts that paid somebody, oldest first.
+    fn payouts(&self) -> impl Iterator<Item = PayoutRecord>;
+
+    /// The baton's price, count of payments and holder after each block but the vault's first.
+    fn prices(&self) -> impl Iterator<Item = ((FeeRate, Seq), Epoch)>;
 }
 
 /// Why the books give no [`Draft`].
@@ -43,23 +56,48 @@ impl Follower {
 }
 
 impl Draft {
-    /// Reads and digests all the state, which takes seconds for millions of accounts. It keeps the chunks if there is a `shelf`.
-    pub fn make(self, shelf: Option<&dyn Shelf>) -> Result<(Commitment, Manifest), SnapshotError> {
-        let (Self { cut, books, store }, mut writer) = (&self, Writer::new(shelf));
-        let (store, baton, height) = (&**store, books.baton(), books.height());
-        cut.write(&mut writer, baton.paid, baton.relies_on, books.oldest_guarded())?;
-        writer.value("books", &(books, &books.postings, &books.coinbases))?;
-        // The last recorded credit vouches for all before it.
-        let first = cut.last_credit().map_or(0, |credit| credit.number);
-        writer.rows("credits", CREDITS.from(store, &first).take_while(|it| it.number < books.credits()))?;
-        writer.rows("payouts", PAYOUTS.from(store, &0).take_while(|it| it.first < baton.paid))?;
-        let heights = height.0.saturating_sub(cut.genesis().basalt.height.0) as usize;
-        writer.rows("prices", PRICES.from(store, &0).take(heights))?;
-        store.health()?;
-        let manifest = writer.finish()?;
-        let (block, root) = (cut.header().id(), manifest.root());
-        Ok((Commitment { block, basalt_height: height, basalt_block: books.block(), root }, manifest))
+    /// See [`make_snapshot`].
+    pub fn make(self, shelf: Option<&dyn Shelf>) -> Result<Commitment, SnapshotError> {
+        let commitment = make_snapshot(&self.cut, &self.books, &self, shelf)?;
+        self.store.health()?;
+        Ok(commitment)
     }
+}
+
+impl Logs for Draft {
+    fn credits_from(&self, number: u64) -> impl Iterator<Item = Credit> {
+        CREDITS.from(&*self.store, &number)
+    }
+
+    fn payouts(&self) -> impl Iterator<Item = PayoutRecord> {
+        PAYOUTS.from(&*self.store, &0)
+    }
+
+    fn prices(&self) -> impl Iterator<Item = ((FeeRate, Seq), Epoch)> {
+        PRICES.from(&*self.store, &0)
+    }
+}
+
+/// Reads and digests all the state, which takes seconds for millions of accounts. It keeps the chunks if there is a `shelf`.
+///
+/// `books` are [those at](Books::canonical_at) the Basalt height in the header of `cut`.
+pub fn make_snapshot(
+    cut: &Cut,
+    books: &Books,
+    logs: &impl Logs,
+    shelf: Option<&dyn Shelf>,
+) -> Result<Commitment, SnapshotError> {
+    let (mut writer, baton, height) = (Writer::new(shelf), books.baton(), books.height());
+    cut.write(&mut writer, baton.paid, baton.relies_on, books.oldest_guarded())?;
+    writer.value("books", &(books, &books.postings, &books.coinbases))?;
+    // The last recorded credit vouches for all before it.
+    let first = cut.last_credit().map_or(0, |credit| credit.number);
+    writer.rows("credits", logs.credits_from(first).take_while(|it| it.number < books.credits()))?;
+    writer.rows("payouts", logs.payouts().take_while(|it| it.first < baton.paid))?;
+    let blocks = height.0.saturating_sub(cut.genesis().basalt.height.0) as usize;
+    writer.rows("prices", logs.prices().take(blocks))?;
+    let (block, root) = (cut.header().id(), writer.finish()?.root());
+    Ok(Commitment { block, basalt_height: height, basalt_block: books.block(), root })
 }
 
 /// Fills an empty `store` from the chunks on its shelf. If it is cut short, run it again. `tip` is the checked header of the books' block.

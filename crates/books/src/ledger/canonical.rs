@@ -6,7 +6,7 @@ use super::Books;
 
 impl Books {
     /// The books as they stood at `height`, without what only this node remembers. `None` if it can no longer tell, or cannot yet.
-    pub(crate) fn canonical_at(&self, height: BasaltHeight) -> Option<Self> {
+    pub fn canonical_at(&self, height: BasaltHeight) -> Option<Self> {
         if self.height().0.checked_sub(height.0)? as usize > self.undo.len() {
             return None;
         }
