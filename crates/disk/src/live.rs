@@ -151,6 +151,10 @@ impl Store for DiskStore {
         self.rows(Some(table)).scan_group(table, from, shared, limit)
     }
 
+    fn visit_values(&self, table: &'static str, visit: &mut dyn FnMut(&[u8])) {
+        self.rows(Some(table)).visit_values(table, visit);
+    }
+
     fn floor(&self, table: &'static str, key: &[u8]) -> Option<Entry> {
         self.rows(Some(table)).floor(table, key)
     }

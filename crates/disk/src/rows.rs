@@ -65,6 +65,12 @@ impl Store for Rows {
         self.entries(table, from, shared, true, limit)
     }
 
+    fn visit_values(&self, table: &'static str, visit: &mut dyn FnMut(&[u8])) {
+        let walks = self.layers.walks(table, Span::ALL).chain(self.overlay.walks(table, Span::ALL));
+        let read = || Span::ALL.newest(walks).try_for_each(|row| row.map(|row| row.entry().1.into_iter().for_each(&mut *visit)));
+        _ = self.failure.attempt(read);
+    }
+
     fn floor(&self, table: &'static str, key: &[u8]) -> Option<Entry> {
         self.entries(table, key, 0, false, 1).pop()
     }

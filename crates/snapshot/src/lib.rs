@@ -22,7 +22,7 @@ pub use chunk::{Chunk, MAX_CHUNK_BYTES, PIECE_BYTES};
 pub use commitment::Commitment;
 pub use manifest::{MAX_CHUNKS, MAX_MANIFEST_BYTES, MAX_PARTS, Manifest, Part};
 pub use reader::{PartReader, Reader};
-pub use writer::Writer;
+pub use writer::{PartWriter, Writer};
 
 /// Why a snapshot cannot be made or loaded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

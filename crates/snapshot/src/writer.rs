@@ -15,7 +15,7 @@ pub struct Writer<'a> {
 }
 
 /// Cuts the bytes of one part into chunks.
-struct PartWriter<'a, 'b> {
+pub struct PartWriter<'a, 'b> {
     writer: &'b mut Writer<'a>,
     buffer: Vec<u8>,
     chunks: Vec<Chunk>,
@@ -38,14 +38,18 @@ impl<'a> Writer<'a> {
         name: &str,
         rows: impl IntoIterator<Item: BorshSerialize>,
     ) -> Result<(), SnapshotError> {
+        let mut outcome = Ok(());
+        self.bytes(name, |part| outcome = rows.into_iter().try_for_each(|row| row.serialize(part)));
+        outcome.map_err(|error| SnapshotError::Unusable(format!("{name}: {error}")))
+    }
+
+    /// Adds a part with the bytes that `write` [pushes](PartWriter::push).
+    pub fn bytes(&mut self, name: &str, write: impl FnOnce(&mut PartWriter)) {
         let mut part = PartWriter { writer: self, buffer: Vec::new(), chunks: Vec::new() };
-        for row in rows {
-            row.serialize(&mut part).map_err(|error| SnapshotError::Unusable(format!("{name}: {error}")))?;
-        }
+        write(&mut part);
         part.end_chunk();
         let chunks = part.chunks;
         self.parts.push(Part { name: name.into(), chunks });
-        Ok(())
     }
 
     /// Adds a part whose owner has digested its chunks and keeps them, but for the bytes of the `last`, if there are any.
@@ -81,6 +85,16 @@ impl<'a> Writer<'a> {
 }
 
 impl PartWriter<'_, '_> {
+    /// Appends `bytes`.
+    pub fn push(&mut self, mut bytes: &[u8]) {
+        while let Some((fitting, rest)) = bytes.split_at_checked(MAX_CHUNK_BYTES - self.buffer.len()) {
+            self.buffer.extend_from_slice(fitting);
+            self.end_chunk();
+            bytes = rest;
+        }
+        self.buffer.extend_from_slice(bytes);
+    }
+
     fn end_chunk(&mut self) {
         if !self.buffer.is_empty() {
             let chunk = Chunk::of(&self.buffer);
@@ -93,12 +107,8 @@ impl PartWriter<'_, '_> {
 
 impl Write for PartWriter<'_, '_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.buffer.len() == MAX_CHUNK_BYTES {
-            self.end_chunk();
-        }
-        let fitting = &bytes[..bytes.len().min(MAX_CHUNK_BYTES - self.buffer.len())];
-        self.buffer.extend_from_slice(fitting);
-        Ok(fitting.len())
+        self.push(bytes);
+        Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
-use itertools::{EitherOrBoth, Itertools};
 use primitives::{Key, Sats};
 use serde::{Deserialize, Serialize};
+use ::snapshot::PartWriter;
 use store::{SharedStore, Store, Table};
 
 use crate::types::Genesis;
@@ -148,12 +148,24 @@ impl Accounts {
     }
 }
 
-/// Every account at the sealed block of `store`, in the order of their keys.
-pub(super) fn all_sealed(store: &dyn Store, genesis: &Genesis) -> impl Iterator<Item = (Key, Account)> {
+/// Writes every account at the sealed block of `store`, in the order of their keys. There are millions, so none is decoded.
+pub(super) fn write_sealed(store: &dyn Store, genesis: &Genesis, part: &mut PartWriter) {
     let mut opening = Vec::from_iter(&genesis.accounts);
     opening.sort_unstable_by_key(|(key, _)| key.0);
-    let opening = opening.into_iter().map(|&(key, balance)| (key, Account { balance, nonce: 0 }));
-    ACCOUNTS.under(store, ()).merge_join_by(opening, |a, b| a.0.0.cmp(&b.0.0)).map(EitherOrBoth::into_left)
+    let mut opening = opening.into_iter().peekable();
+    let untouched = |&(key, balance): &(Key, Sats), part: &mut PartWriter| {
+        // Writing to a part never fails.
+        _ = BorshSerialize::serialize(&(key, Account { balance, nonce: 0 }), part);
+    };
+    store.visit_values(ACCOUNTS.name(), &mut |row| {
+        while let Some(account) = opening.next_if(|(key, _)| key.0[..] <= *row) {
+            if !row.starts_with(&account.0.0) {
+                untouched(account, part);
+            }
+        }
+        part.push(row);
+    });
+    opening.for_each(|account| untouched(account, part));
 }
 
 impl Sealed {

@@ -100,7 +100,7 @@ impl Cut {
             watched,
             unamended: _,
         } = &self.state;
-        writer.rows("accounts", accounts::all_sealed(&*self.store, &self.genesis))?;
+        writer.bytes("accounts", |part| accounts::write_sealed(&*self.store, &self.genesis, part));
         writer.rows("producers", producers)?;
         writer.rows("tally", tally)?;
         writer.rows("counted", counted)?;
