@@ -21,7 +21,9 @@ type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 fn main() -> Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
-    let [accounts, directory] = arguments.as_slice() else { return Err("give ACCOUNTS and a directory".into()) };
+    let [accounts, directory] = arguments.as_slice() else {
+        return Err("give ACCOUNTS and a directory".into());
+    };
     let mut genesis = Genesis { version: CHAIN_VERSION, ..Setup::default().genesis() };
     let basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
     let (net, store) = (Network::with(genesis), open(&Path::new(directory).join("source"))?);
@@ -34,7 +36,8 @@ fn main() -> Result<()> {
         }
     }
     store.sync()?;
-    let (mut chain, mut custody) = (net.open(store.clone()), Custody::open(net.genesis.clone(), store.clone(), vec![]));
+    let (mut chain, mut custody) =
+        (net.open(store.clone()), Custody::open(net.genesis.clone(), store.clone(), vec![]));
     basalt.show(&mut custody, &chain);
     net.grow(&mut chain, [0; 20]);
     chain.settle(chain.tip())?;

@@ -67,7 +67,11 @@ impl Store for Rows {
 
     fn visit_values(&self, table: &'static str, visit: &mut dyn FnMut(&[u8])) {
         let walks = self.layers.walks(table, Span::ALL).chain(self.overlay.walks(table, Span::ALL));
-        let read = || Span::ALL.newest(walks).try_for_each(|row| row.map(|row| row.entry().1.into_iter().for_each(&mut *visit)));
+        let read = || {
+            Span::ALL
+                .newest(walks)
+                .try_for_each(|row| row.map(|row| row.entry().1.into_iter().for_each(&mut *visit)))
+        };
         _ = self.failure.attempt(read);
     }
 

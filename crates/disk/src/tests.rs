@@ -43,6 +43,12 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
+fn values(store: &dyn Store, table: &'static str) -> Vec<Vec<u8>> {
+    let mut values = Vec::new();
+    store.visit_values(table, &mut |value| values.push(value.to_vec()));
+    values
+}
+
 fn files(directory: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = fs::read_dir(directory).unwrap().map(|file| file.unwrap().path()).collect();
     files.sort();
@@ -96,6 +102,7 @@ proptest! {
                     prop_assert_eq!(disk.get(table, &key), model.get(table, &key));
                     prop_assert_eq!(disk.floor(table, &key), model.floor(table, &key));
                     prop_assert_eq!(disk.scan(table, &key, limit), model.scan(table, &key, limit));
+                    prop_assert_eq!(values(&disk, table), values(&*model, table));
                 }
                 Step::Sync => prop_assert_eq!(disk.sync(), model.sync()),
                 Step::WriteOut => prop_assert_eq!(disk.write_out(), model.sync()),

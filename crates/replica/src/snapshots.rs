@@ -82,7 +82,7 @@ impl Snapshots {
             Err(TryRecvError::Disconnected) => tracing::warn!("the work on a snapshot was given up"),
             Ok(Err(error)) => tracing::warn!(%error, "could not make this epoch's snapshot"),
             Ok(Ok(commitment)) => {
-                tracing::debug!(height = %commitment.block.height, root = %commitment.root, "made a snapshot");
+                tracing::info!(height = %commitment.block.height, root = %commitment.root, "made a snapshot");
                 custody::snapshots::keep(&*self.store, &commitment);
                 self.unsigned.push(commitment);
             }

@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use ::snapshot::PartWriter;
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
 use primitives::{Key, Sats};
 use serde::{Deserialize, Serialize};
-use ::snapshot::PartWriter;
 use store::{SharedStore, Store, Table};
 
 use crate::types::Genesis;

@@ -13,6 +13,7 @@ mod freshness;
 mod payments;
 mod prices;
 mod records;
+mod snapshots;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,6 +46,8 @@ pub enum Violation {
     RecordedTwice(RequestId),
     #[error("{0} shows another committee for {1} than clients were shown")]
     SplitCommittee(HostId, Epoch),
+    #[error("{0} has another snapshot at {1} than a node or a block before it")]
+    SplitSnapshot(HostId, Height),
     #[error("the committee of {0} is not the one that its blocks elect")]
     WrongCommittee(Epoch),
     #[error("the committee of {0} took office after a void election")]
@@ -295,6 +298,7 @@ impl Checker {
     /// against the earlier ones, and [`work_left`](Self::work_left) waits for old addresses to empty while new elections go on.
     pub fn audit(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         self.check_payments(cluster.signed(), cluster, users)?;
+        snapshots::check(cluster)?;
         self.check_sweeps(cluster.signed(), cluster, users)?;
         self.check_forwards(cluster.signed(), users)?;
         self.check_forgotten(cluster)?;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use chain::{Amended, Amendment, Chain, OpenError, RequestError, Rules};
 use custody::snapshots;
 use primitives::{Height, Sats};
-use sim::{Cluster, HostId, Topology, Trial};
+use sim::{Cluster, HostId, Operators, Topology, Trial, Violation};
 use snapshot::{Commitment, SnapshotError};
 use store::{MemoryStore, SharedStore, Store};
 
@@ -212,22 +212,30 @@ fn upgraded_and_loaded_nodes_make_the_same_snapshots_across_amendments() {
     trial.finish().unwrap();
 }
 
-#[test]
-fn nothing_waits_for_a_snapshot_and_a_late_one_is_still_committed_to() {
-    let mut trial = network();
-    let first = await_next_snapshot(&mut trial);
+type Task = Box<dyn FnOnce() + Send>;
+
+/// From now on the first so many `devices` leave their work on a snapshot here.
+fn hold_snapshots(trial: &mut Trial, devices: usize) -> Arc<Mutex<Vec<Task>>> {
     let held = Arc::new(Mutex::new(Vec::new()));
-    for host in Vec::from_iter(trial.cluster.devices().take(2)) {
+    for host in trial.cluster.devices().take(devices) {
         let held = held.clone();
         let spawn = Box::new(move |task| held.lock().unwrap().push(task));
         trial.cluster.call(host, |replica, _| replica.lend_thread_for_snapshots(spawn));
     }
+    held
+}
+
+#[test]
+fn nothing_waits_for_a_snapshot_and_a_late_one_is_still_committed_to() {
+    let mut trial = network();
+    let first = await_next_snapshot(&mut trial);
+    let held = hold_snapshots(&mut trial, 2);
     work_until(&mut trial, |_| held.lock().unwrap().len() == 2);
     let (before, next) = (paid(&trial.cluster), first.block.height.plus(40));
     work_until(&mut trial, |it| chain(it, archive(it)).sealed().height > next.plus(30) && paid(it) > before);
     assert_eq!(newest(&trial.cluster), Some(first));
 
-    held.lock().unwrap().drain(..).for_each(|task: Box<dyn FnOnce() + Send>| task());
+    held.lock().unwrap().drain(..).for_each(|task| task());
 
     let late = await_snapshot(&mut trial, first.block.height);
     assert_eq!(late.block.height, next);
@@ -246,7 +254,12 @@ fn a_node_whose_state_has_strayed_raises_its_alarm_and_goes_on() {
 
     assert_eq!(snapshots::disputed(chain(&trial.cluster, stray)), Some(signed));
     assert_eq!(snapshots::disputed(chain(&trial.cluster, archive(&trial.cluster))), None);
-    trial.finish().unwrap();
+    // Every seal and every payout now needs it.
+    let (other, before) = (trial.cluster.devices().last().unwrap(), paid(&trial.cluster));
+    trial.cluster.crash(other);
+    work_until(&mut trial, |cluster| paid(cluster) > before.plus(20));
+    trial.cluster.start(other);
+    assert!(matches!(trial.finish(), Err(Violation::SplitSnapshot(..))));
 }
 
 /// Replaces Basalt's blocks from `height` on, and so the payouts in them.
@@ -283,5 +296,45 @@ fn a_loaded_signer_pays_nothing_in_place_of_the_withdrawals_that_it_lacks() {
     });
     let unpaid = trial.cluster.replica(host).unwrap().custody().basalt().baton().unwrap().paid;
     assert_eq!(chain(&trial.cluster, host).withdrawals(unpaid, 100), []);
+    trial.finish().unwrap();
+}
+
+#[test]
+fn loaded_nodes_recover_from_undone_credits_and_hand_the_advances_on_in_the_next_snapshot() {
+    let mut trial = network();
+    let first = await_snapshot(&mut trial, Height(2 * 40));
+    let hosts = Vec::from_iter(trial.cluster.devices().take(3).chain(trial.cluster.producers().skip(1)));
+    hosts.iter().for_each(|&host| start_from(&mut trial, host, &first));
+
+    trial.cluster.reorg_basalt(trial.cluster.ledger().height() - first.basalt_height.0 + 4);
+    assert!(!trial.users.double_spend(&mut trial.cluster, 2).is_empty());
+    trial.operators = Some(Operators::default());
+    work_until(&mut trial, |cluster| chain(cluster, archive(cluster)).has_undone_any_credit());
+    let second = await_next_snapshot(&mut trial);
+    assert_all_made(&trial.cluster, &second);
+
+    start_from(&mut trial, hosts[0], &second);
+    let undone = |host| Vec::from_iter(chain(&trial.cluster, host).all_undone_credits());
+    assert_eq!(undone(hosts[0]), undone(archive(&trial.cluster)));
+    let third = await_next_snapshot(&mut trial);
+    assert_all_made(&trial.cluster, &third);
+    trial.finish().unwrap();
+}
+
+#[test]
+fn a_crash_while_every_device_makes_a_snapshot_costs_only_that_one() {
+    let mut trial = network();
+    let first = await_next_snapshot(&mut trial);
+    let (devices, begun) = (Vec::from_iter(trial.cluster.devices()), hold_snapshots(&mut trial, 4));
+    work_until(&mut trial, |_| begun.lock().unwrap().len() == 4);
+    for &host in &devices {
+        trial.cluster.call(host, |replica, _| replica.sync().unwrap());
+        trial.cluster.crash(host);
+        trial.cluster.start(host);
+    }
+
+    let next = await_snapshot(&mut trial, first.block.height);
+    assert_eq!(next.block.height, first.block.height.plus(2 * 40));
+    assert_all_made(&trial.cluster, &next);
     trial.finish().unwrap();
 }
