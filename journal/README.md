@@ -67,6 +67,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [references](references.md): each reference once, by a rule of the chain.
 - [upgrade](upgrade.md): changing the rules of a network that is running.
 - [amendments](amendments.md): both layers change the fee settings and the rules, and stragglers stop.
+- [snapshots](snapshots.md): both layers sign the state once an epoch, so that no block waits for a digest.
 - [rolling-upgrades](rolling-upgrades.md): one value for the rules, an envelope that old builds skip, and amendments that wait for every quorum.
 - [attack-the-upgrade-and-the-override](attack-the-upgrade-and-the-override.md): an independent attempt on both, by reading and on mixed networks of real processes.
 - [supply](supply.md): a check, apart from the executor, that no block mints.
