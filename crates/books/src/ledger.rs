@@ -676,7 +676,7 @@ impl Books {
             || self.newest_places().contains(&(self.addresses.place(address) as usize))
     }
 
-    /// The coins of which a forward that pays `address` must spend one: its connectors, and then any [spares](released).
+    /// The coins of which a forward that pays `address` must spend one: its connectors, and then any spares.
     pub fn connectors_for(&self, address: Address) -> Vec<OutPoint> {
         self.at(address).connectors.iter().copied().chain(self.spare_connectors(address)).collect()
     }

@@ -1,4 +1,4 @@
-//! Judging sightings by Basalt's blocks: the sealed ones, [hearsay](super::hearsay), and those that need a [trace](super::traces).
+//! Judging sightings by Basalt's blocks: the sealed ones, hearsay, and those that need a trace.
 //!
 //! Only a block refutes a sighting.
 
