@@ -57,8 +57,8 @@ the same files at their new places, the two steps in `upgrade`, and the glue tha
 |---|---:|
 | The crate, without `released` | 3,427 |
 | `released` | 2,121 |
-| In other crates | 2,647 |
-| All | 8,195 |
+| In other crates | 2,649 |
+| All | 8,197 |
 
 About 75 lines of shorthands that only tests still call have moved to `custody/src/testing`, and are not counted.
 
@@ -74,3 +74,6 @@ About 75 lines of shorthands that only tests still call have moved to `custody/s
 
 `sim::compare_feeds` plays the usual faults with double spends, and then two reorgs of any depth, each followed by a wipe at a server without stale blocks. Half its seeds begin under
 version 3, and half are amended to it. Every feed is held against all that any node has said, and at the end against the sealed blocks.
+
+Seeds 4 to 51 were run once, and passed with 3,276 entries saved by their credits, 1,128 saved otherwise and 2,139 repeated. With `is_repeat` made false, all of seeds 0 to 3 fail.
+Each test in `saved_deposits.rs` failed in a build with five such faults planted together.
