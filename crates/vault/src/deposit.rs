@@ -44,10 +44,7 @@ impl DepositAddresses {
         let (internal_key, reclaim_script) =
             (XOnlyPublicKey::from(self.internal_key), terms.reclaim_script());
         let tweak = self.tweak(&reclaim_script);
-        let (output_key, parity) = Scalar::from_be_bytes(tweak)
-            .ok()
-            .and_then(|tweak| internal_key.add_tweak(&SECP, &tweak).ok())
-            .expect(IS_A_TWEAK);
+        let (output_key, parity) = self.tweaked(tweak).x_only_public_key();
         DepositAddress {
             terms,
             internal_key: Key(internal_key.serialize()),
@@ -61,19 +58,23 @@ impl DepositAddresses {
         }
     }
 
-    /// The Taproot output key of the address with `terms`. For many addresses, this is three times as quick as [`Self::of`].
+    /// The Taproot output key of the address with `terms`.
     pub fn output_key(&self, terms: AddressTerms) -> [u8; 32] {
         self.output_point(terms).serialize()
     }
 
-    /// The script that pays it, made in the same way.
+    /// The script that pays it.
     pub fn script_of(&self, terms: AddressTerms) -> ScriptBuf {
         ScriptBuf::new_p2tr_tweaked(TweakedPublicKey::dangerous_assume_tweaked(self.output_point(terms)))
     }
 
     fn output_point(&self, terms: AddressTerms) -> XOnlyPublicKey {
-        let tweak = Scalar::from_be_bytes(self.tweak(&terms.reclaim_script())).ok();
-        tweak.and_then(|tweak| bulk_tweak::add(&self.internal_key, tweak)).expect(IS_A_TWEAK).into()
+        self.tweaked(self.tweak(&terms.reclaim_script())).into()
+    }
+
+    fn tweaked(&self, tweak: [u8; 32]) -> PublicKey {
+        let tweak = Scalar::from_be_bytes(tweak).ok();
+        tweak.and_then(|tweak| bulk_tweak::add(&self.internal_key, tweak)).expect(IS_A_TWEAK)
     }
 
     fn tweak(&self, reclaim_script: &Script) -> [u8; 32] {

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use bitcoin::OutPoint;
 use books::basalt::{PendingPayout, PendingSweep};
 use policy::fees;
+use policy::tx::forward::MAX_DEPOSITS;
 use policy::tx::spend::Spend;
 use policy::view::chains::View;
 use policy::view::mempool::MempoolView;
@@ -85,9 +86,8 @@ pub(super) fn gives_way<'a>(
         carried += rival.coins.len().saturating_sub(1);
         before += overdue_among(&rival.coins);
     }
-    let after = overdue_among(coins);
-    (after > before && after >= overdue.len().min(2 * before))
-        || (after >= before && coins.len() >= 2 * carried)
+    let (after, moved) = (overdue_among(coins).min(MAX_DEPOSITS), coins.len().min(MAX_DEPOSITS));
+    (after > before && after >= overdue.len().min(2 * before)) || (after >= before && moved >= 2 * carried)
 }
 
 /// Whether the smallest witness would lift this replacement's fee rate out of the band. No later one could then beat it for long.

@@ -564,7 +564,10 @@ impl Custody {
         {
             let least_fee = ForwardFees::at(&view, home, mempool.market.urgent.scaled(3, 4)).least;
             let announcements = self.tracker.announcements(&view, least_fee);
-            self.pool.add_own(announcements);
+            let sealed = &self.tracker.watchlist.sealed;
+            let is_common =
+                |it: &Announcement| sealed.covers(&chain::Watch::of(it.epoch, it.deposit.terms()));
+            self.pool.add_found(announcements, is_common, self.coordinator.is_some());
             self.announcing = None;
         }
     }

@@ -2,6 +2,9 @@
 //!
 //! A node passes an announcement on only once its own Basalt node has confirmed it, and at most once in each Basalt block. The node
 //! that found the deposit repeats it after every block until it is forwarded, so an announcement can be lost without harm.
+//!
+//! Every node finds the payments to a sealed watch's addresses for itself. In a burst only [a few](COMMON_ANNOUNCED) of those are
+//! announced, or every node would look up and pass on thousands after each block.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,12 +18,15 @@ use super::announcement::{Announcement, MAX_POOLED, by_priority};
 use super::unchecked::Unchecked;
 use crate::timeouts;
 use crate::tx::deposit::Deposit;
+use crate::tx::forward::MAX_DEPOSITS;
 use crate::view::chains::View;
 
 /// A deposit with more confirmations is aged. Its owner could soon reclaim it, and so void its forward, which it therefore shares with no
 /// younger one. It is forwarded only if it could pay for a forward of its own.
 pub const AGED_AFTER_BLOCKS: u32 = RECLAIM_AFTER_BLOCKS as u32 - 144;
 
+/// A node announces so many of the deposits that all nodes find, for any device that has missed them.
+const COMMON_ANNOUNCED: usize = 128;
 /// The most outputs in one question to Basalt.
 const MAX_ASKED: usize = 512;
 
@@ -37,7 +43,9 @@ pub struct Pool {
     /// What is unspent and mature as of the newest block, with its confirmations.
     checked: BTreeMap<OutPoint, (Announcement, u32)>,
     /// What was checked when the newest block came.
-    earlier: BTreeSet<OutPoint>,
+    earlier: BTreeMap<OutPoint, Announcement>,
+    /// What is not passed on, since all nodes find it.
+    common: BTreeSet<OutPoint>,
     /// The sets whose checked deposits a block has sent to be checked again, until that is done.
     rechecked: BTreeSet<Epoch>,
     others: OtherLookups,
@@ -60,8 +68,24 @@ impl Pool {
         self.own.extend(new);
     }
 
+    /// Takes what this node has `found` in Basalt's blocks, the most pressing first. `is_common` says whether all nodes find one.
+    pub fn add_found(
+        &mut self,
+        mut found: Vec<Announcement>,
+        is_common: impl Fn(&Announcement) -> bool,
+        is_coordinator: bool,
+    ) {
+        let is_common = |it: &&Announcement| self.common.contains(&it.deposit.outpoint) || is_common(it);
+        let common = found.iter().skip(COMMON_ANNOUNCED).filter(is_common);
+        self.common = common.map(|it| it.deposit.outpoint).collect();
+        found.retain(|it| is_coordinator || !self.common.contains(&it.deposit.outpoint));
+        self.add_own(found);
+    }
+
     pub fn add(&mut self, from: Sender, announcements: Vec<Announcement>) {
-        let is_new = |it: &Announcement| !self.checked.contains_key(&it.deposit.outpoint);
+        let is_new = |it: &Announcement| {
+            !self.checked.contains_key(&it.deposit.outpoint) && !self.common.contains(&it.deposit.outpoint)
+        };
         self.from_peers.add(from, announcements.into_iter().filter(is_new));
     }
 
@@ -78,7 +102,7 @@ impl Pool {
     /// A new block may have spent any deposit. A coordinator checks them all again and passes them on, since another may have
     /// restarted. Other nodes wait to hear of them again.
     pub fn block_connected(&mut self, is_coordinator: bool) {
-        self.earlier = self.checked.keys().copied().collect();
+        self.earlier = self.checked.iter().map(|(&outpoint, &(it, _))| (outpoint, it)).collect();
         if is_coordinator {
             self.rechecked = self.waiting_sets();
         }
@@ -146,20 +170,31 @@ impl Pool {
                 && !self.checked.contains_key(&deposit.outpoint)
                 && view.is_some_and(|view| view.books.is_mature(&deposit.outpoint))
                 && let Some(vault) = view.and_then(|view| view.vault_of(epoch).filter(|it| view.forwards(it)))
-                && utxo.output == deposit.address(vault).output(deposit.amount)
+                // An outpoint's output never changes, so its address is derived only once.
+                && (self.earlier.get(&deposit.outpoint) == Some(&announcement)
+                    || utxo.output == deposit.address(vault).output(deposit.amount))
             {
                 self.checked.insert(deposit.outpoint, (announcement, utxo.confirmations));
                 confirmed.push(announcement);
             }
         }
-        for dropped in by_priority(self.checked.values().map(|&(it, _)| it)).iter().skip(MAX_POOLED) {
-            self.checked.remove(&dropped.deposit.outpoint);
+        if self.checked.len() > MAX_POOLED {
+            for dropped in by_priority(self.checked.values().map(|&(it, _)| it)).iter().skip(MAX_POOLED) {
+                self.checked.remove(&dropped.deposit.outpoint);
+            }
         }
         if self.own.is_empty() && self.failed.is_empty() {
             self.rechecked.clear();
         }
-        confirmed.retain(|it| self.checked.contains_key(&it.deposit.outpoint));
+        confirmed.retain(|it| {
+            self.checked.contains_key(&it.deposit.outpoint) && !self.common.contains(&it.deposit.outpoint)
+        });
         confirmed
+    }
+
+    /// Whether it is still looking up what this node has found, and has too few for a full forward so far.
+    pub fn is_filling(&self) -> bool {
+        !self.own.is_empty() && self.checked.len() < MAX_DEPOSITS
     }
 
     pub fn is_empty(&self) -> bool {
@@ -172,7 +207,7 @@ impl Pool {
 
     /// Whether it was here before the newest block.
     pub fn has_waited(&self, outpoint: &OutPoint) -> bool {
-        self.earlier.contains(outpoint)
+        self.earlier.contains_key(outpoint)
     }
 
     /// The sets at which a deposit waited when Basalt last answered for it.

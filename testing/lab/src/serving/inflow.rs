@@ -52,7 +52,7 @@ pub(super) async fn measure(stage: &mut Stage<'_>) -> anyhow::Result<()> {
     stage.cluster.basalt().resume().await?;
     timeout(stage.patience(), ledger.compare_with(&stage.client(WITNESS)?, &exchange)).await??;
 
-    let Percentiles { p50, max, .. } = Percentiles::of(reads.concat()).context("nothing was read")?;
+    let Percentiles { p50, p99, max, .. } = Percentiles::of(reads.concat()).context("nothing was read")?;
     let figures = [
         ("credited", ledger.credited_payments() as f64),
         ("blocks_to_first_credit", f64::from(first_credit - paid_at)),
@@ -60,6 +60,7 @@ pub(super) async fn measure(stage: &mut Stage<'_>) -> anyhow::Result<()> {
         ("credited_per_block", deposits / f64::from(last_credit - first_credit + 1)),
         ("cpu_ms_per_deposit", cpu.as_secs_f64() * 1e3 / deposits),
         ("read_p50_ms", p50 as f64),
+        ("read_p99_ms", p99 as f64),
         ("read_max_ms", max as f64),
     ];
     stage.report("inflow", figures);
