@@ -432,7 +432,7 @@ fn a_joint_forward_gets_past_a_stale_forward_of_the_batons_set_by_another_connec
             Bench::newest(&[COIN], 100_000, Params { reserve_target: Sats(COIN), ..Params::default() });
         bench.hand_over();
         let terms = vault::AddressTerms::plain(account(9).key(), LIMIT);
-        let tiny = crate::forwarding::pay_to(&mut bench, 1, terms, 1_600);
+        let tiny = crate::forwarding::pay_to(&mut bench, 1, terms, 1_420);
         bench.send(&vec![bench.vault(1).deposit_addresses().of(terms).output(tiny.amount); 300]);
         mine(&mut bench, 1);
         assert!(bench.ledger.mempool().spender(&tiny.outpoint).is_some());

@@ -40,7 +40,7 @@ pub(crate) fn forwarded(bench: &mut Bench, count: u32, amount: u64) -> Vec<Depos
 #[test]
 fn tiny_payments_and_a_small_rise_hold_up_no_later_deposit_and_cost_it_nothing() {
     let mut bench = lasting();
-    let tiny = forwarded(&mut bench, 300, 1_600);
+    let tiny = forwarded(&mut bench, 300, 1_420);
     bench.set_market(8);
 
     let later = pay(&mut bench, 0, 1, COIN, Sats(6_000));
@@ -56,7 +56,7 @@ fn tiny_payments_and_a_small_rise_hold_up_no_later_deposit_and_cost_it_nothing()
 fn a_large_deposit_is_put_in_no_forward_that_it_could_not_leave() {
     let mut bench = lasting();
     let large = pay_as_customer(&mut bench, COIN);
-    forwarded(&mut bench, 300, 1_600);
+    forwarded(&mut bench, 300, 1_420);
 
     bench.set_market(8);
     mine_slowly(&mut bench, BLOCKS_TO_ARRIVE);
@@ -122,7 +122,7 @@ fn a_late_deposit_goes_by_another_connector_at_its_retired_address_and_its_sweep
     let mut bench = lasting();
     bench.hand_over();
     mine_slowly(&mut bench, 3);
-    forwarded(&mut bench, 300, 1_600);
+    forwarded(&mut bench, 300, 1_420);
     bench.set_market(8);
 
     let later = pay(&mut bench, 0, 1, COIN, LIMIT);
@@ -235,7 +235,7 @@ fn every_later_deposit_gets_past_a_stale_forward_while_no_payout_can_be_made() {
         }
         _ => false,
     });
-    let tiny = forwarded(&mut bench, 300, 1_600);
+    let tiny = forwarded(&mut bench, 300, 1_420);
     bench.set_market(8);
 
     for _ in 0..6 {
