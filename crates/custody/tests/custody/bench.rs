@@ -114,6 +114,7 @@ pub(crate) struct Bench {
     pub(crate) fetched: Vec<u32>,
     /// All that was asked for, said and broadcast so far.
     pub(crate) requested: Vec<TxOut>,
+    pub(crate) announced: BTreeSet<OutPoint>,
     pub(crate) proposals: Vec<Proposal>,
     pub(crate) answers: Vec<(Key, Result<(), Refusal>)>,
     pub(crate) signed: Vec<Arc<Transaction>>,
@@ -235,6 +236,7 @@ impl Bench {
             twins: BTreeMap::new(),
             jobs: 0,
             requested: Vec::new(),
+            announced: BTreeSet::new(),
             proposals: Vec::new(),
             skew: BTreeMap::new(),
             without_estimate: BTreeSet::new(),
@@ -688,6 +690,7 @@ impl Bench {
                 self.post(from, &to, &message);
             }
             Action::Announce(announcements) => {
+                self.announced.extend(announcements.iter().map(|it| it.deposit.outpoint));
                 let others = self.nodes.keys().filter(|&&other| other != node && !self.down.contains(&other));
                 self.inbox.extend(
                     others.map(|&other| (other, Event::Announced(Sender(node.0), announcements.clone()))),

@@ -2,8 +2,8 @@
 
 use bitcoin::{OutPoint, Transaction};
 use books::coins::{CONNECTOR, FORWARDING_SETS};
-use chain::testing::device;
-use chain::{Params, Rules};
+use chain::testing::{account, device};
+use chain::{Extension, Params, Rules, Watch};
 use cosign::protocol::message::Message;
 use policy::tx::deposit::Deposit;
 use policy::tx::forward::{Connector, ForwardTerms};
@@ -11,7 +11,7 @@ use policy::tx::payout::PayoutTerms;
 use policy::tx::proposal::Terms;
 use policy::tx::refusal::Refusal;
 use primitives::{Epoch, Millis, Sats};
-use vault::SpendPath;
+use vault::{AddressTerms, SpendPath};
 
 use crate::bench::{Bench, COIN, devices};
 use crate::deposits::amend_the_rules;
@@ -84,6 +84,21 @@ fn a_burst_goes_two_full_forwards_to_a_block() {
         Vec::from_iter(forwards.map(|tx| tx.input.len() > 1_000))
     };
     assert_eq!([are_full(2), are_full(1)], [vec![true, true], vec![false]]);
+}
+
+#[test]
+fn a_burst_that_every_node_finds_is_forwarded_whole_although_little_of_it_is_announced() {
+    let mut bench = lasting();
+    let watch = Watch::of(Epoch(0), AddressTerms::plain(account(9).key(), LIMIT));
+    bench.grow_with(Extension { watches: vec![watch], sightings: Vec::new() });
+    bench.save(&[]);
+    bench.run(Millis(1_000));
+
+    let burst = pay_many(&mut bench, 600, Sats(100_000), LIMIT);
+    mine(&mut bench, 2);
+
+    assert!(burst.iter().all(|it| bench.ledger.coin(&it.outpoint).is_none()));
+    assert_eq!(bench.announced.len(), 128);
 }
 
 /// What a device says when a hostile one asks for a forward of `deposit` by the set's connector at `place`.
