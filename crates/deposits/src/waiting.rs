@@ -78,7 +78,7 @@ impl Waiting {
         if !is_done(&payment, books, records, &self.stopped) {
             self.add(payment);
             if self.loaded.len() >= 2 * MAX_LOADED {
-                self.trim(|_| true);
+                self.trim(books, records, |_| true);
             }
         }
     }
@@ -114,17 +114,22 @@ impl Waiting {
             OPEN.remove(&*self.store, &output_key(outpoint));
         }
         if self.loaded.len() > MAX_LOADED {
-            self.trim(forwards);
+            self.trim(books, records, forwards);
         }
     }
 
-    /// A set that has stopped forwarding keeps its payments in memory only while there is room for all.
-    fn trim(&mut self, forwards: impl Fn(Epoch) -> bool) {
-        let all = || self.loaded.values().map(|it| it.announcement);
-        let mut sets = BTreeSet::from_iter(all().map(|it| it.epoch));
+    /// A set that has stopped forwarding keeps its payments in memory only while there is room for all. Spent ones come last, or six
+    /// blocks' forwards would crowd out the rest of a burst.
+    fn trim(&mut self, books: &Books, records: &Records, forwards: impl Fn(Epoch) -> bool) {
+        let mut sets = BTreeSet::from_iter(self.iter().map(|it| it.announcement.epoch));
         sets.retain(|&epoch| forwards(epoch));
-        let ranked = by_priority(all().filter(|it| sets.contains(&it.epoch)));
-        let kept = BTreeSet::from_iter(ranked.iter().take(MAX_LOADED).map(|it| it.deposit.outpoint));
+        let (spent, unspent): (Vec<&Payment>, Vec<_>) = self
+            .iter()
+            .filter(|it| sets.contains(&it.announcement.epoch))
+            .partition(|it| it.spent.is_some_and(|it| records.is_on_best_chain(books, it.mined)));
+        let ranked = [unspent, spent].map(|them| by_priority(them.into_iter().map(|it| it.announcement)));
+        let kept =
+            BTreeSet::from_iter(ranked.iter().flatten().take(MAX_LOADED).map(|it| it.deposit.outpoint));
         self.loaded.retain(|outpoint, _| kept.contains(outpoint));
         self.next_to_load.get_or_insert_default();
     }

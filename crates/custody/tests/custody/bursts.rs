@@ -123,7 +123,7 @@ impl Store for Counted {
 fn every_payment_of_a_burst_of_20_000_is_announced_in_its_turn() {
     let (mut flooded, mut announced) = (Flooded::new(MemoryStore::shared(), Sats(400_000)), BTreeSet::new());
 
-    for _ in 0..11 {
+    for _ in 0..6 {
         let inputs = flooded.run();
         announced.extend(inputs.iter().copied());
         flooded.basalt.mine(vec![transaction(inputs, Vec::new())]);
