@@ -97,8 +97,8 @@ fn a_burst_that_every_node_finds_is_forwarded_whole_although_little_of_it_is_ann
     let burst = pay_many(&mut bench, 600, Sats(100_000), LIMIT);
     mine(&mut bench, 2);
 
-    assert!(burst.iter().all(|it| bench.ledger.coin(&it.outpoint).is_none()));
-    assert_eq!(bench.announced.len(), 128);
+    let waiting = burst.iter().filter(|it| bench.ledger.coin(&it.outpoint).is_some()).count();
+    assert_eq!((waiting, bench.announced.len()), (0, 128));
 }
 
 /// What a device says when a hostile one asks for a forward of `deposit` by the set's connector at `place`.
