@@ -51,6 +51,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [named-payments](named-payments.md): a memo that makes each credit say whose it is, in a third less space, and why it cannot split a network.
 - [aged-deposits](aged-deposits.md): forwarding a payment that its owner can reclaim, at no risk to the others.
 - [spare-connectors](spare-connectors.md): a way round a forward that the market has left behind.
+- [lasting-connectors](lasting-connectors.md): four connectors for each set in place of spares, and raising a forward whatever the estimates say.
+- [burst-of-deposits](burst-of-deposits.md): what held a burst to 500 deposits a block, and what still slows reads.
 - [joint-forwards-outside-halts](joint-forwards-outside-halts.md): an older set's deposits can go by the baton's connector, in turns.
 - [deposits-in-the-log](deposits-in-the-log.md): watches and sightings in blocks, in place of a second replication protocol.
 - [log-of-credits](log-of-credits.md): a deposit is final when its credit is sealed, and what older sets still need.

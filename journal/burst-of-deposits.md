@@ -1,0 +1,54 @@
+# A burst of deposits
+
+## The problem
+
+A stress test of 0.3.0 paid 30,000 watched addresses at once, with 40 nodes on eight cores at 100 times real speed. About 500 were credited for each Basalt block, and plain reads took up to 3.4 s.
+The targets were 1,200 and 0.3 s. `larkspur bench serving inflow` now measures it.
+
+## The limits
+
+| Limit | Deposits for each Basalt block |
+|---|---|
+| One forward, by its 1,024 inputs or by 100,000 vB with the old memo | 1,024 |
+| Forwards that are chained on one connector, in a cluster of 101,000 vB | about 1,400 |
+| Two open connectors | 2,048 |
+| All of a block, at 72 vB each | 13,900 |
+| Signing at about 0.4 ms for each of 20 signers, on 48 core-seconds a block | 6,000 |
+
+So one connector could never reach the target. The 500 were no limit of the protocol, though, but of the cores: at that speed a block lasts six seconds.
+
+## What the profile showed
+
+With 38 nodes, a deposit cost 96 ms of CPU time, of which signing needs about 8.
+
+- After every block, every node looked up 4,096 waiting deposits at Basalt, derived each address again, and announced them all. That is the same work at any rate, so a slower rate made each deposit dearer. Deriving alone was an eighth of all samples.
+- Signing took twice what it needs. A backup saw a backlog at each look, which by its rule was no progress, so it had the same deposits signed again.
+- Sightings and the store behind them were much of the rest.
+
+## The changes
+
+All runs had 38 nodes and 48 core-seconds a block, unoptimized builds, and a host whose load was 80 to 130 on 32 cores. Each is one run.
+
+| Build | Burst | Credited a block | CPU ms a deposit | Reads: median, p99, slowest, ms | Signing wait: median before, median, longest, ms |
+|---|---|---|---|---|---|
+| Four connectors alone | 12,000 | 500 | 96 | 46, not taken, 5,353 | 121, 220, 15,636 |
+| With the five changes below | 10,000 | 1,667 | 41 | 22, 1,273, 4,703 | 170, 201, 6,276 |
+| With named payments and no sightings | 30,000 | 1,364 | 34 | 26, 982, 5,488 | 183, 253, 3,163 |
+| With waiting payments first in memory | 30,000 | 1,500 | 32 | 28, 1,107, 5,768 | 176, 260, 2,836 |
+
+The first had eight cores at speed 100, and the others four at speed 50. The second connector gained nothing by itself, since the cores were full. The five changes were measured only together, so their shares come from the profiles.
+
+| Change | By itself, in the profile |
+|---|---|
+| A deposit's address is derived once, and not after every block | From 12% of the samples to under 1%. |
+| Only 128 deposits of a sealed watch are announced, and only devices look up the rest | Lookups at Basalt fall from 38 to about 16 times 4,096 a block. |
+| A backup counts 128 forwarded deposits as progress, and a full forward is not thought worth replacing | With the next, signing fell from 18 ms a deposit to about 3. |
+| An address is derived by the table of multiples | A third of the time, and each signer derives two for an input. |
+| The first forward waits until the lookups have filled it | Not measured. |
+
+The last row of the first table has its own cause. A node keeps 16,384 payments in memory, and six blocks of forwarded ones crowded out those that still waited.
+
+## What is missed
+
+The slowest read is still seconds. Reading the block with the 30,000 payments takes each node about 0.45 s on the thread that answers roll calls, half of it in the index of addresses. When 38 nodes share the cores, they all do that at once.
+The longest wait of a withdrawal probably falls there too. A node with a core of its own should stall for that half second only, which we did not measure. The cure is to read such a block in slices, or on another thread, and it is not built.
