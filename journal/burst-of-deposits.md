@@ -13,16 +13,16 @@ The targets were 1,200 and 0.3 s. `larkspur bench serving inflow` now measures i
 | Forwards that are chained on one connector, in a cluster of 101,000 vB | about 1,400 |
 | Two open connectors | 2,048 |
 | All of a block, at 72 vB each | 13,900 |
-| Signing at about 0.4 ms for each of 20 signers, on 48 core-seconds a block | 6,000 |
+| Signing at 3.5 ms for all signers together, on 48 core-seconds a block | 13,700 |
 
 So one connector could never reach the target. The 500 were no limit of the protocol, though, but of the cores: at that speed a block lasts six seconds.
 
 ## What the profile showed
 
-With 38 nodes, a deposit cost 96 ms of CPU time, of which signing needs about 8.
+With 38 nodes, a deposit cost 96 ms of CPU time, of which signing needs 3.5. We had guessed 8.
 
 - After every block, every node looked up 4,096 waiting deposits at Basalt, derived each address again, and announced them all. That is the same work at any rate, so a slower rate made each deposit dearer. Deriving alone was an eighth of all samples.
-- Signing took twice what it needs. A backup saw a backlog at each look, which by its rule was no progress, so it had the same deposits signed again.
+- Signing took 20 ms. By the code, a backup that sees a backlog at each look counts that as no progress, and has the same deposits signed again. Overloaded rounds also time out. We did not count either.
 - Sightings and the store behind them were much of the rest.
 
 ## The changes
@@ -40,9 +40,9 @@ The first had eight cores at speed 100, and the others four at speed 50. The sec
 
 | Change | By itself, in the profile |
 |---|---|
-| A deposit's address is derived once, and not after every block | From 12% of the samples to under 1%. |
+| A deposit's address is derived once, and not after every block | From 12% of the samples to about 1%. |
 | Only 128 deposits of a sealed watch are announced, and only devices look up the rest | Lookups at Basalt fall from 38 to about 16 times 4,096 a block. |
-| A backup counts 128 forwarded deposits as progress, and a full forward is not thought worth replacing | With the next, signing fell from 18 ms a deposit to about 3. |
+| A backup counts 128 forwarded deposits as progress, and a full forward is not thought worth replacing | With the next and the lighter load, signing fell from 20 ms a deposit to 3.5. |
 | An address is derived by the table of multiples | A third of the time, and each signer derives two for an input. |
 | The first forward waits until the lookups have filled it | Not measured. |
 

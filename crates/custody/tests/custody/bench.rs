@@ -25,6 +25,7 @@ use policy::tx::payout::PayoutTerms;
 use policy::tx::proposal::{Proposal, Terms};
 use policy::tx::refusal::Refusal;
 use policy::tx::sweep::SweepTerms;
+use policy::view::announcement::Announcement;
 use primitives::{BasaltHeight, Digest, Epoch, FeeRate, Key, Millis, Now, Sats, SecretKey, Sender, VBytes};
 use store::{MemoryStore, Store};
 use vault::musig::AggregateNonce;
@@ -653,6 +654,13 @@ impl Bench {
         );
     }
 
+    fn announce(&mut self, node: Key, announcements: &[Announcement]) {
+        self.announced.extend(announcements.iter().map(|it| it.deposit.outpoint));
+        let others = self.nodes.keys().filter(|&&other| other != node && !self.down.contains(&other));
+        self.inbox
+            .extend(others.map(|&other| (other, Event::Announced(Sender(node.0), announcements.to_vec()))));
+    }
+
     fn perform(&mut self, node: Key, action: Action) {
         match action {
             Action::Send { from, to, message } if (self.intercepts)(from, &message) => {
@@ -689,13 +697,7 @@ impl Bench {
                 }
                 self.post(from, &to, &message);
             }
-            Action::Announce(announcements) => {
-                self.announced.extend(announcements.iter().map(|it| it.deposit.outpoint));
-                let others = self.nodes.keys().filter(|&&other| other != node && !self.down.contains(&other));
-                self.inbox.extend(
-                    others.map(|&other| (other, Event::Announced(Sender(node.0), announcements.clone()))),
-                );
-            }
+            Action::Announce(announcements) => self.announce(node, &announcements),
             Action::Sync => self.stores[&node].sync().unwrap(),
             Action::Work(job) => self.work(node, job),
             Action::Basalt(request @ wire::Request::Block { parent, .. })
