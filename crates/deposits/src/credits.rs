@@ -21,6 +21,8 @@ const SAVED: Table<([u8; 32], (Height, u64)), Saved> = Table::new("deposits/save
 const FIRST: Table<(OutputKey, [u8; 32]), (Key, Height, u32)> = Table::new("deposits/first-credits");
 /// For each account, the last block that has a [released](crate::released) credit or a sighting of it.
 const RELEASED: Table<[u8; 32], Height> = Table::new("deposits/last-released");
+/// The same without the sightings that blocks of version 3 hold.
+const ATTRIBUTABLE: Table<[u8; 32], Height> = Table::new("deposits/last-attributable");
 const SPAN: Table<(), Span> = Table::new("deposits/saved-span");
 
 /// Signing waits while blocks are read. Each block counts as eight more records.
@@ -115,7 +117,14 @@ impl Credits {
         let store = &*self.store;
         let sightings = body.extension.as_ref().map_or(&[][..], |it| &it.sightings);
         let released = body.credits.iter().filter(|it| it.payment.is_none()).map(|it| it.account);
-        for account in released.chain(sightings.iter().map(|it| it.account)) {
+        let sighted = sightings.iter().map(|it| it.account);
+        let is_amended = chain.rules_at(height).names_payments();
+        for account in released.clone().chain(sighted.clone().filter(|_| !is_amended)) {
+            if ATTRIBUTABLE.get(store, &account.0) < Some(height) {
+                ATTRIBUTABLE.put(store, &account.0, &height);
+            }
+        }
+        for account in released.chain(sighted) {
             if RELEASED.get(store, &account.0) < Some(height) {
                 RELEASED.put(store, &account.0, &height);
                 span.released = span.released.max(height);
@@ -130,7 +139,7 @@ impl Credits {
                 payment,
                 is_repeat: chain.is_repeat(credit, height),
                 amount: credit.amount,
-                repaid: chain.repaid_by(credit),
+                repaid: chain.repaid_in(credit, height),
                 output: credit.deposit,
                 arrived_at: credit.arrived_at.unwrap_or(credit.basalt_height),
                 earned_at: credit.basalt_height,
@@ -177,6 +186,22 @@ impl Credits {
         let last =
             account.map_or(Some(span.released), |it| RELEASED.get(&*self.store, &it.0)).unwrap_or_default();
         if crate::released::has_sets(chain) { last.max(span.unread) } else { last }
+    }
+
+    /// Whether a released deposit may have an entry in the feed of `account`, in the block `from` or later.
+    ///
+    /// Anyone can have a sighting sealed for any account, for ever. If each counted, it would stop that feed at every node that cannot judge it.
+    pub(crate) fn may_feed_released(&self, chain: &Chain, account: Key, from: Height) -> bool {
+        let until = self.released_until(chain, Some(account));
+        if until == Height::ZERO || from > until {
+            return false;
+        }
+        let Some(span) = self.span.filter(|_| chain.rules_at(chain.sealed().height).names_payments()) else {
+            return true;
+        };
+        let unread = (span.unread > Height::ZERO).then_some(span.unread);
+        let last = ATTRIBUTABLE.get(&*self.store, &account.0).max(unread);
+        last.is_some_and(|it| crate::released::feed::may_attribute(chain, it, from))
     }
 
     /// Up to `limit` of an account's credits, from this place on.

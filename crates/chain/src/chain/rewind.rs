@@ -65,6 +65,11 @@ impl Chain {
         advances::repaid_by(&*self.store, credit)
     }
 
+    /// The same for a credit that names its payment, as the sealed block at `height` recorded it. No later block changes that.
+    pub fn repaid_in(&self, credit: &Credit, height: Height) -> Sats {
+        advances::repaid_in(&*self.store, credit, height)
+    }
+
     /// A node accepts a rewind only while a sealed or [endorsed](Self::endorse) credit is undone. It has then raised its alarm, so it attests no such block,
     /// and votes for none, until its operator says so.
     pub(super) fn vouches_for_rewind(&self, rewind: &Rewind, parent: BlockId, peg: &dyn Peg) -> bool {

@@ -5,7 +5,7 @@
 use bitcoin::OutPoint;
 use bitcoin::hashes::Hash;
 use borsh::{BorshDeserialize, BorshSerialize};
-use primitives::{Height, Key, Sats};
+use primitives::{Digest, Height, Key, Sats};
 use store::{Store, Table};
 
 use super::snapshot::Delta;
@@ -13,7 +13,7 @@ use crate::types::{Block, Credit};
 
 /// By [origin](Credit::origin) and account. A credit that is undone again keeps its first row.
 pub(super) const UNDONE: Table<DepositKey, UndoneCredit> = Table::new("chain/undone");
-/// By the digest of the credit.
+/// By the digest of the credit, for the last block that recorded it. One that names its payment also has a row [for each block](key_in_block).
 pub(super) const REPAID: Table<[u8; 32], Sats> = Table::new("chain/repaid");
 
 type DepositKey = (([u8; 32], u64), [u8; 32]);
@@ -33,6 +33,11 @@ fn key(origin: OutPoint, account: Key) -> DepositKey {
     ((origin.txid.to_byte_array(), origin.vout.into()), account.0)
 }
 
+/// If Basalt returns to a branch that it had left, a later block records the very same credit, which then repays its own advance.
+fn key_in_block(credit: &Credit, height: Height) -> [u8; 32] {
+    Digest::of("repayment", &(credit.digest(), height)).0
+}
+
 /// Indexes a newly sealed block. Its `delta` changes an advance once for each undone credit, and then for each credit that repays one.
 pub(crate) fn seal(store: &dyn Store, block: &Block, delta: &Delta) {
     let undone = block.body.rewind.as_ref().map_or(&[][..], |rewind| &rewind.undone);
@@ -47,7 +52,11 @@ pub(crate) fn seal(store: &dyn Store, block: &Block, delta: &Delta) {
     let mut repayments = delta.advances.iter().skip(undone.len()).peekable();
     for credit in &block.body.credits {
         if let Some(change) = repayments.next_if(|change| change.key == credit.account) {
-            REPAID.put(store, &credit.digest().0, &change.before.unwrap_or_default().min(credit.amount));
+            let repaid = change.before.unwrap_or_default().min(credit.amount);
+            REPAID.put(store, &credit.digest().0, &repaid);
+            if credit.payment.is_some() {
+                REPAID.put(store, &key_in_block(credit, block.header.height), &repaid);
+            }
         }
     }
 }
@@ -66,4 +75,8 @@ pub(crate) fn has_undone_any(store: &dyn Store) -> bool {
 
 pub(crate) fn repaid_by(store: &dyn Store, credit: &Credit) -> Sats {
     REPAID.get(store, &credit.digest().0).unwrap_or_default()
+}
+
+pub(crate) fn repaid_in(store: &dyn Store, credit: &Credit, height: Height) -> Sats {
+    REPAID.get(store, &key_in_block(credit, height)).unwrap_or_default()
 }

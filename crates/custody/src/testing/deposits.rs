@@ -25,7 +25,7 @@ impl Deposits<'_> {
         self.reader(chain).map(|reader| reader.list(Payee::Account(account), from, limit)).unwrap_or_default()
     }
 
-    /// Up to `limit` of an account's saved deposits. They are the same at every node that [may list them](Reader::check_account).
+    /// Up to `limit` of an account's saved deposits. They are the same at every node that [may list them](Reader::check_feed).
     pub fn feed(self, chain: &Chain, account: Key, from: FeedPlace, limit: usize) -> FeedPart {
         let unread = FeedPart { items: Vec::new(), next: from, has_more: true, is_waiting: true };
         self.reader(chain).map_or(unread, |reader| reader.feed(account, from, limit))

@@ -2,18 +2,19 @@
 
 use bitcoin::OutPoint;
 use chain::testing::account;
-use chain::{BURIED_DEPTH, Rules};
+use chain::{BURIED_DEPTH, Rules, Sighting};
 use deposits::status::deposits::{DepositState, DepositStatus, Reader};
 use deposits::status::deposits_list::Payee;
 use deposits::status::feed::{FeedItem, FeedPlace};
 use deposits::watchlist::Watched;
 use policy::tx::deposit::Deposit;
-use primitives::{Epoch, Height, Key, Millis};
+use primitives::{BasaltHeight, Epoch, Key, Millis, Sats};
 use store::{MemoryStore, Store};
+use vault::RECLAIM_AFTER_BLOCKS;
 
 use crate::bench::{Bench, COIN};
 use crate::deposit_answers::{peer, wipe_the_shop};
-use crate::deposit_log::{customer, offer, seal_offers};
+use crate::deposit_log::{customer, of_sightings, offer, paid, seal_offers};
 use crate::deposits::amend_the_rules;
 use crate::forwarding::{LIMIT, mine, pay_to, shop};
 
@@ -52,7 +53,7 @@ fn entry(bench: &Bench, node: Key, deposit: &Deposit) -> Option<DepositStatus> {
 fn feed_from(bench: &Bench, node: Key, mut from: FeedPlace, limit: usize) -> Vec<FeedItem> {
     let (reader, mut items) = (reader(bench, node), Vec::new());
     loop {
-        reader.check_account(owner(), from.height).unwrap();
+        reader.check_feed(owner(), from.height).unwrap();
         let part = reader.feed(owner(), from, limit);
         assert!(part.items.len() <= limit && !part.is_waiting);
         items.extend(part.items);
@@ -127,6 +128,28 @@ fn a_reorg_of_a_saved_deposit_neither_changes_nor_withholds_its_entry() {
 }
 
 #[test]
+fn a_saved_entry_stays_as_it_was_when_basalt_returns_to_its_block_and_the_same_credit_is_made_again() {
+    let mut bench = amended();
+    let fork = bench.ledger.height();
+    let deposit = pay_to(&mut bench, NEW_SET, customer(7), 400_000);
+    save(&mut bench);
+    let (first_branch, said) = (bench.ledger.clone(), entry(&bench, shop(), &deposit).unwrap());
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.run(Millis(1_000));
+    bench.save(&[]);
+    bench.ledger = first_branch;
+    save(&mut bench);
+    let items = feed(&bench, shop());
+
+    wipe_the_shop(&mut bench);
+
+    let repaid = Vec::from_iter(items.iter().map(|it| (it.is_repeated, it.repaid)));
+    assert_eq!(repaid, [(false, Sats::ZERO), (true, items[0].amount)]);
+    assert_eq!(feed(&bench, shop()), items);
+    assert_eq!(entry(&bench, shop(), &deposit), Some(said));
+}
+
+#[test]
 fn one_feed_has_the_payments_to_older_and_newer_sets_and_every_cursor_stays_good() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     pay_to(&mut bench, 0, customer(1), 400_000);
@@ -161,6 +184,66 @@ fn one_feed_has_the_payments_to_older_and_newer_sets_and_every_cursor_stays_good
             assert_eq!(feed_from(&bench, node, item.next, limit), items[read..]);
         }
     }
+}
+
+/// Seals a miner's claim that `deposit` has paid the first set.
+fn make_up_a_sighting(bench: &mut Bench, deposit: &Deposit) {
+    let lie = Sighting { height: BasaltHeight(1), ..paid(bench, deposit) };
+    bench.grow_with(of_sightings(&[lie]));
+    bench.save(&[]);
+    bench.run(Millis(2_000));
+}
+
+#[test]
+fn a_made_up_sighting_of_a_newer_sets_payment_does_not_stop_the_feed() {
+    let mut bench = amended();
+    let [_, new] = [OLD_SET, NEW_SET].map(|set| pay_to(&mut bench, set, customer(7), 400_000));
+    mine(&mut bench, 1);
+    seal_offers(&mut bench, shop());
+    save(&mut bench);
+    bench.hand_over();
+    save(&mut bench);
+    let before = feed(&bench, shop());
+
+    make_up_a_sighting(&mut bench, &new);
+
+    assert_eq!((before.len(), feed(&bench, shop())), (2, before));
+}
+
+/// A node that has started from a snapshot can never judge one.
+#[test]
+fn a_sighting_that_cannot_be_judged_holds_up_no_feed_of_an_account_without_an_older_sets_credit() {
+    let mut bench = amended();
+    let deposit = pay_to(&mut bench, NEW_SET, customer(7), 400_000);
+    save(&mut bench);
+    bench.fails_old_blocks = true;
+
+    make_up_a_sighting(&mut bench, &deposit);
+
+    assert!(reader(&bench, shop()).check_account(owner()).is_err());
+    assert_eq!(feed(&bench, shop()).len(), 1);
+}
+
+#[test]
+fn two_weeks_after_an_older_sets_last_credit_a_sighting_neither_adds_to_a_feed_nor_holds_it_up() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay_to(&mut bench, 0, customer(7), 400_000);
+    save(&mut bench);
+    amend(&mut bench);
+    let before = feed(&bench, shop());
+    (0..2 * RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
+    bench.run(Millis(2_000));
+    bench.save(&[]);
+    let cursor = reader(&bench, shop()).feed(owner(), FeedPlace::default(), 100).next;
+
+    seal_offers(&mut bench, shop());
+    assert!(!entry(&bench, shop(), &deposit).unwrap().is_provisional, "it is sighted now");
+    assert!(matches!(before[..], [FeedItem { is_attributed: false, .. }]));
+    assert_eq!(feed(&bench, shop()), before);
+
+    bench.fails_old_blocks = true;
+    make_up_a_sighting(&mut bench, &deposit);
+    assert_eq!(feed_from(&bench, shop(), cursor, 100), []);
 }
 
 #[test]
@@ -199,7 +282,12 @@ fn an_upgraded_store_gets_its_customers_lists_and_reads_its_old_blocks_backwards
     save(&mut bench);
     let before = feed(&bench, shop());
     let store = MemoryStore::shared();
-    let new_tables = ["deposits/saved-span", "deposits/last-released", "deposits/customers-listed"];
+    let new_tables = [
+        "deposits/saved-span",
+        "deposits/last-released",
+        "deposits/last-attributable",
+        "deposits/customers-listed",
+    ];
     for (table, key, value) in bench.stores[&shop()].rows() {
         if !new_tables.contains(&table) && (table != "deposits/by-account" || key.starts_with(&owner().0)) {
             store.put(table, key, Some(value));
@@ -214,6 +302,6 @@ fn an_upgraded_store_gets_its_customers_lists_and_reads_its_old_blocks_backwards
     amend(&mut bench);
 
     assert_eq!(listed(&bench, shop(), Payee::Customer(owner(), 7)), [deposit.outpoint]);
-    assert_eq!(reader(&bench, shop()).check_account(owner(), Height::ZERO), Ok(()));
+    assert_eq!(reader(&bench, shop()).check_account(owner()), Ok(()));
     assert_eq!((before.len(), feed(&bench, shop())), (1, before));
 }

@@ -41,13 +41,19 @@ const SNAPSHOT: Doubt = Doubt {
 };
 
 impl Reader<'_> {
-    pub(crate) fn check_released_account(&self, account: Key, from: Height) -> Result<(), Doubt> {
-        let until = self.log.credits.released_until(self.chain, Some(account));
+    pub(crate) fn check_released_account(&self, account: Key) -> Result<(), Doubt> {
         let is_concerned = !self.chain.rules_at(self.chain.sealed().height).names_payments()
-            || (until > Height::ZERO && from <= until);
-        if !is_concerned {
-            return Ok(());
-        }
+            || self.log.credits.released_until(self.chain, Some(account)) > Height::ZERO;
+        if is_concerned { self.check_all_released_of(account) } else { Ok(()) }
+    }
+
+    pub(crate) fn check_released_feed(&self, account: Key, from: Height) -> Result<(), Doubt> {
+        let is_concerned = !self.chain.rules_at(self.chain.sealed().height).names_payments()
+            || self.log.credits.may_feed_released(self.chain, account, from);
+        if is_concerned { self.check_all_released_of(account) } else { Ok(()) }
+    }
+
+    fn check_all_released_of(&self, account: Key) -> Result<(), Doubt> {
         self.check_basalt()?;
         if !self.log.has_judged(account.0, self.chain, self.tracker) {
             return Err(SIGHTINGS);

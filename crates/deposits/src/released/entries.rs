@@ -12,7 +12,8 @@ use primitives::{Height, Key};
 
 use super::answers::Attribution;
 use super::claims::Claim;
-use super::feed::{Kind, Row};
+use super::feed::{Kind, Row, may_attribute};
+use crate::credits;
 use crate::status::deposits::{DepositState, Reader};
 use crate::status::feed::{FeedItem, FeedPart, FeedPlace, MOST_READS};
 
@@ -51,7 +52,7 @@ impl Reader<'_> {
                     (Kind::Credit, Some(first)) if first < row.height => {
                         Ok(credit.as_ref().and_then(|it| self.repeat(&row, it, deposit, place(share + 1))))
                     }
-                    (Kind::Sighting, Some(first)) if first >= row.height => Ok(None),
+                    (Kind::Sighting, Some(first)) if !self.may_name_customer(&row, first) => Ok(None),
                     (_, Some(first)) => self.item(&row, deposit, first, place(share + 1)),
                     (_, None) => Ok(None),
                 };
@@ -65,6 +66,13 @@ impl Reader<'_> {
         let end = FeedPlace { height: feed.height().next(), ..FeedPlace::default() };
         let is_waiting = unsure_at.is_some() || feed.height() < until;
         FeedPart { items, next: unsure_at.unwrap_or(from.max(end)), has_more: is_waiting, is_waiting }
+    }
+
+    /// Whether the sighting in `row` can add to its deposit's first credit, which is in the block `credited_in`. One that names its payment needs none.
+    fn may_name_customer(&self, row: &Row, credited_in: Height) -> bool {
+        credited_in < row.height
+            && may_attribute(self.chain, credited_in, row.height)
+            && credits::first(&*self.tracker.store, row.output, row.account).is_none()
     }
 
     /// What a second `credit` has brought for a deposit, unless all of that has repaid the advance that the first one left.

@@ -29,12 +29,20 @@ pub const OLD_BLOCKS: Doubt = Doubt {
 };
 
 impl Reader<'_> {
-    /// Whether it may list the deposits of `account` that the sealed blocks from the height `from` on have saved.
-    pub fn check_account(&self, account: Key, from: Height) -> Result<(), Doubt> {
+    /// Whether it may list the deposits of `account`.
+    pub fn check_account(&self, account: Key) -> Result<(), Doubt> {
+        if self.log.credits.unread(self.chain).is_some() {
+            return Err(OLD_BLOCKS);
+        }
+        self.check_released_account(account)
+    }
+
+    /// Whether it may give the feed of `account` from the block `from` on.
+    pub fn check_feed(&self, account: Key, from: Height) -> Result<(), Doubt> {
         if self.log.credits.unread(self.chain).is_some_and(|unread| from <= unread) {
             return Err(OLD_BLOCKS);
         }
-        self.check_released_account(account, from)
+        self.check_released_feed(account, from)
     }
 
     /// Whether it may show these `deposits`. One whose credit it has not read would seem not to be saved.

@@ -89,8 +89,8 @@ impl Reader<'_> {
         let is_waiting = credits.last() < self.chain.sealed().height;
         let mut part = FeedPart { items: Vec::new(), next: from.max(end), has_more: is_waiting, is_waiting };
 
-        let until = credits.released_until(self.chain, Some(account));
-        if until > Height::ZERO && from.height <= until {
+        if credits.may_feed_released(self.chain, account, from.height) {
+            let until = credits.released_until(self.chain, Some(account));
             let released = self.released_feed(account, from, until, limit);
             if released.has_more && released.next <= part.next {
                 part = released;

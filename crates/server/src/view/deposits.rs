@@ -12,7 +12,7 @@ use deposits::status::deposits_list::Payee;
 use deposits::status::doubt::Doubt;
 use policy::tx::forward::ForwardFees;
 use policy::view::pool::AGED_AFTER_BLOCKS;
-use primitives::{BasaltHeight, Bech32Key, Height, Key, Sats};
+use primitives::{BasaltHeight, Bech32Key, Key, Sats};
 
 use super::View;
 use super::deposit_delay::{DepositDelays, immature};
@@ -55,7 +55,7 @@ impl View<'_> {
 
     /// The same for an answer that would leave out any deposit of `account` which this node does not know.
     pub(crate) fn deposits_of(&self, account: Key) -> Result<Deposits<'_>> {
-        self.deposit_reader()?.check_account(account, Height::ZERO)?;
+        self.deposit_reader()?.check_account(account)?;
         Ok(self.deposits())
     }
 

@@ -18,7 +18,7 @@ impl View<'_> {
                 "that cursor lies beyond the sealed blocks of this network",
             ));
         }
-        reader.check_account(account, height)?;
+        reader.check_feed(account, height)?;
         let limit = query.length();
         let part = reader.feed(account, FeedPlace { height, record, share }, limit);
         // A client that is told of `more` asks again at once.

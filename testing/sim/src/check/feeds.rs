@@ -34,7 +34,7 @@ impl Feeds {
         let Some(reader) = replica.custody().deposits().reader(replica.chain()) else { return Ok(()) };
         let was_born_amended = cluster.genesis().first_rules().names_payments();
         for account in accounts(users) {
-            match reader.check_account(account, Height::ZERO) {
+            match reader.check_feed(account, Height::ZERO) {
                 Ok(()) => self.check_feed(&reader, users, host, account)?,
                 Err(doubt) if was_born_amended && doubt != OLD_BLOCKS => {
                     return Err(Violation::NeedlessDoubt(host, doubt.message));
