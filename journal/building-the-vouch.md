@@ -46,3 +46,21 @@ We first let any warm device take a floor. But a device that a buried payout has
 The simulated operators no longer act at all while the rule claims a recovery. Whether it does is decided from which hosts are honest, upgraded and alive, and from the members' stated objections. A member that is merely silent or out of step excuses nothing.
 
 Both judges on real processes held that nothing is sealed after a general reboot until an operator speaks. They now hold that only if members rebooted too. No judge and no audit takes seals' numbers to be consecutive.
+
+One of 35 random seeds with power cuts, 2000289, ended with two cold devices that had floors while the members were in doubt. The alarm told their operators to use `force`, which drops the floor, although a confirmed disk or a plain override lets the device finish the recovery seal. The alarm now names those, and a plain override keeps the floor.
+
+## How soon payments resume
+
+These are single runs on real processes: 15 devices and eight producers on four cores of a machine with a load of 60 to 120, in a test build, at 100 times real speed. The time runs from the eleventh device's start until Basalt has accepted every payment that was then 12 deep.
+
+| Run | Time | p99 wait, in blocks | The ideal payer's |
+|---|---|---|---|
+| A cut of 8.5 s in a recycle, with three bad disks | 7.5 s | 2 | 1 |
+| The same with a cut of 8.9 s, a reorg 8 deep during the recovery, and the shorter warm-up | 3.3 s | 3 | 1 |
+| Three cuts. The second came 2 s after the first recovery seal, before any payout. | 5.8 s and 2.1 s | 2 | 1 |
+| The third of those, which took all 15 disks | 7.4 s | | |
+
+We had expected the cold device's own eight seconds to be the whole wait. Without them, six of the remaining seven were the warm-up of a node whose tip is stale, during which devices do not count each other.
+A device now ends that after 1.5 s if two ready peers confirm its chain, which is all that any other node needs. The vouch and the recovery seal together take about half a second.
+
+The lab's reorg often fails while every device is down, for a cause that we did not find. So `power-cut.json` has it just before the cut.

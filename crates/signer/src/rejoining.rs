@@ -119,7 +119,7 @@ impl fmt::Display for Absence {
         let command = format!("{OVERRIDE_COMMAND} --block HEIGHT:HASH{flag}");
         match (self.needs_operator, self.has_record) {
             (false, _) => {}
-            (true, _) if matches!(self.wait, Wait::Floor(_)) => write!(
+            (true, _) if matches!(self.wait, Wait::Floor(_)) && (!self.is_cold || self.is_vouched) => write!(
                 f,
                 "if this lasts, and no node holds a seal of that block, run `{OVERRIDE_COMMAND} --block HEIGHT:HASH --force`; "
             )?,

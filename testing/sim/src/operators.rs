@@ -119,6 +119,8 @@ fn has_no_other_way(
     match absence.wait {
         Wait::Witnesses { needed, .. } => kept.len() < needed,
         Wait::Seal(_) => kept.len() <= federation.devices().len() - federation.emergency_threshold(),
+        // Such a device keeps its floor through the override, and can then help to seal it.
+        Wait::Floor(_) if absence.is_cold && !absence.is_vouched => true,
         Wait::Floor(_) => {
             absence.obstacle == Some(Obstacle::Fork) || !can_make_a_recovery_seal(cluster, federation)
         }

@@ -122,7 +122,9 @@ impl Order {
         if self.block().is_some_and(|block| cx.chain.relation(block, sealed) == Relation::Conflicting) {
             return Some(Contradiction::Rival(sealed));
         }
-        if let Some(floor) = cx.keys.signer.floor().filter(|_| !self.is_forced && !self.discards_record) {
+        // An order that leaves the floor in place is of use only to a device that has something left to learn.
+        let is_useless = !self.is_forced && !self.discards_record && !cx.keys.signer.is_asking();
+        if let Some(floor) = cx.keys.signer.floor().filter(|_| is_useless) {
             return Some(Contradiction::Floor(floor));
         }
         if self.is_forced || are_enough_at_work(cx) {
@@ -202,7 +204,9 @@ impl Override {
                         return *self = Self::of(cx, Order { discards_record: false, ..order.clone() }, now);
                     }
                 }
-                signer.drop_floor();
+                if order.is_forced {
+                    signer.drop_floor();
+                }
                 signer.vouch_for(order.newest);
                 *self = Self::None;
             }

@@ -371,6 +371,28 @@ fn a_floor_outlasts_a_reboot_and_a_confirmed_disk_and_only_force_drops_it() {
 }
 
 #[test]
+fn an_override_of_a_cold_device_keeps_its_floor_and_the_alarm_names_no_force() {
+    let cluster = &mut network(FederationSize::FIVE).cluster;
+    cut_the_power(cluster);
+    start(cluster, cluster.devices());
+    run_until(cluster, |it| floor(it, FIRST).is_some());
+    let taken = floor(cluster, FIRST).unwrap();
+    cut_the_power(cluster);
+    cluster.run_without_vouching(cluster.producers());
+    start(cluster, cluster.devices());
+    cluster.run_for(seconds(10));
+    let alarm = absence(cluster, FIRST).unwrap().to_string();
+    assert!(alarm.contains("confirm-disk") && !alarm.contains("--force"), "{alarm}");
+
+    let order = Order { is_without_members: true, ..Order::naming(chain(cluster, FIRST).sealed()) };
+    give(cluster, FIRST, order.clone()).unwrap();
+    run_until(cluster, |it| !it.replica(FIRST).unwrap().signers().is_cold());
+    assert_eq!(floor(cluster, FIRST), Some(taken));
+    hosts(1..5).into_iter().for_each(|host| give(cluster, host, order.clone()).unwrap());
+    expect_another_seal(cluster, &hosts(0..5));
+}
+
+#[test]
 fn nobody_vouches_once_a_deadline_has_come() {
     let topology =
         Topology { federation: FederationSize::FIVE, emergency_delay_blocks: 40, ..Topology::default() };
@@ -386,7 +408,8 @@ fn nobody_vouches_once_a_deadline_has_come() {
     assert_eq!(absence(cluster, FIRST).unwrap().obstacle, Some(Obstacle::Deadline));
 }
 
+/// The last seed once left two cold devices with floors, and the members in doubt.
 #[test]
 fn power_cuts_among_all_the_other_faults_break_no_promise() {
-    (0..6).into_par_iter().for_each(|seed| _ = sim::cut_the_power(seed).unwrap());
+    [0, 1, 2, 3, 4, 5, 2_000_289].into_par_iter().for_each(|seed| _ = sim::cut_the_power(seed).unwrap());
 }
