@@ -14,8 +14,7 @@
 | A false sighting | It looks like an attack, and version 3 drops sightings. |
 | **A free watch of a random account** | Every version has it. It costs each node one address for each reboot of a producer. |
 
-Other producers could record that watch too, which would end the doubt in 13 blocks however small the member is. We left that out: a member in doubt matters in proportion to its weight, and so does the rate at which it mines.
-The price is that a signer with no rig never vouches after its first reboot.
+At first only the member's own blocks recorded that watch, so a member whose rig was at another node stayed in doubt for good. After 24 blocks it now offers the watch like any other.
 
 **The first start.** Every member would begin in doubt. A key with a founding mark has attested nothing, so it now begins without. Release 0.3.0 never deletes a member's mark, so the mark counts only before the first seal.
 Devices that have all lost their marks can therefore found a network on the members' word.

@@ -17,7 +17,7 @@ pub struct Rejoining {
     /// Whether it has started without its anchor, and has yet to become warm.
     #[serde(default)]
     pub cold: bool,
-    /// Whether this is a producer that cannot vouch for rebooted devices. That lasts from its own reboot until a block that it has mined is final.
+    /// Whether this is a producer that cannot vouch for rebooted devices. That lasts from its own reboot until a block that is proved younger is final.
     #[serde(default)]
     pub in_doubt: bool,
     /// Whether it would wait for long, or for ever, unless an operator acts.

@@ -50,7 +50,7 @@ impl Vouch {
 pub enum Objection {
     /// It lacks the block or the baton's set, or has attested a higher block.
     OutOfStep,
-    /// It has lost its anchor, and no block that it has mined since is final.
+    /// It has lost its anchor, and no block with its proof of youth is final.
     Doubt,
     /// It has attested a rival of the block, or holds one as final.
     Rival,

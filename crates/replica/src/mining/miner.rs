@@ -5,10 +5,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use chain::{Genesis, Hashrate, Lottery, RigId, Ticket, Watch};
-use primitives::{Key, Millis, Now, Sats, Slot};
+use chain::{Genesis, Hashrate, Lottery, RigId, Ticket};
+use primitives::{Key, Millis, Now, Slot};
 
 use crate::context::Context;
+use crate::signing::youth_watch;
 use crate::timeouts::{MINING_LOOK_AHEAD, TICKET_MAX_AGE};
 use crate::{Report, Rig};
 
@@ -75,13 +76,7 @@ impl Miner {
             // A ticket is lost if its slot is taken.
             if let Ok(block) = cx.chain.build_block(ticket, producer, &rig.owner, cx.custody.peg()) {
                 let offer = cx.custody.offer(&cx.chain);
-                // A free watch is the one place for random bytes that a block has under every version of the rules.
-                let youth = cx.keys.signer.proof_of_youth(&cx.chain).map(|account| Watch {
-                    epoch: cx.chain.office().epoch(),
-                    account,
-                    max_fee: Sats::ZERO,
-                    customers: None,
-                });
+                let youth = youth_watch(cx);
                 let watches = youth.into_iter().chain(offer.watches);
                 let block = cx.chain.with_address_records(block, &rig.owner, watches, offer.sightings);
                 let id = block.id();

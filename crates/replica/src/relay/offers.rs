@@ -5,7 +5,7 @@
 
 use std::ops::Bound;
 
-use chain::Extension;
+use chain::{Extension, MAX_BLOCK_WATCHES, Watch};
 use primitives::{Millis, Now, Sender};
 
 use crate::PeerId;
@@ -30,12 +30,14 @@ impl OfferRelay {
         }
     }
 
-    pub(crate) fn step(&mut self, cx: &mut Context, now: Now) {
+    /// `youth` is this member's proof of youth, if it needs another producer to record that.
+    pub(crate) fn step(&mut self, cx: &mut Context, youth: Option<Watch>, now: Now) {
         if now.steady < self.next_at {
             return;
         }
         self.next_at = now.steady + OFFER_INTERVAL;
-        let offer = cx.custody.offer(&cx.chain);
+        let mut offer = cx.custody.offer(&cx.chain);
+        offer.watches = youth.into_iter().chain(offer.watches).take(MAX_BLOCK_WATCHES).collect();
         if offer != Extension::default() {
             let later =
                 cx.peers.range((self.last_peer.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));

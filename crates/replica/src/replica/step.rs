@@ -70,7 +70,7 @@ impl Replica {
 
         self.mine(self.clock.for_mining(now));
         self.sealing.attest(&mut self.cx, &self.presence, &self.tracker, now);
-        self.vouching.step(&mut self.cx, now);
+        self.vouching.step(&mut self.cx, self.presence.is_signer(), now);
         if let Some(seal) = self.flooring.step(&mut self.cx, &self.sealing, &self.tracker, now) {
             self.relay.seals.handle_decision(&mut self.cx, &self.presence, seal, now);
             self.tick_soon(now);
@@ -142,10 +142,10 @@ impl Replica {
     }
 
     fn relay_deposits(&mut self, now: Now) {
-        let Self { cx, relay, tracker, .. } = self;
+        let Self { cx, relay, tracker, vouching, .. } = self;
         relay.undone.step(cx, tracker.is_caught_up(), now);
         if tracker.is_caught_up() && cx.custody.basalt().is_followed(now) {
-            relay.offers.step(cx, now);
+            relay.offers.step(cx, vouching.offered, now);
             self.has_read_deposits |=
                 cx.custody.deposits().has_read_log(&cx.chain) && !relay.undone.expects_more();
         }

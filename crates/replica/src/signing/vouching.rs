@@ -1,6 +1,7 @@
 //! Carrying a cold device's question to the members, and their answers back. The [`signer`] decides what follows from them.
 
-use primitives::{BlockId, Digest, Millis, Now};
+use chain::{SAVED_DEPTH, Watch};
+use primitives::{BlockId, Digest, Height, Millis, Now, Sats};
 use signer::{Objection, Question, Vouch};
 
 use super::rejoining::read_basalt;
@@ -10,10 +11,27 @@ use crate::sync::SyncTracker;
 use crate::timeouts::RECALL_INTERVAL;
 use crate::wire::Direct;
 
+/// A member in doubt waits for this many blocks to mine one of its own, before it asks other producers to record its proof of youth.
+const OWN_BLOCK_AWAITED_FOR: u64 = 24;
+
+/// The proof of youth that a block should record, if this signer needs one.
+///
+/// A free watch is the one place for random bytes that a block has under every version of the rules.
+pub(crate) fn youth_watch(cx: &Context) -> Option<Watch> {
+    let account = cx.keys.signer.proof_of_youth(&cx.chain)?;
+    Some(Watch { epoch: cx.chain.office().epoch(), account, max_fee: Sats::ZERO, customers: None })
+}
+
 #[derive(Default)]
 pub(crate) struct Vouching {
     /// The block that this device last named, and the steady time at which it did.
     asked: Option<(BlockId, Millis)>,
+    /// The tip at this member's last step.
+    tip: Option<BlockId>,
+    /// Its height when the member first needed a proof of youth that the best chain lacked.
+    unproved_since: Option<Height>,
+    /// That proof, while other producers are asked to record it.
+    pub(crate) offered: Option<Watch>,
 }
 
 impl Vouching {
@@ -50,9 +68,32 @@ impl Vouching {
         }
     }
 
+    /// Offers the proof of a member that mines no block itself, and looks for it in each new block.
+    fn prove_youth(&mut self, cx: &Context, is_signer: bool) {
+        let tip = cx.chain.tip();
+        let Some(before) = self.tip.replace(tip).filter(|&before| before != tip) else { return };
+        let Some(watch) = youth_watch(cx).filter(|_| is_signer) else {
+            (self.unproved_since, self.offered) = (None, None);
+            return;
+        };
+        if tip.height < self.unproved_since.get_or_insert(tip.height).plus(OWN_BLOCK_AWAITED_FOR) {
+            return;
+        }
+        let was_offered = self.offered.replace(watch).is_some();
+        let mut records = cx.chain.address_records(before.height.minus(SAVED_DEPTH));
+        if was_offered
+            && let Some(found) = records.find(|it| it.watches.iter().any(|it| it.account == watch.account))
+            && let Some(block) = cx.chain.id_at(found.height)
+        {
+            cx.keys.signer.note_young_block(block);
+            self.offered = None;
+        }
+    }
+
     /// A member cannot vouch for a block once it has attested the next, so a device names each new one at once.
-    pub(crate) fn step(&mut self, cx: &mut Context, now: Now) {
+    pub(crate) fn step(&mut self, cx: &mut Context, is_signer: bool, now: Now) {
         if !cx.keys.is_device() {
+            self.prove_youth(cx, is_signer);
             return cx.keys.signer.follow_seals(&cx.chain);
         }
         let deep = cx.chain.deep();

@@ -51,7 +51,7 @@ fn describe(replica: &Replica) -> Rejoining {
         let reason =
             (!overriding.is_empty()).then(|| format!("this node waits for no other device{overriding}"));
         let in_doubt = signers.is_in_doubt();
-        let doubt = "this signer vouches for no rebooted device until a block that it has mined since it lost its anchor is final";
+        let doubt = "this signer vouches for no rebooted device until a block is final that it can prove younger than its start";
         let reason = if in_doubt { Some(doubt.into()) } else { reason };
         return Rejoining { cold, in_doubt, reason, ..Rejoining::default() };
     };

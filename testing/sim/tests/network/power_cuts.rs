@@ -230,6 +230,21 @@ fn rebooted_members_do_not_vouch_until_a_block_that_they_have_mined_since_is_fin
     finish(trial);
 }
 
+#[test]
+fn a_rebooted_member_that_mines_nothing_has_another_producer_end_its_doubt() {
+    let cluster = &mut network(FederationSize::FIVE).cluster;
+    let member = cluster.producers().next().unwrap();
+    cluster.reboot(member);
+    cluster.start(member);
+    cluster.steer(member, Some(chain::Hashrate(0)), None);
+    assert!(cluster.replica(member).unwrap().signers().is_in_doubt());
+    await_end_of_doubt(cluster);
+
+    replace_every_device(cluster);
+    start(cluster, cluster.devices());
+    expect_another_seal(cluster, &hosts(0..5));
+}
+
 /// The weights are 4, 3 and 2.
 #[test]
 fn two_thirds_of_the_weight_are_enough_and_less_is_not() {
