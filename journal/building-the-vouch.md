@@ -62,4 +62,6 @@ These are single runs on real processes: 15 devices and eight producers on four 
 We had expected the cold device's own eight seconds to be the whole wait. Without them, six of the remaining seven were the warm-up of a node whose tip is stale, during which devices do not count each other.
 A device now ends that after 1.5 s if two ready peers confirm its chain, which is all that any other node needs. The vouch and the recovery seal together take about half a second.
 
+On a mixed network, four upgraded devices of five came back with no operator, beside a device and a producer of release 0.3.0.
+
 The lab's reorg often fails while every device is down, for a cause that we did not find. So `power-cut.json` has it just before the cut.
