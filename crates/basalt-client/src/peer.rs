@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use super::blocks::AT_ONCE;
 use super::error::Error;
 use super::peer_connection::PeerConnection;
 use crate::timeouts;
@@ -73,7 +74,7 @@ async fn stay_connected(address: &str, publish: &watch::Sender<RequestSender>) {
             Ok(connection) => {
                 info!(%address, "fetching Basalt's blocks without witnesses");
                 warned = false;
-                let (sender, requests) = mpsc::channel(1);
+                let (sender, requests) = mpsc::channel(AT_ONCE + 1);
                 publish.send_replace(Some(sender));
                 serve_requests(connection, requests).await
             }
@@ -98,11 +99,16 @@ async fn serve_requests(
     mut requests: mpsc::Receiver<BlockRequest>,
 ) -> io::Result<()> {
     loop {
-        match timeout(timeouts::BASALT_PEER_PING_INTERVAL, requests.recv()).await {
-            Ok(Some(BlockRequest { hash, answer })) => {
-                drop(answer.send(with_timeout(connection.block(hash)).await?))
+        let mut batch = Vec::new();
+        match timeout(timeouts::BASALT_PEER_PING_INTERVAL, requests.recv_many(&mut batch, AT_ONCE + 1)).await
+        {
+            Ok(0) => return Ok(()),
+            Ok(_) => {
+                let pings = with_timeout(connection.ask_for(batch.iter().map(|it| it.hash))).await?;
+                for (BlockRequest { hash, answer }, ping) in batch.into_iter().zip(pings) {
+                    drop(answer.send(with_timeout(connection.answer(hash, ping)).await?));
+                }
             }
-            Ok(None) => return Ok(()),
             Err(_) => with_timeout(connection.keep_alive()).await?,
         }
     }

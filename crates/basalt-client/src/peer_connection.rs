@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::time::SystemTime;
 
 use bitcoin::BlockHash;
@@ -47,13 +48,28 @@ impl<S: AsyncRead + AsyncWrite + Unpin> PeerConnection<S> {
     }
 
     /// The block with this hash, or `None` if the server will not send it.
+    pub async fn block(&mut self, hash: BlockHash) -> io::Result<Option<BasaltBlock>> {
+        let pings = self.ask_for([hash].into_iter()).await?;
+        self.answer(hash, pings.start).await
+    }
+
+    /// Asks for several blocks in one round trip, and returns the number that the [`answer`](Self::answer) to each needs.
     ///
     /// Core does not reply to a request for a block that it lacks. It does answer in order, so a `ping` is sent after
-    /// the request, and a `pong` that arrives first means that no block will.
-    pub async fn block(&mut self, hash: BlockHash) -> io::Result<Option<BasaltBlock>> {
-        let ping = self.next_ping();
-        self.send([NetworkMessage::GetData(vec![Inventory::Block(hash)]), ping]).await?;
-        let Some(bytes) = self.block_before_pong().await? else { return Ok(None) };
+    /// each request, and a `pong` that arrives first means that no block will.
+    pub(crate) async fn ask_for(
+        &mut self,
+        hashes: impl Iterator<Item = BlockHash>,
+    ) -> io::Result<Range<u64>> {
+        let first = self.pings + 1;
+        let ask = |hash| [NetworkMessage::GetData(vec![Inventory::Block(hash)]), self.next_ping()];
+        let messages = Vec::from_iter(hashes.flat_map(ask));
+        self.send(messages).await.map(|()| first..self.pings + 1)
+    }
+
+    /// Each answer must be taken in its turn.
+    pub(crate) async fn answer(&mut self, hash: BlockHash, ping: u64) -> io::Result<Option<BasaltBlock>> {
+        let Some(bytes) = self.block_before_pong(ping).await? else { return Ok(None) };
         let mut decoder = Decoder::default();
         decoder.feed(&bytes).and_then(|()| decoder.finish(hash)).map(Some).map_err(io::Error::other)
     }
@@ -62,7 +78,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> PeerConnection<S> {
     pub async fn keep_alive(&mut self) -> io::Result<()> {
         let ping = self.next_ping();
         self.send([ping]).await?;
-        match self.block_before_pong().await? {
+        match self.block_before_pong(self.pings).await? {
             Some(_) => Err(io::Error::other("a block that nobody asked for")),
             None => Ok(()),
         }
@@ -73,11 +89,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> PeerConnection<S> {
         NetworkMessage::Ping(self.pings)
     }
 
-    async fn block_before_pong(&mut self) -> io::Result<Option<Vec<u8>>> {
+    async fn block_before_pong(&mut self, ping: u64) -> io::Result<Option<Vec<u8>>> {
         loop {
             match self.next_incoming().await? {
                 Incoming::Block(bytes) => return Ok(Some(bytes)),
-                Incoming::Pong(number) if number == self.pings => return Ok(None),
+                Incoming::Pong(number) if number == ping => return Ok(None),
                 Incoming::Pong(_) | Incoming::Verack => {}
             }
         }
@@ -116,10 +132,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> PeerConnection<S> {
         Ok((command, payload))
     }
 
-    async fn send<const N: usize>(&mut self, messages: [NetworkMessage; N]) -> io::Result<()> {
-        let framed =
-            messages.map(|message| serialize(&RawNetworkMessage::new(api::NETWORK.magic(), message)));
-        self.socket.write_all(&framed.concat()).await
+    async fn send(&mut self, messages: impl IntoIterator<Item = NetworkMessage>) -> io::Result<()> {
+        let frame = |message| serialize(&RawNetworkMessage::new(api::NETWORK.magic(), message));
+        let framed = Vec::from_iter(messages.into_iter().flat_map(frame));
+        self.socket.write_all(&framed).await
     }
 }
 
@@ -154,6 +170,20 @@ mod tests {
             PeerConnection::open(tokio::io::join(said, &mut sent)).await?.block(block(1).block_hash()).await
         };
         (asking.await, sent)
+    }
+
+    #[tokio::test]
+    async fn each_of_several_blocks_gets_its_own_answer_although_one_is_missing() {
+        use NetworkMessage::{Block, Pong, Verack};
+        let said = framed([Verack, Block(block(1)), Pong(1), Pong(2), Block(block(3)), Pong(3)]);
+        let mut connection = PeerConnection::open(tokio::io::join(&said[..], Vec::new())).await.unwrap();
+        let (hashes, mut heard) = ([1, 2, 3].map(|it| block(it).block_hash()), Vec::new());
+
+        for (hash, ping) in hashes.into_iter().zip(connection.ask_for(hashes.into_iter()).await.unwrap()) {
+            heard.push(connection.answer(hash, ping).await.unwrap().map(|it| it.hash));
+        }
+
+        assert_eq!(heard, [Some(hashes[0]), None, Some(hashes[2])]);
     }
 
     #[tokio::test]

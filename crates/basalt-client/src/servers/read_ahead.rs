@@ -6,29 +6,31 @@ use books::basalt::Fetched;
 use primitives::BasaltHeight;
 use serde_json::json;
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 
 use super::Servers;
-use crate::blocks::{self, Tip};
+use crate::blocks::{self, AT_ONCE, Tip};
 
 /// Each block is given with the tip that the server had when the run began. This far below it, that says all that a newer one would.
 const LEAST_DEPTH: u32 = 100;
 /// The hashes of a run are asked for at once.
 const RUN_BLOCKS: u32 = 128;
-/// A full block takes about 2 MiB.
-const WAITING_BLOCKS: usize = 4;
 
-/// A run of blocks. Its task ends when this is dropped, or at the first failure.
+/// Each block has a task of its own, so that the round trips overlap and several threads decode.
+type Download = JoinHandle<Option<Fetched>>;
+
+/// A run of blocks. Its task ends when this is dropped, as it is at the first failure.
 pub(super) struct ReadAhead {
     next: BasaltHeight,
     tip: Tip,
-    blocks: mpsc::Receiver<Fetched>,
+    blocks: mpsc::Receiver<Download>,
 }
 
 impl ReadAhead {
     /// Begins a run from `next` at the server in `place`, unless that is near its `tip`.
     pub(super) fn start(servers: &Arc<Servers>, place: usize, next: BasaltHeight, tip: Tip) -> Option<Self> {
         let count = tip.height.0.saturating_sub(next.0).checked_sub(LEAST_DEPTH)?.min(RUN_BLOCKS - 1) + 1;
-        let (sender, blocks) = mpsc::channel(WAITING_BLOCKS);
+        let (sender, blocks) = mpsc::channel(AT_ONCE);
         let heights = Vec::from_iter((0..count).map(|later| next.plus(later)));
         tokio::spawn(fetch(Arc::downgrade(servers), place, heights, tip, sender));
         Some(Self { next, tip, blocks })
@@ -36,7 +38,7 @@ impl ReadAhead {
 
     /// The block at `height`, if that is the run's next, and the rest of the run.
     pub(super) async fn take(mut self, height: BasaltHeight) -> Option<(Fetched, Tip, Self)> {
-        let fetched = if self.next == height { self.blocks.recv().await? } else { return None };
+        let fetched = if self.next == height { self.blocks.recv().await?.await.ok()?? } else { return None };
         Some((fetched, self.tip, Self { next: height.plus(1), ..self }))
     }
 }
@@ -47,15 +49,18 @@ async fn fetch(
     place: usize,
     heights: Vec<BasaltHeight>,
     tip: Tip,
-    sender: mpsc::Sender<Fetched>,
+    sender: mpsc::Sender<Download>,
 ) -> Option<()> {
     let calls = heights.into_iter().map(|height| ("getblockhash", json!([height]))).collect();
     let hashes = servers.upgrade()?.all[place].rpc.batch(calls).await.ok()?;
     for hash in hashes {
         let (room, servers) = (sender.reserve().await.ok()?, servers.upgrade()?);
-        let server = &servers.all[place];
-        let block = blocks::download(&server.rpc, server.peer.as_ref(), hash.parse().ok()?).await.ok()?;
-        room.send(Fetched::Block { block: block.into(), tip: tip.height, tip_hash: tip.hash });
+        let hash = hash.parse().ok()?;
+        room.send(tokio::spawn(async move {
+            let server = &servers.all[place];
+            let block = blocks::download(&server.rpc, server.peer.as_ref(), hash).await.ok()?;
+            Some(Fetched::Block { block: block.into(), tip: tip.height, tip_hash: tip.hash })
+        }));
     }
     Some(())
 }
