@@ -31,6 +31,14 @@ pub struct Account {
     pub nonce: u64,
 }
 
+#[cfg(feature = "testing")]
+impl Account {
+    /// Makes it a sealed account of a store that has no chain yet, as if blocks had.
+    pub fn plant(self, store: &dyn store::Store, key: Key) {
+        ACCOUNTS.put(store, &key.0, &(key, self));
+    }
+}
+
 /// How the accounts at one block differ from the sealed ones, and a way to read those. A clone shares all its memory.
 ///
 /// **A value is right only while it is told of each change that is [sealed](Self::seal).** Balances would otherwise be wrong.

@@ -35,6 +35,9 @@ enum Command {
         /// Found the network under the last release's rules, so that its nodes can be measured too.
         #[arg(long)]
         released_rules: bool,
+        /// Begin with the references and the accounts of this many busy days, written directly. Five years are 1826, and take 8 GB.
+        #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=36_500))]
+        aged_days: u32,
     },
     /// Start 15 devices and 6 producers on a history, and measure payouts, memory, restarts and a node that starts empty.
     Measure {
@@ -48,6 +51,9 @@ enum Command {
         // Turn it on when you need only the other figures. See journal/history.md.
         #[arg(long)]
         no_sync: bool,
+        /// Give the empty node the state that an aged history began with, and have it replay every block.
+        #[arg(long, conflicts_with = "no_sync")]
+        replay: bool,
         /// Run the nodes with this `larkspur` of the last release, on a history with `--released-rules`.
         #[arg(long, value_name = "FILE")]
         release_binary: Option<PathBuf>,
@@ -56,16 +62,20 @@ enum Command {
 
 pub(crate) fn run(Args { command }: Args) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Write { dir, epochs, epoch_blocks, accounts, busy, released_rules } => {
+        Command::Write { dir, epochs, epoch_blocks, accounts, busy, released_rules, aged_days } => {
             let began = Instant::now();
-            history::write(&dir, Size { epochs, epoch_blocks, accounts, busy, released_rules }, |it| {
-                print_progress(it, began)
-            })?;
+            history::write(
+                &dir,
+                Size { epochs, epoch_blocks, accounts, busy, released_rules, aged_days },
+                |it| print_progress(it, began),
+            )?;
         }
-        Command::Measure { dir, blocks, no_sync, release_binary } => {
+        Command::Measure { dir, blocks, no_sync, replay, release_binary } => {
             let (binary, derivation) = (std::env::current_exe()?, Derivation::default());
-            let measuring =
-                history::measure(&dir, Trial { binary, release_binary, blocks, sync: !no_sync, derivation });
+            let measuring = history::measure(
+                &dir,
+                Trial { binary, release_binary, blocks, sync: !no_sync, replay, derivation },
+            );
             print_costs(&tokio::runtime::Runtime::new()?.block_on(measuring)?);
         }
     }

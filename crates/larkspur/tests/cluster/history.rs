@@ -24,8 +24,14 @@ async fn nodes_pay_on_from_a_written_history_and_an_empty_one_checks_all_of_it()
     let store = || BTreeMap::from_iter(files().map(|file| (file.clone(), fs::read(file).unwrap())));
     let (before, binary) = (store(), env!("CARGO_BIN_EXE_larkspur").into());
     // It fails unless the vault is recycled, every withdrawal is paid, and the empty node reaches the newest seal.
-    let trial =
-        Trial { binary, release_binary: None, blocks: 10, sync: true, derivation: Derivation::SHARED };
+    let trial = Trial {
+        binary,
+        release_binary: None,
+        blocks: 10,
+        sync: true,
+        replay: false,
+        derivation: Derivation::SHARED,
+    };
     let costs = history::measure(dir.path(), trial).await.unwrap();
     assert!(costs.payouts.count > 0 && costs.sync.is_some());
     assert!(store() == before, "the nodes wrote to the history that they share");
@@ -35,7 +41,8 @@ async fn nodes_pay_on_from_a_written_history_and_an_empty_one_checks_all_of_it()
 fn a_busy_history_pays_its_withdrawals_and_credits_its_deposits_by_address_through_a_change_of_office() {
     let _turn = wait_for_turn();
     let dir = tempfile::tempdir().unwrap();
-    let size = Size { epochs: 2, epoch_blocks: 200, accounts: 500, busy: true, ..Size::default() };
+    let size =
+        Size { epochs: 2, epoch_blocks: 200, accounts: 500, busy: true, aged_days: 1, ..Size::default() };
 
     let written = history::write(dir.path(), size, drop).unwrap();
 

@@ -24,6 +24,11 @@ impl Past<'_> {
         self.0.join("node")
     }
 
+    /// A node's data before the first block, if that is not empty.
+    pub(crate) fn aged_dir(self) -> PathBuf {
+        self.0.join("aged")
+    }
+
     pub(crate) fn basalt_dir(self) -> PathBuf {
         self.0.join("basalt")
     }

@@ -20,7 +20,7 @@ const PRODUCER: NodeId = NodeId::Producer(PRODUCER_NODES - 1);
 
 const POLL: Duration = Duration::from_millis(20);
 /// A node writes to its disk before it answers, so asking often would lower its memory.
-const SYNC_POLL: Duration = Duration::from_secs(2);
+const SYNC_POLL: Duration = Duration::from_millis(500);
 /// A wait ends in an error if nothing has changed for this long.
 const STALL: Duration = Duration::from_secs(180);
 const SYNC_CORES: usize = 4;
@@ -36,6 +36,8 @@ pub struct Trial {
     pub blocks: u64,
     /// Whether a producer also starts from an empty disk.
     pub sync: bool,
+    /// Whether that producer is given the state that the history began with, and so replays every block.
+    pub replay: bool,
     /// How the nodes derive addresses.
     pub derivation: Derivation,
 }
@@ -112,6 +114,7 @@ pub async fn measure(dir: &Path, trial: Trial) -> anyhow::Result<Costs> {
     let mut cluster = Cluster::start_after(Some(past), &size.scenario(), &options).await?;
     wait_for_recycle(&mut cluster, size).await.context("waiting for the recycle")?;
     let payouts = pay(&mut cluster, size, trial.blocks).await.context("paying withdrawals")?;
+    let start = (trial.replay && size.aged_days > 0).then(|| past.aged_dir());
     let costs = Costs {
         store_bytes: bytes_in(&past.current_node_dir()?)?,
         payouts,
@@ -119,7 +122,11 @@ pub async fn measure(dir: &Path, trial: Trial) -> anyhow::Result<Costs> {
         producer_peak_kib: usage_of(&mut cluster, |node| matches!(node, NodeId::Producer(_))).peak_kib,
         device_restart: restart(&mut cluster, DEVICE).await?,
         producer_restart: restart(&mut cluster, PRODUCER).await?,
-        sync: if trial.sync { Some(sync(&mut cluster).await.context("syncing")?) } else { None },
+        sync: if trial.sync {
+            Some(sync(&mut cluster, start.as_deref()).await.context("syncing")?)
+        } else {
+            None
+        },
     };
     cluster.stop()?;
     Ok(costs)
@@ -197,16 +204,18 @@ async fn restart(cluster: &mut Cluster, node: NodeId) -> anyhow::Result<Restart>
     Ok(Restart { answered, ready: began.elapsed() })
 }
 
-async fn sync(cluster: &mut Cluster) -> anyhow::Result<Sync> {
+async fn sync(cluster: &mut Cluster, start: Option<&Path>) -> anyhow::Result<Sync> {
     let sealed = cluster.client(DEVICE)?.status().await?.sealed.height;
     cluster.kill(PRODUCER)?;
     cluster.wipe(PRODUCER)?;
+    let data_dir = cluster.data_dir(PRODUCER).context("the node has no directory")?;
+    start.map(|start| disk::share(start, &data_dir)).transpose()?;
     let began = Instant::now();
     cores::start_on(&cores::last(SYNC_CORES)?, || cluster.restart(PRODUCER))??;
     let status = wait_for(cluster, PRODUCER, SYNC_POLL, |it| it.sync_state == SyncState::Ready).await?;
     let (time, Usage { peak_kib, cpu }) = (began.elapsed(), cluster.usage_since_start(PRODUCER)?);
     ensure!(status.sealed.height >= sealed, "the node was ready at height {}", status.sealed.height);
-    let store_bytes = bytes_in(&cluster.data_dir(PRODUCER).context("the node has no directory")?)?;
+    let store_bytes = bytes_in(&data_dir)?;
     Ok(Sync { time, cpu, peak_kib, store_bytes, restart: restart(cluster, PRODUCER).await? })
 }
 

@@ -4,6 +4,7 @@
 //! Basalt's. [`measure()`] starts a cluster that goes on from them, and changes neither.
 
 mod addresses;
+mod age;
 mod basalt;
 mod larkspur;
 mod measure;

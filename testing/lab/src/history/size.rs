@@ -34,6 +34,9 @@ pub struct Size {
     /// Whether the network is under the last release's rules, so that its nodes can go on from the history too.
     #[serde(default)]
     pub released_rules: bool,
+    /// The state begins with the references and the accounts of so many busy days, which no block has made.
+    #[serde(default)]
+    pub aged_days: u32,
 }
 
 impl Size {

@@ -49,6 +49,10 @@ pub fn write(dir: &Path, size: Size, mut progress: impl FnMut(Written)) -> anyho
     fs::write(past.genesis_file(), serde_json::to_vec(&genesis)?)?;
 
     let genesis = Arc::new(genesis);
+    if size.aged_days > 0 {
+        super::age::write(&DataDir::lock(&past.aged_dir())?.open(genesis.hash())?, size.aged_days)?;
+        disk::share(&past.aged_dir(), &past.node_dir())?;
+    }
     let store: SharedStore = Arc::new(DataDir::lock(&past.node_dir())?.open(genesis.hash())?);
     let chain = Chain::open(genesis.clone(), store.clone())?;
     let custody = Custody::open(genesis.clone(), store.clone(), Vec::new());

@@ -1,0 +1,45 @@
+//! The state that years of busy days leave behind, written directly, since living through them would take a day and 130 GB.
+//!
+//! Its references belong to nobody and its accounts are empty, so they change no block's validity. They cost what real ones do to search, to
+//! commit to and to send.
+
+use chain::{Account, reference_list};
+use primitives::{Digest, Height, Key, Sats};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use snapshot::{Chunk, Part};
+use store::{RUN_ENTRIES, RunEntry, Store};
+
+const REFERENCES_A_DAY: u64 = 100_000;
+/// That is 10 million in five years.
+const ACCOUNTS_A_DAY: u64 = 5_477;
+
+/// Fills a store that has no chain yet.
+pub(super) fn write(store: &dyn Store, days: u32) -> anyhow::Result<()> {
+    let runs = u64::from(days) * REFERENCES_A_DAY / RUN_ENTRIES as u64;
+    let chunks = (0..runs).into_par_iter().map(|number| Chunk::of(&run(number))).collect();
+    let part = Part { name: reference_list::PART.into(), chunks };
+    (0..runs).try_for_each(|number| reference_list::import(store, &part, &run(number)))?;
+    reference_list::load(store, &part, Height::ZERO, |_| None)?;
+
+    let accounts = u64::from(days) * ACCOUNTS_A_DAY;
+    for number in 0..accounts {
+        // In the order of their keys, as a snapshot has them.
+        let mut key = Digest::of("old-account", &number).0;
+        let nonce = u32::from_le_bytes(std::array::from_fn(|index| key[index])).into();
+        key[..8].copy_from_slice(&(u64::MAX / accounts * number).to_be_bytes());
+        // The nonce takes the room that a balance would.
+        Account { balance: Sats::ZERO, nonce }.plant(store, Key(key));
+        if store.has_backlog() {
+            store.write_out()?;
+        }
+    }
+    Ok(store.sync()?)
+}
+
+fn run(number: u64) -> Vec<u8> {
+    let mut bytes = vec![0; RUN_ENTRIES * size_of::<RunEntry>()];
+    ChaCha8Rng::seed_from_u64(number).fill(&mut bytes[..]);
+    bytes
+}
