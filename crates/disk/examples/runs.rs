@@ -43,8 +43,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
         store.sync()?;
         loading += began.elapsed();
-        // The last merges end meanwhile.
-        std::thread::sleep(Duration::from_secs(5));
+        // A run that comes by itself, as in a running node, has the index merged all the way. That ends meanwhile.
+        std::thread::sleep(Duration::from_secs(1));
+        random.fill(entries.as_flattened_mut().as_flattened_mut());
+        store.push_run(entries[..].try_into()?);
+        runs += 1;
+        store.sync()?;
+        std::thread::sleep(Duration::from_secs(1 + days / 80));
         let absent = each(|_| store.find_in_runs(random.random(), 0..runs));
         let present = each(|number| store.find_in_runs(entries[number % RUN_ENTRIES][0], 0..runs));
         drop(store);

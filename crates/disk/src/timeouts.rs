@@ -10,3 +10,6 @@ pub(crate) const SCRUB: Pace = Pace {
     between_stretches: Duration::from_millis(250),
     between_rounds: Duration::from_secs(24 * 3_600),
 };
+
+/// Runs that come closer together than this are being loaded from a snapshot. A replay makes about one in a second.
+pub(crate) const RUNS_OF_A_LOAD: Duration = Duration::from_millis(250);

@@ -1,8 +1,8 @@
 //! The store's list of runs, and the index that finds a key in it.
 //!
-//! `volumes.rs` holds the entries in the order in which they came. Each [`Part`] of the index covers some neighbouring runs, and a thread
-//! joins four parts of one size into one of the next. So a lookup reads one page from each of a few files, and only eight bytes of an entry are
-//! ever written again. The index follows from the volumes, and a start makes whatever it lacks.
+//! `volumes.rs` holds the entries in the order in which they came. Each [`Part`] of the index covers some neighbouring runs, and a thread merges
+//! them until there is one for each digit of the number of runs, in base 4. So a lookup reads one page from each of about three files, and only eight
+//! bytes of an entry are ever written again. The index follows from the volumes, and a start makes whatever it lacks.
 
 mod part;
 #[cfg(test)]
@@ -13,15 +13,17 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
+use std::time::Instant;
 
 use store::{RUN_ENTRIES, RunEntry, StoreError};
 
 use self::part::Part;
 use self::volumes::{PAGES_PER_RUN, Volumes};
 use super::folder::{Failure, Folder, disk};
+use crate::timeouts;
 
-/// How many runs a part can cover, largest first. The largest takes 768 MiB, which bounds the room that a merge needs.
-const PART_RUNS: [u64; 6] = [4_096, 1_024, 256, 64, 16, 4];
+/// The most runs in a part. Those take 768 MiB, which bounds the room that a merge needs.
+const MOST_RUNS_IN_A_PART: u64 = 4_096;
 
 /// With this many runs indexed in memory, in 36 MiB, the disk is not keeping up, and the writer waits.
 const MOST_RUNS_IN_MEMORY: u64 = 3 * part::LEAST_RUNS_IN_A_FILE;
@@ -40,6 +42,19 @@ struct Index {
     /// Oldest first. They cover every run once.
     parts: Arc<Vec<Arc<Part>>>,
     is_merging: bool,
+    pushed_at: Option<Instant>,
+    /// Whether runs come so quickly that only four parts of one size are merged. That writes half as much, and leaves up to three times as many.
+    is_loading: bool,
+}
+
+/// The runs that a part from `start` could cover among the first `count`, largest first. Its size is a power of 4 times a digit up to `greatest_digit`.
+fn possible_parts(start: u64, count: u64, greatest_digit: u64) -> impl Iterator<Item = Range<u64>> {
+    let powers = std::iter::successors(Some(MOST_RUNS_IN_A_PART), |&power| (power > 1).then_some(power / 4));
+    let sizes = powers.filter(move |&power| start.is_multiple_of(power)).flat_map(move |power| {
+        let can_grow = power < MOST_RUNS_IN_A_PART && start.is_multiple_of(4 * power);
+        (1..=if can_grow { greatest_digit } else { 1 }).rev().map(move |digit| digit * power)
+    });
+    sizes.map(move |size| start..start + size).filter(move |runs| runs.end <= count)
 }
 
 impl Index {
@@ -58,9 +73,8 @@ impl Index {
     /// The places of the oldest parts that should be one.
     fn due_for_merge(&self) -> Option<Range<usize>> {
         self.parts.iter().enumerate().find_map(|(first, part)| {
-            let fits =
-                |&size: &u64| part.runs.start.is_multiple_of(size) && part.runs.start + size <= self.runs();
-            let end = part.runs.start + PART_RUNS.into_iter().find(fits)?;
+            let end =
+                possible_parts(part.runs.start, self.runs(), if self.is_loading { 1 } else { 3 }).next()?.end;
             (end > part.runs.end).then(|| first..self.parts.partition_point(|it| it.runs.start < end))
         })
     }
@@ -78,9 +92,10 @@ impl Runs {
         let mut parts = Vec::<Arc<Part>>::new();
         loop {
             let start = parts.last().map_or(0, |part| part.runs.end);
-            let mut candidates =
-                PART_RUNS.into_iter().map(|size| start..start + size).filter(|it| it.end <= count);
-            let Some(part) = candidates.find_map(|runs| Part::open(&self.folder, runs)) else { break };
+            let Some(part) = possible_parts(start, count, 3).find_map(|runs| Part::open(&self.folder, runs))
+            else {
+                break;
+            };
             parts.push(part.into());
         }
         for name in self.folder.names().map_err(disk)? {
@@ -98,7 +113,11 @@ impl Runs {
 
     /// Returns how many there are now. Only one thread may push.
     pub(super) fn push(self: &Arc<Self>, run: &[RunEntry; RUN_ENTRIES]) -> Result<u64, StoreError> {
-        let number = self.index().runs();
+        let mut index = self.index();
+        index.is_loading =
+            index.pushed_at.replace(Instant::now()).is_some_and(|at| at.elapsed() < timeouts::RUNS_OF_A_LOAD);
+        let number = index.runs();
+        drop(index);
         lock(&self.volumes).write(&self.folder, number, run).map_err(disk)?;
         self.add_to_index(number, run).map(|()| number + 1)
     }

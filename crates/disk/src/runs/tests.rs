@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use store::{MemoryStore, RUN_COUNT, RUN_ENTRIES, RunEntry, Store, StoreError};
 use tempfile::TempDir;
 
+use super::{Index, Part};
 use crate::DiskStore;
 use crate::tests::after_kill;
 
@@ -123,5 +125,22 @@ fn damage_to_a_run_or_to_the_index_is_never_taken_for_an_absent_key_and_the_scru
             assert!(matches!(store.health(), Err(StoreError::Corrupt(_))));
         }
         fs::write(file, sound).unwrap();
+    }
+}
+
+#[test]
+fn the_index_comes_down_to_one_part_for_each_digit_of_the_count_however_the_runs_came() {
+    for (count, loaded, sizes) in [(63, 0, vec![48, 12, 3]), (7_431, 7_430, vec![4_096, 3_072, 256, 4, 3])] {
+        let mut index = Index::default();
+        for number in 0..count {
+            index.is_loading = number < loaded;
+            Arc::make_mut(&mut index.parts).push(Part::of_run(number, &[]).into());
+            while let Some(places) = index.due_for_merge() {
+                let mut merged = Part::of_run(0, &[]);
+                merged.runs = index.parts[places.start].runs.start..index.parts[places.end - 1].runs.end;
+                Arc::make_mut(&mut index.parts).splice(places, [merged.into()]);
+            }
+        }
+        assert_eq!(Vec::from_iter(index.parts.iter().map(|it| it.runs.clone().count())), sizes);
     }
 }
