@@ -29,7 +29,7 @@ enum Command {
         /// How many accounts there are.
         #[arg(long, value_name = "N", default_value_t = 50_000, value_parser = value_parser!(u64).range(1..=100_000))]
         accounts: u64,
-        /// Give each day 100,000 withdrawals with references and 20,000 deposits by address. It takes about 70 MB.
+        /// Give each day 100,000 withdrawals with references and 20,000 deposits by address. A day takes about 75 MB.
         #[arg(long)]
         busy: bool,
         /// Found the network under the last release's rules, so that its nodes can be measured too.
@@ -39,14 +39,14 @@ enum Command {
         #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=36_500))]
         aged_days: u32,
     },
-    /// Start 15 devices and 6 producers on a history, and measure payouts, memory, restarts and a node that starts empty.
+    /// Start 15 devices and 6 producers on a history, and measure payouts, memory, restarts, a node that starts empty and the audit.
     Measure {
         /// The history. It is not changed, so it can be measured again.
         dir: PathBuf,
         /// For how many Larkspur blocks to send withdrawals.
         #[arg(long, value_name = "N", default_value_t = 300)]
         blocks: u64,
-        /// Leave out the empty node, which takes longest.
+        /// Leave out the empty node and the audit, which take longest.
         // It saves that node's 17 minutes on a year of history. It is off because the report then lacks the time to catch up.
         // Turn it on when you need only the other figures. See journal/history.md.
         #[arg(long)]
@@ -116,5 +116,11 @@ fn print_costs(costs: &Costs) {
         line("sync_peak_mib", mib(sync.peak_kib));
         line("sync_store_mib", mib(sync.store_bytes / 1024));
         restart("synced", sync.restart);
+    }
+    for (name, audit) in ["audit", "second_audit"].into_iter().zip(&costs.audits) {
+        line(&format!("{name}_seconds"), audit.time.as_secs_f64());
+        line(&format!("{name}_cpu_seconds"), audit.cpu.as_secs_f64());
+        line(&format!("{name}_peak_mib"), mib(audit.peak_kib));
+        println!("{name}_exit_code {}", audit.exit_code.unwrap_or(-1));
     }
 }

@@ -9,6 +9,7 @@ use primitives::{Digest, Height};
 use serde::Serialize;
 
 use super::Size;
+use super::audit::{self, Audit};
 use super::traffic::Users;
 use crate::cluster::{Cluster, Derivation, NodeId, Options, Past, ProcessId, Usage, cores};
 
@@ -34,7 +35,7 @@ pub struct Trial {
     pub release_binary: Option<PathBuf>,
     /// For how many Larkspur blocks withdrawals are sent.
     pub blocks: u64,
-    /// Whether a producer also starts from an empty disk.
+    /// Whether a producer also starts from an empty disk, and an outsider audits.
     pub sync: bool,
     /// Whether that producer is given the state that the history began with, and so replays every block.
     pub replay: bool,
@@ -59,6 +60,8 @@ pub struct Costs {
     pub producer_restart: Restart,
     /// A producer that starts with nothing.
     pub sync: Option<Sync>,
+    /// An audit from genesis and one that goes on from it, on the same cores. An aged history has none, since no block explains its state.
+    pub audits: Vec<Audit>,
 }
 
 /// The work of paying. Nearly every block brings a seal, and every seal a payout that replaces the pending one.
@@ -115,7 +118,7 @@ pub async fn measure(dir: &Path, trial: Trial) -> anyhow::Result<Costs> {
     wait_for_recycle(&mut cluster, size).await.context("waiting for the recycle")?;
     let payouts = pay(&mut cluster, size, trial.blocks).await.context("paying withdrawals")?;
     let start = (trial.replay && size.aged_days > 0).then(|| past.aged_dir());
-    let costs = Costs {
+    let mut costs = Costs {
         store_bytes: bytes_in(&past.current_node_dir()?)?,
         payouts,
         device_peak_kib: usage_of(&mut cluster, |node| matches!(node, NodeId::Device(_))).peak_kib,
@@ -127,7 +130,14 @@ pub async fn measure(dir: &Path, trial: Trial) -> anyhow::Result<Costs> {
         } else {
             None
         },
+        audits: Vec::new(),
     };
+    if trial.sync && size.aged_days == 0 {
+        let cores = cores::last(SYNC_CORES)?;
+        for _ in 0..2 {
+            costs.audits.push(audit::run(&options.binary, &cluster, PRODUCER, &options.dir, &cores).await?);
+        }
+    }
     cluster.stop()?;
     Ok(costs)
 }

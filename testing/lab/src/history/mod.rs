@@ -5,6 +5,7 @@
 
 mod addresses;
 mod age;
+mod audit;
 mod basalt;
 mod larkspur;
 mod measure;
@@ -13,6 +14,7 @@ mod size;
 pub(crate) mod traffic;
 mod write;
 
+pub use audit::Audit;
 pub use measure::{Costs, Payouts, Restart, Sync, Trial, measure};
 pub use size::Size;
 pub use write::{Written, write};
