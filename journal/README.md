@@ -69,6 +69,9 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [references](references.md): each reference once, by a rule of the chain.
 - [upgrade](upgrade.md): changing the rules of a network that is running.
 - [amendments](amendments.md): both layers change the fee settings and the rules, and stragglers stop.
+- [list-of-references](list-of-references.md): 183 million references in one list that never changes, and a local index.
+- [tree-or-snapshot](tree-or-snapshot.md): an authenticated tree in each block, measured against a digest once an epoch.
+- [replay-speed](replay-speed.md): busy histories, what a replay costs now, and why it misses its target.
 - [snapshots](snapshots.md): both layers sign the state once an epoch, so that no block waits for a digest.
 - [rolling-upgrades](rolling-upgrades.md): one value for the rules, an envelope that old builds skip, and amendments that wait for every quorum.
 - [attack-the-upgrade-and-the-override](attack-the-upgrade-and-the-override.md): an independent attempt on both, by reading and on mixed networks of real processes.

@@ -47,7 +47,7 @@ Every page has a checksum, so damage stops the node and never reads as an absent
 
     cargo run --release -p disk --example runs -- DIRECTORY
 
-That ran once for each way of merging, on four cores that builds were also using. The load average on 32 cores was 76 in the first run and 115 in the second. The row for 18 days hardly touches a file, so it shows how much slower the second machine was.
+That ran once for each way of merging, on four cores that builds were also using. The load average on 32 cores was 76 in the first run and 115 in the second. The row for 18 days reads the same one file in both, so it shows how much slower the second machine was.
 
 | Days | References | Four equal parts become one: files, and an absent key | One part for each digit: files, and an absent key |
 |---:|---:|---|---|

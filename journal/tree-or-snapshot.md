@@ -15,11 +15,11 @@ Both keep everything in memory, and the tree drops old versions at once. That fa
 | Bytes of nodes kept for each key, besides its value | 169 | 166 | 164 |
 | Building it from sorted keys | 1.4 s | 14 s | 210 s |
 | A proof | 1.2 kB | 1.5 kB | 1.6 kB |
-| The snapshot: hashing for a day | 0.005 s | 0.035 s | SNAP10 |
+| The snapshot: hashing for a day | 0.005 s | 0.035 s | 0.33 s, by extrapolation |
 | Bytes hashed | 8 MB | 51 MB | 483 MB |
 | A proof | 3.5 kB | 3.6 kB | 3.6 kB |
 
-The snapshot's times leave out reading the accounts from the store and writing the chunks, and the tree's leave out its million random reads.
+The snapshot's times leave out reading the accounts from the store and writing the chunks, and the tree's leave out its million random reads. [snapshots.md](snapshots.md) has the whole cost of a real snapshot, and a second measurement of the tree.
 
 Five years have 193 million keys, counting the references. By these figures the tree would take 32 GB where the whole store should take 10. A new node would build it for about an hour, where it should be ready in two minutes.
 Its daily cost also falls on the thread that validates blocks, and alone is several times the 2.5 s in which a day should replay. Leaving the references out of the tree would mend only the size.
