@@ -44,3 +44,14 @@ The audit derived all watched addresses in parts of eight million, and read all 
 The table's key is the whole output key. With eight bytes, a thief could grind an address of its own over a victim's row in about 2^39 tries.
 
 An address can be paid before a block records its watch. So a new address takes the search back to its set's election, which is a day or two. The first audit reads everything, so this bound matters only to later ones.
+
+## Measured on a busy history
+
+`larkspur history measure` audits twice, on four cores that it shared here with all 21 nodes, on a machine with a load average over 100. It ran once, on [one busy day](replay-speed.md#the-histories) with 20,000 watched addresses. Both audits passed.
+
+| | By the clock | CPU time | Memory |
+|---|---|---|---|
+| From genesis | 12.7 s | 12.8 s | 121 MiB |
+| Again at once | 1.6 s | 1.3 s | 42 MiB |
+
+That much CPU time cannot meet the target of 3 s on four cores, even on a quiet machine. It includes deriving two addresses and reading a genesis of 100,000 accounts. A run on ten days did not finish, so flat memory is not measured yet.
