@@ -135,7 +135,7 @@ pub async fn measure(dir: &Path, trial: Trial) -> anyhow::Result<Costs> {
     if trial.sync && size.aged_days == 0 {
         let cores = cores::last(SYNC_CORES)?;
         for _ in 0..2 {
-            costs.audits.push(audit::run(&options.binary, &cluster, PRODUCER, &options.dir, &cores).await?);
+            costs.audits.push(audit::run(&options.binary, &cluster, DEVICE, &options.dir, &cores).await?);
         }
     }
     cluster.stop()?;
