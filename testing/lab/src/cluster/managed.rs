@@ -80,6 +80,9 @@ impl ManagedNode {
             }
             if service.is_here() {
                 write_keys(&service.dir.join(name), &keys, wiring.testing)?;
+                if wiring.is_on_release {
+                    release::make_private(&service.dir.join(MEMORY_DIR))?;
+                }
             }
             Ok(vec![name.into()])
         };

@@ -1,5 +1,9 @@
 //! What the last release, 0.3.0, can read. It refuses a genesis or a setting that it does not know.
 
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::{fs, io};
+
 use node::Config;
 use toml::{Table, Value};
 
@@ -34,6 +38,15 @@ const SECTIONS: &[(&str, &[&str])] = &[
         ],
     ),
 ];
+
+/// The release accepts a founding mark in a machine's `memory` only if no other user can touch it.
+pub(super) fn make_private(memory: &Path) -> io::Result<()> {
+    if !memory.try_exists()? {
+        return Ok(());
+    }
+    fs::read_dir(memory)?
+        .try_for_each(|it| fs::set_permissions(it?.path(), fs::Permissions::from_mode(0o600)))
+}
 
 /// The text of a file with those of these settings that the release knows.
 pub(super) fn settings(config: &Config) -> anyhow::Result<String> {
