@@ -89,6 +89,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [override-names-a-block](override-names-a-block.md): why a hash alone does not make the override safe, and what does.
 - [members-vouch](members-vouch.md): the rule by which rebooted devices go on with no operator, and the model that refuted its first design.
 - [building-the-vouch](building-the-vouch.md): what that rule left open, what the tests found, and how soon payments resume.
+- [attack-the-vouch](attack-the-vouch.md): an independent test of that recovery, in which one device could stop a sound quorum.
 - [catching-up](catching-up.md): when a node may vote, sign and answer.
 - [freshness-in-the-replica](freshness-in-the-replica.md): one mechanism decides when a node may answer.
 - [gossip](gossip.md): peers, gossip and direct messages.

@@ -1,4 +1,5 @@
-//! What keeps a signer from saving and paying withdrawals. It is for operators: nothing that signs or votes reads it.
+//! What keeps a signer from saving and paying withdrawals. It is for operators, and tells devices when to try a recovery seal. Nothing
+//! that is saved rests on it.
 //!
 //! A hindered signer says so with each status. One of release 0.3.0 cannot, and a faulty one may not, so a device also notes who
 //! keeps missing its turns to vote or to attest.
@@ -70,7 +71,7 @@ impl Hindrance {
         }
     }
 
-    fn of_peer(cx: &Context, peer: &Peer, now: Millis) -> Option<Self> {
+    pub(crate) fn of_peer(cx: &Context, peer: &Peer, now: Millis) -> Option<Self> {
         let newest = peer.status.map(|it| it.timestamp);
         // A later status that came without it has taken it back.
         let told = peer.hindered.filter(|(at, _)| newest.is_none_or(|it| it.run == at.run && it.at <= at.at));

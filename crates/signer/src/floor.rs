@@ -129,6 +129,10 @@ impl Floors {
         }
     }
 
+    pub(crate) fn has_heard(&self, seat: u8) -> bool {
+        self.answers.contains_key(&seat)
+    }
+
     /// The last answers of the other devices that run.
     pub(crate) fn others(&self) -> impl ExactSizeIterator<Item = &Footing> {
         self.answers.values().map(|(_, footing)| footing)

@@ -1,6 +1,8 @@
 //! The requests by which devices take a [floor](crate::floor), and sign its recovery seal.
 
-use chain::{Chain, Statement};
+use std::collections::BTreeSet;
+
+use chain::{Chain, Relation, Statement};
 use primitives::{BlockId, Digest, Key, Millis};
 
 use crate::floor::{Floors, Footing, RECOVERY_ROUND, SignedFooting, is_past, recovery_statement};
@@ -14,12 +16,24 @@ use crate::tips::{extends, has_lost};
 use crate::votes::{Phase, Vote};
 
 impl State {
-    /// Ends the floor once it has been passed or has lost.
+    /// Notes whether seals have stopped, and ends the floor once it has been passed or has lost.
     pub(crate) fn follow_floor(&mut self, chain: &Chain, now: Millis) {
         self.floors.forget(now.0.checked_sub(LEASE.0).map(Millis), now);
-        if self.record.floor.is_some_and(|floor| is_past(chain, floor) || has_lost(chain, floor)) {
+        let last = self.position(chain).seal;
+        self.stopped = match self.stopped {
+            Some((seal, since)) if seal == last => Some((seal, since)),
+            _ if chain.deep().height > chain.sealed().height => Some((last, now)),
+            _ => None,
+        };
+        let is_over = |floor| is_past(chain, floor) || has_lost(chain, floor);
+        self.given_up.take_if(|floor| is_over(*floor));
+        if self.record.floor.is_some_and(is_over) {
             self.drop_floor();
         }
+    }
+
+    pub(crate) fn seals_stopped_for(&self, now: Millis) -> Millis {
+        self.stopped.map_or(Millis::ZERO, |(_, since)| now.since(since))
     }
 
     pub(crate) fn drop_floor(&mut self) {
@@ -91,14 +105,22 @@ impl Signer {
         }
     }
 
+    /// How long a deep block has waited for the next seal.
+    pub fn seals_stopped_for(&self, now: Millis) -> Millis {
+        self.lock().state.seals_stopped_for(now)
+    }
+
     /// Whether a quorum could take a floor, and none can vote. Nothing that is saved rests on this.
     ///
-    /// A device with an older seal counts as a voter while the caller `expects_laggards` to catch up.
-    pub fn is_recovery_due(&self, chain: &Chain, expects_laggards: bool) -> bool {
+    /// A device with an older seal counts as a voter while the caller `expects_laggards` to catch up. So does a seat that is `at_work` and
+    /// has not answered, since its answer may be on its way, or it may run release 0.3.0. One liar could otherwise stop a sound quorum.
+    pub fn is_recovery_due(&self, chain: &Chain, at_work: &BTreeSet<u8>, expects_laggards: bool) -> bool {
         let Some(own) = self.footing(chain, Digest([0; 32])) else { return false };
         let (floors, quorum) = (&self.lock().state.floors, chain.federation().threshold());
         let votes = |it: &&Footing| it.can_vote && (expects_laggards || it.seal >= own.seal);
-        floors.others().len() + 1 >= quorum && floors.others().chain([&own]).filter(votes).count() < quorum
+        let unheard = at_work.iter().filter(|&&seat| !floors.has_heard(seat)).count();
+        floors.others().len() + 1 >= quorum
+            && floors.others().chain([&own]).filter(votes).count() + unheard < quorum
     }
 
     /// Whether `block` could be this device's next floor.
@@ -108,7 +130,11 @@ impl Signer {
             Vouched::For { block: vouched, .. } => extends(chain, block, vouched),
             Vouched::No | Vouched::Passed => true,
         };
+        // A device that has yet to become warm has no other way on.
+        let is_given_up = !state.is_asking()
+            && state.given_up.is_some_and(|it| chain.relation(block, it) == Relation::Compatible);
         is_able
+            && !is_given_up
             && extends_vouched
             && block.height > chain.sealed().height
             && state.record.floor != Some(block)
@@ -147,8 +173,11 @@ impl Signer {
     }
 
     /// Gives up the floor, for when its recovery seal cannot be made. **Saved withdrawals can be lost if it has been.**
+    ///
+    /// A warm device then takes no other on that fork, since it would otherwise have one again before the next operator had acted.
     pub fn drop_floor(&self) {
-        if self.floor().is_some() {
+        if let Some(floor) = self.floor() {
+            self.lock().state.given_up = Some(floor);
             self.bind(State::drop_floor);
         }
     }

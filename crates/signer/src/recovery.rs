@@ -30,6 +30,7 @@ use crate::newest::Newest;
 use crate::pause::Timer;
 use crate::record::{Identity, Record};
 use crate::rounds::{Abstentions, Rounds};
+use crate::sign_state::Decision;
 use crate::testimony::{Answer, Answers, Testimony};
 use crate::tips::{extends, has_lost};
 use crate::votes::Lock;
@@ -118,6 +119,10 @@ pub(crate) struct State {
     pub(crate) vouched: Vouched,
     pub(crate) canvass: Canvass,
     pub(crate) floors: Floors,
+    /// The floor that its operator has dropped, until that has been passed or has lost.
+    pub(crate) given_up: Option<BlockId>,
+    /// The last seal, and since when a deep block has waited for the next.
+    pub(crate) stopped: Option<(Decision, Millis)>,
     /// Whether the time has reached [`old_words_expire_at`](Self::old_words_expire_at).
     pub(crate) have_old_words_expired: bool,
     /// Secret, and different at every start.
@@ -172,6 +177,8 @@ impl State {
             vouched: Vouched::No,
             canvass: Canvass::default(),
             floors: Floors::default(),
+            given_up: None,
+            stopped: None,
             have_old_words_expired: false,
             entropy,
             started_at: now,

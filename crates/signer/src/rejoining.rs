@@ -16,7 +16,7 @@ use crate::recovery::{Basalt, LEASE, Recovery, State, Vouched, meets_every_seal}
 use crate::rounds::{Awaited, Rounds};
 use crate::sign_state::next_decision;
 use crate::signer::{Shared, Signer};
-use crate::testimony::Testimony;
+use crate::testimony::{Answer, Testimony};
 
 /// What an operator runs to confirm a disk.
 pub const CONFIRM_COMMAND: &str = "larkspur device confirm-disk";
@@ -101,6 +101,11 @@ pub enum Obstacle {
     /// The best chain has left the device's floor, its lock or a pledge.
     #[error("the producers have left a block that may be final")]
     Fork,
+    /// Enough devices say that they could sign one, and none has come.
+    #[error(
+        "no recovery seal has come, because the members or the winners of the last election do not attest, or a device withholds its vote"
+    )]
+    Overdue,
 }
 
 impl fmt::Display for Absence {
@@ -348,24 +353,21 @@ impl Signer {
             seats.filter(|(_, device)| holds(device)).map(|(seat, _)| seat).collect()
         };
         let warm = seats_where(&|device| {
+            let is_sure = |it: &Answer| it.testimony.is_warm && it.testimony.frontier.is_some();
             *device != own
                 && state.guards_the_baton(chain, device)
-                && state
-                    .answers
-                    .of(device)
-                    .is_some_and(|it| it.testimony.is_warm && it.testimony.frontier.is_some())
+                && state.answers.of(device).is_some_and(is_sure)
         });
-        let is_payout_overdue = || {
-            let stamped = state.stamped_block(chain).and_then(|block| chain.header(block));
-            stamped.is_some_and(|it| state.basalt.height >= it.basalt_height.plus(4 * BURIED_DEPTH))
-        };
         let recovering =
             state.permits(chain, own, Act::Recover).ok().map(|()| state.floors.others().len() + 1);
         let is_able = recovering >= Some(chain.federation().threshold());
         let is_stranded = |block: BlockId| block.height <= chain.deep().height && !chain.on_best_chain(block);
+        let is_overdue = state.seals_stopped_for(now) >= LONGEST_WAIT;
         let needs_operator_at = match wait {
             Wait::KeyInUse | Wait::Founders | Wait::OldWords => Millis::MAX,
-            Wait::Seal(block) | Wait::Floor(block) if is_able && !is_stranded(block) => Millis::MAX,
+            Wait::Seal(block) | Wait::Floor(block) if is_able && !is_stranded(block) && !is_overdue => {
+                Millis::MAX
+            }
             Wait::Floor(_) => state.old_words_expire_at(),
             // It has become warm without a frontier, which matters only once there is a quorum again.
             Wait::Rounds
@@ -376,7 +378,9 @@ impl Signer {
             _ if !is_cold => Millis::MAX,
             _ if Vec::len(&warm) < state.witnesses_needed(chain) => state.old_words_expire_at(),
             // A confirmation saves an hour. The override is not worth that, unless the payout never comes.
-            Wait::BuriedPayout if has_record || is_payout_overdue() => state.old_words_expire_at(),
+            Wait::BuriedPayout if has_record || is_payout_overdue(state, chain) => {
+                state.old_words_expire_at()
+            }
             Wait::BuriedPayout => Millis::MAX,
             _ => state.old_words_expire_at() + LONGEST_WAIT,
         };
@@ -388,6 +392,7 @@ impl Signer {
             members: state.shortfall(chain),
             obstacle: match wait {
                 Wait::Seal(block) | Wait::Floor(block) if is_stranded(block) => Some(Obstacle::Fork),
+                Wait::Seal(_) | Wait::Floor(_) if is_able && is_overdue => Some(Obstacle::Overdue),
                 _ if !is_able
                     && let Some(able) = recovering.filter(|_| is_cold || state.record.floor.is_some()) =>
                 {
@@ -408,6 +413,12 @@ impl Signer {
             }),
         })
     }
+}
+
+/// Whether Basalt should long have buried a payout that relies on the device's stamp.
+fn is_payout_overdue(state: &State, chain: &Chain) -> bool {
+    let stamped = state.stamped_block(chain).and_then(|block| chain.header(block));
+    stamped.is_some_and(|it| state.basalt.height >= it.basalt_height.plus(4 * BURIED_DEPTH))
 }
 
 /// The device whose record a confirmation would make warm.

@@ -13,6 +13,11 @@ pub fn vouch_blindly(keys: &[SecretKey], network: GenesisHash, message: &[u8]) -
     Some(keys.iter().map(vouch).collect())
 }
 
+/// Whether `message` is a vote for a recovery seal.
+pub fn is_recovery_vote(message: &[u8]) -> bool {
+    matches!(Direct::decode(message), Ok(Direct::RecoveryVote { .. }))
+}
+
 /// Whether `message` is one of those about vouches and floors, which release 0.3.0 skips.
 pub fn is_about_vouching(message: &[u8]) -> bool {
     matches!(

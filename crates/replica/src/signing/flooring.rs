@@ -2,16 +2,18 @@
 //!
 //! The [`signer`] decides which floor may be taken, and when it may be signed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chain::{Seal, Statement, precommit_digest};
 use primitives::{BlockId, Digest, Millis, Now, Signature};
 use seal::Voter;
-use signer::{Decision, RECOVERY_ROUND, SignedFooting, recovery_statement};
+use signer::{RECOVERY_ROUND, SignedFooting, recovery_statement};
 
 use super::sealing::Sealing;
 use crate::PeerId;
 use crate::context::Context;
+use crate::hindrance::Hindrance;
+use crate::peers::Peer;
 use crate::sync::SyncTracker;
 use crate::timeouts::{FLOOR_INTERVAL, LAGGARDS_EXPECTED_FOR, SEALS_STOPPED_AFTER};
 use crate::wire::Direct;
@@ -22,8 +24,6 @@ const VOTES_PER_SEAT: usize = 4;
 /// All times here are steady times.
 #[derive(Default)]
 pub(crate) struct Flooring {
-    /// The last seal, and since when a deep block has waited for the next.
-    stopped: Option<(Decision, Millis)>,
     ask_at: Millis,
     /// Verified, by seat, newest first.
     votes: BTreeMap<u8, VecDeque<(Statement, Signature)>>,
@@ -90,16 +90,20 @@ impl Flooring {
         now: Now,
     ) -> Option<Seal> {
         let voter = sealing.voter()?;
-        let stopped_for = self.note_progress(cx, now);
+        self.forget_stale_votes(cx);
         if !tracker.is_ready(cx) {
             return None;
         }
-        let has_stopped = stopped_for >= SEALS_STOPPED_AFTER;
-        if has_stopped && cx.keys.signer.is_recovery_due(&cx.chain, stopped_for < LAGGARDS_EXPECTED_FOR) {
+        let signer = cx.keys.signer.clone();
+        let stopped_for = signer.seals_stopped_for(now.steady);
+        let (has_stopped, expects_laggards) =
+            (stopped_for >= SEALS_STOPPED_AFTER, stopped_for < LAGGARDS_EXPECTED_FOR);
+        if has_stopped
+            && signer.is_recovery_due(&cx.chain, &at_work(cx, expects_laggards, now), expects_laggards)
+        {
             self.raise_floor(cx, voter, now);
         }
         let is_due = now.steady >= self.ask_at;
-        let signer = cx.keys.signer.clone();
         if is_due && (has_stopped || signer.floor().is_some() || signer.vouched_block().is_some()) {
             self.ask_at = now.steady + FLOOR_INTERVAL;
             if let Some(challenge) = signer.ask_floors(&cx.chain, now.steady) {
@@ -119,20 +123,12 @@ impl Flooring {
         self.assemble(cx, voter)
     }
 
-    /// For how long seals have stopped.
-    fn note_progress(&mut self, cx: &Context, now: Now) -> Millis {
-        let last = (cx.chain.office().epoch(), cx.chain.last_seal_number());
-        let is_open = |it: &Statement| it.sitting == last.0 && it.number > last.1;
+    fn forget_stale_votes(&mut self, cx: &Context) {
+        let (office, last) = (cx.chain.office().epoch(), cx.chain.last_seal_number());
         self.votes.retain(|_, votes| {
-            votes.retain(|(statement, _)| is_open(statement));
+            votes.retain(|(it, _)| it.sitting == office && it.number > last);
             !votes.is_empty()
         });
-        self.stopped = match self.stopped {
-            Some((seal, since)) if seal == last => Some((seal, since)),
-            _ if cx.chain.deep().height > cx.chain.sealed().height => Some((last, now.steady)),
-            _ => None,
-        };
-        self.stopped.map_or(Millis::ZERO, |(_, since)| now.steady.since(since))
     }
 
     fn raise_floor(&mut self, cx: &Context, voter: &Voter, now: Now) {
@@ -176,4 +172,12 @@ impl Flooring {
             },
         )
     }
+}
+
+/// The seats of the other devices that show no reason why they could not vote.
+fn at_work(cx: &Context, expects_laggards: bool, now: Now) -> BTreeSet<u8> {
+    let is_level = |peer: &Peer| expects_laggards || peer.seal >= cx.chain.last_seal_number();
+    let sound =
+        cx.peers.values().filter(|peer| is_level(peer) && Hindrance::of_peer(cx, peer, now.steady).is_none());
+    sound.filter_map(|peer| peer.device).filter(|&seat| Some(seat) != cx.keys.device()).collect()
 }

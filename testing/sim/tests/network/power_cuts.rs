@@ -4,7 +4,7 @@ use chain::Relation;
 use primitives::{BlockId, Millis, RequestId, Sats};
 use rayon::prelude::*;
 use replica::{Absence, Contradiction, Objection, Obstacle, Order, Wait};
-use sim::{Cluster, FederationSize, HostId, Topology, Trial};
+use sim::{Cluster, FederationSize, HostId, LinkConditions, Topology, Trial};
 use store::MemoryStore;
 
 use crate::loss::{Loss, is_back};
@@ -383,6 +383,55 @@ fn a_floor_outlasts_a_reboot_and_a_confirmed_disk_and_only_force_drops_it() {
         .for_each(|&host| give(cluster, host, Order { is_forced: true, ..order.clone() }).unwrap());
     expect_another_seal(cluster, &survivors);
     assert_eq!(chain(cluster, FIRST).relation(taken, chain(cluster, FIRST).sealed()), Relation::Compatible);
+}
+
+/// Two of seven run `without_vouching` or not, and every seal takes long enough for the devices to ask for floors.
+fn reboot_one_device_far_from_the_others(without_vouching: Vec<HostId>) {
+    let cluster = &mut network(FederationSize::SEVEN).cluster;
+    cluster.run_without_vouching(without_vouching);
+    cluster.set_conditions(LinkConditions { delay: Millis(250), ..LinkConditions::FAIR });
+    for _ in 0..5 {
+        cluster.reboot(FIRST);
+        cluster.start(FIRST);
+        run_until(cluster, |it| {
+            assert_eq!(it.devices().find_map(|host| floor(it, host)), None, "six devices can vote");
+            is_back(it, FIRST)
+        });
+    }
+}
+
+#[test]
+fn one_device_that_cannot_vote_makes_nobody_take_a_floor_by_answering_first() {
+    reboot_one_device_far_from_the_others(Vec::new());
+}
+
+#[test]
+fn nobody_takes_a_floor_while_devices_of_the_last_release_complete_a_quorum() {
+    reboot_one_device_far_from_the_others(hosts(5..7));
+}
+
+#[test]
+fn if_a_device_withholds_its_recovery_vote_the_alarm_comes_and_its_command_works_at_one_device_after_another()
+{
+    let cluster = &mut network(FederationSize::FIVE).cluster;
+    let (deserter, old) = (HostId(3), HostId(4));
+    cluster.run_without_vouching([old]);
+    cluster.withhold_recovery_votes(deserter);
+    cut_the_power(cluster);
+    start(cluster, cluster.devices());
+    cluster.run_for(seconds(30));
+    assert!(floor(cluster, FIRST).is_some() && !absence(cluster, FIRST).unwrap().needs_operator);
+    run_until(cluster, |it| absence(it, FIRST).unwrap().needs_operator);
+    let alarm = absence(cluster, FIRST).unwrap().to_string();
+    assert!(alarm.contains("withholds its vote") && alarm.contains("--force"), "{alarm}");
+
+    cluster.call(old, |it, _| it.operator().confirm_disk().unwrap());
+    let order = Order { is_forced: true, ..Order::naming(chain(cluster, FIRST).sealed()) };
+    for host in hosts(0..3) {
+        give(cluster, host, order.clone()).unwrap();
+        cluster.run_for(seconds(2));
+    }
+    expect_another_seal(cluster, &hosts([0, 1, 2, 4]));
 }
 
 #[test]
