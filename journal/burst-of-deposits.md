@@ -38,6 +38,9 @@ All runs had 38 nodes and 48 core-seconds a block, unoptimized builds, and a hos
 
 The first had eight cores at speed 100, and the others four at speed 50. The second connector gained nothing by itself, since the cores were full. The five changes were measured only together, so their shares come from the profiles.
 
+Release 0.3.0 ran once through `--release-binary`, with 22 nodes on four cores at speed 100, which is 24 core-seconds a block. Of 6,000 deposits it credited 261 a block, at 101 ms each.
+Its slowest read took 2.4 s, and its longest signing wait 6.9 s. That agrees with the stress test's 500 on twice the cores, but it is not the same network as above.
+
 | Change | By itself, in the profile |
 |---|---|
 | A deposit's address is derived once, and not after every block | From 12% of the samples to about 1%. |
