@@ -81,5 +81,6 @@ pub use signers::{
 };
 pub use socket::{OPERATOR_SOCKET, SocketPath};
 pub use status::{
-    Alarm, Bump, BumpCause, CostlyPayout, Counts, HistoryQuery, Sample, Status, StatusQuery, SyncState,
+    Alarm, Bump, BumpCause, CostlyPayout, Counts, HistoryQuery, JoinStage, Joining, Sample, Status,
+    StatusQuery, SyncState,
 };

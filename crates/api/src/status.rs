@@ -63,6 +63,8 @@ pub struct Status {
     pub rules: Option<u32>,
     /// The last payouts that this node approved and that turned out costly, oldest first. It forgets them when it restarts.
     pub costly_payouts: Vec<CostlyPayout>,
+    /// How far the node has come in joining by snapshot, until it has every old block.
+    pub joining: Option<Joining>,
     /// What an operator must look at.
     pub alarms: Vec<Alarm>,
     /// How many peers are connected.
@@ -172,6 +174,34 @@ pub struct Alarm {
     pub message: String,
     /// Whether the node has stopped signing because of it.
     pub stops_signing: bool,
+}
+
+/// The progress of a node that started with an empty disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Joining {
+    /// What it is doing.
+    pub stage: JoinStage,
+    /// How much of that is done.
+    pub done: u64,
+    /// How much there is.
+    pub total: u64,
+}
+
+/// A stage of joining by snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum JoinStage {
+    /// It walks the baton. The counts are Basalt's heights.
+    Anchoring,
+    /// It fetches the snapshot. The counts are bytes.
+    Fetching,
+    /// It turns the snapshot into a store.
+    Loading,
+    /// It has started from the snapshot, and lacks `total` old blocks. It may be ready, but not for questions about those.
+    Backfilling,
+    /// A stage that only a later release has.
+    #[serde(other)]
+    Other,
 }
 
 /// Turns a call for the status into a long poll.

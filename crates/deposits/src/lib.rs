@@ -13,6 +13,7 @@
     reason = "only our own crates use this one, and a comment should say more than a name does"
 )]
 
+mod before_snapshot;
 mod coverage;
 pub mod credits;
 mod index;

@@ -88,6 +88,7 @@ impl DepositLog {
             (self.read, records) = (block.height, records + 4 + block.watches.len() + block.sightings.len());
             READ.put(&*self.store, &(), &self.read);
         }
+        self.rereads.before_snapshot.has_addresses = self.has_indexed(chain, tracker);
     }
 
     /// Takes the block that the tracker has just read, and has the sealed sightings at its height judged by it.
@@ -98,6 +99,7 @@ impl DepositLog {
         books: &Books,
         tracker: &Tracker,
     ) {
+        self.rereads.before_snapshot.block_connected(&block, books, chain);
         self.rereads.block_connected(block, books, tracker);
         if let Some(sealed) = chain.header(chain.sealed()) {
             self.rereads.look_back.prune(sealed.basalt_height.min(books.height()));

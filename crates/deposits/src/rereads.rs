@@ -1,4 +1,4 @@
-//! Reading Basalt's blocks again, one at a time: to [look back](crate::look_back), for the thefts of payments that were
+//! Reading Basalt's blocks again, one at a time: to [look back](crate::look_back) or [before a snapshot](crate::before_snapshot), for the thefts of payments that were
 //! [learnt of late](crate::learnt_late), and for the [judge](crate::released::judge) of sightings.
 //!
 //! They take turns, so none can starve another. A read that fails is made again.
@@ -11,22 +11,25 @@ use books::timeouts::BLOCK_RETRY_AFTER;
 use primitives::{Millis, Timer};
 use store::SharedStore;
 
+use crate::before_snapshot::BeforeSnapshot;
 use crate::look_back::LookBack;
 use crate::records::{Payment, Source};
 use crate::released::judge::{Case, Judge};
 use crate::tracker::Tracker;
 
-const TURNS: u8 = 2 + Judge::TURNS;
+const TURNS: u8 = 3 + Judge::TURNS;
 
 /// What a block is read for.
 enum Purpose {
     LookBack,
+    BeforeSnapshot,
     MissedThefts,
     Released(Case),
 }
 
 pub struct Rereads {
     pub(crate) look_back: LookBack,
+    pub(crate) before_snapshot: BeforeSnapshot,
     pub judge: Judge,
     /// The block that was connected or read last.
     at_hand: Option<Arc<BasaltBlock>>,
@@ -40,6 +43,7 @@ impl Rereads {
         let (at_hand, asked, turn, retry) = Default::default();
         Self {
             look_back: LookBack::open(store.clone()),
+            before_snapshot: BeforeSnapshot::open(store.clone()),
             judge: Judge::open(store),
             at_hand,
             asked,
@@ -70,6 +74,7 @@ impl Rereads {
                     .look_back
                     .step(&tracker.watchlist.sealed, books.height())
                     .map(|it| (it, Purpose::LookBack)),
+                Some(1) => self.before_snapshot.wanted(books).map(|it| (it, Purpose::BeforeSnapshot)),
                 Some(_) => tracker.next_to_search(books).map(|it| (it, Purpose::MissedThefts)),
             };
             let Some((height, purpose)) = next else { continue };
@@ -93,8 +98,10 @@ impl Rereads {
     ) {
         let Some((source, purpose)) = self.asked.take() else { return };
         let Some(block) = block.filter(|it| it.hash == source.block) else {
-            if matches!(purpose, Purpose::Released(Case::Sealed(_))) {
-                self.judge.pass_over(source.height);
+            match purpose {
+                Purpose::Released(Case::Sealed(_)) => self.judge.pass_over(source.height),
+                Purpose::BeforeSnapshot => self.before_snapshot.note_failure(),
+                _ => {}
             }
             return self.retry.start(now, BLOCK_RETRY_AFTER);
         };
@@ -119,6 +126,10 @@ impl Rereads {
                 for announcement in Vec::from_iter(found) {
                     tracker.track(books, Payment { announcement, mined: source, spent: None });
                 }
+                self.look_back.searched(source.height, block, &tracker.watchlist.sealed);
+            }
+            Purpose::BeforeSnapshot => {
+                self.before_snapshot.read(block, source, books, tracker);
                 self.look_back.searched(source.height, block, &tracker.watchlist.sealed);
             }
             Purpose::MissedThefts => {

@@ -16,6 +16,9 @@ use super::schema;
 use super::version::{self, FILES_VERSION};
 
 pub(super) const STORE: &str = "store";
+/// The store that a join is filling, and the same once it is whole.
+const JOINING: &str = "store.joining";
+const JOINED: &str = "store.joined";
 const SET_ASIDE: &str = "store.corrupt";
 /// The two sides of a conversion, while they are not the store.
 const CONVERTED: &str = "store.converted";
@@ -78,14 +81,44 @@ impl DataDir {
 
     /// Opens the store, which must be new or belong to this network, and migrates it if an earlier release wrote it.
     pub fn open(&self, genesis: GenesisHash) -> Result<DiskStore, DataDirError> {
-        let directory = self.path.join(STORE);
         self.end_conversion()?;
+        self.end_join()?;
+        self.open_in(STORE, genesis)
+    }
+
+    /// Opens the second store, which a join fills.
+    pub fn open_joining(&self, genesis: GenesisHash) -> Result<DiskStore, DataDirError> {
+        self.open_in(JOINING, genesis)
+    }
+
+    /// Deletes the second store, if there is one.
+    pub fn discard_joining(&self) -> io::Result<()> {
+        remove_if_present(&self.path.join(JOINING))
+    }
+
+    /// Has the next [`open`](Self::open) put the second store in the place of the first. It must be whole and synced.
+    pub fn adopt_joining(&self) -> io::Result<()> {
+        fs::rename(self.path.join(JOINING), self.path.join(JOINED))?;
+        super::sync::all(&File::open(&self.path)?)
+    }
+
+    fn end_join(&self) -> io::Result<()> {
+        let [store, joined] = [STORE, JOINED].map(|name| self.path.join(name));
+        if joined.try_exists()? {
+            remove_if_present(&store)?;
+            fs::rename(joined, store)?;
+        }
+        Ok(())
+    }
+
+    fn open_in(&self, name: &str, genesis: GenesisHash) -> Result<DiskStore, DataDirError> {
+        let directory = self.path.join(name);
         if !directory.try_exists()? || fs::read_dir(&directory)?.next().is_none() {
             version::create(&directory)?;
         }
         match version::read(&directory)? {
             [Some(FILES_VERSION), Some(FILES_VERSION)] => {}
-            [Some(RELEASED_FILES), Some(RELEASED_FILES)] => self.convert(genesis)?,
+            [Some(RELEASED_FILES), Some(RELEASED_FILES)] if name == STORE => self.convert(genesis)?,
             [Some(FILES_VERSION | RELEASED_FILES), _] | [_, Some(FILES_VERSION | RELEASED_FILES)] => {
                 return Err(StoreError::Corrupt("its two files with the format version differ".into()).into());
             }

@@ -26,6 +26,11 @@ pub struct Config {
     // could then make the node sign anything. Turn it on only where no real money is held. See journal/daemon.md.
     #[serde(default)]
     pub testing: bool,
+    /// Whether a node with an empty disk replays every block, instead of joining by snapshot. One that keeps `api.index` always does.
+    // It gains a check of every old signature and state. It is off because five busy years then take hours, and an unpruned Basalt
+    // server. Turn it on for a node that is to check the whole history itself. See journal/joining.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replay_from_genesis: bool,
     /// The keys of devices whose proposals this node will not sign. The status names those that ask for costly payouts.
     // Listing a device stops it from wasting the reserve with this node's signature; the saving was not measured. The list is
     // empty because each entry leaves one coordinator fewer. Add a device that keeps overpaying, as docs/runbook.md says. See
@@ -166,6 +171,9 @@ pub struct Faults {
     pub compromised: bool,
     /// Whether it holds its blocks back.
     pub withholding: bool,
+    /// Whether it goes without the blocks below the snapshot from which it has started.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub fetches_no_old_blocks: bool,
     /// How much longer it takes to derive each address but that of genesis.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub derive_seconds: Option<u64>,

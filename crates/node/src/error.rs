@@ -70,6 +70,9 @@ pub enum Error {
     /// The store failed. Nothing that depended on the failed write has left the node.
     #[error("{0}; {advice}", advice = advice(.0))]
     Store(#[from] StoreError),
+    /// The replica has filled a new store from a snapshot. [`run`](crate::run()) then starts over on that, and never returns this.
+    #[error("the node has joined by snapshot, and must start over")]
+    Joined,
     /// The operating system refused a thread or a socket.
     #[error(transparent)]
     System(io::Error),

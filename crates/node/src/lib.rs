@@ -9,6 +9,7 @@ mod deriver;
 mod driver;
 mod error;
 mod hardware;
+mod joining;
 mod record;
 mod run;
 mod split;

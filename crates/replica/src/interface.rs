@@ -112,6 +112,10 @@ pub enum Event {
     BasaltHeight(u64, Option<BasaltHeight>),
     /// The result of an [`Action::Work`].
     Done(cosign::protocol::job::Done),
+    /// The answer to an [`Action::JoinBasalt`].
+    JoinBasalt(join::basalt::Asker, join::basalt::Reply),
+    /// The result of an [`Action::JoinWork`].
+    JoinDone(join::Done),
 }
 
 /// Something to do outside, in the order given.
@@ -140,6 +144,12 @@ pub enum Action {
     AskBasaltHeight(u64),
     /// Run this on another thread.
     Work(cosign::protocol::job::Job),
+    /// Ask Basalt, for a join or for those of peers.
+    JoinBasalt(join::basalt::Asker, join::basalt::Query),
+    /// Run this on a thread that no signature waits for.
+    JoinWork(join::Job),
+    /// The [join](crate::Replica::join_into) is over, and its store must be put in place or deleted.
+    EndJoin(join::Ending),
     /// Tell the log and any subscribers.
     Report(Report),
 }

@@ -15,6 +15,7 @@ pub struct Needs {
     no_missed_office: bool,
     deposits: bool,
     loss: bool,
+    history: bool,
 }
 
 /// With how much the node must be in sync. Each scope includes those before it.
@@ -71,6 +72,11 @@ pub enum Unready {
     /// It has yet to read [the deposits](Needs::and_deposits).
     #[error("this node is still reading deposit addresses, their payments or undone deposits")]
     ReadingDeposits,
+    /// It has joined by snapshot, and lacks [the blocks below that](Needs::and_history).
+    #[error(
+        "this node has joined by snapshot, and is still fetching old blocks; ask again later, or ask another node"
+    )]
+    FetchingHistory,
 }
 
 /// What a node could show at one instant. [`Replica::standing`](crate::Replica::standing) gives one with no roll call behind it, and a
@@ -85,6 +91,7 @@ pub struct Standing {
     pub(crate) is_seating_undecided: bool,
     pub(crate) may_have_missed_an_office: bool,
     pub(crate) has_read_deposits: bool,
+    pub(crate) has_history: bool,
     pub(crate) knows_its_loss: bool,
     pub(crate) is_emergency: bool,
     /// The kind of roll call that was held for the client, and how much it has covered.
@@ -100,6 +107,7 @@ impl Needs {
         no_missed_office: false,
         deposits: false,
         loss: false,
+        history: false,
     };
 
     /// All that any node had said of Larkspur's chain. Such an answer stays available while Basalt is not.
@@ -142,6 +150,11 @@ impl Needs {
         Self { deposits: true, ..self }
     }
 
+    /// For an answer which says that no block records something, or which lists old blocks. The node must have every block since genesis.
+    pub const fn and_history(self) -> Self {
+        Self { history: true, ..self }
+    }
+
     /// Whether the node must be in sync at all.
     pub fn includes_larkspur(self) -> bool {
         self.scope >= Scope::Larkspur
@@ -173,6 +186,9 @@ impl Standing {
         if needs.deposits && !self.has_read_deposits {
             return Err(Unready::ReadingDeposits);
         }
+        if needs.history && !self.has_history {
+            return Err(Unready::FetchingHistory);
+        }
         Ok(())
     }
 
@@ -183,6 +199,10 @@ impl Standing {
 
     /// Whether the node may tell a client that it refuses `request` for this reason.
     pub fn check_refusal(&self, request: &Request, refusal: &RequestError) -> Result<(), Unready> {
+        // Its sender would pay again under the next nonce, although an old block may record this very request.
+        if *refusal == RequestError::NonceUsed {
+            self.check(Needs::NOTHING.and_history())?;
+        }
         let may_be_stale = match refusal {
             // A later seal may have used its nonce too.
             RequestError::ReferenceUsed if request.nonce().is_some() => true,

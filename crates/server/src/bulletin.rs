@@ -67,6 +67,8 @@ pub fn with_signer(own: Status, bulletin: Option<&Bulletin>) -> Status {
         deposit_delay: signer.deposit_delay.clone(),
         bump: signer.bump.clone(),
         costly_payouts: signer.costly_payouts.clone(),
+        // The signer goes first, and the node's answers rest on its own old blocks.
+        joining: signer.joining.filter(|it| it.stage != api::JoinStage::Backfilling).or(own.joining),
         // The node's own replica is one of the signer's peers.
         peers: signer.peers.saturating_sub(1),
         ..own

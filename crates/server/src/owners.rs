@@ -27,6 +27,11 @@ fn prefix(key: Key) -> [u8; 8] {
 }
 
 impl Owners {
+    /// The first withdrawal that a search from `seq` may read.
+    pub(crate) fn first_read_for(seq: u64) -> u64 {
+        seq - seq % RUN
+    }
+
     /// Up to `limit` from the beginning of a range of `saved` withdrawals. `read` gives the accounts of a range.
     pub(crate) fn find(
         &self,
@@ -38,7 +43,7 @@ impl Owners {
         if saved.is_empty() {
             return Found { seqs: Vec::new(), end: saved.start };
         }
-        let (first, wanted) = (saved.start - saved.start % RUN, prefix(account));
+        let (first, wanted) = (Self::first_read_for(saved.start), prefix(account));
         let mut runs = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         if runs.len() >= RUNS_KEPT && !runs.contains_key(&first) {
             runs.pop_first();

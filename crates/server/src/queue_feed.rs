@@ -5,6 +5,7 @@ use std::ops::Range;
 use api::{Cursor, Event, RequestStatus};
 use primitives::{Key, Seq};
 
+use super::error::Result;
 use super::owners::{Found, Owners};
 use super::stream_position::{self, StreamPosition};
 use super::view::Snapshot;
@@ -23,13 +24,13 @@ pub(crate) struct Page {
     pub(crate) cost: usize,
 }
 
-/// With an `account`, it leaves out the withdrawals of others.
+/// With an `account`, it leaves out the withdrawals of others. It fails while the node lacks the old blocks that the cursor is in.
 pub(crate) fn page(
     view: &Snapshot,
     position: &mut StreamPosition,
     account: Option<Key>,
     owners: &Owners,
-) -> Page {
+) -> Result<Page> {
     let queue = view.queue();
     let end = stream_position::end(queue.counts);
     position.rewind_after_reorg(end, view.status.basalt_height, |seq| queue.mined_payout(seq));
@@ -53,14 +54,16 @@ pub(crate) fn page(
         reached
     };
     let cursor = position.id().cursor;
+    let oldest = [cursor.saved, cursor.paid].into_iter().chain(cursor.confirmed).min().unwrap_or(0);
+    view.check_queue_from(Seq(if account.is_some() { Owners::first_read_for(oldest) } else { oldest }))?;
     let saved = read(cursor.saved..end.saved, Event::Saved);
     let paid = read(cursor.paid..end.paid.min(saved), Event::Paid);
     let confirmed =
         cursor.confirmed.zip(end.confirmed).map(|(next, end)| read(next..end.min(paid), Event::Confirmed));
-    Page {
+    Ok(Page {
         cost: events.len() + rows / ROWS_PER_ITEM,
         events,
         end: Cursor { saved, paid, confirmed },
         has_more,
-    }
+    })
 }

@@ -143,7 +143,7 @@ impl Subscriber {
     async fn read(&mut self) {
         let Self { app, position, topics, .. } = self;
         let page = app.look(BOTH_CHAINS, |it| queue_feed::page(&it, position, topics.account, &app.owners));
-        let Ok(page) = page.await else {
+        let Ok(Ok(page)) = page.await else {
             // A newer status says whether to read again. The last one is then dropped, since it may still say `ready`.
             tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
             if !matches!(self.statuses.has_changed(), Ok(false)) {

@@ -129,6 +129,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         genesis: file,
         data_dir: home.join("data"),
         testing: false,
+        replay_from_genesis: false,
         refuse_coordinators: Vec::new(),
         device_names: Default::default(),
         keys: Keys {

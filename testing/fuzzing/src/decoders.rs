@@ -5,11 +5,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Attestation, Block, Once, Request, Seal};
 use futures::executor::block_on;
+use join::message::{Answer, Question};
 use p2p::{Control, Frame, Purpose};
 
 use crate::{Outcome, encode, replica};
 
-const FORMATS: [fn(&[u8]) -> bool; 16] = [
+const FORMATS: [fn(&[u8]) -> bool; 19] = [
     decodes::<Block>,
     decodes::<Seal>,
     decodes::<Request>,
@@ -26,6 +27,9 @@ const FORMATS: [fn(&[u8]) -> bool; 16] = [
     decodes::<chain::SignedSnapshot>,
     decodes::<chain::Credit>,
     is_forward_memo,
+    decodes::<join::message::Question>,
+    decodes::<Answer>,
+    |bytes| join::decode_old_blocks(bytes).is_some(),
 ];
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
@@ -47,11 +51,25 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
             .map(|it| it.1),
     );
     bodies.extend(controls.iter().map(encode));
+    bodies.extend(of_joining(&network));
     let frames = controls.map(Frame::Control).into_iter().chain([Frame::Message([7; 40].into())]);
     bodies.push(frames.flat_map(|frame| written(&frame)).collect());
 
     let tagged = |body: Vec<u8>| (0..FORMATS.len() as u8).map(move |format| [&[format][..], &body].concat());
     bodies.into_iter().flat_map(tagged).filter(|seed| run(seed) == Outcome::Taken).collect()
+}
+
+fn of_joining(network: &chain::testing::Network) -> Vec<Vec<u8>> {
+    let block = network.block(&network.genesis.header(), 0, chain::Body::default());
+    let proof = join::SnapshotProof { headers: vec![block.header], body: block.body.clone() };
+    let chunks = vec![snapshot::Chunk::of(b"rows")];
+    let manifest = snapshot::Manifest::new(vec![snapshot::Part { name: "accounts".into(), chunks }]);
+    let basalt = bitcoin::constants::genesis_block(bitcoin::Network::Regtest);
+    let step = books::step::Step::new(primitives::BasaltHeight(1), &basalt, &basalt.txdata[0], None);
+    let answers =
+        [Answer::Snapshot(proof.into()), Answer::Steps(Vec::from_iter(step)), Answer::Chunk(vec![7; 9])];
+    let answers = answers.into_iter().chain(manifest.map(Answer::Manifest)).map(|it| encode(&it));
+    answers.chain([encode(&Question::Blocks(block.id())), encode(&(Vec::<Seal>::new(), block))]).collect()
 }
 
 pub(crate) fn run(input: &[u8]) -> Outcome {

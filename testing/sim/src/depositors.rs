@@ -95,6 +95,11 @@ impl Depositors {
         }
     }
 
+    /// The payments that they have made, oldest first.
+    pub fn outpoints(&self) -> impl Iterator<Item = OutPoint> {
+        self.payments.iter().map(|it| it.deposit.outpoint)
+    }
+
     fn send(&mut self, cluster: &mut Cluster, mut payment: Payment) {
         let tx = self.faucet.pay(cluster.ledger(), &[payment.output()], None);
         if let Some(txid) = tx.ok().and_then(|tx| cluster.broadcast(tx).ok()) {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use basalt::Rate;
 use chain::{BURIED_DEPTH, Hashrate};
+use join::Lie;
 use primitives::Millis;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -181,6 +182,11 @@ impl Faults {
         self.kinds.extend([(Kind::Refusal, 8), (Kind::EmptyDisks, 12)]);
     }
 
+    /// Makes lost disks the commonest faults.
+    pub(crate) fn allow_many_wipes(&mut self) {
+        self.kinds.extend([(Kind::Wipe, 30), (Kind::EmptyDisks, 5)]);
+    }
+
     /// Adds the faults that erase anchors, and lets the faults of old disks meet a deadline.
     pub(crate) fn allow_reboots(&mut self) {
         self.kinds.extend([(Kind::Reboot, 8), (Kind::PowerCut, 3), (Kind::Restore, 8)]);
@@ -233,6 +239,7 @@ impl Faults {
     /// Ends every fault.
     pub(crate) fn heal_all(&mut self, cluster: &mut Cluster) {
         self.repair(cluster, Millis::MAX);
+        cluster.hosts().for_each(|host| cluster.lie_to_joiners(host, None));
     }
 
     /// Ends the faults that were to last no longer than `until`.
@@ -451,7 +458,14 @@ impl Faults {
         match kind {
             Kind::Compromise => self.unsound.iter().for_each(|&host| cluster.compromise(host)),
             Kind::OldDisk => cluster.swap_disk(host, self.backups.get(&host)?),
-            _ => cluster.swap_disk(host, &MemoryStore::default()),
+            _ => {
+                cluster.swap_disk(host, &MemoryStore::default());
+                // About half of its peers lie to it. They take no draw, which leaves a seed's other faults as they were.
+                for peer in cluster.hosts() {
+                    let place = (self.count + 3 * usize::from(peer.0)) % (2 * Lie::ALL.len());
+                    cluster.lie_to_joiners(peer, Lie::ALL.get(place).copied());
+                }
+            }
         }
         Some(Repair::Reinstall(self.unsound.clone()))
     }

@@ -114,8 +114,13 @@ impl SealLog {
         if self.last.is_none() {
             self.insert(store, seal, None);
         } else {
-            SEALS.put(store, &key_of(&seal), &seal);
+            Self::put_old(store, &seal);
         }
+    }
+
+    /// The same for one that is older than the last seal.
+    pub(crate) fn put_old(store: &dyn Store, seal: &Seal) {
+        SEALS.put(store, &key_of(seal), seal);
     }
 
     pub(crate) fn record_conflict(&mut self, store: &dyn Store, conflict: Conflict) {

@@ -87,6 +87,17 @@ impl<'a> Basalt<'a> {
         self.custody.follower.books()?.mature_at(outpoint)
     }
 
+    /// What each of Basalt's blocks must prove.
+    pub fn proof(self) -> basalt_headers::Proof {
+        *self.custody.follower.proof()
+    }
+
+    /// The newest height that is buried, and the baton there.
+    pub fn buried_baton(self) -> Option<(BasaltHeight, &'a Baton)> {
+        let follower = &self.custody.follower;
+        chain::Peg::buried(follower).zip(follower.buried_baton())
+    }
+
     /// The newest mined baton.
     pub fn baton(self) -> Option<&'a Baton> {
         self.custody.follower.books().map(Books::baton)

@@ -110,7 +110,9 @@ impl Reader<'_> {
 
     fn check_basalt(&self) -> Result<(), Doubt> {
         let (records, first) = (&self.tracker.records, self.chain.genesis().basalt.height.plus(1));
-        if first <= self.books.height() && records.source_at(self.books, first).is_none() {
+        let lacks_basalt = first <= self.books.height() && records.source_at(self.books, first).is_none();
+        // A deep reorg can have the books read all of Basalt, but nothing has the log read the old sightings.
+        if lacks_basalt || self.log.rereads.before_snapshot.has_begun() {
             return Err(SNAPSHOT);
         }
         self.check_credits()?;

@@ -93,6 +93,7 @@ impl FromNode {
             Event::Gossip { from, id, bytes } => Self::Gossip { from, id: id.0, bytes },
             Event::Direct { from, bytes } => Self::Direct { from, bytes },
             Event::Basalt(_) | Event::BasaltHeight(..) | Event::Done(_) => return None,
+            Event::JoinBasalt(..) | Event::JoinDone(_) => return None,
         })
     }
 

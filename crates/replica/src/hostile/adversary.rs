@@ -148,6 +148,14 @@ impl Adversary {
         let cx = AttackContext { node, now, accomplices: &self.accomplices, outbox: &mut self.outbox };
         let is_rigging = self.forks.can_rig(&cx) && cx.device().is_some();
         let (to, bytes) = match &action {
+            &Action::Send { ref to, ref bytes, bulk } if join::message::Message::of(bytes).is_some() => {
+                // Each joiner is told one lie for as long as this process runs.
+                let peer = to.first().map_or(0, |it| u64::from(it.0[0]));
+                let lie = join::Lie::ALL[((node.run ^ peer) % join::Lie::ALL.len() as u64) as usize];
+                let told =
+                    lie.tell(bytes.clone(), bulk).map(|bytes| Action::Send { to: to.clone(), bytes, bulk });
+                return told.into_iter().for_each(|it| self.outbox.push(it));
+            }
             Action::Send { to, bytes, .. } => (to, bytes),
             // A producer whose only peers are these devices is then heard by nobody.
             &Action::Verdict(id, _) if is_rigging => {

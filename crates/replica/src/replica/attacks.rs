@@ -13,6 +13,11 @@ impl Replica {
         self.attacks.selfish_miner.get_or_insert_default();
     }
 
+    /// Keeps a node that has joined by snapshot without its old blocks, until it is restarted.
+    pub fn fetch_no_old_blocks(&mut self) {
+        self.joining.join.fetch_no_old_blocks();
+    }
+
     /// What has come of its attacks on the vault, if the node is compromised.
     pub fn attack_scores(&self) -> Option<&crate::hostile::Scores> {
         self.attacks.scores()

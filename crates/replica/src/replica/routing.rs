@@ -1,6 +1,6 @@
 //! Which part handles each event and each message.
 
-use primitives::{Key, Now, Signature};
+use primitives::{Key, Now, Sender, Signature};
 
 use super::{Replica, word};
 use crate::hindrance::{Hindrance, Turns};
@@ -22,6 +22,7 @@ impl Replica {
                 self.remove_peer(peer, now);
                 self.cx.peers.insert(peer, Peer::default());
                 self.presence.prove_keys(&mut self.cx, peer);
+                self.joining.join.connect(Sender(peer.0), self.tracker.follows_signer());
             }
             Event::Neighbour(peer) => _ = self.cx.peers.entry(peer).and_modify(|it| it.is_neighbour = true),
             Event::Listed(peer) => _ = self.cx.peers.entry(peer).and_modify(|it| it.is_listed = true),
@@ -37,7 +38,10 @@ impl Replica {
                 self.ban_if(outcome.err(), from, now);
             }
             Event::Direct { from, bytes } => {
-                let outcome = self.handle_direct(from, &bytes, now);
+                let outcome = match join::message::Message::of(&bytes) {
+                    Some(message) => self.handle_join_message(from, message, &bytes, now),
+                    None => self.handle_direct(from, &bytes, now),
+                };
                 self.ban_if(outcome.err(), from, now);
             }
             Event::Basalt(reply) => {
@@ -54,6 +58,8 @@ impl Replica {
             }
             Event::BasaltHeight(check, height) => self.tip_checks.handle(check, height),
             Event::Done(done) => self.tell_custody(custody::Event::Done(done), now),
+            Event::JoinBasalt(asker, reply) => self.joining.join.handle_basalt(asker, reply, now),
+            Event::JoinDone(done) => self.with_join(now, |join, node| join.handle_done(node, done)),
         }
     }
 
@@ -86,7 +92,7 @@ impl Replica {
             }
             Gossip::SnapshotSignature { signature, .. } => self.snapshots.handle(cx, signature),
             Gossip::Deposits { announcements, .. } => {
-                self.tell_custody(custody::Event::Announced(primitives::Sender(from.0), announcements), now);
+                self.tell_custody(custody::Event::Announced(Sender(from.0), announcements), now);
                 Ok(Verdict::Ignore)
             }
         }
@@ -210,7 +216,7 @@ impl Replica {
     }
 
     /// Nothing is decoded for a peer that is over its rate limit, or whose connection has closed.
-    fn should_read(&mut self, from: PeerId, bytes: &[u8], now: Now) -> Result<bool, Misbehaviour> {
+    pub(super) fn should_read(&mut self, from: PeerId, bytes: &[u8], now: Now) -> Result<bool, Misbehaviour> {
         match self.cx.peers.get_mut(&from).map(|peer| peer.rate_limit.charge_message(bytes.len(), now.steady))
         {
             Some(Usage::WithinLimit) => Ok(true),
@@ -219,7 +225,7 @@ impl Replica {
         }
     }
 
-    fn ban_if(&mut self, misbehaviour: Option<Misbehaviour>, peer: PeerId, now: Now) {
+    pub(super) fn ban_if(&mut self, misbehaviour: Option<Misbehaviour>, peer: PeerId, now: Now) {
         // A node that lacks the rules in force cannot tell what is malformed.
         if let Some(misbehaviour) =
             misbehaviour.filter(|&it| it == Misbehaviour::Flooding || self.cx.chain.unknown_rules().is_none())
@@ -234,7 +240,8 @@ impl Replica {
             self.key_copies.note_disconnection(device);
         }
         self.cx.peers.remove(&peer);
-        self.cx.custody.forget_offer(primitives::Sender(peer.0));
+        self.cx.custody.forget_offer(Sender(peer.0));
         self.downloader.remove_peer(peer, now.steady);
+        self.joining.join.disconnect(Sender(peer.0));
     }
 }

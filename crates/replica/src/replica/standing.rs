@@ -46,6 +46,7 @@ impl Replica {
             is_seating_undecided: roll_calls.doubted_office() == Some(cx.chain.office().epoch()),
             may_have_missed_an_office: self.may_have_missed_an_office(now),
             has_read_deposits: self.has_read_deposits,
+            has_history: self.joining.join.has_history(),
             knows_its_loss: self.tracker.is_caught_up()
                 && !self.was_paused(now)
                 && cx.custody.reserve().knows_its_loss(&cx.chain, now),

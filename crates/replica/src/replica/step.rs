@@ -29,7 +29,7 @@ impl Replica {
             self.commit_record()?
         }
         self.store.health()?;
-        let actions = self.cx.outbox.take();
+        let actions = self.joining.hold_basalt(self.cx.outbox.take(), now);
         #[cfg(feature = "hostile")]
         let actions = self.attacks.rewrite(&self.cx, self.miner.rigs(), actions, now);
         Ok(actions)
@@ -49,6 +49,7 @@ impl Replica {
             self.relay.seals.next_wake(),
             self.relay.requests.next_wake(),
             self.roll_calls.next_wake(),
+            self.joining.join.next_wake(steady),
         ];
         timers.into_iter().flatten().fold(self.tick_at, Ord::min)
     }
@@ -90,7 +91,10 @@ impl Replica {
         self.equivocations.step(&mut self.cx, now);
         self.relay.seals.step(&mut self.cx, now);
         self.relay.settlements.step(&mut self.cx, &self.relay.polkas.preferred, now);
-        self.downloader.step(&mut self.cx, &self.tracker, &self.rejoining.lost_blocks, now);
+        self.step_join(now);
+        if !self.joining.join.holds_replay(now.steady) {
+            self.downloader.step(&mut self.cx, &self.tracker, &self.rejoining.lost_blocks, now);
+        }
         self.tip_checks.step(&mut self.cx);
         let mining_time = self.clock.for_mining(now);
         if is_tick

@@ -39,7 +39,8 @@ pub(super) async fn raw_blocks(
 /// The blocks, and the sealed height.
 async fn read_page(app: &App, page: PageQuery, query: BehindQuery) -> Result<(Page<Block>, Height)> {
     let need = LARKSPUR.unless_waived(query.even_if_behind);
-    app.look_or_final(need, |view| (view.blocks(page), view.sealed()), |view| view.blocks(page)).await
+    app.look_or_final(need, |view| Ok((view.blocks(page)?, view.sealed())), |view| view.blocks(page).map(Ok))
+        .await?
 }
 
 /// The seals that changed the office, then the newest.
@@ -53,7 +54,7 @@ pub(super) async fn raw_seals(
     quota.spend_on(page.length())?;
     Ok(Json(
         app.look(LARKSPUR.and_the_office().unless_waived(query.even_if_behind), move |view| view.seals(page))
-            .await?
+            .await??
             .map(|seal| Encoded::of(&seal)),
     ))
 }

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::PoisonError;
 use std::sync::atomic::AtomicU64;
 
-use api::{Election, ElectionRate, ErrorCode, Layer, Sample, Signer, Signers, Status, VaultSummary};
+use api::{
+    Election, ElectionRate, ErrorCode, JoinStage, Joining, Layer, Sample, Signer, Signers, Status,
+    VaultSummary,
+};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -79,6 +82,17 @@ async fn withdrawn_in_a_day(app: &App) -> Result<Sats> {
 struct Metrics(Registry);
 
 impl Metrics {
+    fn joining(&mut self, joining: Option<Joining>) {
+        let Some(Joining { stage, done, total }) = joining else { return };
+        if stage == JoinStage::Backfilling {
+            let help = "The blocks that a node which has joined by snapshot has yet to fetch";
+            return self.gauge("missing_old_blocks", help, total as f64);
+        }
+        let name = format!("{stage:?}").to_lowercase();
+        self.gauges("join_done", "How much of its stage a join has done", "stage", [(&name, done as f64)]);
+        self.gauges("join_total", "How much that stage has to do", "stage", [(&name, total as f64)]);
+    }
+
     fn node(&mut self, status: &Status, is_ready: bool) {
         self.gauge("ready", "1 if the node passes /readyz", u8::from(is_ready));
         self.gauge("peers", "Connected peers", status.peers as f64);
@@ -92,6 +106,7 @@ impl Metrics {
             "Those of them that the operator listed",
             status.configured_peers as f64,
         );
+        self.joining(status.joining);
         self.gauge("tip_height", "The height of the best chain", status.tip.height.0 as f64);
         self.gauge("sealed_height", "The height of the sealed block", status.sealed.height.0 as f64);
         self.gauge("seal_number", "The number of the newest seal", status.seal_number.0 as f64);

@@ -16,8 +16,8 @@ use crate::App;
 use crate::error::{HttpError, Result};
 use crate::limits::ClientQuota;
 use crate::signatures::{self, Checked};
-use crate::view::need::{BEST_CHAIN, BOTH_CHAINS, LARKSPUR};
-use crate::view::{Unchecked, or_else_soon};
+use crate::view::need::{BEST_CHAIN, BOTH_CHAINS, LARKSPUR, OnLarkspur};
+use crate::view::{Snapshot, Unchecked, or_else_soon};
 
 /// Submit a signed request.
 ///
@@ -93,11 +93,12 @@ enum Verdict {
 }
 
 async fn by_the_seal(app: &App, requests: &[&CheckedRequest]) -> Result<Vec<Verdict>> {
-    let judge = |chain: &Chain, request| match chain.sealed_refusal(request) {
-        Some(refusal) => Verdict::Ended(explain(chain, request, refusal)),
+    let judge = |view: &OnLarkspur<&Snapshot>, request| match view.chain().sealed_refusal(request) {
+        Some(RequestError::NonceUsed) if let Err(lack) = view.check_history() => Verdict::Ended(lack),
+        Some(refusal) => Verdict::Ended(explain(view.chain(), request, refusal)),
         None => Verdict::Open,
     };
-    app.look(LARKSPUR, |view| requests.iter().map(|it| judge(view.chain(), it.request())).collect()).await
+    app.look(LARKSPUR, |view| requests.iter().map(|it| judge(&view, it.request())).collect()).await
 }
 
 /// For when the devices have stopped in the middle of a seal.
@@ -197,6 +198,7 @@ pub(super) async fn request(
                 Some(Ending::NonceCancelled) => api::Error::cancelled(),
                 Some(Ending::ReferenceCancelled) => api::Error::reference_cancelled(),
                 Some(Ending::Duplicate) => api::Error::duplicate(),
+                None if let Err(lack) = view.check_history() => return Err(lack),
                 None => api::Error::new(ErrorCode::NotFound, "this node knows no such request"),
             })),
         },
@@ -220,11 +222,15 @@ pub(super) async fn lookup(
         BOTH_CHAINS,
         |view| {
             let queue = view.queue();
-            ids.iter().map(|&id| queue.request(id)).collect()
+            let statuses = Vec::from_iter(ids.iter().map(|&id| queue.request(id)));
+            if statuses.iter().any(Option::is_none) {
+                view.check_history()?;
+            }
+            Ok(statuses)
         },
-        |view| view.requests(&ids),
+        |view| view.requests(&ids).map(Ok),
     );
-    statuses.await.map(Json)
+    statuses.await?.map(Json)
 }
 
 /// One of an account's requests as it was signed, by its reference, its id or its terms.
@@ -257,10 +263,10 @@ pub(super) async fn withdrawal(
 ) -> Result<Json<RequestStatus>> {
     let status = app.look_or_final(
         BOTH_CHAINS,
-        |view| view.queue().withdrawals(seq, 1).pop(),
-        |view| view.as_asked(query).withdrawal(seq).map(Some),
+        |view| view.check_queue_from(seq).map(|()| view.queue().withdrawals(seq, 1).pop()),
+        |view| view.as_asked(query).withdrawal(seq).map(Some).map(Ok),
     );
-    status.await?.map(Json).ok_or_else(|| HttpError::new(ErrorCode::NotFound, "the queue is not that long"))
+    status.await??.map(Json).ok_or_else(|| HttpError::new(ErrorCode::NotFound, "the queue is not that long"))
 }
 
 /// The queue, by `seq`.
@@ -271,7 +277,10 @@ pub(super) async fn withdrawals(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<RequestStatus>>> {
     quota.spend_on(page.length())?;
-    app.look_or_final(BOTH_CHAINS, |view| view.queue().page(page), |view| view.withdrawals(page))
-        .await
-        .map(Json)
+    let found = app.look_or_final(
+        BOTH_CHAINS,
+        |view| view.check_queue_from(Seq(page.start())).map(|()| view.queue().page(page)),
+        |view| view.withdrawals(page).map(Ok),
+    );
+    found.await?.map(Json)
 }

@@ -3,8 +3,10 @@
 use api::{Page, PageQuery};
 use chain::{Block, Seal};
 use primitives::Height;
+use replica::Unready;
 
 use super::Snapshot;
+use crate::error::Result;
 
 /// A page ends early once its blocks hold this many requests, credits and orphans.
 const MAX_PAGE_ENTRIES: usize = 2_000;
@@ -14,8 +16,11 @@ impl Snapshot {
         self.chain.sealed().height
     }
 
-    pub(crate) fn blocks(&self, page: PageQuery) -> Page<Block> {
+    pub(crate) fn blocks(&self, page: PageQuery) -> Result<Page<Block>> {
         let (start, mut blocks, mut entries) = (page.start().max(1), Vec::new(), 0);
+        if Height(start) <= self.chain.first_height() {
+            return Err(Unready::FetchingHistory.into());
+        }
         for block in self.chain.blocks_from(Height(start)).take(page.length()) {
             entries += block.body.requests.len() + block.body.credits.len() + block.body.orphans.len();
             blocks.push(block);
@@ -23,13 +28,14 @@ impl Snapshot {
                 break;
             }
         }
-        Page::new(blocks, start, self.chain.tip().height.next().0)
+        Ok(Page::new(blocks, start, self.chain.tip().height.next().0))
     }
 
     /// The seals between these are not needed to check the newest, and a node may never have had them.
-    pub(crate) fn seals(&self, page: PageQuery) -> Page<Seal> {
+    pub(crate) fn seals(&self, page: PageQuery) -> Result<Page<Seal>> {
+        self.check_history()?;
         let Page { items, next } = Page::cut(self.chain.seals_for_audit().into_iter(), page);
         let seals = items.into_iter().filter_map(|(office, number)| self.chain.seal_of(office, number));
-        Page { items: seals.collect(), next }
+        Ok(Page { items: seals.collect(), next })
     }
 }

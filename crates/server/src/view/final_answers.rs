@@ -85,7 +85,7 @@ impl<'a> Final<'a> {
 
     /// The page, and the sealed height.
     pub(crate) fn blocks(self, query: PageQuery) -> Option<(Page<Block>, Height)> {
-        let page = self.snapshot.blocks(query);
+        let page = self.snapshot.blocks(query).ok()?;
         let is_final = page.next.is_some() && page.items.last()?.header.height <= self.height;
         is_final.then_some((page, self.height))
     }

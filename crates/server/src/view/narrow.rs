@@ -35,15 +35,19 @@ impl OnLarkspur<&Snapshot> {
         self.0.used_references(key, references)
     }
 
+    pub(crate) fn check_history(&self) -> Result<()> {
+        self.0.check_history()
+    }
+
     pub(crate) fn sealed(&self) -> Height {
         self.0.sealed()
     }
 
-    pub(crate) fn blocks(&self, page: PageQuery) -> Page<Block> {
+    pub(crate) fn blocks(&self, page: PageQuery) -> Result<Page<Block>> {
         self.0.blocks(page)
     }
 
-    pub(crate) fn seals(&self, page: PageQuery) -> Page<Seal> {
+    pub(crate) fn seals(&self, page: PageQuery) -> Result<Page<Seal>> {
         self.0.seals(page)
     }
 }

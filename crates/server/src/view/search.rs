@@ -21,6 +21,8 @@ impl Snapshot {
 
     /// It reads the chain's own tables, so it needs no index.
     pub(crate) fn signed_request(&self, key: Key, query: RequestQuery) -> Result<Option<Request>> {
+        let unless_old =
+            |found: Option<_>| if found.is_some() { Ok(found) } else { self.check_history().map(|()| None) };
         match (query.reference, query.id, query.like, query.last_nonce) {
             (Some(reference), None, None, None) => match self.chain.use_without_block(key, &reference) {
                 None => Ok(self.chain.request_named(key, &reference)),
@@ -28,9 +30,9 @@ impl Snapshot {
                 Some(ReferenceUse::Cancelled) => Err(HttpError(api::Error::reference_cancelled())),
                 Some(ReferenceUse::CarriedOut) => Err(HttpError(api::Error::carried_out_long_ago())),
             },
-            (None, Some(id), None, None) => Ok(self.chain.request_of(key, id)),
+            (None, Some(id), None, None) => unless_old(self.chain.request_of(key, id)),
             (None, None, Some(terms), last) => {
-                Ok(self.chain.request_like(key, terms, last.unwrap_or(u64::MAX)))
+                unless_old(self.chain.request_like(key, terms, last.unwrap_or(u64::MAX)))
             }
             _ => Err(HttpError::new(
                 ErrorCode::Malformed,

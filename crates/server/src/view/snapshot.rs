@@ -62,6 +62,23 @@ impl Snapshot {
         status
     }
 
+    /// Fails if old blocks, which the node lacks, may hold what it has not found.
+    pub(crate) fn check_history(&self) -> Result<()> {
+        Ok(self.standing.check(Needs::NOTHING.and_history())?)
+    }
+
+    /// Fails if the withdrawal with this number is in such a block.
+    pub(crate) fn check_queue_from(&self, seq: Seq) -> Result<()> {
+        let is_recorded = seq < self.chain.tip_header().withdrawals;
+        // Those of a block that is being stored may have gaps.
+        let is_held =
+            || self.chain.withdrawals(seq, 1).pop().is_some_and(|it| it.height > self.chain.first_height());
+        match self.check_history() {
+            Err(lack) if is_recorded && !is_held() => Err(lack),
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn queue(&self) -> Queue<'_> {
         Queue::new(&self.chain, Cow::Borrowed(&self.progress))
     }

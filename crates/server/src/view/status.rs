@@ -1,6 +1,6 @@
 //! The node's sync state, the reason why payments are late, and the alarms.
 
-use api::{Alarm, Bump, BumpCause, Delay, DelayCause, ErrorCode, Sample, Status, SyncState};
+use api::{Alarm, Bump, BumpCause, Delay, DelayCause, ErrorCode, JoinStage, Sample, Status, SyncState};
 use chain::{BURIED_DEPTH, Header, MAX_CLOCK_SKEW, SAVED_DEPTH};
 use p2p::Identity;
 use p2p::Traffic;
@@ -103,6 +103,7 @@ impl View<'_> {
             deposit_delay: self.knows_why_it_is_late().then(|| self.deposit_delay()).flatten(),
             bump: self.custody.payouts().bump().map(describe),
             costly_payouts: self.custody.payouts().costly().map(costly).collect(),
+            joining: self.replica.join_progress().map(joining),
             peers: self.replica.peers().count(),
             independent_peers: independent.peers,
             configured_peers: independent.configured,
@@ -300,9 +301,11 @@ fn sync_state(unready: &Unready) -> SyncState {
     match unready {
         Unready::Halted(_) => SyncState::Halted,
         Unready::CutOff | Unready::NoWord | Unready::SeatingUndecided => SyncState::CutOff,
-        Unready::BehindBasalt | Unready::Absent(_) | Unready::CatchingUp | Unready::ReadingDeposits => {
-            SyncState::CatchingUp
-        }
+        Unready::BehindBasalt
+        | Unready::Absent(_)
+        | Unready::CatchingUp
+        | Unready::ReadingDeposits
+        | Unready::FetchingHistory => SyncState::CatchingUp,
     }
 }
 
@@ -331,6 +334,18 @@ fn name_of(alarm: &books::alarm::Alarm) -> &'static str {
         books::alarm::Alarm::UnknownRules(_) => "unknown_rules",
         books::alarm::Alarm::WrongBasalt => "wrong_basalt",
     }
+}
+
+fn joining(progress: join::Progress) -> api::Joining {
+    let (stage, done, total) = match progress {
+        join::Progress::Anchoring { walked, headers } => {
+            (JoinStage::Anchoring, walked.0.into(), headers.0.into())
+        }
+        join::Progress::Fetching { bytes, total, .. } => (JoinStage::Fetching, bytes, total),
+        join::Progress::Loading { .. } => (JoinStage::Loading, 0, 0),
+        join::Progress::Backfilling { missing } => (JoinStage::Backfilling, 0, missing.0),
+    };
+    api::Joining { stage, done, total }
 }
 
 #[cfg(test)]

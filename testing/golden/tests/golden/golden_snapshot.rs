@@ -3,12 +3,17 @@
 use std::sync::Arc;
 
 use books::commitment::Prices;
+use books::step::Step;
 use chain::testing::{Network, account, device, producer};
 use chain::{Annex, Body, CHAIN_VERSION, Genesis, Rules, SignedSnapshot, Watch};
-use custody::testing::{MARKET_RATE, ScriptedBasalt, commitment, transaction};
-use custody::{Custody, snapshots};
+use cosign::protocol::context::Action;
+use custody::testing::{MARKET_RATE, ScriptedBasalt, commitment, tell, transaction};
+use custody::{Custody, Event, snapshots};
 use golden::Samples;
-use primitives::{Epoch, Sats, Seq};
+use join::SnapshotProof;
+use join::message::{self, Answer, Question};
+use primitives::{BasaltHeight, Epoch, Sats, Seq};
+use snapshot::Commitment;
 use store::{MemoryStore, SharedStore, Store};
 use vault::testing::derived;
 use vault::{AddressTerms, Seat};
@@ -17,8 +22,16 @@ use crate::{requests, setup};
 
 /// A node that has made the snapshot of the first election, and has the block that commits to it.
 fn made() -> (Network, Arc<MemoryStore>, SignedSnapshot) {
+    made_after(|_| ()).0
+}
+
+/// The same, if Basalt's history begins with the blocks that `mine` adds.
+fn made_after(
+    mine: impl FnOnce(&mut ScriptedBasalt),
+) -> ((Network, Arc<MemoryStore>, SignedSnapshot), ScriptedBasalt) {
     let mut genesis = Genesis { version: CHAIN_VERSION, ..setup().genesis() };
     let mut basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
+    mine(&mut basalt);
     let (net, store) = (Network::with(genesis), MemoryStore::shared());
     let (mut chain, mut custody) =
         (net.open(store.clone()), Custody::open(net.genesis.clone(), store.clone(), vec![]));
@@ -55,7 +68,7 @@ fn made() -> (Network, Arc<MemoryStore>, SignedSnapshot) {
     let body = Body { annex: Annex::with(Rules::THIRD, Some(&signed)), ..Body::default() };
     let carrier = net.block(&chain.tip_header(), 0, body);
     net.feed(&mut chain, [&carrier]);
-    (net, store, signed)
+    ((net, store, signed), basalt)
 }
 
 #[test]
@@ -91,4 +104,65 @@ pub(crate) fn rows() -> Vec<(&'static str, Vec<u8>, Vec<u8>)> {
         .into_iter()
         .filter(|(table, ..)| own.contains(table))
         .collect()
+}
+
+/// The rows of a join, and of the search for payments that follows it.
+pub(crate) fn joining_rows() -> Vec<(&'static str, Vec<u8>, Vec<u8>)> {
+    let ((net, source, SignedSnapshot { commitment, .. }), basalt) = made_after(|basalt| {
+        let script_pubkey = chain::deposit_memo(&[(account(1).key(), Sats(9_000))]);
+        let memo = bitcoin::TxOut { value: bitcoin::Amount::ZERO, script_pubkey };
+        basalt.idle(1);
+        basalt.mine(vec![transaction(vec![bitcoin::OutPoint::null(); 2], vec![bitcoin::TxOut::NULL, memo])]);
+    });
+    let (manifest, store) = (snapshots::manifest(&*source, commitment.root).unwrap(), MemoryStore::shared());
+    for chunk in manifest.chunks() {
+        store.shelf().put(chunk.digest, &snapshots::chunk(&*source, chunk.digest).unwrap()).unwrap();
+    }
+    let shared: SharedStore = store.clone();
+    snapshots::load(&net.genesis, &shared, &commitment, &manifest, None).unwrap();
+    join::write_sample_rows(&net.genesis, commitment, &shared);
+
+    let (chain, mut custody) = (net.open(store.clone()), Custody::open(net.genesis.clone(), shared, vec![]));
+    let mut events = Vec::from_iter((0..8).map(|_| Event::Tick));
+    while let Some(event) = events.pop() {
+        for action in tell(&mut custody, &chain, None, event) {
+            match action {
+                Action::Basalt(request) => events.extend(basalt.serve(&request).map(Event::Basalt)),
+                Action::Work(job) => events.push(Event::Done(custody::testing::run(job, [0; 32]))),
+                _ => {}
+            }
+        }
+    }
+    let is_its_own = |table: &str| table.starts_with("join/") || table.ends_with("before-snapshot");
+    store.rows().into_iter().filter(|(table, ..)| is_its_own(table)).collect()
+}
+
+#[test]
+fn the_messages_of_joining() {
+    let ((net, store, signed), mut samples) = (made(), Samples::default());
+    let Commitment { block, root, .. } = signed.commitment;
+    let questions = [
+        Question::Offer,
+        Question::Steps(BasaltHeight(9)),
+        Question::Snapshot(block),
+        Question::Manifest(root),
+        Question::Chunk(root),
+        Question::Blocks(block),
+    ];
+    let basalt = bitcoin::constants::genesis_block(bitcoin::Network::Regtest);
+    let proof = SnapshotProof { headers: vec![net.genesis.header()], body: Body::default() };
+    let answers = [
+        Answer::Lacks,
+        Answer::Offer,
+        Answer::Steps(Vec::from_iter(Step::new(BasaltHeight(9), &basalt, &basalt.txdata[0], None))),
+        Answer::Snapshot(proof.into()),
+        Answer::Manifest(snapshots::manifest(&*store, root).unwrap()),
+        Answer::Chunk(vec![7; 3]),
+        Answer::Blocks(vec![0; 4]),
+    ];
+    samples.bytes("a question with its number", &message::question(5, Question::Offer));
+    samples.bytes("an answer with its number", &message::answer(5, &Answer::Lacks));
+    samples.variants("question", &questions);
+    samples.variants("answer", &answers);
+    samples.compare("wire-joining.hex");
 }

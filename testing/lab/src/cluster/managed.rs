@@ -112,6 +112,7 @@ impl ManagedNode {
             data_dir: if signer.is_some() { FRONT_DIR } else { DATA_DIR }.into(),
             signer,
             testing: wiring.testing,
+            replay_from_genesis: false,
             refuse_coordinators: Vec::new(),
             device_names: wiring.device_names,
             keys,

@@ -177,7 +177,14 @@ fn check_sightings(cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         let sealed = told.iter().flatten().filter(|it| !is_kept(it)).filter_map(|it| it.sighted_in).min();
         let Some(sealed) = sealed else { continue };
         for ((host, replica), told) in hosts.iter().zip(told) {
-            let answers = replica.chain().sealed().height >= sealed
+            // One that has joined by snapshot says for good that it cannot tell.
+            let reader =
+                replica.custody().deposits().reader(replica.chain()).filter(|_| cluster.joins(*host) > 0);
+            let doubts = reader.is_some_and(|it| {
+                it.check_transaction(outpoint.txid, &it.of_transaction(outpoint.txid)).is_err()
+            });
+            let answers = !doubts
+                && replica.chain().sealed().height >= sealed
                 && replica.custody().deposits().has_judged_transaction(replica.chain(), outpoint.txid);
             let told = told.and_then(|it| {
                 Some((it.sighted_in?, it.mined_at?.0, it.announcement?.epoch, it.announcement?.deposit))

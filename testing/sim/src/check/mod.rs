@@ -188,7 +188,7 @@ impl Checker {
             return Err(Violation::SavedTakenBack { host, theirs, told });
         }
         for block in
-            (shared.0 + 1..=chain.sealed().height.0).filter_map(|height| chain.block_at(Height(height)))
+            (shared.0 + 1..=chain.sealed().height.0).map_while(|height| chain.block_at(Height(height)))
         {
             let block = BlockSummary::of(&block, chain.genesis(), chain.sealed().height);
             for id in block.requests.iter().filter(|it| it.kind == RequestKind::Withdraw).map(|it| it.id) {

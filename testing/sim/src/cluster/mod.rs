@@ -2,6 +2,7 @@
 
 mod basalt;
 mod host;
+mod joining;
 mod module;
 mod network;
 mod replay;
@@ -42,6 +43,7 @@ pub struct Cluster {
     planned: u64,
     /// The hosts that take longer than usual to derive an address, and how long.
     derivation_times: BTreeMap<HostId, Millis>,
+    join_lies: BTreeMap<HostId, Option<join::Lie>>,
     hosts: Vec<Host>,
     network: Network,
     basalt: Basalt,
@@ -92,6 +94,8 @@ enum Scheduled {
     Return(Caller, Event),
     /// A step has had its signatures from the host's key, and its actions can leave.
     Unblock(Caller, Vec<Action>),
+    /// A host has joined by snapshot, and swaps its stores.
+    StartOver(Caller),
     AskBasalt(Caller, books::basalt::Request),
     /// Basalt gives up waiting for a block, on behalf of the poll with this number.
     EndPoll(u64),
@@ -114,6 +118,7 @@ impl Cluster {
             agenda: BTreeMap::new(),
             planned: 0,
             derivation_times: BTreeMap::new(),
+            join_lies: BTreeMap::new(),
             network: Network::default(),
             basalt: Basalt::new(ledger),
             signed: Vec::new(),
@@ -230,7 +235,8 @@ impl Cluster {
             Scheduled::Unblock(Caller { host, run }, actions) if self.host(host).run == run => {
                 self.unblock(host, actions)
             }
-            Scheduled::Return(..) | Scheduled::Unblock(..) => {}
+            Scheduled::StartOver(Caller { host, run }) if self.host(host).run == run => self.start_over(host),
+            Scheduled::Return(..) | Scheduled::Unblock(..) | Scheduled::StartOver(_) => {}
             Scheduled::AskBasalt(caller, request) => self.ask_basalt(caller, request),
             Scheduled::EndPoll(number) => self.end_poll(number),
             Scheduled::MineBasalt => self.mine_basalt(),
@@ -248,6 +254,7 @@ impl Cluster {
             Action::Verdict(id, verdict) => self.relay(host, id, verdict),
             Action::Send { to, bytes, bulk } => {
                 (self.now, host, &bytes).hash(&mut self.fingerprint);
+                let Some(bytes) = self.as_told_to_joiner(host, bytes, bulk) else { return };
                 to.into_iter().for_each(|peer| self.send(host, peer, bytes.clone(), bulk));
             }
             Action::Ban(peer, offence) => self.drop_peer(host, peer, offence),
@@ -284,6 +291,14 @@ impl Cluster {
                 let delay = wait.map_or(delay, |wait| wait + Millis(1));
                 self.plan(delay, Scheduled::Return(caller, Event::Done(done)));
             }
+            Action::JoinBasalt(asker, query) => {
+                let answer = Event::JoinBasalt(asker, self.serve_join_query(host, query));
+                self.plan(Millis(2), Scheduled::Return(caller, answer));
+            }
+            Action::JoinWork(job) => {
+                self.plan(Millis(2), Scheduled::Return(caller, Event::JoinDone(job.run())))
+            }
+            Action::EndJoin(ending) => self.end_join(caller, ending),
             Action::Report(report) => self.handle_report(host, report),
         }
     }

@@ -74,6 +74,7 @@ fn start_from(trial: &mut Trial, host: HostId, commitment: &Commitment) {
     let disk = loaded(&trial.cluster, commitment);
     trial.cluster.swap_disk(host, &disk);
     trial.cluster.start(host);
+    trial.cluster.call(host, |replica, _| replica.fetch_no_old_blocks());
     work_until(trial, |it| it.is_ready(host) && !it.replica(host).unwrap().signers().is_cold());
     assert_eq!(chain(&trial.cluster, host).block_at(commitment.block.height), None);
 }

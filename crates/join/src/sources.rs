@@ -1,0 +1,150 @@
+//! The peers that a node fetches from, and the questions that they have yet to answer.
+//!
+//! Identities are free, so a ban protects nothing. Peers stand in one line instead, which a new one joins at the back, as does one that has
+//! failed. So neither a few liars nor a stream of new ones can keep an honest peer from its turn.
+
+use std::collections::BTreeMap;
+
+use primitives::{Millis, Sender};
+
+use crate::message::{self, Answer, Question};
+use crate::{Action, timeouts};
+
+#[derive(Default)]
+pub(crate) struct Sources {
+    peers: BTreeMap<Sender, Source>,
+    open: BTreeMap<u32, Asked>,
+    /// Numbers the places and the questions.
+    counter: u32,
+    pub(crate) actions: Vec<Action>,
+}
+
+#[derive(Default)]
+struct Source {
+    /// Its place in the line.
+    place: u32,
+    has_offered: bool,
+    inquiries: u32,
+    next_inquiry: Millis,
+    failures: u32,
+    rests_until: Millis,
+    /// How many more questions than one it may have open.
+    extra: usize,
+}
+
+/// A question, and to whom it went.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Asked {
+    pub(crate) peer: Sender,
+    pub(crate) question: Question,
+    pub(crate) at: Millis,
+}
+
+impl Asked {
+    fn deadline(&self) -> Millis {
+        let is_download = matches!(self.question, Question::Chunk(_));
+        self.at + if is_download { timeouts::DOWNLOAD } else { timeouts::ANSWER }
+    }
+}
+
+impl Sources {
+    pub(crate) fn connect(&mut self, peer: Sender) {
+        self.counter = self.counter.wrapping_add(1);
+        self.peers.insert(peer, Source { place: self.counter, ..Source::default() });
+    }
+
+    pub(crate) fn disconnect(&mut self, peer: Sender) {
+        self.peers.remove(&peer);
+        self.open.retain(|_, it| it.peer != peer);
+    }
+
+    /// Returns the questions whose time is up.
+    pub(crate) fn expire(&mut self, now: Millis) -> Vec<Asked> {
+        self.open.extract_if(.., |_, it| it.deadline() <= now).map(|it| it.1).collect()
+    }
+
+    /// Asks each peer that has made no offer whether it has one now. Release 0.3.0 never answers.
+    pub(crate) fn inquire(&mut self, now: Millis) {
+        let due = self.peers.iter_mut().filter(|(_, it)| !it.has_offered && it.next_inquiry <= now);
+        let due = due.map(|(peer, source)| {
+            source.inquiries += 1;
+            source.next_inquiry = now + timeouts::rest(source.inquiries).min(timeouts::OFFER_INTERVAL);
+            *peer
+        });
+        Vec::from_iter(due).into_iter().for_each(|peer| self.ask(peer, Question::Offer, now));
+    }
+
+    pub(crate) fn note_offer(&mut self, peer: Sender, answer: Option<&Answer>) {
+        self.peers.entry(peer).and_modify(|it| it.has_offered |= matches!(answer, Some(Answer::Offer)));
+    }
+
+    pub(crate) fn ask(&mut self, peer: Sender, question: Question, now: Millis) {
+        self.counter = self.counter.wrapping_add(1);
+        self.open.insert(self.counter, Asked { peer, question, at: now });
+        self.actions.push(Action::Send {
+            to: peer,
+            bytes: message::question(self.counter, question),
+            bulk: false,
+        });
+    }
+
+    /// Whether `peer` has been asked the question with this `id`.
+    pub(crate) fn awaits(&self, peer: Sender, id: u32) -> bool {
+        self.open.get(&id).is_some_and(|it| it.peer == peer)
+    }
+
+    /// Closes the question that `peer` has answered.
+    pub(crate) fn close(&mut self, peer: Sender, id: u32) -> Option<Asked> {
+        if self.awaits(peer, id) { self.open.remove(&id) } else { None }
+    }
+
+    /// Their answers are ignored from now on.
+    pub(crate) fn forget_questions(&mut self) {
+        self.open.retain(|_, it| it.question == Question::Offer);
+    }
+
+    pub(crate) fn open(&self) -> impl Iterator<Item = &Asked> {
+        self.open.values().filter(|it| it.question != Question::Offer)
+    }
+
+    /// Those that have offered and are not resting, in the order of the line.
+    pub(crate) fn usable(&self, now: Millis) -> Vec<Sender> {
+        let mut usable =
+            Vec::from_iter(self.peers.iter().filter(|(_, it)| it.has_offered && it.rests_until <= now));
+        usable.sort_by_key(|(_, it)| it.place);
+        usable.into_iter().map(|it| *it.0).collect()
+    }
+
+    /// How many questions `peer` has open.
+    pub(crate) fn load(&self, peer: Sender) -> usize {
+        self.open().filter(|it| it.peer == peer).count()
+    }
+
+    pub(crate) fn has_room(&self, peer: Sender) -> bool {
+        self.peers.get(&peer).is_some_and(|it| self.load(peer) <= it.extra)
+    }
+
+    /// A quick peer is asked for more at once, and a slow one for less.
+    pub(crate) fn succeed(&mut self, peer: Sender, took: Millis) {
+        if let Some(source) = self.peers.get_mut(&peer) {
+            source.failures = source.failures.saturating_sub(1);
+            let more = (source.extra + 1).min(crate::server::MAX_WAITING - 1);
+            source.extra = if took <= timeouts::QUICK { more } else { source.extra / 2 };
+        }
+    }
+
+    /// Its questions that fail together count once.
+    pub(crate) fn fail(&mut self, peer: Sender, now: Millis) {
+        if let Some(source) = self.peers.get_mut(&peer).filter(|it| it.rests_until <= now) {
+            self.counter = self.counter.wrapping_add(1);
+            (source.place, source.failures) = (self.counter, source.failures + 1);
+            (source.rests_until, source.extra) = (now + timeouts::rest(source.failures), 0);
+        }
+    }
+
+    /// For what no honest peer sends.
+    pub(crate) fn ban(&mut self, peer: Sender, now: Millis) {
+        self.fail(peer, now);
+        self.actions.push(Action::Ban(peer));
+    }
+}

@@ -1,0 +1,82 @@
+//! A wiped device with a separate signer joins by snapshot, while a compromised peer lies to it and its Basalt server is pruned.
+
+use api::{ClientError, ErrorCode, JoinStage, PageQuery, State, Status, SyncState};
+use basalt::control::Condition;
+use lab::cluster::NodeId;
+use primitives::Seq;
+
+use crate::network::{Network, eventually};
+
+const WIPED: NodeId = NodeId::Device(0);
+const LIAR: NodeId = NodeId::Device(1);
+
+async fn until_ready(network: &Network, holds: impl Fn(&Status) -> bool) -> Status {
+    let client = network.cluster.client(WIPED).unwrap();
+    let is_good = |it: &Status| it.sync_state == SyncState::Ready && holds(it);
+    eventually("the device is ready", async || client.status().await.ok().filter(is_good)).await
+}
+
+fn restart(network: &mut Network, fetches_no_old_blocks: bool) {
+    network.cluster.kill(WIPED).unwrap();
+    network.reconfigure(WIPED, |config| config.faults.fetches_no_old_blocks = fetches_no_old_blocks);
+    network.cluster.restart(WIPED).unwrap();
+}
+
+/// Waits until the node puts `call` off for lack of old blocks, or answers it truly, which `call` must then say.
+async fn is_not_denied(call: impl AsyncFn() -> Result<bool, ClientError>) {
+    let outcome = async || match call().await {
+        Ok(is_true) => Some(is_true),
+        Err(ClientError::Api(error)) if error.message.contains("old blocks") => {
+            Some(error.retryable && error.code == ErrorCode::NotReady)
+        }
+        Err(error) => (!error.is_retryable()).then_some(false),
+    };
+    assert!(eventually("the node answers, or names its lack", outcome).await);
+}
+
+#[tokio::test]
+async fn a_wiped_signer_and_its_node_join_by_snapshot_and_deny_nothing_of_the_past() {
+    let mut network = Network::with_separate_signers_and_epochs_of(40).await;
+    // The books look a little way back from each election, and must stay clear of what will be pruned.
+    network.cluster.basalt().mine(30).await.unwrap();
+    network.still_pays_through(WIPED).await;
+    let (client, old) = (network.cluster.client(WIPED).unwrap().clone(), network.withdrawal());
+    // A snapshot holds the withdrawals of its last two epochs, and must lie below a buried payout.
+    let paid_in = until_ready(&network, |_| true).await.office;
+    until_ready(&network, |it| it.office.0 >= paid_in.0 + 6).await;
+    network.cluster.basalt().mine(chain::BURIED_DEPTH).await.unwrap();
+    // No replay can now finish, however short this history is.
+    let first_kept = network.cluster.genesis().basalt.height.0 + 1;
+    network.cluster.basalt().play(Condition::PrunedBelow(first_kept)).await.unwrap();
+    network.cluster.compromise(LIAR).unwrap();
+    network.cluster.faults_in_force().await;
+
+    network.cluster.kill(WIPED).unwrap();
+    network.cluster.wipe(WIPED).unwrap();
+    restart(&mut network, true);
+    let joining = until_ready(&network, |_| true).await.joining.unwrap();
+
+    assert_eq!(joining.stage, JoinStage::Backfilling);
+    assert!(network.log(WIPED).contains("fetching a snapshot"));
+    let metrics = network.cluster.operator_port(WIPED).unwrap().metrics().await.unwrap();
+    assert!(metrics.contains(&format!("larkspur_missing_old_blocks {}", joining.total)));
+    is_not_denied(async || Ok(client.request(old.id()).await?.is_some())).await;
+    is_not_denied(async || Ok(client.requests(vec![old.id()]).await?[0].is_some())).await;
+    is_not_denied(async || Ok(client.submit(&old).await?.id == old.id())).await;
+    is_not_denied(async || Ok(client.withdrawal(Seq::ZERO).await?.is_some())).await;
+    is_not_denied(async || Ok(client.withdrawals(PageQuery::default()).await?.items.len() == 1)).await;
+    is_not_denied(async || client.blocks(PageQuery::default()).await.map(|_| false)).await;
+    is_not_denied(async || client.raw_seals(PageQuery::default()).await.map(|_| false)).await;
+
+    restart(&mut network, false);
+    until_ready(&network, |it| it.joining.is_none()).await;
+    let status = eventually("the node knows the request", async || client.request(old.id()).await.ok()).await;
+    assert!(status.is_some_and(|it| it.state >= State::Paid));
+
+    // Every seal and every payout now needs the signer that has joined.
+    network.cluster.kill(LIAR).unwrap();
+    let office = until_ready(&network, |_| true).await.office;
+    let after = until_ready(&network, |it| it.office > office).await.basalt_height.unwrap();
+    eventually("a payout is mined", async || client.waypoints(after.0.into()).await.ok()?.items.pop()).await;
+    assert_eq!(network.cluster.crashes(), []);
+}
