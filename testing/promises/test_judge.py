@@ -162,7 +162,7 @@ class FillingTheVault(unittest.TestCase):
 
 class TheList(unittest.TestCase):
     def test_the_judge_reads_every_promise(self):
-        self.assertEqual([number for number, *_ in judge.promises()], list(range(1, 330)))
+        self.assertEqual([number for number, *_ in judge.promises()], list(range(1, 358)))
 
     def test_it_names_every_check_and_no_other(self):
         sources = "".join(file.read_text() for file in [*HERE.glob("*.py"), *HERE.glob("acts/*.py")])
