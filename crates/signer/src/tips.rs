@@ -51,8 +51,9 @@ impl Tips {
         let sealed = chain.sealed();
         if self.sealed.is_none_or(|it| it.height < sealed.height) {
             self.sealed = Some(sealed);
-            self.blocks.retain(|&tip| tip.height > sealed.height && !has_lost(chain, tip));
         }
+        // A tip can also lose to a seal that the member has seen before, if it was attested from an old store.
+        self.blocks.retain(|&tip| tip.height > sealed.height && !has_lost(chain, tip));
     }
 
     /// The blocks that one which the member vouches for must extend.

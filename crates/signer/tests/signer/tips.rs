@@ -124,6 +124,25 @@ fn with_an_empty_store_it_vouches_for_no_rival_of_a_block_that_it_has_seen_seale
 }
 
 #[test]
+fn a_rival_that_it_attested_with_an_empty_store_stops_no_vouch_once_it_has_its_old_seal_again() {
+    let mut member = Member::founder();
+    let (parent, blocks) = (member.chain.tip(), member.grow(2));
+    member.seal(blocks[0].id());
+
+    member.chain = member.network.chain();
+    member.restart();
+    member.grow(1);
+    let rival = member.fork(parent);
+    let rival = member.fork(rival);
+    member.attest(rival);
+    member.network.feed(&mut member.chain, &blocks);
+    assert_eq!(member.vouches(blocks[1].id()), Err(Objection::Rival));
+
+    member.seal(blocks[0].id());
+    assert_eq!(member.vouches(blocks[1].id()), Ok(1));
+}
+
+#[test]
 fn after_a_reboot_no_seal_ends_its_doubt_but_one_at_or_above_a_block_with_a_new_proof_of_youth() {
     let mut member = Member::founder();
     member.reboot();

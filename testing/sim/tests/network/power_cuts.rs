@@ -153,7 +153,7 @@ fn a_seal_that_only_a_stopped_follower_holds_is_kept_and_its_number_is_not_decid
 }
 
 #[test]
-fn members_whose_disks_lack_a_saved_block_do_not_vouch_for_the_fork_that_they_mine_instead() {
+fn members_whose_disks_lack_a_saved_block_vouch_for_no_fork_of_it_and_vouch_again_once_it_returns() {
     let mut trial = network(FederationSize::FIVE);
     let id = withdraw(&mut trial);
     let cluster = &mut trial.cluster;
@@ -162,6 +162,7 @@ fn members_whose_disks_lack_a_saved_block_do_not_vouch_for_the_fork_that_they_mi
     let others = Vec::from_iter(cluster.hosts().filter(|&host| host != holder));
     let backups = Vec::from_iter(others.iter().map(|&host| (host, cluster.backup(host))));
     run_until(cluster, |it| is_saved_at(it, holder, id));
+    cluster.call(holder, |it, _| it.sync().unwrap());
     cluster.crash(holder);
 
     for (host, backup) in &backups {
@@ -173,6 +174,11 @@ fn members_whose_disks_lack_a_saved_block_do_not_vouch_for_the_fork_that_they_mi
     start(cluster, others);
     expect_to_stay_cold(cluster);
     assert!(objects(cluster, Objection::Rival));
+
+    cluster.start(holder);
+    cluster.fill_unseen(None);
+    expect_another_seal(cluster, &hosts(0..5));
+    assert!(is_saved_at(cluster, FIRST, id));
 }
 
 /// The devices are down while the heaviest producer and the others mine rival forks, which both get 12 deep.
