@@ -26,7 +26,7 @@ impl Shared {
 
     /// The same for an attestation. A key with a founding mark has forgotten nothing.
     ///
-    /// Release 0.3.0 leaves a member's mark in place, so it counts only before the first seal.
+    /// A member that has run release 0.3.0 may still have its mark, so it counts only before the first seal.
     pub(crate) fn note_attestation(&mut self, chain: &Chain, block: BlockId) -> bool {
         let is_founder = self.state.was_unused && chain.last_seal().is_none();
         self.change_tips(|attested| {
