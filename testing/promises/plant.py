@@ -187,7 +187,7 @@ def a_node_halts_long_after_the_recovery_from_a_deep_reorg(record):
 @caught_by("cold_devices_wait", "cold_devices_answer_nobody")
 def devices_go_on_by_themselves_after_all_have_rebooted(record):
     devices = [f"device-{number}" for number in range(SEATS)]
-    record.lines["fault"].insert(0, SimpleNamespace(t=record.lines["ready"][0].t, do="reboot", nodes=[*devices, "producer-0"]))
+    record.lines["fault"].insert(0, SimpleNamespace(t=record.lines["ready"][0].t, do="reboot", nodes=devices))
 
 
 @caught_by("depth_means_saved")

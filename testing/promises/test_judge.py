@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
+from typing import Any
 from unittest.mock import MagicMock, patch
 
 import acts
@@ -15,6 +16,7 @@ from acts import upgrading
 from basalt_format import SEATS
 from checks import CHECKS
 from checks.answers import events
+from checks.finality import cold_devices_wait
 from checks.recycles import _signed_in_office, _spans_without_quorum
 from cluster import Cluster
 from parts import LANES, PARTS
@@ -67,6 +69,43 @@ class Outages(unittest.TestCase):
 
     def test_a_quorum_is_away_from_when_the_fifth_device_has_stopped_until_the_eleventh_is_back(self):
         self.assertEqual([self.outage("kill", "start"), self.outage("pause", "resume")], [(105, 211)] * 2)
+
+
+class PowerCuts(unittest.TestCase):
+    def record(self, word: str, at: int = 103, sealed: int = 0, state: str = "rejoining") -> Any:
+        """Every device reboots at 100 and starts at 102, `word` is given at 103, and a device shows its status `at` that time."""
+        devices = Outages.DEVICES
+        steps = (100, "kill"), (100, "reboot"), (102, "start"), (103, word)
+        faults = [SimpleNamespace(t=time, do=do, nodes=devices) for time, do in steps]
+        status = SimpleNamespace(t0=at, t=at, node=devices[0], reply={"sealed": {"height": sealed}, "sync_state": state})
+        return SimpleNamespace(
+            lines={"fault": faults},
+            faults=lambda do: [fault for fault in faults if fault.do == do],
+            replies=lambda _: [status],
+            names={name: name for name in [*devices, "member"]},
+            elections=SimpleNamespace(closers=[], sets={0: SimpleNamespace(epoch=0, devices=devices, members=[("member", 1)])}),
+            blocks=[],
+            time_of=None,
+            when=str,
+        )
+
+    def test_a_quorum_that_is_left_to_the_members_is_away_for_only_ten_seconds_more(self) -> None:
+        ends = [list(_spans_without_quorum(self.record(word), 0, 300))[-1][1] for word in ("members_vouch", "confirm_disk", "heal")]
+        self.assertEqual(ends, [113, 103, 300])
+
+    def test_devices_go_on_only_after_a_word_and_the_members_word_does_not_end_their_leases(self) -> None:
+        cases = [
+            ("heal", 150, 1, "rejoining", False),
+            ("heal", 150, 0, "ready", False),
+            ("members_vouch", 101, 1, "rejoining", False),
+            ("members_vouch", 105, 0, "ready", False),
+            ("members_vouch", 105, 1, "rejoining", True),
+            ("members_vouch", 109, 1, "ready", True),
+            ("confirm_disk", 105, 1, "ready", True),
+        ]
+        for word, at, sealed, state, holds in cases:
+            with self.subTest(word=word, at=at, state=state):
+                self.assertEqual(all(ok for ok, _ in cold_devices_wait(self.record(word, at, sealed, state))), holds)
 
 
 class PayoutsOfASkippedTerm(unittest.TestCase):
@@ -162,7 +201,7 @@ class FillingTheVault(unittest.TestCase):
 
 class TheList(unittest.TestCase):
     def test_the_judge_reads_every_promise(self):
-        self.assertEqual([number for number, *_ in judge.promises()], list(range(1, 358)))
+        self.assertEqual([number for number, *_ in judge.promises()], list(range(1, 359)))
 
     def test_it_names_every_check_and_no_other(self):
         sources = "".join(file.read_text() for file in [*HERE.glob("*.py"), *HERE.glob("acts/*.py")])

@@ -41,6 +41,7 @@ def safe_to_forget(run):
     Few runs last until a set loses its connectors. So a set that is said to have nothing else at risk is held to that.
     """
     safe, idle, judged, judged_idle = safe_heights(run), safe_heights(run, confirmations=1, above=CONNECTOR), 0, 0
+    in_connectors = range(0, CONNECTORS * CONNECTOR + 1, CONNECTOR)
     for line in (line for line in run.recorded("vault") if "safe_to_forget" in line):
         heights = range(line.get("demand", [0, 0])[1], run.basalt_tip(line["ms"]) + 1)
         if heights.stop > len(run.basalt) or not run.undone.isdisjoint(heights):
@@ -52,7 +53,7 @@ def safe_to_forget(run):
                 yield "not safe to forget", f"epoch {epoch}: {line}"
             elif forwarded_lately(run, epoch, heights.stop - 1):
                 yield "no time to reclaim", f"epoch {epoch}: {line}"
-        for epoch in idle.keys() & {each["epoch"] for each in said["except"] if each["value"] in range(0, CONNECTORS * CONNECTOR + 1, CONNECTOR)}:
+        for epoch in idle.keys() & {each["epoch"] for each in said["except"] if each["value"] <= CONNECTOR or each["value"] in in_connectors}:
             judged_idle += 1
             if idle[epoch].isdisjoint(heights):
                 yield "more at risk than was said", f"epoch {epoch}: {line}"

@@ -54,6 +54,7 @@ def cold_power_cut(stage: Stage) -> None:
         confirm(stage, back[:WARM_ENOUGH])
         expect_payments(stage, back)
     else:
+        cluster.log("fault", do="members_vouch", nodes=[device.name for device in back])
         late = stage.unready(back, 120) or stage.cold(back, 60)
         cluster.note("restarts_unaided", not late and stage.pays(60), f"payments after a power cut: {stage.explain(late or back)}")
 

@@ -63,25 +63,26 @@ def named_cancellations_known(record: Record) -> Iterator[tuple[bool, str]]:
     return _cancelled_are_refused(record, named=True)
 
 
-def _general_reboots(record: Record) -> Iterator[tuple[set[str], float, float, bool]]:
-    """Each quorum of devices that rebooted, with the time of that, the time until which they must be cold, and whether members rebooted too.
+def _general_reboots(record: Record) -> Iterator[tuple[set[str], float, float, float]]:
+    """Each quorum of devices that rebooted, with the time of that, of the next word that frees them, and until which they must be cold.
 
-    They then wait for an operator's word. Otherwise the members vouch for them, and they wait only for their old roll calls to end."""
-    words = [fault.t for fault in record.faults("confirm_disk") + record.faults("override")]
+    That word is an operator's, unless the act has left them to the members. Even then they wait for their old roll calls to end."""
+    operators = [fault.t for fault in record.faults("confirm_disk") + record.faults("override")]
+    members = [fault.t for fault in record.faults("members_vouch")]
     for reboot in record.faults("reboot"):
         if len(cold := {name for name in reboot.nodes if name.startswith("device")}) >= THRESHOLD:
-            word = min((time for time in words if time > reboot.t), default=math.inf)
-            with_members = any(name.startswith("producer") for name in reboot.nodes)
-            yield cold, reboot.t, word if with_members else min(word, reboot.t + LEASE_SECONDS), with_members
+            word, vouch = (min((time for time in times if time > reboot.t), default=math.inf) for times in (operators, members))
+            yield cold, reboot.t, min(word, vouch), min(word, max(vouch, reboot.t + LEASE_SECONDS))
 
 
 def cold_devices_wait(record: Record) -> Iterator[tuple[bool, str]]:
-    """After a quorum of the devices has rebooted, none of them is ready in that time. If members rebooted too, no younger block is final either."""
-    for cold, since, till, with_members in _general_reboots(record):
-        made = sum(record.time_of(block) <= since for block in record.blocks) if with_members else math.inf
+    """After a quorum of the devices has rebooted, no younger block is final before that word, and none of them is ready while it must be cold."""
+    for cold, since, word, till in _general_reboots(record):
+        made = sum(record.time_of(block) <= since for block in record.blocks)
         for call in record.replies("/status"):
             if since < call.t0 and call.t < till:
-                ok = call.reply["sealed"]["height"] <= made and not (call.node in cold and call.reply["sync_state"] == "ready")
+                has_sealed = call.t < word and call.reply["sealed"]["height"] > made
+                ok = not has_sealed and not (call.node in cold and call.reply["sync_state"] == "ready")
                 yield ok, "" if ok else f"{call.node} went on with no operator's word, {record.when(call.t0)}"
 
 
@@ -90,7 +91,7 @@ def cold_devices_answer_nobody(record: Record) -> Iterator[tuple[bool, str]]:
     questions = [
         call for call in record.lines["call"] if call.status and call.path.startswith(("/requests/lookup", "/accounts/", "/deposits/"))
     ]
-    for cold, since, till, _ in _general_reboots(record):
+    for cold, since, _, till in _general_reboots(record):
         for call in questions:
             if call.node in cold and since < call.t0 and call.t < till:
                 yield call.status == 503, f"the cold {call.node} answered {call.path} with {call.status}, {record.when(call.t0)}"

@@ -15,6 +15,8 @@ SEATING_SECONDS = 8
 STALE_BLOCKS = 7
 # How long a payout that was begun before a change of office may take to reach Basalt.
 SIGNING_SECONDS = 2
+# How long rebooted devices may take to sign again on the members' word.
+VOUCHING_SECONDS = 10
 
 
 class Doubt(str):
@@ -109,8 +111,11 @@ def _node_by_node(record):
 
 
 def _spans_without_quorum(record, since, till):
-    """From each fault that left no quorum until the next fault. A quorum that has rebooted is away until its operators speak."""
+    """From each fault that left no quorum until the next fault. A quorum that has rebooted is away until its operators or the members speak."""
     faults = [fault for fault in _node_by_node(record) if since <= fault.t < till]
+    for end in [fault.t + VOUCHING_SECONDS for fault in faults if fault.do == "members_vouch"]:
+        if end < till:
+            bisect.insort(faults, SimpleNamespace(t=end, do="vouched", nodes=[]), key=lambda fault: fault.t)
     away, side, cold, paused = set(), set(), set(), set()
     for fault, lasts_till in zip(faults, [*(fault.t for fault in faults[1:]), till]):
         if fault.do in ("kill", "pause", "compromise"):
@@ -121,7 +126,7 @@ def _spans_without_quorum(record, since, till):
             side = set(fault.nodes)
         elif fault.do == "reboot" and sum(name.startswith("device") for name in fault.nodes) >= THRESHOLD:
             cold = set(fault.nodes)
-        elif fault.do in ("confirm_disk", "override"):
+        elif fault.do in ("confirm_disk", "override", "vouched"):
             cold = set()
         elif fault.do == "operator_pause":
             paused |= set(fault.nodes)
