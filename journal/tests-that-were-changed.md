@@ -469,3 +469,46 @@ In the last run, each pause stated an end 2.4 to 2.7 s too late, where the judge
 By the code, the pause itself still ends on time, since its steady time is counted too. That file is the same in release 0.3.0, and a whole check restarts every node before it pauses one. The bug is open, and the judge is unchanged.
 
 The pause that was stated too late has since been mended: no chain time passes before the network starts. A unit test of the clock failed without that. The act was not played again.
+
+## From 7b7bef87 to 73d0d28a
+
+Someone who wrote none of these changes read the changes to the judges, the attacks, the simulation's own code, the list of promises and the tests in `tests` folders. No scenario lost a line.
+The reader built no Rust and played no network, so every verdict on Rust comes from reading. Of the unit tests inside `src`, and of the golden data, only the deleted names and rows were compared.
+
+### Weaker, and mended
+
+| Change | What was wrong, and what holds now |
+|---|---|
+| `cold_devices_wait` and `cold_devices_answer_nobody` in the promise harness | Any reboot without a producer was judged for only 8 s, and never for its seals. That included the power cut among nodes of release 0.3.0, which must still wait for operators. The act now logs `members_vouch` where it leaves the devices to the members, and only that ends the wait. The planted fault is the old one again. |
+| The outages that excuse a set which never took office | **This code had not changed, and had become an excuse.** A rebooted quorum counted as away until an operator spoke. After a power cut with no operator, it stayed away for the rest of the act. It now comes back 10 s after the members' word, which is the figure of promise 330. |
+| `safe_to_forget` in the checker | A set that was said to have 1 to 329 sat at risk was no longer judged. It is again. |
+| The words of promises 274 and 326 | They had been edited, although the list is frozen. The old words are back, with remarks. The audit's pass in an emergency has its own promise, 358. |
+| Promises 9, 98, 111, 201, 211, 213 and 214 | Each had become narrower with no remark, and now has one. |
+| Three open bugs that left the README with their expected failures | None is wholly gone, so they are now among its limits. An override with `without_members` still loses what only a stopped follower holds, and its test now stops before it gives that flag. A skipped set's connector and a stale forward still do harm under the older rules, where a stale forward now holds up deposits even while payouts go on. An address whose watch is not sealed now has no copy at all. |
+
+`PowerCuts` in `test_judge.py` has a test for each of the first two rows. Both fail with the judges as they were. The changed act has not been played, and the checker's change has no test of its own.
+
+### Weaker, and left so
+
+| Change | Verdict |
+|---|---|
+| The audits of a written history | They had to pass, and now only have to end. So the test accepts code 3, which accuses an honest history. It should accept only 0, 1 and 4. The demand was dropped before the audit was moved to a node that has every block, so even a pass may be possible again. |
+| The audit's test of an emergency | It gained five false sets of words. It lost the node that hides its newest blocks, which as an expected failure it had never reached. No test now gives true words beside a chain that lacks their block, and that is the one lie which a node can tell alone. |
+| `compare_feeds` | It is new, and demands payment only before its two deep reorgs. Nothing records which seeds had not recovered by the end, or why. `lose_deposits` and `reorganize_in_an_emergency` still demand payment after deep reorgs. In an amended network, its last check also excuses any credit that no feed has reached after such a reorg, whether or not that account has an older set's deposit. |
+| Four connectors in the oracle, the checker, the harness and the simulation | They allow four under any rules, although older rules give a set one and must sweep its spares. So they would miss up to 990 sat at each old address of such a network. |
+| `stale_forwards` | All but one of its tests now run under version 3 only. There they are stricter, since a deposit must arrive in three blocks in place of four, and a raise comes sooner. The tiny payments fell from 1,600 to 1,420 sat with the smaller memo. The three tests of spares moved to `connectors.rs`. Empty blocks may now raise a forward up to its limits, where they could add only a quarter, and that is the new rule. |
+| The list of deposits under reorgs | It allows repeats and stops after three reorgs, since a list now starts over. It still demands that nothing is left out, and a second test fixes the exact order after a restart. Promise 73 and the changelog say so. |
+| `cold_devices_wait` in the checker | It judges a power cut only if over a third of the weight rebooted too. That is the new rule, but no file in `scenarios` does so, and only the two cluster tests of operators can exercise it. It does not judge a cut while members are merely away or on release 0.3.0. The oracle has never had this check. |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| The simulation's operators | Stricter, since none acts while the members should bring the devices back. They may override a cold device with a floor, which is a state that did not exist. They add `without_members` whenever no vouch has come, as an impatient operator would. |
+| `run_without_vouching` | Each test that uses it keeps its assertions for the case in which members cannot help, and `power_cuts.rs` has the other case. The story of forgotten first precommits now plays both. |
+| The judges of feeds and sightings | The feed's judge is stricter: it remembers all that any node has said, and holds it against the sealed credits. The sightings' judge excuses a node that lacks old blocks, and one that has joined while it says that it cannot tell. A joined node that denies a payment after its backfill still fails. The feed's last check uses `first_height` only to choose whose blocks to read. |
+| `stuck` in the oracle's books | The sum must still be exact, and the new term is bounded by the advances whose deposits await a sweep. |
+| Promise 187 and its successor, 334 | The successor keeps the rule on requests and adds answers. Its test also demands that no balance is shown. The test of every route's readiness now asks for blocks above the seal, since sealed ones may be shown. |
+| The other expected failures that were removed | Those of the power cut, of the stuck quorum, of low estimates, of a stale forward with no payouts and of a quorum lost in a seal now pass with their old stories. The last asks only for what is final. |
+| Tests of keepers, guesses, the wait for peers, the repair of release 0.2.0's watches, and the floor in `seal` | They went with their code. The changelog has a step for each loss, and `floors.rs` tests the floor where it now lives. |
+| Tests that moved to `Network::released` | They keep their assertions for the sets that still have sightings, and `saved_deposits.rs` covers the others. |
