@@ -28,6 +28,10 @@ A warm device now takes no floor on the fork of one that its operator has droppe
 
 **A cold device with a floor was told to use `force`,** although confirming its disk finishes the seal and risks nothing. The author found and mended that at the same time.
 
+## What held in the simulation
+
+The seeds that cut the devices' power have no deadline in reach, replace no device, and have quick keys. We played 100 with each of those three changed, and 150 as they are. All kept every promise, after the repairs above.
+
 ## What held, by reading
 
 - Each row of "What each condition is for" has its line in the code. A vote for an earlier floor is safe, since the present floor must extend it.
