@@ -3,7 +3,7 @@
 use primitives::Key;
 use serde::{Deserialize, Serialize};
 
-/// The body of `POST /test/fault`, which needs the node's cookie. A node forgets its faults when it restarts.
+/// The body of `POST /test/fault`, which needs the node's cookie. A node forgets its faults when its process ends.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "do", rename_all = "snake_case")]
 pub enum Fault {

@@ -215,7 +215,7 @@ impl Joiner {
         }
     }
 
-    /// Ends a round. The next begins at once if some peer has not had one.
+    /// Ends a round. The next begins at once if some peer has not had one. Otherwise the replay waits no longer.
     fn fail(&mut self, reason: &str, sources: &mut Sources, now: Millis) {
         sources.forget_questions();
         let has_asked_a_peer = std::mem::take(&mut self.has_asked_a_peer);
@@ -227,6 +227,7 @@ impl Joiner {
         }
         info!(reason, "no snapshot can be used yet; will look again");
         self.tried.clear();
+        self.holds_until = Some(now);
         self.failures += 1;
         self.search.widen();
         self.stage = Stage::Resting(now + timeouts::rest(self.failures));

@@ -9,6 +9,8 @@ mod deriver;
 mod driver;
 mod error;
 mod hardware;
+#[cfg(feature = "faults")]
+mod injected;
 mod joining;
 mod record;
 mod run;

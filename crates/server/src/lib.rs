@@ -51,6 +51,8 @@ use self::app::{App, Port, Shared};
 pub use self::bulletin::{Bulletin, with_signer};
 pub use self::cookie::Cookie;
 pub use self::elections::void_election_warning;
+#[cfg(feature = "faults")]
+pub use self::handle::Injected;
 pub use self::handle::{BlockMetrics, Clock, Handle, SeparateSigner, Stopped};
 pub use self::index::Index;
 use self::limits::ClientRateLimits;

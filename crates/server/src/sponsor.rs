@@ -112,7 +112,7 @@ impl Sponsor {
         let (chain, key) = (replica.chain(), self.secret.key());
         let (fee, day) = (chain.watch_price(watch.epoch, 1)?, chain.tip_header().slot.0 / DAY_SLOTS);
         let known = self.spending.take().filter(|it| it.day >= day);
-        let spending = known.unwrap_or_else(|| Spending::so_far(day, key, chain));
+        let spending = known.map_or_else(|| Spending::so_far(day, key, chain), Ok)?;
         let Spending { total, offers, .. } = self.spending.insert(spending);
         *offers = offers.split_off(&chain.account(key).nonce);
 
@@ -132,14 +132,18 @@ impl Sponsor {
 impl Spending {
     /// What the account's watches have cost on `day`, and those that still wait, which an earlier day may have signed. Neither a
     /// restart nor a new disk renews the budget.
-    fn so_far(day: u64, account: Key, chain: &Chain) -> Self {
+    fn so_far(day: u64, account: Key, chain: &Chain) -> Result<Self, Unsponsored> {
+        let lacked = chain.newest_missing_block();
+        if lacked.is_some_and(|it| chain.header(it).is_none_or(|it| it.slot.0 / DAY_SLOTS >= day)) {
+            return Err(Unsponsored::LacksBlocks);
+        }
         let fee = |it: &Request| if let Action::Watch { fee, .. } = it.action { Some(fee) } else { None };
         let blocks = (1..=chain.tip().height.0).rev().map_while(|height| chain.block_at(Height(height)));
         let requests =
             blocks.take_while(|it| it.header.slot.0 / DAY_SLOTS >= day).flat_map(|it| it.body.requests);
         let recorded = requests.filter(|it| it.account == account).filter_map(|it| fee(&it));
         let offers = BTreeMap::from_iter(chain.pending_of(account).filter_map(|it| it.nonce().zip(fee(it))));
-        Self { day, total: recorded.chain(offers.values().copied()).sum(), offers }
+        Ok(Self { day, total: recorded.chain(offers.values().copied()).sum(), offers })
     }
 }
 
@@ -153,6 +157,8 @@ fn lacks(replica: &Replica, watch: &Watch) -> bool {
 enum Unsponsored {
     #[error("today's budget, `api.sponsor_sats_per_day`, does not cover it")]
     OverBudget,
+    #[error("this node has yet to fetch the blocks that show what it has spent today")]
+    LacksBlocks,
     #[error(transparent)]
     Refused(#[from] chain::RequestError),
 }
@@ -175,6 +181,19 @@ mod tests {
         net.grow(&mut chain, [0]);
         buy(&mut chain, 1, Sats(2_000));
 
-        assert_eq!([0, 1].map(|day| Spending::so_far(day, key, &chain).total), [Sats(3_000), Sats(2_000)]);
+        assert_eq!(
+            [0, 1].map(|day| Spending::so_far(day, key, &chain).unwrap().total),
+            [Sats(3_000), Sats(2_000)]
+        );
+    }
+
+    #[test]
+    fn a_snapshot_from_the_middle_of_a_day_does_not_renew_its_budget() {
+        let (net, store) = (Network::default(), store::MemoryStore::shared());
+        let mut chain = net.open(store.clone());
+        net.grow(&mut chain, [0, 0]);
+        store::Table::<(), Height>::new("chain/history-after").put(&*store, &(), &Height(1));
+
+        assert_eq!([0, 1].map(|day| Spending::so_far(day, account(0).key(), &chain).is_ok()), [false, true]);
     }
 }

@@ -34,20 +34,25 @@ async fn is_not_denied(call: impl AsyncFn() -> Result<bool, ClientError>) {
     assert!(eventually("the node answers, or names its lack", outcome).await);
 }
 
-#[tokio::test]
-async fn a_wiped_signer_and_its_node_join_by_snapshot_and_deny_nothing_of_the_past() {
-    let mut network = Network::with_separate_signers_and_epochs_of(40).await;
+/// Pays a withdrawal, and goes on until that lies below a snapshot which a wiped node must use.
+async fn age(network: &mut Network) {
     // The books look a little way back from each election, and must stay clear of what will be pruned.
     network.cluster.basalt().mine(30).await.unwrap();
     network.still_pays_through(WIPED).await;
-    let (client, old) = (network.cluster.client(WIPED).unwrap().clone(), network.withdrawal());
     // A snapshot holds the withdrawals of its last two epochs, and must lie below a buried payout.
-    let paid_in = until_ready(&network, |_| true).await.office;
-    until_ready(&network, |it| it.office.0 >= paid_in.0 + 6).await;
+    let paid_in = until_ready(network, |_| true).await.office;
+    until_ready(network, |it| it.office.0 >= paid_in.0 + 6).await;
     network.cluster.basalt().mine(chain::BURIED_DEPTH).await.unwrap();
     // No replay can now finish, however short this history is.
     let first_kept = network.cluster.genesis().basalt.height.0 + 1;
     network.cluster.basalt().play(Condition::PrunedBelow(first_kept)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_wiped_signer_and_its_node_join_by_snapshot_and_deny_nothing_of_the_past() {
+    let mut network = Network::with_separate_signers_and_epochs_of(40).await;
+    age(&mut network).await;
+    let (client, old) = (network.cluster.client(WIPED).unwrap().clone(), network.withdrawal());
     network.cluster.compromise(LIAR).unwrap();
     network.cluster.faults_in_force().await;
 
@@ -79,4 +84,26 @@ async fn a_wiped_signer_and_its_node_join_by_snapshot_and_deny_nothing_of_the_pa
     let after = until_ready(&network, |it| it.office > office).await.basalt_height.unwrap();
     eventually("a payout is mined", async || client.waypoints(after.0.into()).await.ok()?.items.pop()).await;
     assert_eq!(network.cluster.crashes(), []);
+}
+
+#[tokio::test]
+async fn a_healed_partition_stays_healed_and_the_cookie_stays_good_when_a_join_starts_the_node_over() {
+    let mut network = Network::with_epochs_of(40).await;
+    age(&mut network).await;
+    let others = Vec::from_iter(network.cluster.nodes().filter(|&it| it != WIPED));
+    network.cluster.partition(vec![others, vec![WIPED]]).unwrap();
+    network.cluster.faults_in_force().await;
+    network.cluster.kill(WIPED).unwrap();
+    network.cluster.wipe(WIPED).unwrap();
+    network.cluster.restart(WIPED).unwrap();
+    let client = network.cluster.client(WIPED).unwrap().clone();
+    eventually("the node runs", async || client.status().await.ok()).await;
+    let cookie_file = network.file(WIPED, "data").join(api::COOKIE_FILE);
+    let cookie = std::fs::read(&cookie_file).unwrap();
+
+    network.cluster.heal().unwrap();
+
+    until_ready(&network, |_| true).await;
+    assert!(network.log(WIPED).contains("joined by snapshot"));
+    assert_eq!(std::fs::read(&cookie_file).unwrap(), cookie);
 }

@@ -2,6 +2,8 @@
 
 mod block_metrics;
 mod clock;
+#[cfg(feature = "faults")]
+mod injected;
 mod signer;
 
 use std::sync::Arc;
@@ -19,6 +21,8 @@ use tokio::sync::{Semaphore, SemaphorePermit, broadcast, oneshot, watch};
 
 pub use self::block_metrics::BlockMetrics;
 pub use self::clock::Clock;
+#[cfg(feature = "faults")]
+pub use self::injected::Injected;
 pub use self::signer::SeparateSigner;
 use crate::role::Roles;
 
@@ -35,6 +39,9 @@ pub struct Handle {
     pub roles: Arc<Roles>,
     /// Whether the fault controls are open and the limits lifted.
     pub testing: bool,
+    /// What those controls have been told.
+    #[cfg(feature = "faults")]
+    pub injected: Injected,
     /// The limit on the calls that wait for the replica's thread.
     pub calls: QueueLimit,
     /// The queues of the replica's thread.

@@ -11,6 +11,8 @@ use crate::error::{HttpError, Result};
 pub(super) async fn inject(State(app): State<App>, Json(fault): Json<Fault>) -> Result<()> {
     let controls =
         app.node.controls().ok_or_else(|| HttpError::new(ErrorCode::NoSuchRoute, "this is no test node"))?;
+    // It comes first, since the node may start over the moment that the fault takes effect.
+    app.node.injected.add(fault.clone());
     match fault {
         Fault::Partition { blocked } => controls.cut_off(cut(&blocked, false)?).await?,
         Fault::SilentCut { blocked } => controls.cut_off(cut(&blocked, true)?).await?,

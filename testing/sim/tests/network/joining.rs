@@ -5,8 +5,8 @@ use deposits::status::deposits::DepositState;
 use join::{Lie, Progress};
 use primitives::{BasaltHeight, Height, Millis, Sats, Seq};
 use rayon::prelude::*;
-use sim::{Cluster, HostId, Topology, Trial};
-use store::MemoryStore;
+use sim::{Cluster, HostId, Operators, Topology, Trial};
+use store::{MemoryStore, Store};
 
 use crate::{busy, busy_network, chain, forwarding_network, run_until, seconds};
 
@@ -169,6 +169,87 @@ fn a_network_without_a_snapshot_costs_a_new_node_no_wait() {
     };
 
     assert!(time_to_replay(true) <= time_to_replay(false) + Millis(500));
+}
+
+#[test]
+fn a_replay_waits_no_longer_once_every_peer_has_failed() {
+    let mut trial = old_network();
+    let (host, cluster) = (follower(&trial.cluster), &mut trial.cluster);
+    cluster.hosts().for_each(|it| cluster.lie_to_joiners(it, Some(Lie::NoChunks)));
+    cluster.hold_back_batches(Some(host));
+    wipe(cluster, host);
+    run_until(cluster, |it| progress(it, host).is_some());
+    cluster.hold_back_batches(None);
+    let began = cluster.now();
+
+    run_until(cluster, |it| it.is_ready(host));
+
+    assert!(cluster.now() < began + seconds(3));
+}
+
+#[test]
+fn a_network_goes_on_after_every_node_has_joined_by_snapshot() {
+    let mut trial = age(forwarding_network(topology()));
+    for host in trial.cluster.hosts() {
+        join(&mut trial.cluster, host);
+        run_until(&mut trial.cluster, |it| it.is_ready(host));
+        trial.work_for(seconds(2)).unwrap();
+    }
+    let committed = chain(&trial.cluster, DEVICE).commitments().count();
+
+    trial.work_for(seconds(40)).unwrap();
+
+    assert!(chain(&trial.cluster, DEVICE).commitments().count() >= committed + 2);
+    assert!(trial.cluster.hosts().all(|it| has_every_block(&trial.cluster, it)));
+    trial.finish().unwrap();
+}
+
+#[test]
+fn a_signer_whose_record_is_older_than_the_snapshot_joins() {
+    const RECORD: &str = "signer/record";
+    let mut trial = busy_network(topology());
+    let hosts = [DEVICE, trial.cluster.producers().last().unwrap()];
+    let records = hosts.map(|host| trial.cluster.backup(host).get(RECORD, &[]));
+    assert!(records[0].is_some());
+    trial.cluster.crash(DEVICE);
+    let mut trial = age(trial);
+    trial.work_for(seconds(20)).unwrap();
+
+    for (host, record) in hosts.into_iter().zip(records) {
+        let disk = MemoryStore::default();
+        disk.put(RECORD, Vec::new(), record);
+        disk.sync().unwrap();
+        trial.cluster.hold_back_batches(Some(host));
+        trial.cluster.swap_disk(host, &disk);
+        trial.cluster.start(host);
+        run_until(&mut trial.cluster, |it| it.joins(host) == 1);
+        trial.cluster.hold_back_batches(None);
+        expect_whole_history(&mut trial.cluster, host);
+    }
+
+    trial.cluster.crash(HostId(2));
+    trial.work_for(seconds(10)).unwrap();
+    trial.finish().unwrap();
+}
+
+#[test]
+fn a_reorg_that_undoes_the_anchor_and_the_snapshots_books_in_the_middle_of_a_join_is_followed() {
+    let mut trial = old_network();
+    trial.cluster.hold_back_batches(Some(DEVICE));
+    wipe(&mut trial.cluster, DEVICE);
+    run_until(&mut trial.cluster, |it| matches!(progress(it, DEVICE), Some(Progress::Fetching { .. })));
+    let Some(Progress::Fetching { snapshot, .. }) = progress(&trial.cluster, DEVICE) else { unreachable!() };
+    let books = chain(&trial.cluster, WITNESS).commitment_at(snapshot).unwrap().basalt_height;
+
+    trial.cluster.reorg_basalt(trial.cluster.ledger().height() - books.0 + 1);
+    trial.operators = Some(Operators::default());
+
+    run_until(&mut trial.cluster, |it| it.joins(DEVICE) == 1);
+    assert_eq!(chain(&trial.cluster, DEVICE).first_height(), snapshot);
+    trial.cluster.hold_back_batches(None);
+    trial.work_for(seconds(40)).unwrap();
+    expect_whole_history(&mut trial.cluster, DEVICE);
+    trial.finish().unwrap();
 }
 
 #[test]
