@@ -90,6 +90,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [members-vouch](members-vouch.md): the rule by which rebooted devices go on with no operator, and the model that refuted its first design.
 - [building-the-vouch](building-the-vouch.md): what that rule left open, what the tests found, and how soon payments resume.
 - [attack-the-vouch](attack-the-vouch.md): an independent test of that recovery, in which one device could stop a sound quorum.
+- [attack-power-cuts](attack-power-cuts.md): an independent test of it on real processes, which found a second first seal and a tip that was never dropped.
 - [catching-up](catching-up.md): when a node may vote, sign and answer.
 - [freshness-in-the-replica](freshness-in-the-replica.md): one mechanism decides when a node may answer.
 - [gossip](gossip.md): peers, gossip and direct messages.
