@@ -89,7 +89,7 @@ impl Subscriber {
         while self.unsent.is_empty() && (self.unsent_status.is_none() || self.must_read) {
             self.end_page();
             if self.must_read {
-                self.read().await;
+                self.read().await?;
             } else if let Some((account, query)) =
                 self.topics.deposits.as_ref().and_then(|it| Some((it.account, it.query()?)))
             {
@@ -140,20 +140,29 @@ impl Subscriber {
         Some(())
     }
 
-    async fn read(&mut self) {
+    async fn read(&mut self) -> Option<()> {
         let Self { app, position, topics, .. } = self;
         let page = app.look(BOTH_CHAINS, |it| queue_feed::page(&it, position, topics.account, &app.owners));
-        let Ok(Ok(page)) = page.await else {
+        let Ok(page) = page.await else {
             // A newer status says whether to read again. The last one is then dropped, since it may still say `ready`.
             tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
             if !matches!(self.statuses.has_changed(), Ok(false)) {
                 (self.must_read, self.unsent_status) = (false, None);
             }
-            return;
+            return Some(());
+        };
+        let page = match page {
+            Ok(page) => page,
+            Err(refusal) => {
+                Box::pin(self.report_refusal(refusal.0.message)).await?;
+                self.must_read = false;
+                return Some(());
+            }
         };
         self.charge_for(page.events.capacity());
         self.quota.pay_for(page.cost).await;
         (self.page_end, self.must_read, self.unsent) = (Some(page.end), page.has_more, page.events.into());
+        Some(())
     }
 
     async fn read_deposits(&mut self, account: Key, query: deposit_feed::Query) -> Option<()> {
@@ -182,7 +191,7 @@ impl Subscriber {
         if self.statuses.has_changed().ok()? { self.await_status().await } else { Some(()) }
     }
 
-    /// Tells the reader why its deposits wait. A ready node can be unsure of one account's, and that stream must not pass for complete.
+    /// Tells the reader why its events wait. A ready node can lack old blocks or be unsure of one account's deposits, and that stream must not pass for complete.
     async fn report_refusal(&mut self, reason: String) -> Option<()> {
         tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
         self.statuses.mark_changed();

@@ -1,11 +1,11 @@
 //! A wiped device with a separate signer joins by snapshot, while a compromised peer lies to it and its Basalt server is pruned.
 
-use api::{ClientError, ErrorCode, JoinStage, PageQuery, State, Status, SyncState};
+use api::{ClientError, ErrorCode, Event, JoinStage, PageQuery, State, Status, SyncState};
 use basalt::control::Condition;
 use lab::cluster::NodeId;
 use primitives::Seq;
 
-use crate::network::{Network, eventually};
+use crate::network::{Network, TIMEOUT, eventually};
 
 const WIPED: NodeId = NodeId::Device(0);
 const LIAR: NodeId = NodeId::Device(1);
@@ -72,6 +72,17 @@ async fn a_wiped_signer_and_its_node_join_by_snapshot_and_deny_nothing_of_the_pa
     is_not_denied(async || Ok(client.withdrawals(PageQuery::default()).await?.items.len() == 1)).await;
     is_not_denied(async || client.blocks(PageQuery::default()).await.map(|_| false)).await;
     is_not_denied(async || client.raw_seals(PageQuery::default()).await.map(|_| false)).await;
+    let open = async || client.events(Some("0-0-0".parse().unwrap())).await.ok();
+    let mut stream = eventually("a stream opens", open).await;
+    let names_the_lack = async {
+        while let Event::Status(status) = stream.next().await.unwrap().unwrap() {
+            if status.reason.is_some_and(|it| it.contains("old blocks")) {
+                return status.sync_state;
+            }
+        }
+        panic!("the stream has passed over the old withdrawal");
+    };
+    assert_eq!(tokio::time::timeout(TIMEOUT, names_the_lack).await, Ok(SyncState::CatchingUp));
 
     restart(&mut network, false);
     until_ready(&network, |it| it.joining.is_none()).await;
