@@ -470,7 +470,7 @@ By the code, the pause itself still ends on time, since its steady time is count
 
 The pause that was stated too late has since been mended: no chain time passes before the network starts. A unit test of the clock failed without that. The act was not played again.
 
-## From 7b7bef87 to 73d0d28a
+## From 7b7bef87 to a2fa3cde
 
 Someone who wrote none of these changes read the changes to the judges, the attacks, the simulation's own code, the list of promises and the tests in `tests` folders. No scenario lost a line.
 The reader built no Rust and played no network, so every verdict on Rust comes from reading. Of the unit tests inside `src`, and of the golden data, only the deleted names and rows were compared.
@@ -492,7 +492,7 @@ The reader built no Rust and played no network, so every verdict on Rust comes f
 
 | Change | Verdict |
 |---|---|
-| The audits of a written history | They had to pass, and now only have to end. So the test accepts code 3, which accuses an honest history. It should accept only 0, 1 and 4. The demand was dropped before the audit was moved to a node that has every block, so even a pass may be possible again. |
+| The audits of a written history | They had to pass, and then only had to end, even with code 3, which accuses an honest history. After this review the test refuses that code, but it still asks for no pass. The demand was dropped before the audit was moved to a node that has every block, so even a pass may be possible again. |
 | The audit's test of an emergency | It gained five false sets of words. It lost the node that hides its newest blocks, which as an expected failure it had never reached. No test now gives true words beside a chain that lacks their block, and that is the one lie which a node can tell alone. |
 | `compare_feeds` | It is new, and demands payment only before its two deep reorgs. Nothing records which seeds had not recovered by the end, or why. `lose_deposits` and `reorganize_in_an_emergency` still demand payment after deep reorgs. In an amended network, its last check also excuses any credit that no feed has reached after such a reorg, whether or not that account has an older set's deposit. |
 | Four connectors in the oracle, the checker, the harness and the simulation | They allow four under any rules, although older rules give a set one and must sweep its spares. So they would miss up to 990 sat at each old address of such a network. |
