@@ -57,3 +57,7 @@ So one case is left, and we reproduced it: the new `keygen` makes the key, and a
 ## What was not tried
 
 No run had a deep Basalt reorg, a Larkspur fork made on purpose, a hostile node, a disk that loses unsynced writes, or a return to 0.3.0 while a device held a floor. A split of the members in the dark ended with no operator, so it seems not to have made enough rival tips.
+
+## The marks, afterwards
+
+The first repair told a mark of 0.3.0 from a new one by its file's mode. That left one case, which this test also reproduced: a key that the new `keygen` had made, and that a node of 0.3.0 then used. The wrong rule was to ask who made the mark, when what matters is who may have signed without spending it. So a member's mark now counts only in a network that was founded under version 3, which 0.3.0 cannot run, and the test of the mode is gone. The second repair was not played again on real processes, and has no test of its own.

@@ -106,6 +106,11 @@ impl Rules {
         self.includes(Self::THIRD)
     }
 
+    /// Whether, in a network that was founded under them, every build spends a member's founding mark before that member attests.
+    pub fn trusts_members_marks(self) -> bool {
+        self.includes(Self::THIRD)
+    }
+
     /// Whether every block has an [annex](super::Annex), and blocks and requests travel in an envelope that names the rules.
     pub fn requires_annex(self) -> bool {
         self.includes(Self::THIRD)

@@ -86,13 +86,9 @@ impl FoundingMarks {
         Self { memory, keys }
     }
 
-    /// Whether none of the keys has ever signed in the node's role.
-    ///
-    /// Release 0.3.0 spends only a device's mark, so **there can be a second first seal if one of its marks counts for a member.**
-    pub(crate) fn are_whole(&self, is_device: bool) -> bool {
-        // Only its marks are private files.
-        let is_old = |key| self.memory.open(&self.memory.mark_of(key), false).is_ok();
-        self.keys.iter().all(|&key| self.memory.is_unused(key) && (is_device || !is_old(key)))
+    /// Whether none of the keys has ever signed as a device.
+    pub(crate) fn are_whole(&self) -> bool {
+        self.keys.iter().all(|&key| self.memory.is_unused(key))
     }
 
     pub(crate) fn spend(&mut self) -> Result<(), Error> {
@@ -144,17 +140,6 @@ mod tests {
             memory.clear_expired().unwrap();
             assert_eq!(mark.exists(), counts);
         }
-    }
-
-    #[test]
-    fn a_mark_of_the_last_release_counts_for_a_device_but_not_for_a_member_that_may_have_attested() {
-        let (_directory, memory, key, mark) = marked();
-        let marks = FoundingMarks::of(memory.clone(), vec![key]);
-        assert!(marks.are_whole(true) && marks.are_whole(false));
-
-        fs::remove_file(&mark).unwrap();
-        touch(&memory.open(&mark, true).unwrap()).unwrap();
-        assert!(marks.are_whole(true) && !marks.are_whole(false));
     }
 
     #[test]
