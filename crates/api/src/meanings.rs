@@ -22,6 +22,7 @@ pub fn meanings() -> Vec<(Cow<'static, str>, String)> {
         list(error),
         list::<crate::FeedEntryKind>(comment),
         list::<crate::HoldCause>(comment),
+        list::<crate::JoinStage>(comment),
         list::<crate::RequestKind>(comment),
         list::<crate::RoleKind>(comment),
         list::<crate::State>(comment),

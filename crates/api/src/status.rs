@@ -188,7 +188,7 @@ pub struct Joining {
 }
 
 /// A stage of joining by snapshot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, EnumIter, EnumMessage)]
 #[serde(rename_all = "snake_case")]
 pub enum JoinStage {
     /// It walks the baton. The counts are Basalt's heights.
