@@ -48,3 +48,9 @@ The seeds that cut the devices' power have no deadline in reach, replace no devi
 - **A member's anchor is good for an hour.** If its key moves to another machine and back within that time, the old tips count. It then lacks what it attested elsewhere, and is a liar like a key that runs twice.
 - **Members sign each vouch with their own key, on the replica's thread.** That is cheap in software. If members' keys move into hardware, 15 devices that ask every 100 ms will need pacing.
 - **Members do not look for copies of a device's key.** A copy whose original has stalled can vote until five devices have told it, which takes one question. Witnesses used to keep it out from the start.
+
+## A hang that these fixes brought
+
+The whole suite then failed `a_lock_without_its_attestations_does_not_bind_a_device_that_restarts`. One honest device had taken a floor while another was away. When that one returned, a liar that said it could vote made up the count, so nobody else took a floor. The first could not go back, and the rest lacked a quorum for good.
+
+A device now joins any that has a floor, once a block has waited 20 s. Joining at once would again let one liar force a recovery at every slow seal, and 20 s is well before the alarm.

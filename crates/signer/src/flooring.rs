@@ -123,6 +123,13 @@ impl Signer {
             && floors.others().chain([&own]).filter(votes).count() + unheard < quorum
     }
 
+    /// Whether a quorum could take a floor, and one of them has. Nothing that is saved rests on this.
+    pub fn has_recovery_begun(&self, chain: &Chain) -> bool {
+        let State { floors, record, .. } = &self.lock().state;
+        floors.others().len() + 1 >= chain.federation().threshold()
+            && (record.floor.is_some() || floors.others().any(|it| it.floor.is_some()))
+    }
+
     /// Whether `block` could be this device's next floor.
     pub fn may_take_floor(&self, chain: &Chain, block: BlockId) -> bool {
         let (is_able, state) = (self.recovering_key(chain).is_some(), &self.lock().state);

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::hindrance::Hindrance;
 use crate::peers::Peer;
 use crate::sync::SyncTracker;
-use crate::timeouts::{FLOOR_INTERVAL, LAGGARDS_EXPECTED_FOR, SEALS_STOPPED_AFTER};
+use crate::timeouts::{FLOOR_INTERVAL, FLOORS_JOINED_AFTER, LAGGARDS_EXPECTED_FOR, SEALS_STOPPED_AFTER};
 use crate::wire::Direct;
 
 /// A device's votes for this many of its last floors are kept, since blocks can come faster than votes.
@@ -98,9 +98,9 @@ impl Flooring {
         let stopped_for = signer.seals_stopped_for(now.steady);
         let (has_stopped, expects_laggards) =
             (stopped_for >= SEALS_STOPPED_AFTER, stopped_for < LAGGARDS_EXPECTED_FOR);
-        if has_stopped
-            && signer.is_recovery_due(&cx.chain, &at_work(cx, expects_laggards, now), expects_laggards)
-        {
+        let lacks_voters = has_stopped
+            && signer.is_recovery_due(&cx.chain, &at_work(cx, expects_laggards, now), expects_laggards);
+        if lacks_voters || (stopped_for >= FLOORS_JOINED_AFTER && signer.has_recovery_begun(&cx.chain)) {
             self.raise_floor(cx, voter, now);
         }
         let is_due = now.steady >= self.ask_at;
