@@ -110,19 +110,16 @@ impl Deposits<'_> {
         let address = match (query.customer, &query.address) {
             (None, None) => return Ok(Payee::Account(account)),
             (Some(customer), None) => return Ok(Payee::Customer(account, customer)),
-            (None, Some(address)) => books::coins::Address::of(&api::script_of(address)?),
-            (Some(_), Some(_)) => {
-                return Err(HttpError::new(
-                    ErrorCode::Malformed,
-                    "give `customer` or `address`, but not both",
-                ));
-            }
+            (_, Some(address)) => books::coins::Address::of(&api::script_of(address)?),
         };
         let watched = self.view.watched(address)?;
         if watched.account != account {
             let message =
                 format!("that is a deposit address of another account, {}", Bech32Key(watched.account));
             return Err(HttpError::new(ErrorCode::NotFound, message));
+        }
+        if query.customer.is_some_and(|it| watched.customer != Some(it)) {
+            return Err(HttpError::new(ErrorCode::NotFound, "that is no deposit address of that customer"));
         }
         Ok(Payee::Address(watched))
     }
