@@ -512,3 +512,9 @@ The reader built no Rust and played no network, so every verdict on Rust comes f
 | The other expected failures that were removed | Those of the power cut, of the stuck quorum, of low estimates, of a stale forward with no payouts and of a quorum lost in a seal now pass with their old stories. The last asks only for what is final. |
 | Tests of keepers, guesses, the wait for peers, the repair of release 0.2.0's watches, and the floor in `seal` | They went with their code. The changelog has a step for each loss, and `floors.rs` tests the floor where it now lives. |
 | Tests that moved to `Network::released` | They keep their assertions for the sets that still have sightings, and `saved_deposits.rs` covers the others. |
+
+## After that review
+
+Both expected failures that had left while their bugs remained are back: the override without the members, and the skipped set's connector. Three of the review's points stay open. The audit's emergency test has no node that hides blocks, `compare_feeds` demands no payment after its deep reorgs, and the judges allow four connectors under old rules.
+
+`nodes_that_also_have_that_devices_hot_keys_get_no_theft_signed` ran for a fixed minute, in which one theft no longer got a turn once two more had been added. It now runs until each has been refused on its merits, and demands the same as before. Nobody else has reviewed that change.

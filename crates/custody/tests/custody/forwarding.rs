@@ -681,3 +681,12 @@ fn a_skipped_sets_connector_is_not_taken_for_a_fee_output() {
     assert!(bench.connector(1).is_some());
     assert!(bench.witness().reserve().fee_limit_left(&bench.chain).unwrap().1 >= before);
 }
+
+#[test]
+#[should_panic(expected = "the device signs it")]
+fn a_connector_retires_no_set_whose_deposit_has_yet_to_be_announced() {
+    let mut bench = one_connector_from_retiring_the_first_set();
+    bench.send(&[bench.vault(0).deposit_address(account(1).key(), LIMIT).output(Sats(400_000))]);
+    mine(&mut bench, 1);
+    assert!(verdict_on_that_connector(&mut bench, 0).is_err(), "the device signs it");
+}

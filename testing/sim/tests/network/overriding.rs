@@ -338,6 +338,16 @@ fn devices_seal_no_rival_of_a_named_block() {
 
 #[test]
 fn an_override_loses_no_withdrawal_although_all_machines_but_a_stopped_followers_are_restored() {
+    override_after_a_general_restore(Order::naming);
+}
+
+#[test]
+#[should_panic(expected = "they seal a history without it")]
+fn an_override_without_the_members_loses_no_withdrawal_after_such_a_restore() {
+    override_after_a_general_restore(without_members);
+}
+
+fn override_after_a_general_restore(order: impl Fn(BlockId) -> Order) {
     let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
     let holder = cluster.followers().next().unwrap();
@@ -356,12 +366,12 @@ fn an_override_loses_no_withdrawal_although_all_machines_but_a_stopped_followers
     backups.iter().for_each(|(host, _)| cluster.start(*host));
     cluster.run_for(seconds(3));
     let (number, block) = (newest_of_the_running(cluster), chain(cluster, HostId(0)).sealed());
-    hosts(0..5).into_iter().for_each(|host| give(cluster, host, Order::naming(block)).unwrap());
+    hosts(0..5).into_iter().for_each(|host| give(cluster, host, order(block)).unwrap());
     cluster.run_for(seconds(30));
 
-    assert!(cluster.replica(HostId(0)).unwrap().signers().does_override_await_members());
     assert!(
         newest_of_the_running(cluster) == number || is_saved_at(cluster, HostId(0), id),
         "they seal a history without it"
     );
+    assert!(cluster.replica(HostId(0)).unwrap().signers().does_override_await_members());
 }

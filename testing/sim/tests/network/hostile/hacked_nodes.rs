@@ -35,11 +35,22 @@ fn nodes_that_send_their_signers_every_attack_in_an_honest_devices_name_get_noth
 #[test]
 fn nodes_that_also_have_that_devices_hot_keys_get_no_theft_signed() {
     let mut trial = attack_in_an_honest_devices_name(true);
+    let is_on_merits = |(why, _): &(Refusal, u64)| !matches!(why, Refusal::NotACoordinator | Refusal::Busy);
+    // Some thefts need a deposit of the right kind to be waiting when their turn comes.
+    let limit = trial.cluster.now() + seconds(300);
+    while trial.cluster.now() < limit {
+        let scores = trial.cluster.replica(THIEF).unwrap().attack_scores().unwrap();
+        if Attack::DEPOSIT_THEFTS
+            .iter()
+            .all(|it| scores.get(it).is_some_and(|it| it.refusals.iter().any(is_on_merits)))
+        {
+            break;
+        }
+        trial.work_for(seconds(30)).unwrap();
+    }
     let scores = trial.cluster.replica(THIEF).unwrap().attack_scores().unwrap().clone();
     for attack in Attack::THEFTS.iter().chain(&Attack::DEPOSIT_THEFTS) {
         let score = scores.get(attack).unwrap_or_else(|| panic!("{attack:?} was never tried"));
-        let is_on_merits =
-            |(why, _): &(Refusal, u64)| !matches!(why, Refusal::NotACoordinator | Refusal::Busy);
         assert!(score.succeeded == 0 && score.refusals.iter().any(is_on_merits), "{attack:?}: {score:?}");
     }
     // The signers do sign for the impostor whatever they would for the device.
