@@ -3,7 +3,7 @@
 //! A node passes an announcement on only once its own Basalt node has confirmed it, and at most once in each Basalt block. The node
 //! that found the deposit repeats it after every block until it is forwarded, so an announcement can be lost without harm.
 //!
-//! Every node finds the payments to a sealed watch's addresses for itself. In a burst only [a few](COMMON_ANNOUNCED) of those are
+//! Every node finds the payments to a sealed watch's addresses for itself. In a burst only a few of those are
 //! announced, or every node would look up and pass on thousands after each block.
 
 use std::cmp::Reverse;
