@@ -14,13 +14,13 @@ use store::{SharedStore, Store, Table, TableKey};
 use vault::{AddressTerms, Vault};
 
 /// The watches whose addresses have yet to be derived from a final election.
-const WATCHES: Table<WatchKey, Watch> = Table::new("audit/watches");
+const WATCHES: Table<WatchKey, Watch> = Table::state("audit/watches");
 /// By output key: the account, the fee limit and the customer.
-const TERMS: Table<[u8; 32], (Key, Sats, Option<u32>)> = Table::new("audit/addresses");
+const TERMS: Table<[u8; 32], (Key, Sats, Option<u32>)> = Table::state("audit/addresses");
 /// The starts of those keys, from which the filter is quickly built. Each page is under the number of those before it.
-const PREFIXES: Table<u64, (u64, Vec<u64>)> = Table::new("audit/address-prefixes");
+const PREFIXES: Table<u64, (u64, Vec<u64>)> = Table::state("audit/address-prefixes");
 /// Basalt's blocks below this height have been searched for every address that is here.
-pub(crate) const SEARCHED: Table<(), BasaltHeight> = Table::new("audit/searched");
+pub(crate) const SEARCHED: Table<(), BasaltHeight> = Table::state("audit/searched");
 
 /// So many addresses are derived at once, and make a page.
 const BATCH: usize = 8_192;

@@ -17,7 +17,7 @@ use crate::addresses::{Addresses, SEARCHED};
 use crate::{Finding, VaultHistory};
 
 /// Those that were unspent when the search last [kept](DepositPayments::keep) its place. A search that goes back finds some of them again.
-const UNSPENT: Paged<Vec<Deposit>> = Paged::new("audit/unspent");
+const UNSPENT: Paged<Vec<Deposit>> = Paged::state("audit/unspent");
 
 /// The search keeps its place after this many blocks, so that an audit which is interrupted loses little.
 const KEEP_EVERY_BLOCKS: u32 = 1_008;

@@ -17,7 +17,7 @@ use crate::vault_history::{Payout, Summary};
 use crate::{DepositPayments, Finding, VaultHistory, vaults};
 
 /// It counts only payouts that are buried and rely on final blocks, so that no later audit needs to look at them.
-const CHECKED: Table<(), Checked> = Table::new("audit/checked");
+const CHECKED: Table<(), Checked> = Table::state("audit/checked");
 
 /// Larkspur, as far as it was [replayed](crate::Replay).
 pub struct Replayed {

@@ -5,7 +5,7 @@ use store::{Store, Table};
 use vault::{SignerSet, Vault};
 
 /// By epoch, and pruned.
-const VAULTS: Table<u64, Vec<u8>> = Table::new("audit/vaults");
+const VAULTS: Table<u64, Vec<u8>> = Table::state("audit/vaults");
 
 /// So many are derived between two reports of progress.
 const AT_ONCE: usize = 16;

@@ -12,7 +12,7 @@ use super::coins::Address;
 use crate::basalt::BasaltBlock;
 
 /// By height. Entries above the books' height are left over from a reorg or a restart, and are never read.
-const FILTERS: Table<u64, Filter> = Table::new("filters");
+const FILTERS: Table<u64, Filter> = Table::state("filters");
 
 /// No input or Taproot output is smaller than 41 vB, so a filter takes under 100 kB.
 #[derive(BorshSerialize, BorshDeserialize)]

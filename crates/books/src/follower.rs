@@ -41,14 +41,14 @@ use crate::checked::CheckedBlock;
 use crate::timeouts;
 
 /// By number. Entries past the books' count are left over from a reorg and are never read.
-const CREDITS: Table<u64, Credit> = Table::new("credits");
+const CREDITS: Table<u64, Credit> = Table::history("credits");
 /// By first withdrawal.
-const PAYOUTS: Table<u64, PayoutRecord> = Table::new("payouts");
+const PAYOUTS: Table<u64, PayoutRecord> = Table::state("payouts");
 
 /// The price, the count of payments and the baton's holder after each block. Entries above the books' height are never read.
-pub(super) const PRICES: Table<u64, ((FeeRate, Seq), Epoch)> = Table::new("prices");
+pub(super) const PRICES: Table<u64, ((FeeRate, Seq), Epoch)> = Table::state("prices");
 /// The newest checked block of the last branch that was found to have more work than the books'.
-const WINNER: Table<(), Option<Winner>> = Table::new("reorg_winner");
+const WINNER: Table<(), Option<Winner>> = Table::state("reorg_winner");
 
 /// Bounds the work of a node whose Larkspur is far behind its Basalt. Leaving credits out can only overstate the loss.
 const MAX_CREDITS_ON_THE_WAY: usize = 10_000;

@@ -7,8 +7,8 @@ use primitives::BasaltHeight;
 use store::{Store, Table};
 
 /// The first height has a row of its own, which is all that release 0.3.0 stored.
-const SECOND: Table<(), BasaltHeight> = Table::new("books/second-rules");
-const LATER: Table<(), Vec<BasaltHeight>> = Table::new("books/later-rules");
+const SECOND: Table<(), BasaltHeight> = Table::state("books/second-rules");
+const LATER: Table<(), Vec<BasaltHeight>> = Table::state("books/later-rules");
 
 /// For each version after the first, the block after which it holds. A posting also brings the versions that it skips.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

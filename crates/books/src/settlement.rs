@@ -14,9 +14,9 @@ use super::commitment::Commitment;
 use crate::basalt::BasaltTx;
 
 /// By the block that each relies on.
-const SETTLEMENTS: Table<BlockId, Settlement> = Table::new("settlements");
+const SETTLEMENTS: Table<BlockId, Settlement> = Table::state("settlements");
 /// By the height of the block that holds them, until that is buried.
-const UNBURIED: Table<u64, Vec<Settlement>> = Table::new("settlements/unburied");
+const UNBURIED: Table<u64, Vec<Settlement>> = Table::state("settlements/unburied");
 
 /// No standard transaction has more inputs by the script, or larger outputs, or a larger witness for one input.
 const MAX_INPUTS: usize = 1_024;

@@ -12,11 +12,11 @@ use super::coinbases::Coinbases;
 use super::ledger::{Books, Redo};
 use super::postings::Postings;
 
-const SNAPSHOT: Paged<Books> = Paged::new("books");
+const SNAPSHOT: Paged<Books> = Paged::state("books");
 /// By height. It has every block from the snapshot's next to the books' newest, and no other.
-const LATER: Table<u64, Redo> = Table::new("books/later");
+const LATER: Table<u64, Redo> = Table::state("books/later");
 /// The rows above have no place for these in the released formats. They count only with the books of the block whose hash they come with.
-const COINBASES: Table<(), ([u8; 32], Coinbases)> = Table::new("books/coinbases");
+const COINBASES: Table<(), ([u8; 32], Coinbases)> = Table::state("books/coinbases");
 
 /// A block that changes no coin takes about as much room as this many changes.
 const EMPTY_BLOCK: usize = 16;

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Seq, codec};
 use store::{Store, Table};
 
-const UNDONE: Table<u64, UndonePayouts> = Table::new("undone_payouts");
+const UNDONE: Table<u64, UndonePayouts> = Table::state("undone_payouts");
 
 /// How many blocks' payouts are kept, which is a day's worth.
 const KEPT: u64 = 144;

@@ -10,7 +10,7 @@ use snapshot::{Commitment, Manifest, SnapshotError};
 use store::{SharedStore, Store, Table};
 
 /// By the height of their blocks. Their manifests and chunks are on the shelf, unless the disk was full.
-const KEPT: Table<Height, Commitment> = Table::new("snapshots/kept");
+const KEPT: Table<Height, Commitment> = Table::state("snapshots/kept");
 
 /// With ten million accounts, each takes half a gigabyte.
 const MOST_KEPT: usize = 6;

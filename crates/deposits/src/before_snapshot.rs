@@ -14,9 +14,9 @@ use vault::RECLAIM_AFTER_BLOCKS;
 use crate::records::{HASHES, OutputKey, Payment, Source, output_key};
 use crate::tracker::Tracker;
 
-const SEARCH: Table<(), Search> = Table::new("deposits/before-snapshot");
+const SEARCH: Table<(), Search> = Table::state("deposits/before-snapshot");
 /// What the forwards that have been read spend, until the search meets those payments.
-const FORWARDED: Table<OutputKey, ()> = Table::new("deposits/forwarded-before-snapshot");
+const FORWARDED: Table<OutputKey, ()> = Table::state("deposits/forwarded-before-snapshot");
 
 /// After so many failures in a row it waits for the next start, since the server may have pruned those blocks.
 const MAX_FAILURES: u32 = 20;

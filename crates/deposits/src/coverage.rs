@@ -6,7 +6,7 @@ use primitives::Digest;
 use store::{Store, Table};
 
 /// By series and first number. No two ranges of a series overlap or touch.
-const COVERED: Table<([u8; 32], u64), Range> = Table::new("deposits/covered");
+const COVERED: Table<([u8; 32], u64), Range> = Table::state("deposits/covered");
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Range {

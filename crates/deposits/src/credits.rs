@@ -16,14 +16,14 @@ use crate::pending;
 use crate::records::{OutputKey, Records, output_key};
 
 /// By account, block and place in it.
-const SAVED: Table<([u8; 32], (Height, u64)), Saved> = Table::new("deposits/saved");
+const SAVED: Table<([u8; 32], (Height, u64)), Saved> = Table::index("deposits/saved");
 /// Where the first credit of each payment and account is.
-const FIRST: Table<(OutputKey, [u8; 32]), (Key, Height, u32)> = Table::new("deposits/first-credits");
+const FIRST: Table<(OutputKey, [u8; 32]), (Key, Height, u32)> = Table::index("deposits/first-credits");
 /// For each account, the last block that has a [released](crate::released) credit or a sighting of it.
-const RELEASED: Table<[u8; 32], Height> = Table::new("deposits/last-released");
+const RELEASED: Table<[u8; 32], Height> = Table::index("deposits/last-released");
 /// The same without the sightings that blocks of version 3 hold.
-const ATTRIBUTABLE: Table<[u8; 32], Height> = Table::new("deposits/last-attributable");
-const SPAN: Table<(), Span> = Table::new("deposits/saved-span");
+const ATTRIBUTABLE: Table<[u8; 32], Height> = Table::index("deposits/last-attributable");
+const SPAN: Table<(), Span> = Table::state("deposits/saved-span");
 
 /// Signing waits while blocks are read. Each block counts as eight more records.
 const RECORDS_PER_STEP: usize = 2_048;

@@ -15,9 +15,9 @@ use vault::AddressTerms;
 /// The most addresses on a page. Each payment reads one page.
 pub(super) const PAGE_ADDRESSES: u32 = 64;
 
-const PAGES: Table<u64, Page> = Table::new("deposits/address-pages");
+const PAGES: Table<u64, Page> = Table::state("deposits/address-pages");
 /// Each page's number, epoch and tags, which is all that a start reads.
-const TAGS: Table<u64, (u32, Epoch, Vec<Tag>)> = Table::new("deposits/address-tags");
+const TAGS: Table<u64, (u32, Epoch, Vec<Tag>)> = Table::state("deposits/address-tags");
 
 /// The first bytes of an address.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

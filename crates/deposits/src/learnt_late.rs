@@ -15,7 +15,7 @@ use store::{SharedStore, Store, Table};
 use super::records::{self, Payment, Source, Spending};
 
 /// By number.
-const OPEN: Table<u64, Question> = Table::new("deposits/learnt-late");
+const OPEN: Table<u64, Question> = Table::state("deposits/learnt-late");
 
 const ASKED_AT_ONCE: usize = 256;
 

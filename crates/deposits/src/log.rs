@@ -19,7 +19,7 @@ use crate::tracker::Tracker;
 use crate::unsealed_blocks::UnsealedBlocks;
 
 /// The last sealed block whose watches and sightings have been taken in.
-const READ: Table<(), Height> = Table::new("deposits/log-read");
+const READ: Table<(), Height> = Table::state("deposits/log-read");
 
 /// A step ends after the block that takes it over this many watches and sightings. Each block counts as four more.
 const RECORDS_PER_STEP: usize = 2_048;

@@ -14,9 +14,9 @@ use super::index::Tag;
 use super::watches::SealedWatches;
 
 /// By height. A block without Taproot outputs has no row.
-const PAID: Table<u64, Paid> = Table::new("deposits/paid-tags");
+const PAID: Table<u64, Paid> = Table::state("deposits/paid-tags");
 /// The pages below this number have been matched against every block.
-const MATCHED: Table<(), u32> = Table::new("deposits/matched-pages");
+const MATCHED: Table<(), u32> = Table::state("deposits/matched-pages");
 
 /// A step ends after the block that takes it over this many tags, which take a few milliseconds.
 const TAGS_PER_STEP: usize = 20_000;

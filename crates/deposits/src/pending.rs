@@ -6,7 +6,7 @@ use primitives::Key;
 use store::{Store, Table, TableKey};
 
 /// A deposit that is reclaimed or stolen keeps its row, since a reorg can undo that.
-const UNCREDITED: Table<Part, ()> = Table::new("deposits/uncredited");
+const UNCREDITED: Table<Part, ()> = Table::state("deposits/uncredited");
 
 pub(crate) type Output = ([u8; 32], [u8; 4]);
 /// An account's part of an output.

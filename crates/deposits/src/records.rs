@@ -23,21 +23,21 @@ use crate::released::arrivals as released;
 use crate::{credits, pending};
 
 /// The hash of each block. It is read for every payment, so it is kept apart from the list below, which grows with the block's payments.
-pub(crate) const HASHES: Table<u64, [u8; 32]> = Table::new("deposits/hashes");
+pub(crate) const HASHES: Table<u64, [u8; 32]> = Table::state("deposits/hashes");
 /// The transactions whose deposits each block changed.
-const CHANGED: Table<u64, Vec<[u8; 32]>> = Table::new("deposits/changed");
-pub const PAYMENTS: Table<OutputKey, Payment> = Table::new("deposits/payments");
+const CHANGED: Table<u64, Vec<[u8; 32]>> = Table::index("deposits/changed");
+pub const PAYMENTS: Table<OutputKey, Payment> = Table::history("deposits/payments");
 /// By output, account and the transaction that brought it to the vault. After a reorg, another forward may have done that again.
-pub(crate) const ARRIVALS: Table<ArrivalKey, Arrival> = Table::new("deposits/arrivals");
+pub(crate) const ARRIVALS: Table<ArrivalKey, Arrival> = Table::history("deposits/arrivals");
 /// The number of the credit of each [origin](Credit::origin) and account.
-const CREDIT_NUMBERS: Table<PartKey, u64> = Table::new("deposits/credit-numbers");
+const CREDIT_NUMBERS: Table<PartKey, u64> = Table::index("deposits/credit-numbers");
 /// The theft of an account's part of a vault output that waited for its sweep, by that and the block.
-const LOST: Table<(PartKey, [u8; 32]), Spending> = Table::new("deposits/lost");
+const LOST: Table<(PartKey, [u8; 32]), Spending> = Table::index("deposits/lost");
 /// The outputs that have paid each account, at the [`position`] of each block that changed them. A read returns only the value, so it repeats the key.
 /// Each customer has such a [list](List) too.
-const BY_ACCOUNT: Table<AccountKey, AccountKey> = Table::new("deposits/by-account");
+const BY_ACCOUNT: Table<AccountKey, AccountKey> = Table::index("deposits/by-account");
 /// The greatest height that a build which keeps those customers' lists has read.
-pub(crate) const CUSTOMERS_LISTED: Table<(), BasaltHeight> = Table::new("deposits/customers-listed");
+pub(crate) const CUSTOMERS_LISTED: Table<(), BasaltHeight> = Table::state("deposits/customers-listed");
 
 pub(crate) type OutputKey = ([u8; 32], u64);
 /// An account's part of a vault output.

@@ -8,7 +8,7 @@ use store::{SharedStore, Table};
 use vault::{DepositAddresses, Vault};
 
 /// The internal key and the Merkle root of each epoch's vault.
-const TREES: Table<u64, (Key, [u8; 32])> = Table::new("deposits/trees");
+const TREES: Table<u64, (Key, [u8; 32])> = Table::state("deposits/trees");
 
 pub struct Sets {
     store: SharedStore,

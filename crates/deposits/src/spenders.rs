@@ -19,12 +19,12 @@ use super::records::{OutputKey, Records, Source, Spending, output_key};
 use crate::released::reclaims;
 
 /// The blocks whose witnesses have yet to be read, by height.
-const UNREAD: Table<u64, Source> = Table::new("deposits/unread-spends");
-const RECLAIMS: Table<OutputKey, Reclaim> = Table::new("deposits/reclaims");
+const UNREAD: Table<u64, Source> = Table::state("deposits/unread-spends");
+const RECLAIMS: Table<OutputKey, Reclaim> = Table::index("deposits/reclaims");
 /// What each reclaimed payment had paid. A reclaim that an earlier release stored has no row.
-const AMOUNTS: Table<OutputKey, Sats> = Table::new("deposits/reclaimed-amounts");
+const AMOUNTS: Table<OutputKey, Sats> = Table::index("deposits/reclaimed-amounts");
 /// The spends that were found after their blocks, by a search or from a sighting.
-const SIGHTED: Table<OutputKey, Spending> = Table::new("deposits/sighted-spends");
+const SIGHTED: Table<OutputKey, Spending> = Table::state("deposits/sighted-spends");
 
 /// More than the outputs of a standard transaction.
 const MOST_ROWS: usize = 4_096;

@@ -17,7 +17,7 @@ use super::records::{self, OutputKey, Payment, Records, output_key};
 /// Between reviews there can be twice as many, so that they need not be sorted for each one that is added.
 const MAX_LOADED: usize = 4 * MAX_POOLED;
 
-const OPEN: Table<OutputKey, Announcement> = Table::new("deposits/open");
+const OPEN: Table<OutputKey, Announcement> = Table::state("deposits/open");
 
 pub(super) struct Waiting {
     store: SharedStore,

@@ -19,8 +19,8 @@ const JOB_WATCHES: usize = 512;
 const KEPT_EXPIRED: usize = 1 << 22;
 
 /// What has yet to be derived, by epoch and then in the order of the chain. A read returns only the value, so it repeats its place.
-const PENDING: Table<(Epoch, u64), (u64, Watch)> = Table::new("deposits/pending-watches");
-const PROGRESS: Table<(), Progress> = Table::new("deposits/watch-progress");
+const PENDING: Table<(Epoch, u64), (u64, Watch)> = Table::state("deposits/pending-watches");
+const PROGRESS: Table<(), Progress> = Table::state("deposits/watch-progress");
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Progress {
     /// How many watches were ever taken.

@@ -18,10 +18,10 @@ use super::watches::SealedWatches;
 /// How many addresses of its own a node keeps. They take about 100 MB of disk.
 const MAX_OWN: u64 = 500_000;
 
-pub const OWN: Table<[u8; 32], Watched> = Table::new("deposits/watched");
+pub const OWN: Table<[u8; 32], Watched> = Table::state("deposits/watched");
 /// The same in the order in which they are offered: the newest epoch first, and then by place.
-const QUEUE: Table<(Epoch, u64), Queued> = Table::new("deposits/unsealed-watches");
-const COUNTS: Table<(), Counts> = Table::new("deposits/unsealed-watch-counts");
+const QUEUE: Table<(Epoch, u64), Queued> = Table::state("deposits/unsealed-watches");
+const COUNTS: Table<(), Counts> = Table::state("deposits/unsealed-watch-counts");
 
 /// The places from here on hold what release 0.1.0 watched. Most of that may be a stranger's, so it takes no client's room or turn.
 const INHERITED: u64 = 1 << 63;

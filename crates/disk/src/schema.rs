@@ -7,7 +7,7 @@ use upgrade::{OLDEST_STORE_VERSION, STORE_VERSION};
 
 use super::released::ReleasedStore;
 
-const SCHEMA: Table<(), (GenesisHash, u32)> = Table::new("node/genesis");
+const SCHEMA: Table<(), (GenesisHash, u32)> = Table::state("node/genesis");
 
 /// The store's network and version, unless it is new. The oldest version's row holds the hash alone.
 pub(super) fn read(store: &dyn Store) -> Result<Option<(GenesisHash, u32)>, StoreError> {

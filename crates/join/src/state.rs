@@ -9,10 +9,10 @@ use store::{SharedStore, Store, Table};
 use crate::joiner::Target;
 
 /// Marks a store that was empty when a join began, and whose node has never caught up. It holds nothing that peers lack.
-const REPLACEABLE: Table<(), ()> = Table::new("join/replaceable");
+const REPLACEABLE: Table<(), ()> = Table::state("join/replaceable");
 
 /// The snapshot whose load has begun in this store. No other may be loaded over its rows.
-const LOADING: Table<(), Target> = Table::new("join/loading");
+const LOADING: Table<(), Target> = Table::state("join/loading");
 
 pub(crate) fn is_marked(store: &dyn Store) -> bool {
     REPLACEABLE.get(store, &()).is_some()

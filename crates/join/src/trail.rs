@@ -16,7 +16,7 @@ use store::{SharedStore, Store, Table};
 use crate::headers::Headers;
 
 /// By Basalt height.
-const ROWS: Table<u64, Row> = Table::new("join/walk");
+const ROWS: Table<u64, Row> = Table::state("join/walk");
 
 /// A page of steps takes no further block once it is this long.
 pub(crate) const PAGE_BYTES: usize = 500_000;

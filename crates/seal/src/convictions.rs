@@ -7,7 +7,7 @@ use store::{SharedStore, Table};
 
 use crate::Vote;
 
-const PROOFS: Table<[u8; 32], (Key, [Vote; 2])> = Table::new("seal/conflicting-votes");
+const PROOFS: Table<[u8; 32], (Key, [Vote; 2])> = Table::state("seal/conflicting-votes");
 
 /// One proof for each device.
 pub struct Convictions {

@@ -9,8 +9,8 @@ use primitives::{Key, Sats};
 use store::{Store, Table};
 
 /// The accounts that exist.
-const BALANCES: Table<[u8; 32], Sats> = Table::new("index/balances");
-const ADVANCES: Table<[u8; 32], Sats> = Table::new("index/advances");
+const BALANCES: Table<[u8; 32], Sats> = Table::index("index/balances");
+const ADVANCES: Table<[u8; 32], Sats> = Table::index("index/advances");
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Charge {

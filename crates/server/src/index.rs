@@ -24,19 +24,19 @@ const _: () = assert!(MAX_BLOCK_CREDITS + MAX_BLOCK_REQUESTS <= POSITIONS_PER_BL
 const STEP: usize = 500;
 
 /// The last block that is indexed, under the key [`LAYOUT`].
-const HEIGHT: Table<u64, Height> = Table::new("index/height");
+const HEIGHT: Table<u64, Height> = Table::index("index/height");
 /// An index from before there were charges has its height under another key, so its blocks are all read again.
 const LAYOUT: u64 = 2;
 /// By position.
-const CHARGES: Table<u64, Charge> = Table::new("index/charges");
+const CHARGES: Table<u64, Charge> = Table::index("index/charges");
 /// By position.
-const ITEMS: Table<u64, (Height, Item)> = Table::new("index/items");
+const ITEMS: Table<u64, (Height, Item)> = Table::index("index/items");
 /// The positions that each term finds. A read returns only the value, so it repeats the key.
-const MATCHES: Table<(Term, u64), (Term, u64)> = Table::new("index/matches");
+const MATCHES: Table<(Term, u64), (Term, u64)> = Table::index("index/matches");
 /// The first withdrawal of each payout that was ever seen mined.
-const PAYOUTS: Table<[u8; 32], Seq> = Table::new("index/payouts");
+const PAYOUTS: Table<[u8; 32], Seq> = Table::index("index/payouts");
 /// The end of the last payout that was indexed.
-const PAID: Table<(), Seq> = Table::new("index/paid");
+const PAID: Table<(), Seq> = Table::index("index/paid");
 
 pub(crate) fn first_position(height: Height) -> u64 {
     height.0.saturating_mul(POSITIONS_PER_BLOCK)

@@ -192,7 +192,7 @@ mod tests {
         let (net, store) = (Network::default(), store::MemoryStore::shared());
         let mut chain = net.open(store.clone());
         net.grow(&mut chain, [0, 0]);
-        store::Table::<(), Height>::new("chain/history-after").put(&*store, &(), &Height(1));
+        store::Table::<(), Height>::state("chain/history-after").put(&*store, &(), &Height(1));
 
         assert_eq!([0, 1].map(|day| Spending::so_far(day, account(0).key(), &chain).is_ok()), [false, true]);
     }

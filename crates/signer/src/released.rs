@@ -16,13 +16,13 @@ impl Signer {
     /// That build kept no anchor, so the device is then cold, whatever anchor it had. The rows go only once the record is on its own
     /// disk, and nothing is signed until they have gone. So after a crash at any point, this does the same again or has nothing to do.
     pub fn take_over_released(&self, store: &dyn Store, chain: &Chain) -> Result<(), StoreError> {
-        const VOTES: Table<(), SignState> = Table::new("seal/record");
+        const VOTES: Table<(), SignState> = Table::state("seal/record");
         /// The store has at some time held all that its device had signed.
-        const HAS_BEGUN: Table<(), bool> = Table::new("seal/begun");
-        const PLEDGES: Table<(), Pledges> = Table::new("pledges");
+        const HAS_BEGUN: Table<(), bool> = Table::state("seal/begun");
+        const PLEDGES: Table<(), Pledges> = Table::state("pledges");
         /// This and the next say that the device may still lack a pledge or a settlement of a disk that it lost.
-        const BLANK_PLEDGE: Table<(), Option<(Height, Epoch)>> = Table::new("blank_pledge");
-        const NEW_DISK: Table<(), bool> = Table::new("new_disk");
+        const BLANK_PLEDGE: Table<(), Option<(Height, Epoch)>> = Table::state("blank_pledge");
+        const NEW_DISK: Table<(), bool> = Table::state("new_disk");
 
         let tables = [VOTES.name(), HAS_BEGUN.name(), PLEDGES.name(), BLANK_PLEDGE.name(), NEW_DISK.name()];
         if tables.iter().all(|table| store.get(table, &[]).is_none()) {

@@ -26,7 +26,7 @@ mod tests {
     #[test]
     fn each_row_of_a_long_table_is_changed_or_removed_once_and_no_other_table_is_touched() {
         let (store, rows) = (MemoryStore::default(), 2 * PAGE as u64 + 1);
-        let [ours, other] = ["a", "b"].map(Table::<u64, u8>::new);
+        let [ours, other] = ["a", "b"].map(Table::<u64, u8>::state);
         for key in 0..rows {
             [&ours, &other].iter().for_each(|table| table.put(&store, &key, &1));
         }

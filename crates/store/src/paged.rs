@@ -28,8 +28,8 @@ struct Pages<'a> {
 }
 
 impl<V: BorshSerialize + BorshDeserialize> Paged<V> {
-    /// The name is that of a table, and part of the format on disk.
-    pub const fn new(name: &'static str) -> Self {
+    /// It is always [state](crate::Kind::State). The name is that of a table, and part of the format on disk.
+    pub const fn state(name: &'static str) -> Self {
         Self { name, value: PhantomData }
     }
 
@@ -112,7 +112,7 @@ mod tests {
     use super::*;
     use crate::MemoryStore;
 
-    const VALUE: Paged<Vec<u8>> = Paged::new("value");
+    const VALUE: Paged<Vec<u8>> = Paged::state("value");
 
     #[test]
     fn a_value_of_any_length_replaces_a_longer_one_and_leaves_nothing_behind() {

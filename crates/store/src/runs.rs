@@ -11,7 +11,7 @@ pub const RUN_ENTRIES: usize = 24_576;
 pub type RunEntry = [[u8; 16]; 2];
 
 /// How many runs there are. Since it is a row, a crash keeps or loses a run together with the rows that were written beside it.
-pub const RUN_COUNT: Table<(), u64> = Table::new("store/run-count");
+pub const RUN_COUNT: Table<(), u64> = Table::state("store/run-count");
 
 const RUNS: &str = "store/runs";
 /// Each entry's value, under its key and its place in the list.

@@ -64,16 +64,45 @@ impl TableKey for BlockId {
     }
 }
 
-/// A table's name and types. Declare each one as a constant beside the code that owns it.
+/// Why a node has a table, which decides whether it may delete old rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// The node needs it to validate or to sign, or could not get it again. It is never pruned, so its size must not follow the traffic.
+    State,
+    /// What the two chains have recorded. Only clients and peers need its old rows.
+    History,
+    /// It finds things in the history for clients, and follows from that.
+    Index,
+}
+
+/// A table's name, kind and types. Declare each one as a constant beside the code that owns it.
+///
+/// The name is part of the format on disk.
 pub struct Table<K, V> {
     name: &'static str,
+    kind: Kind,
     types: PhantomData<fn(K) -> V>,
 }
 
 impl<K: TableKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
-    /// Names a table. The name is part of the format on disk.
-    pub const fn new(name: &'static str) -> Self {
-        Self { name, types: PhantomData }
+    /// A table of [state](Kind::State).
+    pub const fn state(name: &'static str) -> Self {
+        Self { name, kind: Kind::State, types: PhantomData }
+    }
+
+    /// A table of [history](Kind::History).
+    pub const fn history(name: &'static str) -> Self {
+        Self { name, kind: Kind::History, types: PhantomData }
+    }
+
+    /// An [index](Kind::Index).
+    pub const fn index(name: &'static str) -> Self {
+        Self { name, kind: Kind::Index, types: PhantomData }
+    }
+
+    /// Which of the three it is.
+    pub const fn kind(&self) -> Kind {
+        self.kind
     }
 
     /// The name, under which the store holds the table's bytes.

@@ -10,9 +10,9 @@ use store::{Store, Table};
 
 use crate::ledger::Books;
 
-const HEADERS: Table<u64, Tip> = Table::new("books/headers");
+const HEADERS: Table<u64, Tip> = Table::state("books/headers");
 /// The work of the last branch that beat the books', least byte first. It counts from the same header as theirs.
-const WORK_TO_MATCH: Table<(), [u8; 32]> = Table::new("books/work_to_match");
+const WORK_TO_MATCH: Table<(), [u8; 32]> = Table::state("books/work_to_match");
 
 pub(super) fn get(store: &dyn Store, height: BasaltHeight, hash: BlockHash) -> Option<Tip> {
     HEADERS.get(store, &height.0.into()).filter(|tip| tip.hash() == hash)

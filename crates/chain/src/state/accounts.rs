@@ -13,7 +13,7 @@ use store::{SharedStore, Store, Table};
 use crate::types::Genesis;
 
 /// Each account that a sealed block has changed.
-pub(super) const ACCOUNTS: Table<[u8; 32], (Key, Account)> = Table::new("chain/accounts");
+pub(super) const ACCOUNTS: Table<[u8; 32], (Key, Account)> = Table::state("chain/accounts");
 
 /// The mempool looks at the senders and payees of its requests at every block. This many cover a full one, in 3.6 MiB.
 const CACHED_ACCOUNTS: usize = 57_000;

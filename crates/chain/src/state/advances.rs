@@ -12,9 +12,9 @@ use super::snapshot::Delta;
 use crate::types::{Block, Credit};
 
 /// By [origin](Credit::origin) and account. A credit that is undone again keeps its first row.
-pub(super) const UNDONE: Table<DepositKey, UndoneCredit> = Table::new("chain/undone");
+pub(super) const UNDONE: Table<DepositKey, UndoneCredit> = Table::state("chain/undone");
 /// By the digest of the credit, for the last block that recorded it. One that names its payment also has a row [for each block](key_in_block).
-pub(super) const REPAID: Table<[u8; 32], Sats> = Table::new("chain/repaid");
+pub(super) const REPAID: Table<[u8; 32], Sats> = Table::state("chain/repaid");
 
 type DepositKey = (([u8; 32], u64), [u8; 32]);
 

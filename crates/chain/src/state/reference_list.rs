@@ -19,14 +19,14 @@ pub(crate) const CANCELLED: Half = [0; 16];
 const RUN: u64 = RUN_ENTRIES as u64;
 const RUN_BYTES: usize = RUN_ENTRIES * size_of::<RunEntry>();
 
-const END: Table<(), End> = Table::new("chain/references-end");
+const END: Table<(), End> = Table::state("chain/references-end");
 /// The entries that are in no run yet, under the place of each row's first.
-const TAIL: Table<u64, Vec<RunEntry>> = Table::new("chain/references-tail");
+const TAIL: Table<u64, Vec<RunEntry>> = Table::state("chain/references-tail");
 /// The list's length at each block that closes an election.
-const LENGTHS: Table<Height, u64> = Table::new("chain/references-lengths");
+const LENGTHS: Table<Height, u64> = Table::state("chain/references-lengths");
 /// Each run's digest by its number, and its number by its digest.
-const DIGESTS: Table<u64, Digest> = Table::new("chain/references-digests");
-const NUMBERS: Table<[u8; 32], u64> = Table::new("chain/references-numbers");
+const DIGESTS: Table<u64, Digest> = Table::state("chain/references-digests");
+const NUMBERS: Table<[u8; 32], u64> = Table::state("chain/references-numbers");
 
 /// The first 16 bytes of a hash. With 8, a stranger could search for a reference of his own that burns a victim's next one.
 pub(crate) type Half = [u8; 16];

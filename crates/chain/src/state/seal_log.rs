@@ -14,10 +14,10 @@ use crate::types::{Conflict, Office, OfficeSummary, Seal, SealsHeld, Statement};
 /// The epoch in office after a seal, and its number.
 pub(crate) type SealKey = (Epoch, SealNumber);
 
-const SEALS: Table<SealKey, Seal> = Table::new("chain/seals");
-const SEAL_AT_HEIGHT: Table<Height, SealKey> = Table::new("chain/seal-at-height");
-pub(super) const OFFICES: Table<Epoch, Office> = Table::new("chain/offices");
-const CONFLICT: Table<(), Conflict> = Table::new("chain/conflict");
+const SEALS: Table<SealKey, Seal> = Table::history("chain/seals");
+const SEAL_AT_HEIGHT: Table<Height, SealKey> = Table::index("chain/seal-at-height");
+pub(super) const OFFICES: Table<Epoch, Office> = Table::state("chain/offices");
+const CONFLICT: Table<(), Conflict> = Table::state("chain/conflict");
 
 /// The part of the log that is in memory. Older seals are read from the store.
 #[derive(Clone)]

@@ -12,7 +12,7 @@ use store::Table;
 use super::Custody;
 
 /// See [`Basalt::time`].
-pub(super) const TIME: Table<(), Millis> = Table::new("books/time");
+pub(super) const TIME: Table<(), Millis> = Table::state("books/time");
 
 /// Basalt, as far as this node has read it.
 #[derive(Clone, Copy)]

@@ -16,7 +16,7 @@ use super::{Custody, recovery};
 const STUCK_AFTER_BLOCKS: u32 = 18;
 
 /// The last Basalt height at which this node was halted for an undone credit. Without it, a restart would take the halt for silent signers.
-pub(super) const RECOVERING_AT: Table<(), BasaltHeight> = Table::new("custody/recovering-at");
+pub(super) const RECOVERING_AT: Table<(), BasaltHeight> = Table::state("custody/recovering-at");
 
 /// What the reserve bears, and what the vault lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -7,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{BasaltHeight, Epoch};
 use store::{Store, Table};
 
-pub(crate) const RECYCLE: Table<(), Recycle> = Table::new("recycle");
+pub(crate) const RECYCLE: Table<(), Recycle> = Table::state("recycle");
 /// The same after each block that changed it, so that a reorg can undo that. Rows above the books' height are never read.
-const BY_HEIGHT: Table<u64, Recycle> = Table::new("recycle_by_height");
+const BY_HEIGHT: Table<u64, Recycle> = Table::index("recycle_by_height");
 
 /// The progress of a recycle, from its handover on. Only a reorg sets it back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -159,7 +159,7 @@ fn upgrade(bench: &mut Bench) {
     bench.restart_all(|old| {
         old.sync().unwrap();
         let disk = old.after_crash();
-        Table::<(), ()>::new("books/coinbases").remove(&*disk, &());
+        Table::<(), ()>::state("books/coinbases").remove(&*disk, &());
         disk
     });
     bench.run(TICK.times(4));

@@ -12,7 +12,7 @@ use store::{Store, Table};
 use crate::records::{OutputKey, output_key};
 
 /// By content, and then by block. False ones stay until a trace refutes them.
-const CLAIMS: Table<(Content, Height), Claim> = Table::new("deposits/claims");
+const CLAIMS: Table<(Content, Height), Claim> = Table::index("deposits/claims");
 
 /// An output, and a digest of what is said of it.
 type Content = (OutputKey, [u8; 32]);

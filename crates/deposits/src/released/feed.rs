@@ -16,9 +16,9 @@ use super::claims::Claim;
 use crate::credits::Credits;
 use crate::records::Records;
 
-const ROWS: Table<([u8; 32], (Height, u64)), Row> = Table::new("deposits/feed");
+const ROWS: Table<([u8; 32], (Height, u64)), Row> = Table::index("deposits/feed");
 /// The blocks up to this one have been read.
-const READ: Table<(), Height> = Table::new("deposits/feed-height");
+const READ: Table<(), Height> = Table::state("deposits/feed-height");
 
 /// Signing waits while blocks are read.
 const BLOCKS_AT_ONCE: usize = 256;

@@ -11,7 +11,7 @@ use crate::records::Records;
 use crate::spenders::{Reclaim, Spenders};
 
 /// It is there from a migration until the blocks that release 0.1.0 may have misread are among the unread ones.
-pub(crate) const MISREAD: Table<(), ()> = Table::new("deposits/misread-spends");
+pub(crate) const MISREAD: Table<(), ()> = Table::state("deposits/misread-spends");
 
 /// Release 0.1.0 knew no reclaim from a numbered address, and went on reading Basalt after the other nodes were upgraded.
 pub fn doubt_reclaims(store: &dyn Store) {

@@ -7,9 +7,9 @@ use store::{Store, Table, TableKey};
 use crate::pending::{self, Output, Part, key_of, output_at_end};
 
 /// The deposits in each output to the vault, by what the account's earlier ones bring to it. That is the order of a forward's inputs.
-const SHARES: Table<(Part, (u64, Output)), ()> = Table::new("deposits/shares");
+const SHARES: Table<(Part, (u64, Output)), ()> = Table::index("deposits/shares");
 /// The block that first credited an account for an output to the vault. After a deep reorg, another may do it again.
-const CREDITED_IN: Table<Part, Height> = Table::new("deposits/credited-in");
+const CREDITED_IN: Table<Part, Height> = Table::index("deposits/credited-in");
 
 pub struct Shares<'a>(pub(crate) &'a dyn Store);
 

@@ -7,13 +7,13 @@ use primitives::{BasaltHeight, Height};
 use store::{SharedStore, Table};
 
 /// Which sealed blocks name which Basalt height. A read returns only the value, so here and below it repeats the key.
-const NAMED: Table<(u64, Height), (BasaltHeight, Height)> = Table::new("deposits/sighted-heights");
+const NAMED: Table<(u64, Height), (BasaltHeight, Height)> = Table::state("deposits/sighted-heights");
 /// By digest, the first sealed block that holds a sighting which was true on some branch of Basalt.
-const TRUE: Table<[u8; 32], Height> = Table::new("deposits/sighted");
+const TRUE: Table<[u8; 32], Height> = Table::state("deposits/sighted");
 /// By Basalt height and digest, each with its first sealed block.
-const UNJUDGED: Table<(u64, [u8; 32]), (Sighting, Height)> = Table::new("deposits/unjudged");
+const UNJUDGED: Table<(u64, [u8; 32]), (Sighting, Height)> = Table::state("deposits/unjudged");
 /// The same by [`Subject`] and digest.
-const SUBJECTS: Table<(Subject, [u8; 32]), Subject> = Table::new("deposits/unjudged-subjects");
+const SUBJECTS: Table<(Subject, [u8; 32]), Subject> = Table::state("deposits/unjudged-subjects");
 
 /// The bytes of an account or of a txid. Only answers about those two wait for a sighting.
 pub(crate) type Subject = [u8; 32];

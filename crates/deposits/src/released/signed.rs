@@ -11,7 +11,7 @@ use store::{Store, Table};
 use policy::view::announcement::Announcement;
 
 /// By coordinator and number.
-const SIGNED: Table<([u8; 32], u64), Signed> = Table::new("deposits/signed");
+const SIGNED: Table<([u8; 32], u64), Signed> = Table::state("deposits/signed");
 
 /// Anything can be proposed for signing, so each coordinator has room for this many forwards. An honest one has a few for each set.
 const MOST_KEPT: u64 = 32;

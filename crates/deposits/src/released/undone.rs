@@ -19,7 +19,7 @@ use crate::records::{Records, Source};
 use crate::timeouts;
 
 /// By txid, without their witnesses.
-const TRANSACTIONS: Table<[u8; 32], Vec<u8>> = Table::new("deposits/undone-transactions");
+const TRANSACTIONS: Table<[u8; 32], Vec<u8>> = Table::state("deposits/undone-transactions");
 
 /// What a node knows of the deposits whose sealed credits were undone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -7,8 +7,8 @@ use chain::Sighting;
 use store::{Store, Table};
 
 /// By rank, falling height and digest.
-const QUEUE: Table<Place, Sighting> = Table::new("deposits/unsighted");
-const LENGTH: Table<(), u64> = Table::new("deposits/unsighted-count");
+const QUEUE: Table<Place, Sighting> = Table::state("deposits/unsighted");
+const LENGTH: Table<(), u64> = Table::state("deposits/unsighted-count");
 
 type Place = (u64, [u8; 32]);
 

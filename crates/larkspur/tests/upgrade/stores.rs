@@ -80,7 +80,7 @@ async fn the_release_cannot_read_a_migrated_store_and_this_build_leaves_a_later_
     }
 
     let (store, later) = (directory.open(genesis).unwrap(), STORE_VERSION + 1);
-    Table::new("node/genesis").put(&store, &(), &(genesis, later));
+    Table::state("node/genesis").put(&store, &(), &(genesis, later));
     store.sync().unwrap();
     drop(store);
     let before = rows(&data);

@@ -20,7 +20,7 @@ use super::places::{missing_seating, set_at};
 use crate::priority::Priority;
 
 /// By epoch. A set is stored once it is in use, or a later election is sealed.
-const STORED: Table<u64, Vec<u8>> = Table::new("vaults");
+const STORED: Table<u64, Vec<u8>> = Table::state("vaults");
 
 /// A signer derives an election's address once its closing block is this deep. Few reorgs go so far, and the winners
 /// cannot take office for another eight blocks.

@@ -13,7 +13,7 @@ use store::{SharedStore, Store, StoreError, Table};
 use tempfile::TempDir;
 
 /// Another release may check more, or store it otherwise.
-const RELEASE: Table<(), String> = Table::new("audit/release");
+const RELEASE: Table<(), String> = Table::state("audit/release");
 
 /// The folder is locked while this lives.
 pub(super) struct Memory {
