@@ -26,6 +26,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [peak-hours](peak-hours.md): keeping up with the ideal payer at 10,000 and 25,000 an hour.
 - [stepping-in](stepping-in.md): backups that step in for nothing, and why some seeds of those hours still miss.
 - [signing-wait](signing-wait.md): each step from a block to its payout, timed.
+- [where-the-time-goes](where-the-time-goes.md): the same steps on 36 machines, beside their limits, and what gives way under more load.
 - [three-sites](three-sites.md): where the slowest signatures came from over long links, and blocks without witnesses.
 - [recycle](recycle.md): what moving 8,000 coins costs, and how to tell.
 - [funding-ahead](funding-ahead.md): funding the next sweeps while the last are being mined.

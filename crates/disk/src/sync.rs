@@ -6,6 +6,7 @@ use std::fs::File;
 use std::io;
 #[cfg(feature = "faults")]
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Instant;
 
 #[cfg(feature = "faults")]
 static EXTRA_MS: AtomicU32 = AtomicU32::new(0);
@@ -18,19 +19,19 @@ pub fn slow_down(millis: u32) {
 
 /// Waits until the contents and the metadata of a file or a directory are on the disk.
 pub fn all(file: &File) -> io::Result<()> {
-    #[cfg(feature = "faults")]
-    dawdle();
-    file.sync_all()
+    wait(|| file.sync_all())
 }
 
 /// Waits until a file's contents are on the disk.
 pub fn data(file: &File) -> io::Result<()> {
-    #[cfg(feature = "faults")]
-    dawdle();
-    file.sync_data()
+    wait(|| file.sync_data())
 }
 
-#[cfg(feature = "faults")]
-fn dawdle() {
+fn wait(sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let began = Instant::now();
+    #[cfg(feature = "faults")]
     std::thread::sleep(std::time::Duration::from_millis(EXTRA_MS.load(Ordering::Relaxed).into()));
+    let result = sync();
+    tracing::trace!(target: "timeline", took_us = began.elapsed().as_micros(), "disk");
+    result
 }

@@ -15,6 +15,7 @@ mod joining;
 mod record;
 mod run;
 mod split;
+mod timeline;
 mod timeouts;
 mod worker_pool;
 
