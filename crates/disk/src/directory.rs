@@ -79,6 +79,13 @@ impl DataDir {
         }
     }
 
+    /// Whether the directory at `path` holds a store, even one that a crash has left between two names.
+    pub fn has_store(path: &Path) -> io::Result<bool> {
+        [STORE, JOINED, CONVERTED, REPLACED]
+            .iter()
+            .try_fold(false, |any, name| Ok(any || path.join(name).try_exists()?))
+    }
+
     /// Opens the store, which must be new or belong to this network, and migrates it if an earlier release wrote it.
     pub fn open(&self, genesis: GenesisHash) -> Result<DiskStore, DataDirError> {
         self.end_conversion()?;

@@ -54,9 +54,10 @@ pub struct Config {
     /// How it finds its peers, and they it.
     #[serde(default)]
     pub p2p: P2p,
-    /// The HTTP API and the dashboard.
-    #[serde(default)]
-    pub api: server::Settings,
+    /// The HTTP API and the dashboard. A node with a separate signer needs a replica and a store of its own for them, so without this
+    /// section it only relays. Any other node then takes the defaults.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub api: Option<server::Settings>,
     /// The port for health checks, metrics and the operator's routes.
     #[serde(default)]
     pub operator: Operator,
@@ -88,7 +89,7 @@ pub struct Keys {
     #[serde(default)]
     pub rig_owners: Vec<PathBuf>,
     /// Lets `larkspurd` hold those two kinds of key itself, with no separate signer.
-    // It saves the signer's process, which is 0.8 times the node's CPU and memory. It is off because whoever hacks the process that
+    // It saves the second process, whose cost is in docs/performance.md. It is off because whoever hacks the process that
     // faces the network could then copy the keys. Turn it on for a test, or to upgrade a node before moving its keys. See
     // journal/keys-apart-by-default.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -236,6 +237,10 @@ impl Config {
         self.signer.is_none() && !(self.keys.signing.is_empty() && self.keys.rig_owners.is_empty())
     }
 
+    pub(crate) fn keeps_index(&self) -> bool {
+        self.api.as_ref().is_some_and(|it| it.index)
+    }
+
     /// What is left for a node whose signer is separate: no secret but its identity and its sponsor's key.
     pub(crate) fn without_keys(&self) -> Self {
         let keys = Keys { signing: Vec::new(), rig_owners: Vec::new(), ..self.keys.clone() };
@@ -376,7 +381,7 @@ mod tests {
     fn a_node_that_is_told_nothing_listens_on_loopback_and_has_no_fault_controls() {
         let config = parse("").unwrap();
 
-        for address in [config.p2p.listen, config.api.listen, config.operator.listen] {
+        for address in [config.p2p.listen, config.api.unwrap_or_default().listen, config.operator.listen] {
             assert!(address.ip().is_loopback());
         }
         assert!(!config.testing);

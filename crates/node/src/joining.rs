@@ -31,7 +31,7 @@ impl Joining {
         directory: &Arc<DataDir>,
         config: &Config,
     ) -> Result<Self, DataDirError> {
-        if replica.may_join() && !config.api.index && !config.replay_from_genesis {
+        if replica.may_join() && !config.keeps_index() && !config.replay_from_genesis {
             let network = replica.chain().network();
             let second = directory.open_joining(network).or_else(|error| {
                 warn!(%error, "the store of an unfinished join is unusable; beginning again");

@@ -6,7 +6,7 @@ use api::{Signers, Status, SyncState};
 use primitives::Millis;
 use serde::{Deserialize, Serialize};
 
-const NO_SIGNER: &str = "this node does not hear from its signer; check that `larkspur-signer` runs, and can open `signer.socket`";
+pub(crate) const NO_SIGNER: &str = "this node does not hear from its signer; check that `larkspur-signer` runs, and can open `signer.socket`";
 
 /// What the replica with the keys says of itself.
 #[derive(Serialize, Deserialize)]

@@ -20,6 +20,7 @@ mod monotonic_reads;
 mod owners;
 mod parameters;
 mod queue_feed;
+mod relay;
 mod role;
 mod routes;
 mod settings;
@@ -58,7 +59,9 @@ pub use self::index::Index;
 use self::limits::ClientRateLimits;
 pub use self::listener::listen;
 use self::monitor::Monitor;
+pub use self::relay::Relay;
 pub use self::role::Roles;
+pub use self::routes::questions::{Question, Reply, SignerRoutes};
 pub use self::settings::Settings;
 use self::signatures::Checker;
 use self::sponsor::Sponsor;
@@ -137,8 +140,12 @@ pub async fn serve(
 }
 
 /// Serves a separate signer's operator until it is dropped.
-pub async fn serve_signer(listener: UnixListener, node: Handle, cookie: Cookie) {
-    let app = App::new(Shared {
+pub async fn serve_signer(listener: UnixListener, routes: SignerRoutes, cookie: Cookie) {
+    socket::accept(listener, router(routes.0, cookie)).await;
+}
+
+fn app_of_signer(node: Handle) -> App {
+    App::new(Shared {
         port: Port::Operator,
         streams: None,
         uncharged_pages: uncharged_pages(),
@@ -150,8 +157,7 @@ pub async fn serve_signer(listener: UnixListener, node: Handle, cookie: Cookie) 
         monitor: Arc::new(Monitor::new(node.genesis())),
         genesis_json: Arc::default(),
         node,
-    });
-    socket::accept(listener, router(app, cookie)).await;
+    })
 }
 
 /// What every call is checked against.

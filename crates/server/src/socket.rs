@@ -48,11 +48,15 @@ pub(crate) async fn refer_to_signer(
     next: Next,
 ) -> Result<Response> {
     if route.as_str().starts_with("/v1/operator/") {
-        return Err(HttpError::advise(
-            ErrorCode::InvalidRequest,
-            "this node's signer is separate, and takes its operator's calls only on its own socket",
-            "Run the command as the signer's user, with `--data-dir` set to `signer.data_dir`.",
-        ));
+        return Err(referral());
     }
     Ok(next.run(request).await)
+}
+
+pub(crate) fn referral() -> HttpError {
+    HttpError::advise(
+        ErrorCode::InvalidRequest,
+        "this node's signer is separate, and takes its operator's calls only on its own socket",
+        "Run the command as the signer's user, with `--data-dir` set to `signer.data_dir`.",
+    )
 }

@@ -143,7 +143,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         rigs: genesis.advertised.contains(&secret.key()).then_some(rig).into_iter().collect(),
         elections: Default::default(),
         p2p,
-        api: server::Settings { listen: free_port(), ..server::Settings::default() },
+        api: Some(server::Settings { listen: free_port(), ..server::Settings::default() }),
         // This port serves every route, and has no rate limit.
         operator: Operator { listen: api, ..Operator::default() },
         faults: node::config::Faults { machine_memory, ..Default::default() },

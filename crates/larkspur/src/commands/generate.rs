@@ -78,10 +78,15 @@ pub(super) struct Size {
     #[arg(long, value_name = "MS", default_value_t = 0)]
     device_operation_ms: u32,
     /// Each node has its keys in a signer process of its own.
-    // That is how operators run signers, so turn it on to test the split. It is off because it nearly doubles a run's CPU time
-    // and memory (journal/signer-process.md).
+    // That is how operators run signers, so turn it on to test the split. It is off because it doubles a run's processes
+    // (journal/relay.md).
     #[arg(long)]
     separate_signers: bool,
+    /// Those nodes answer clients too, each from a second replica. Otherwise they only relay, and three followers answer.
+    // It tests a signer's node that has a section `api`. It is off because it nearly doubles a run's CPU time and memory. See
+    // journal/relay.md.
+    #[arg(long, requires = "separate_signers")]
+    signers_answer_clients: bool,
     /// Every producer is behind a SOCKS5 proxy that adds this many real milliseconds each way.
     #[arg(long, value_name = "MS")]
     proxy_delay_ms: Option<u32>,
@@ -197,6 +202,7 @@ impl Size {
             disk_sync_ms: self.disk_sync_ms,
             device_operation_ms: self.device_operation_ms,
             separate_signers: self.separate_signers,
+            signers_answer_clients: self.signers_answer_clients,
             proxy_delay_ms: self.proxy_delay_ms,
             regions: regions.or(generated.scenario.machines.regions),
         };

@@ -30,7 +30,7 @@ async fn configure_a_copy(network: &Network) -> String {
     network.configure("copy", |config| {
         (config.data_dir, config.keys.identity) = ("copy".into(), "copy.identity".into());
         config.p2p.listen.set_port(free_port());
-        config.api.listen.set_port(free_port());
+        config.api.get_or_insert_default().listen.set_port(free_port());
         config.operator.listen.set_port(port);
     });
     format!("http://127.0.0.1:{port}")

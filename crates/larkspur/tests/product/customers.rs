@@ -211,7 +211,8 @@ async fn a_sponsor_buys_watches_that_are_crowded_out_and_no_new_disk_renews_its_
     let (node, sponsor) = (api::Client::new(network.operator_url("producer-3")), network.key("wallet"));
     let price = node.genesis().await.unwrap().params.transfer_fee + Sats(1);
     network.configure("producer-3", |config| {
-        (config.keys.sponsor, config.api.sponsor_sats_per_day) = (Some("wallet.key".into()), 4 * price.0 - 1);
+        (config.keys.sponsor, config.api.get_or_insert_default().sponsor_sats_per_day) =
+            (Some("wallet.key".into()), 4 * price.0 - 1);
     });
     let state = async || answer(async || node.account(sponsor).await).await.unwrap();
     let before = state().await.latest.balance;
@@ -247,7 +248,8 @@ async fn a_sponsor_buys_a_clients_watch_after_a_strangers_flood() {
     let (node, sponsor) = (api::Client::new(network.operator_url("producer-3")), network.key("wallet"));
     let price = node.genesis().await.unwrap().params.transfer_fee + Sats(1);
     network.configure("producer-3", |config| {
-        (config.keys.sponsor, config.api.sponsor_sats_per_day) = (Some("wallet.key".into()), 4 * price.0 - 1);
+        (config.keys.sponsor, config.api.get_or_insert_default().sponsor_sats_per_day) =
+            (Some("wallet.key".into()), 4 * price.0 - 1);
     });
     network.kill("producer-3");
     network.start("producer-3");
@@ -334,7 +336,7 @@ async fn a_stream_calls_no_deposit_final_before_it_names_the_customer_although_t
 async fn a_statement_reads_on_for_a_late_customer_and_is_not_complete_without_one() {
     let mut network = Network::running().await;
     network.kill("producer-3");
-    network.configure("producer-3", |config| config.api.index = true);
+    network.configure("producer-3", |config| config.api.get_or_insert_default().index = true);
     network.start("producer-3");
     let (node, account) = (network.client("producer-3"), network.key("wallet"));
     let query = api::DepositAddressQuery { epoch: None, max_fee: None, customer: Some(7) };

@@ -13,7 +13,7 @@ async fn an_exchanges_books_match_its_statement_and_both_chains_although_its_wor
         std::env::var("EXCHANGE_DAY").map_or(("400".into(), 500), |count| (count, 3_000));
     let mut network =
         Network::founded_at(Pace { epoch_blocks: 2_880, emergency_delay: 4_032, basalt_block_ms }).await;
-    network.configure(OWN_NODE, |config| config.api.index = true);
+    network.configure(OWN_NODE, |config| config.api.get_or_insert_default().index = true);
     NODES.into_iter().for_each(|node| network.start(node));
     let mut python = network.program(repository(".venv/bin/python"));
     python.arg("-B").arg(repository("crates/larkspur/tests/product/day.py"));

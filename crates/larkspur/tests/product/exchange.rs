@@ -87,7 +87,7 @@ async fn a_cancelled_withdrawal_says_so_and_one_that_lost_to_another_payment_doe
 
 /// Changes a node's API settings, for its next start.
 fn configure(network: &Network, node: &str, change: impl FnOnce(&mut server::Settings)) {
-    network.configure(node, |config| change(&mut config.api));
+    network.configure(node, |config| change(config.api.get_or_insert_default()));
 }
 
 #[tokio::test]

@@ -161,7 +161,7 @@ async fn first_deposit(port: &str, call: &str) -> Option<()> {
 async fn a_lookup_of_more_deposits_than_its_client_can_afford_is_answered_and_then_owed_for() {
     let mut network = Network::running().await;
     network.kill(VICTIM);
-    network.configure(VICTIM, |it| it.api.calls_per_second = 1.try_into().unwrap());
+    network.configure(VICTIM, |it| it.api.get_or_insert_default().calls_per_second = 1.try_into().unwrap());
     network.start(VICTIM);
     let (stranger, operator) = (network.client(VICTIM), api::Client::new(network.operator_url(VICTIM)));
     let give = async || operator.deposit_address(network.key("wallet"), Default::default()).await.ok();

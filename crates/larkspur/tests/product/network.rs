@@ -204,7 +204,7 @@ impl Network {
                 |device: &&str| (keys[device].parse().unwrap(), device.to_string().try_into().unwrap());
             config.device_names = NODES[..4].iter().map(name).collect();
             config.p2p.listen.set_port(address.port);
-            config.api.listen.set_port(self.api_ports[node]);
+            config.api.get_or_insert_default().listen.set_port(self.api_ports[node]);
             config.operator.listen.set_port(self.operator_ports[node]);
             config.basalt.url = format!("http://127.0.0.1:{}", self.basalt_port).into();
             config.basalt.p2p = self.basalt_p2p.to_string().into();

@@ -12,7 +12,8 @@ const FILES: &str = "crates/larkspur/tests/product/openapi";
 async fn network() -> Network {
     let mut network = Network::founded().await;
     network.configure(NODES[0], |it| {
-        (it.api.index, it.api.calls_per_second) = (true, 1_000_000.try_into().unwrap())
+        let api = it.api.get_or_insert_default();
+        (api.index, api.calls_per_second) = (true, 1_000_000.try_into().unwrap())
     });
     NODES.into_iter().for_each(|node| network.start(node));
     network.until(NODES[0], "it is ready", |status| status.sync_state == SyncState::Ready).await;

@@ -7,9 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use p2p::{Command, Expected, Identity, StreamKind};
 use primitives::{GenesisHash, Key};
 use replica::{Bytes, Event, GossipId, Misbehaviour, PeerId, Verdict};
+use server::{Question, Reply};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-/// It goes up with any change to these frames or to the bulletin.
+/// It goes up when a frame or the bulletin changes its meaning.
 const VERSION: u32 = 2;
 
 /// The longest message, with room for its recipients.
@@ -24,7 +25,7 @@ pub(super) struct Hello {
     id: PeerId,
 }
 
-/// Its later ones. **The signer must be safe whatever they say.** So there is none for Basalt's replies, the time or the operator.
+/// Its later ones. **The signer must be safe whatever they say.** So there is none for Basalt's replies, the time or an operator's order.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) enum FromNode {
     Connected(PeerId),
@@ -43,6 +44,8 @@ pub(super) enum FromNode {
     /// The node sends no more until it is told [`FromSigner::Handled`], so that a vote never queues in the socket behind a flood.
     EndOfBatch,
     Redialled(PeerId),
+    /// A relay's question, and a number for its answer. It belongs to no batch.
+    Ask(u64, Question),
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -64,6 +67,7 @@ pub(super) enum FromSigner {
         network: GenesisHash,
         expected: BTreeSet<Key>,
     },
+    Answer(u64, Reply),
 }
 
 impl Hello {
@@ -106,7 +110,7 @@ impl FromNode {
             Self::Disconnected(peer) => Event::Disconnected(peer),
             Self::Gossip { from, id, bytes } => Event::Gossip { from, id: GossipId(id), bytes },
             Self::Direct { from, bytes } => Event::Direct { from, bytes },
-            Self::EndOfBatch => return None,
+            Self::EndOfBatch | Self::Ask(..) => return None,
         })
     }
 }
@@ -140,7 +144,7 @@ impl FromSigner {
             Self::Signers { peers, network, expected } => {
                 Command::Signers(peers, Expected { network, keys: expected })
             }
-            Self::Handled | Self::Bulletin(_) => return None,
+            Self::Handled | Self::Bulletin(_) | Self::Answer(..) => return None,
         })
     }
 }

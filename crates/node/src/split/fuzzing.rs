@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{GenesisHash, Key};
 use replica::{Bytes, Misbehaviour, PeerId, Verdict};
-use server::with_signer;
+use server::{Question, Reply, with_signer};
 use signer::Storage;
 
 use super::frame::{self, FromNode, FromSigner, Hello};
@@ -31,6 +31,11 @@ pub fn sample_frames() -> io::Result<Vec<Vec<u8>>> {
         written(&FromNode::Gossip { from, id: 1, bytes: bytes() }),
         written(&FromNode::Direct { from, bytes: bytes() }),
         written(&FromNode::EndOfBatch),
+        written(&FromNode::Ask(
+            1,
+            Question::Committees { from: Some(2), limit: None, even_if_behind: Some(true) },
+        )),
+        written(&FromSigner::Answer(1, Reply { code: 200, body: vec![3; 40] })),
         written(&FromSigner::Publish(bytes())),
         written(&FromSigner::Verdict(1, Verdict::Accept)),
         written(&FromSigner::Send { to: vec![from], bulk: true, bytes: bytes() }),

@@ -12,7 +12,7 @@ use p2p::Command;
 use p2p::inbox::{Input, Priority};
 use p2p::queue_limit::Capacity;
 use replica::{Event, PeerId, Replica};
-use server::{Bulletin, Handle};
+use server::{Bulletin, Handle, Question, SignerRoutes};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
@@ -21,6 +21,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::frame::{self, FromNode, FromSigner, Hello};
+use super::questions;
 use crate::timeouts;
 
 /// Several times as many as a node admits.
@@ -35,6 +36,7 @@ const MAX_UNSENT: Capacity = Capacity { bytes: 64 << 20, messages: 1 << 16 };
 pub(crate) struct Link {
     socket: PathBuf,
     signer: Handle,
+    routes: SignerRoutes,
     commands: mpsc::Receiver<Vec<Command>>,
     /// The replica says this only when it changes, and a node that has restarted must hear it again.
     in_federation: bool,
@@ -49,8 +51,13 @@ struct Unsent {
 }
 
 impl Link {
-    pub(crate) fn new(socket: PathBuf, signer: Handle, commands: mpsc::Receiver<Vec<Command>>) -> Self {
-        Self { socket, signer, commands, in_federation: false, peers: BTreeSet::new() }
+    pub(crate) fn new(
+        socket: PathBuf,
+        signer: Handle,
+        routes: SignerRoutes,
+        commands: mpsc::Receiver<Vec<Command>>,
+    ) -> Self {
+        Self { socket, signer, routes, commands, in_federation: false, peers: BTreeSet::new() }
     }
 
     pub(crate) async fn run(mut self) {
@@ -100,11 +107,13 @@ impl Link {
 
     /// Returns why the link has ended.
     async fn serve(&mut self, socket: UnixStream) -> io::Error {
-        let Self { signer, commands, in_federation, peers, .. } = self;
+        let Self { signer, routes, commands, in_federation, peers, .. } = self;
         let ((reader, writer), (queue, queued)) = (socket.into_split(), mpsc::unbounded_channel());
         let unsent = Unsent { queue, backlog: watch::Sender::new(0) };
+        let (questions, asked) = mpsc::channel(questions::AT_ONCE);
         let Err(error) = tokio::select! {
-            ended = receive(reader, signer, peers, &unsent) => ended,
+            ended = receive(reader, signer, peers, questions, &unsent) => ended,
+            ended = questions::answer(routes, asked, |answer| unsent.push([answer])) => ended,
             ended = pass_commands(commands, in_federation, &unsent) => ended,
             ended = post_bulletins(signer, &unsent) => ended,
             ended = send(writer, queued, &unsent) => ended,
@@ -137,6 +146,7 @@ async fn receive(
     socket: OwnedReadHalf,
     signer: &Handle,
     peers: &mut BTreeSet<PeerId>,
+    questions: mpsc::Sender<(u64, Question)>,
     unsent: &Unsent,
 ) -> io::Result<Infallible> {
     let mut socket = BufReader::with_capacity(64 << 10, socket);
@@ -144,6 +154,11 @@ async fn receive(
         let (mut events, mut bytes, mut has_ended) = (Vec::new(), 0, false);
         while !has_ended && events.len() < MAX_BATCH.messages as usize && bytes < MAX_BATCH.bytes as usize {
             let (frame, length) = frame::read::<FromNode>(&mut socket).await?;
+            if let FromNode::Ask(number, question) = frame {
+                questions
+                    .try_send((number, question))
+                    .or(Err(io::Error::other("the node asks too much at once")))?;
+            }
             (bytes, has_ended) = (bytes + length, matches!(frame, FromNode::EndOfBatch));
             events.extend(frame.into_event());
         }

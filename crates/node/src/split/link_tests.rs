@@ -108,3 +108,25 @@ async fn a_signer_says_nothing_to_the_nodes_user_on_the_port_of_its_basalt_serve
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_signer_answers_its_relays_questions_and_hangs_up_on_one_that_asks_too_much_at_once() {
+    let basalt = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    with_signer(&Network::default(), &basalt, async |mut link| {
+        say(&mut link, [FromNode::Ask(7, server::Question::Health)]).await;
+        let answer = loop {
+            if let FromSigner::Answer(number, reply) = frame::read(&mut link).await.unwrap().0 {
+                break (number, reply.code, reply.body);
+            }
+        };
+        assert_eq!(answer, (7, 200, b"ok\n".into()));
+
+        say(&mut link, (0..1_000).map(|it| FromNode::Ask(it, server::Question::Metrics))).await;
+        let mut answered = 0;
+        while let Ok((frame, _)) = frame::read(&mut link).await {
+            answered += usize::from(matches!(frame, FromSigner::Answer(..)));
+            assert!(answered < 100);
+        }
+    })
+    .await;
+}

@@ -3,13 +3,15 @@
 //! ```text
 //!            the node                                the signer
 //! peers ───▶ network ◀──▶ gateway ◀── Unix socket ──▶ link ◀──▶ replica with the keys ──▶ Basalt
-//! clients ─▶ API ◀──▶ replica with no keys ◀─┘                     ▲
+//! monitoring ─▶ operator's port ◀─┘                        ▲
 //!                                                      the operator's socket
 //! ```
 //!
 //! A replica already distrusts all that the network brings. So the signer runs a whole one, with its own store and its own client for
-//! Basalt, and the node is no more to it than that network. There is no request for a signature, and so none to check. The node's own
-//! replica answers clients, and has the signer as its only peer.
+//! Basalt, and the node is no more to it than that network. There is no request for a signature, and so none to check.
+//!
+//! As a rule the node is a *relay*, which has no replica and no store, and asks the signer what monitoring wants to know. A node that is to
+//! answer clients does so from a replica of its own, which has the signer as its only peer.
 
 mod frame;
 #[cfg(feature = "faults")]
@@ -18,18 +20,22 @@ pub(crate) mod gateway;
 mod link;
 #[cfg(test)]
 mod link_tests;
+mod own_replica;
+mod questions;
 
 use std::fs::{self, Permissions};
 use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use api::SocketPath;
 use server::Threads;
 
 pub(crate) use self::gateway::Gateway;
 pub(crate) use self::link::Link;
+pub(crate) use self::own_replica::OwnReplica;
 use crate::Error;
 
 /// Fails if a user other than root and this one owns `file` or anything on the way to it, or could change or replace it. Call it before
@@ -86,6 +92,10 @@ pub(crate) async fn apart<T: Send + 'static>(
 ) -> Result<T, Error> {
     let threads = Threads::named("link", 1).map_err(Error::System)?;
     threads.run(task).await.ok_or(Error::Crashed("link"))
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[cfg(test)]

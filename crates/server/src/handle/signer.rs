@@ -2,24 +2,32 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use primitives::Now;
 use replica::{Needs, Replica};
 
 use crate::bulletin::{Bulletin, DepositRecords};
 use crate::handle::{Handle, Stopped};
 use crate::view::Unchecked;
+use crate::{Question, Reply};
 
 /// A node's link to the process that holds its keys, and whose peers it borrows.
 pub trait SeparateSigner: Send + Sync {
     /// What the signer has lately said of itself, unless it is down or hung.
     fn bulletin(&self) -> Option<Arc<Bulletin>>;
 
+    /// The last that it has said, however long ago.
+    fn last_bulletin(&self) -> Option<Arc<Bulletin>>;
+
+    /// Its answer, unless it is down or hung.
+    fn ask(&self, question: Question) -> BoxFuture<'_, Option<Reply>>;
+
     /// What has crossed the peer-to-peer network since the signer was linked.
     fn traffic(&self) -> p2p::Traffic;
 
     /// Sets a partition, which holds for later links too.
     #[cfg(feature = "faults")]
-    fn cut_off(&self, cut: p2p::Cut) -> futures::future::BoxFuture<'_, ()>;
+    fn cut_off(&self, cut: p2p::Cut) -> BoxFuture<'_, ()>;
 }
 
 impl Bulletin {

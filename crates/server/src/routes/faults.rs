@@ -5,8 +5,8 @@ use axum::Json;
 use axum::extract::State;
 use p2p::Cut;
 
-use crate::App;
 use crate::error::{HttpError, Result};
+use crate::{App, Relay};
 
 pub(super) async fn inject(State(app): State<App>, Json(fault): Json<Fault>) -> Result<()> {
     let controls =
@@ -25,6 +25,18 @@ pub(super) async fn inject(State(app): State<App>, Json(fault): Json<Fault>) -> 
         Fault::Compromise => controls.compromise().await?,
         Fault::Withhold => controls.withhold().await?,
     }
+    Ok(())
+}
+
+/// A relay has only the network. The other faults are its signer's.
+pub(crate) async fn inject_at_relay(State(relay): State<Relay>, Json(fault): Json<Fault>) -> Result<()> {
+    let cut = match fault {
+        Fault::Partition { blocked } => cut(&blocked, false)?,
+        Fault::SilentCut { blocked } => cut(&blocked, true)?,
+        Fault::SkewClock { .. } => return Ok(()),
+        _ => return Err(crate::socket::referral()),
+    };
+    relay.signer.cut_off(cut).await;
     Ok(())
 }
 

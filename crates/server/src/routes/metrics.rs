@@ -25,7 +25,7 @@ use crate::error::{HttpError, Result};
 use crate::handle::BlockMetrics;
 use crate::view::need::NOTHING;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub(crate) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Alerts matter most while nodes are halted or cut off, so no metric waits for the node to be ready. A node leaves out only what it
 /// does not know, and what it passes on its way through history.
@@ -52,8 +52,13 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
         metrics.signers(&app.node.roles.name_devices(bulletin.signers.clone()));
     }
     metrics.role(&status);
-    metrics.traffic(app.node.traffic());
-    Usage::of(std::process::id()).inspect(|&usage| metrics.usage(usage));
+    // A separate signer has no network of its own.
+    if app.node.identity.is_some() {
+        metrics.traffic(app.node.traffic());
+        metrics.usage("");
+    } else {
+        metrics.usage("signer_");
+    }
     metrics.block_metrics(app.node.block_metrics.clone());
     let sample = app.read(NOTHING, |view| view.telling_sample()).await?;
     sample.inspect(|sample| metrics.queue(&status, sample));
@@ -62,10 +67,18 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     vault.inspect(|vault| metrics.vault(vault, &status));
     let withdrawn = withdrawn_in_a_day(&app).await?;
     metrics.gauge("day_withdrawals_sats", "What the blocks of the last day withdraw", withdrawn.0 as f64);
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &metrics.0)
-        .map_err(|why| HttpError::new(ErrorCode::Other, why))?;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], metrics.text()?))
+}
+
+/// A relay's own metrics, after those `of_signer`.
+pub(crate) fn at_relay(traffic: Traffic, of_signer: Option<&str>) -> Result<String> {
+    let mut metrics = Metrics(Registry::with_prefix("larkspur"));
+    metrics.traffic(traffic);
+    metrics.usage("");
+    if of_signer.is_none() {
+        metrics.ready(false);
+    }
+    Ok(of_signer.unwrap_or_default().trim_end_matches("# EOF\n").to_owned() + &metrics.text()?)
 }
 
 /// The first scrape reads a whole day of withdrawals, so this stays off the threads that vote and that serve.
@@ -82,6 +95,17 @@ async fn withdrawn_in_a_day(app: &App) -> Result<Sats> {
 struct Metrics(Registry);
 
 impl Metrics {
+    fn text(&self) -> Result<String> {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.0)
+            .map_err(|why| HttpError::new(ErrorCode::Other, why))?;
+        Ok(text)
+    }
+
+    fn ready(&mut self, is_ready: bool) {
+        self.gauge("ready", "1 if the node passes /readyz", u8::from(is_ready));
+    }
+
     fn joining(&mut self, joining: Option<Joining>) {
         let Some(Joining { stage, done, total }) = joining else { return };
         if stage == JoinStage::Backfilling {
@@ -94,18 +118,8 @@ impl Metrics {
     }
 
     fn node(&mut self, status: &Status, is_ready: bool) {
-        self.gauge("ready", "1 if the node passes /readyz", u8::from(is_ready));
+        self.ready(is_ready);
         self.gauge("peers", "Connected peers", status.peers as f64);
-        self.gauge(
-            "independent_peers",
-            "Connected peers that are not the federation's hosts",
-            status.independent_peers as f64,
-        );
-        self.gauge(
-            "configured_peers",
-            "Those of them that the operator listed",
-            status.configured_peers as f64,
-        );
         self.joining(status.joining);
         self.gauge("tip_height", "The height of the best chain", status.tip.height.0 as f64);
         self.gauge("sealed_height", "The height of the sealed block", status.sealed.height.0 as f64);
@@ -176,16 +190,31 @@ impl Metrics {
         self.gauge("key_operation_seconds", "How long one of them has lately taken", time.0 as f64 / 1e3);
     }
 
-    fn usage(&mut self, usage: Usage) {
+    fn usage(&mut self, process: &str) {
+        let Some(usage) = Usage::of(std::process::id()) else { return };
         self.gauge(
-            "peak_memory_bytes",
+            &format!("{process}peak_memory_bytes"),
             "The most memory that was ever resident",
             usage.peak_kib as f64 * 1024.0,
         );
-        self.0.register("cpu_seconds", "User and system time", ConstCounter::new(usage.cpu.as_secs_f64()));
+        self.0.register(
+            format!("{process}cpu_seconds"),
+            "User and system time",
+            ConstCounter::new(usage.cpu.as_secs_f64()),
+        );
     }
 
     fn traffic(&mut self, traffic: Traffic) {
+        self.gauge(
+            "independent_peers",
+            "Connected peers that are not the federation's hosts",
+            traffic.independent.peers as f64,
+        );
+        self.gauge(
+            "configured_peers",
+            "Those of them that the operator listed",
+            traffic.independent.configured as f64,
+        );
         for (name, help, value) in [
             ("p2p_sent_bytes", "Bytes sent to peers", traffic.bytes_sent),
             ("p2p_received_bytes", "Bytes received from peers", traffic.bytes_received),

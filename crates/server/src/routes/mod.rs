@@ -8,11 +8,12 @@ mod deposits;
 mod document;
 mod events;
 #[cfg(feature = "faults")]
-mod faults;
+pub(crate) mod faults;
 mod feed;
-mod metrics;
+pub(crate) mod metrics;
 mod money;
 mod operator;
+pub(crate) mod questions;
 mod rejoining;
 mod requests;
 mod search;

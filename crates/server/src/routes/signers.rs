@@ -44,6 +44,14 @@ pub(super) async fn committees(
     Query(query): Query<CommitteesQuery>,
 ) -> Result<Json<Page<Committee>>> {
     quota.spend_on(page.length())?;
+    list_committees(&app, page, query).await
+}
+
+pub(super) async fn list_committees(
+    app: &App,
+    page: PageQuery,
+    query: CommitteesQuery,
+) -> Result<Json<Page<Committee>>> {
     let list = if query.even_if_behind == Some(true) {
         app.read(NOTHING, move |view| view.known_committees(page)).await
     } else {

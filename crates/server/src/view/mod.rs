@@ -41,6 +41,7 @@ pub(crate) use reads::or_else_soon;
 use replica::{Needs, Replica, Standing};
 pub(crate) use snapshot::{for_the_public, with_doubt_of_the_office};
 pub(crate) use snapshots::Snapshots;
+pub(crate) use status::with_peers;
 
 pub(crate) struct View<'a> {
     replica: &'a Replica,

@@ -32,7 +32,7 @@ impl View<'_> {
 
     pub(crate) fn status_of(&self, node: &Handle) -> Status {
         let identity = node.identity.unwrap_or(self.replica.id().into());
-        let mut own = self.status(identity, &node.roles, node.traffic(), &node.basalt);
+        let mut own = super::with_peers(self.status(identity, &node.roles, &node.basalt), node.traffic());
         own.alarms.extend(self.replica.signers().pause_expiry().map(|_| Alarm {
             name: PAUSED.into(),
             message:

@@ -52,22 +52,10 @@ impl View<'_> {
             && (self.replica.is_device() || self.standing.meets(Needs::LARKSPUR.lately()))
     }
 
-    pub(crate) fn status(
-        &self,
-        node: Identity,
-        roles: &Roles,
-        Traffic { independent, other_genesis, .. }: Traffic,
-        basalt: &basalt_client::Client,
-    ) -> Status {
+    /// All but what [`with_peers`] adds.
+    pub(crate) fn status(&self, node: Identity, roles: &Roles, basalt: &basalt_client::Client) -> Status {
         let (sync_state, reason) =
             self.unready().map_or((SyncState::Ready, None), |it| (sync_state(&it), Some(it.to_string())));
-        // A node that has a peer of its own network does not blame its file on a stranger's word.
-        let reason = match other_genesis.filter(|_| self.replica.peers().next().is_none()) {
-            Some(theirs) => {
-                reason.map(|it| format!("{it}, and the peers that it has met have another genesis, {theirs}"))
-            }
-            None => reason,
-        };
         let withdrawals = self.counts();
         let delay = self
             .knows_why_it_is_late()
@@ -105,8 +93,8 @@ impl View<'_> {
             costly_payouts: self.custody.payouts().costly().map(costly).collect(),
             joining: self.replica.join_progress().map(joining),
             peers: self.replica.peers().count(),
-            independent_peers: independent.peers,
-            configured_peers: independent.configured,
+            independent_peers: 0,
+            configured_peers: 0,
             now_ms: self.now.wall,
         }
     }
@@ -294,6 +282,23 @@ alarm("key_in_use_elsewhere", message, false)
     pub(super) fn basalt_blocks_since(&self, header: &Header) -> u32 {
         let then = header.basalt_height.plus(BURIED_DEPTH - 1);
         self.custody.basalt().height().map_or(0, |now| now.0.saturating_sub(then.0))
+    }
+}
+
+/// Adds what only the process with the network knows.
+pub(crate) fn with_peers(status: Status, Traffic { independent, other_genesis, .. }: Traffic) -> Status {
+    // A node that has a peer of its own network does not blame its file on a stranger's word.
+    let reason = match other_genesis.filter(|_| status.peers == 0) {
+        Some(theirs) => status
+            .reason
+            .map(|it| format!("{it}, and the peers that it has met have another genesis, {theirs}")),
+        None => status.reason,
+    };
+    Status {
+        reason,
+        independent_peers: independent.peers,
+        configured_peers: independent.configured,
+        ..status
     }
 }
 

@@ -1,5 +1,7 @@
 //! What can be done to a cluster. Doing what is already done, such as killing the dead, changes nothing.
 
+use std::cmp::Reverse;
+
 use anyhow::{Context, ensure};
 use vault::{SignerSet, Tier};
 
@@ -106,6 +108,7 @@ impl Cluster {
     /// The same, but if the cut `is_silent`, the packets between the sides vanish and no socket closes.
     pub fn cut(&mut self, sides: Vec<Vec<NodeId>>, is_silent: bool) -> anyhow::Result<()> {
         (self.sides, self.cut_is_silent) = (sides, is_silent);
+        self.deal_out_servers();
         let places: Vec<_> =
             self.nodes.iter().map(|managed| (self.side_of(managed.id), managed.identity)).collect();
         for (managed, &(own, _)) in self.nodes.iter_mut().zip(&places) {
@@ -116,6 +119,16 @@ impl Cluster {
             })?;
         }
         Ok(())
+    }
+
+    /// Clients reach every side, so each gets a follower that answers them. The sides with the most devices go first.
+    fn deal_out_servers(&mut self) {
+        let devices = Vec::from_iter(self.nodes().filter(|node| matches!(node, NodeId::Device(_))));
+        let mut order = Vec::from_iter(0..self.sides.len());
+        order.sort_by_key(|&side| Reverse(devices.iter().filter(|&&it| self.side_of(it) == side).count()));
+        for (&server, &side) in self.servers.iter().zip(order.iter().cycle()) {
+            self.sides.get_mut(side).into_iter().for_each(|side| side.push(server));
+        }
     }
 
     /// Ends the partition.

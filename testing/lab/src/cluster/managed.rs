@@ -48,6 +48,7 @@ pub(super) struct Wiring {
     pub(super) testing: bool,
     pub(super) faults: Faults,
     pub(super) has_separate_signer: bool,
+    pub(super) is_relay: bool,
     pub(super) is_on_release: bool,
 }
 
@@ -119,12 +120,12 @@ impl ManagedNode {
             rigs,
             elections: wiring.elections,
             p2p: wiring.p2p,
-            api: server::Settings {
+            api: (!wiring.is_relay).then(|| server::Settings {
                 listen: wiring.api.listen,
                 calls_per_second: CALLS_PER_SECOND,
                 index: wiring.index,
                 ..server::Settings::default()
-            },
+            }),
             operator: Operator { listen: wiring.operator.listen, ..Operator::default() },
             basalt: wiring.basalt,
             faults: Faults { machine_memory: wiring.testing.then(|| MEMORY_DIR.into()), ..wiring.faults },
@@ -150,7 +151,8 @@ impl ManagedNode {
             fs::copy(self.service.dir.join(file), service.dir.join(file))?;
         }
         keyfile::write(&service.dir.join(&config.keys.identity), std::slice::from_ref(identity))?;
-        (config.api.listen, config.p2p.listen, config.operator.listen) = (api, p2p, operator);
+        (config.p2p.listen, config.operator.listen) = (p2p, operator);
+        config.api.iter_mut().for_each(|it| it.listen = api);
         Self::configured(id, identity, (service, self.is_on_release), config, [api, operator])
     }
 
@@ -161,7 +163,8 @@ impl ManagedNode {
         config: Config,
         [api, operator]: [SocketAddr; 2],
     ) -> anyhow::Result<Self> {
-        let client = api::Client::new(format!("http://{api}"));
+        let client =
+            api::Client::new(format!("http://{}", if config.api.is_some() { api } else { operator }));
         let operator_port = client.at(&operator.to_string());
         let ((wanted, news), (told, applied)) = (watch::channel(config.clone()), watch::channel(config));
         let telling =
@@ -239,6 +242,10 @@ impl ManagedNode {
                 .try_for_each(|secret| memory.forget(secret.key(), network))?;
         }
         Ok(())
+    }
+
+    pub(super) fn is_relay(&self) -> bool {
+        self.wanted.borrow().api.is_none()
     }
 
     pub(super) fn is_compromised(&self) -> bool {

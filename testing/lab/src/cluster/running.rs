@@ -31,6 +31,8 @@ pub struct Cluster {
     pub(super) program: Program,
     /// How many of the scenario's followers have started.
     pub(super) joined: usize,
+    /// The followers that answer clients in the place of relays. They run from the start, and no event names them.
+    pub(super) servers: Vec<NodeId>,
     /// The producer keys that no process signs with.
     pub(super) without_signer: BTreeSet<Key>,
     pub(super) basalt: Service,
@@ -66,7 +68,17 @@ impl Cluster {
         self.joined
     }
 
-    /// A client of one node's public API. It stays good across restarts.
+    /// The followers that answer clients in the place of relays.
+    pub fn servers(&self) -> &[NodeId] {
+        &self.servers
+    }
+
+    /// Whether a node only relays for its signer, and so has no public API.
+    pub fn is_relay(&self, node: NodeId) -> bool {
+        self.managed(node).is_ok_and(ManagedNode::is_relay)
+    }
+
+    /// A client of one node's public API, or of a relay's operator's port. It stays good across restarts.
     pub fn client(&self, node: NodeId) -> anyhow::Result<&api::Client> {
         Ok(&self.managed(node)?.client)
     }

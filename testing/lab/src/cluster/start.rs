@@ -27,12 +27,14 @@ use super::proxy::Proxy;
 use super::running::ACCEPTANCE_LOG;
 use super::service::{DATA_DIR, Program, Service};
 use super::{Cluster, Keyring, NodeBinary, NodeId, Options, Past};
-use crate::scenario::{Action, FeeMarket, OPENING_MARKET_RATE, Regions, Scenario};
+use crate::scenario::{Action, FeeMarket, Machines, OPENING_MARKET_RATE, Regions, Scenario};
 
 const BASALT_DIR: &str = "basalt";
 const START_TIMEOUT: Duration = Duration::from_secs(300);
 /// More than the CPU time that it takes to derive an address.
 const DERIVATION: Duration = Duration::from_millis(1_500);
+/// How many followers answer clients if the signers' nodes only relay.
+const SERVERS: usize = 3;
 const POLL: Duration = Duration::from_millis(20);
 
 impl Cluster {
@@ -50,7 +52,7 @@ impl Cluster {
     ) -> anyhow::Result<Self> {
         make_room(&options.dir).with_context(|| format!("preparing {}", options.dir.display()))?;
         let mut cluster = Self::found(scenario, options, None, past).await?;
-        let founders = cluster.nodes.iter_mut().take(scenario.federation.n + options.nodes);
+        let founders = founders(&mut cluster.nodes, scenario, options, &cluster.servers);
         // Each answer waits for a roll call, so asking a thousand nodes in turn would take a minute of the run.
         try_join_all(founders.map(|ManagedNode { id, client, operator_port, service, .. }| async move {
             // A node has a role once its signer has spoken.
@@ -130,12 +132,16 @@ impl Cluster {
         let source = basalt_source(site, p2p, layout);
         let faults = if testing { opening_faults(scenario, options)? } else { Faults::default() };
         let mut nodes = Vec::new();
-        let sites = sites(scenario, options, layout, &mut ports)?;
+        let servers = servers(scenario, options, layout);
+        let sites = sites(scenario, options, &servers, layout, &mut ports)?;
         let proxy = proxy(scenario, &mut ports).await.context("starting the proxy")?;
-        let servers = (&source, proxy.as_ref());
-        for (id, at, wiring) in wire(scenario, options, &sites, keyring, servers, testing, &faults) {
+        let links = (&source, proxy.as_ref());
+        for (id, at, wiring) in wire(scenario, options, &sites, keyring, links, testing, &faults) {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
+            // The dashboard that people are sent to is the first node's.
+            let is_relay = wiring.has_separate_signer && !servers.is_empty() && !wiring.index;
+            let wiring = Wiring { is_relay, ..wiring };
             let program = release.as_ref().filter(|_| wiring.is_on_release).unwrap_or(&program);
             let service =
                 service(program.clone(), &managed::dir_name(id), at)?.with_signer(wiring.has_separate_signer);
@@ -146,11 +152,10 @@ impl Cluster {
         genesis.start_ms = layout.map_or(soon, |layout| layout.start);
         let genesis = past.map_or(Ok(genesis), Past::genesis)?;
         if basalt.is_here() {
-            write_for_clients(&dir, keyring, &nodes)?;
+            write_for_clients(&dir, keyring, &nodes, &servers)?;
         }
         fs::write(dir.join(GENESIS_FILE), serde_json::to_vec(&genesis)?)?;
-        let mut founders = nodes.iter_mut().take(scenario.federation.n + options.nodes);
-        founders.try_for_each(|managed| managed.service.start())?;
+        founders(&mut nodes, scenario, options, &servers).try_for_each(|managed| managed.service.start())?;
 
         Ok(Self {
             genesis: Arc::new(genesis),
@@ -160,6 +165,7 @@ impl Cluster {
             nodes,
             program,
             joined: 0,
+            servers,
             without_signer: BTreeSet::new(),
             basalt,
             basalt_address: site.address,
@@ -176,6 +182,29 @@ impl Cluster {
         tokio::time::sleep(self.genesis.start_ms.since(crate::time::now()).into()).await;
         Ok(self.control.resume().await?)
     }
+}
+
+/// The nodes that run from the start.
+fn founders<'a>(
+    nodes: &'a mut [ManagedNode],
+    scenario: &Scenario,
+    options: &Options,
+    servers: &[NodeId],
+) -> impl Iterator<Item = &'a mut ManagedNode> {
+    let signers = scenario.federation.n + options.nodes;
+    nodes
+        .iter_mut()
+        .enumerate()
+        .filter(move |(place, it)| *place < signers || servers.contains(&it.id))
+        .map(|(_, it)| it)
+}
+
+/// The followers that answer clients, if the signers' nodes only relay. An older build has no relays, and a layout no room for followers.
+fn servers(scenario: &Scenario, options: &Options, layout: Option<&Layout>) -> Vec<NodeId> {
+    let is_older = scenario.from_release || matches!(options.node_binary, Some(NodeBinary::Larkspur(_)));
+    let Machines { separate_signers, signers_answer_clients, .. } = scenario.machines;
+    let has_relays = separate_signers && !signers_answer_clients && !is_older && layout.is_none();
+    (scenario.joins()..).take(if has_relays { SERVERS } else { 0 }).map(NodeId::Follower).collect()
 }
 
 /// The process that has the directory `name` in `dir`, if its `site` is on this machine.
@@ -261,11 +290,20 @@ async fn start_basalt(
     Ok(basalt.configure(&toml::to_string(&settings)?)?)
 }
 
-/// What a client outside the lab needs: an account with money, and where the nodes are.
-fn write_for_clients(dir: &Path, keyring: Keyring, nodes: &[ManagedNode]) -> anyhow::Result<()> {
+/// What a client outside the lab needs: an account with money, and where the nodes are. A relay's clients go to a follower.
+fn write_for_clients(
+    dir: &Path,
+    keyring: Keyring,
+    nodes: &[ManagedNode],
+    servers: &[NodeId],
+) -> anyhow::Result<()> {
     keyfile::write(&dir.join("bystander.key"), &[keyring.bystander()])?;
-    let urls: String =
-        nodes.iter().map(|managed| format!("{}={}\n", managed.id, managed.client.url())).collect();
+    let mut servers = nodes.iter().filter(|it| servers.contains(&it.id)).cycle();
+    let line = |node: &ManagedNode| {
+        let server = if node.is_relay() { servers.next() } else { None };
+        format!("{}={}\n", node.id, server.unwrap_or(node).client.url())
+    };
+    let urls: String = nodes.iter().map(line).collect();
     Ok(fs::write(dir.join("nodes.txt"), urls)?)
 }
 
@@ -303,12 +341,13 @@ fn divergence(scenario: &Scenario, speed: u32) -> basalt::Divergence {
 fn sites(
     scenario: &Scenario,
     options: &Options,
+    servers: &[NodeId],
     layout: Option<&Layout>,
     ports: &mut Ports,
 ) -> anyhow::Result<Vec<(NodeId, [Site; 3])>> {
     let ids = (0..scenario.federation.n).map(NodeId::Device).chain((0..options.nodes).map(NodeId::Producer));
     let ids = ids.chain((scenario.federation.n..).take(scenario.replacements()).map(NodeId::Device));
-    let ids = ids.chain((0..scenario.joins()).map(NodeId::Follower));
+    let ids = ids.chain((0..scenario.joins()).map(NodeId::Follower)).chain(servers.iter().copied());
     if let Some(layout) = layout {
         return ids.enumerate().map(|(place, id)| Ok((id, layout.node(place)?))).collect();
     }
@@ -344,7 +383,8 @@ fn wire(
 ) -> Vec<(NodeId, Site, Wiring)> {
     let address =
         |&(id, [_, p2p, _]): &(NodeId, [Site; 3])| node::PeerAddress::of(&keyring.identity(id), p2p.address);
-    let mut founders: Vec<_> = sites.iter().take(sites.len() - scenario.joins()).map(address).collect();
+    let mut founders: Vec<_> =
+        sites.iter().filter(|(id, _)| !matches!(id, NodeId::Follower(_))).map(address).collect();
     let spares = founders.split_off(scenario.federation.n + options.nodes);
     let producers = founders.split_off(scenario.federation.n);
     // Operators list a new device's host before they approve it. Here they have done so from the start.
@@ -384,6 +424,7 @@ fn wire(
                 elections,
                 testing,
                 has_separate_signer: scenario.machines.separate_signers && !matches!(id, NodeId::Follower(_)),
+                is_relay: false,
                 is_on_release: starts_on_release(scenario, id),
                 faults: Faults { region: regions.get(&id).cloned(), device_operation_ms, ..faults.clone() },
             },

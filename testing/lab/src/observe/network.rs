@@ -1,6 +1,7 @@
 //! The network as its users see it: through the nodes' public API and Basalt's, and nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -30,6 +31,8 @@ pub(crate) struct Endpoint {
     pub(crate) node: NodeId,
     pub(crate) api: api::Client,
     pub(crate) operator_port: api::Client,
+    /// The signer's directory, if the node only relays. Its `api` is then the operator's port, which serves no clients.
+    pub(crate) relays_for: Option<PathBuf>,
 }
 
 /// What all the tasks of a run share.
@@ -77,7 +80,8 @@ impl Network {
         let endpoint = |node| {
             let [api, operator_port] = [cluster.client(node)?, cluster.operator_port(node)?]
                 .map(|it| it.clone().with_timeout(CALL_TIMEOUT));
-            Ok(Endpoint { node, api, operator_port })
+            let relays_for = cluster.data_dir(node).filter(|_| cluster.is_relay(node));
+            Ok(Endpoint { node, api, operator_port, relays_for })
         };
         let genesis = cluster.genesis().clone();
         let view = View {
@@ -126,11 +130,16 @@ impl Network {
         SignerSet::new(office.epoch, devices.ok()?, members.collect(), office.deadline).ok()
     }
 
+    /// The nodes that have a public API.
+    pub(crate) fn for_clients(&self) -> impl Iterator<Item = &Endpoint> + Clone {
+        self.endpoints.iter().filter(|it| it.relays_for.is_none())
+    }
+
     /// Any honest node that has not failed us lately, or else any honest node at all.
     pub(crate) fn any_node(&self) -> Option<Endpoint> {
         let View { avoided_until, hostile, rng, .. } = &mut *self.view();
         let now = Instant::now();
-        let honest = self.endpoints.iter().filter(|endpoint| !hostile.contains(&endpoint.node));
+        let honest = self.for_clients().filter(|endpoint| !hostile.contains(&endpoint.node));
         let welcome =
             honest.clone().filter(|at| avoided_until.get(&at.node).is_none_or(|&until| until < now));
         welcome.choose(rng).or_else(|| honest.choose(rng)).cloned()
@@ -139,7 +148,7 @@ impl Network {
     /// The honest node that is furthest along, and what it last said.
     pub(crate) fn front_runner(&self) -> Option<(Endpoint, Status)> {
         let view = self.view();
-        let known = self.endpoints.iter().filter(|endpoint| !view.hostile.contains(&endpoint.node));
+        let known = self.for_clients().filter(|endpoint| !view.hostile.contains(&endpoint.node));
         let (endpoint, status) = known
             .filter_map(|endpoint| Some((endpoint, view.statuses.get(&endpoint.node)?)))
             .max_by_key(|(_, status)| {

@@ -85,10 +85,10 @@ pub(super) async fn start(
     history.record(Entry::Start { start_ms: cluster.genesis().start_ms, speed, seed });
     let network = Arc::new(Network::new(&cluster, history, seed)?);
     let clients = network
-        .endpoints
-        .first()
+        .for_clients()
+        .next()
         .map(|first| (first.api.clone(), first.operator_port.clone(), cluster.basalt().clone()));
-    let other_api = network.endpoints.last().map(|last| last.api.clone());
+    let other_api = network.for_clients().last().map(|last| last.api.clone());
     let genesis = Some(cluster.genesis().hash());
     progress.send_modify(|now| (now.clients, now.other_api, now.genesis) = (clients, other_api, genesis));
     Ok(Player::new(cluster, network, scenario.clone(), seed, progress.clone()))

@@ -202,6 +202,7 @@ fn slow_disks_and_regions_survive_being_written() {
     let mut file = file(json!([]));
     file["disk_sync_ms"] = json!(100);
     file["separate_signers"] = json!(true);
+    file["signers_answer_clients"] = json!(true);
     file["device_operation_ms"] = json!(70);
     file["proxy_delay_ms"] = json!(500);
     file["regions"] = json!({"count": 5, "round_trip_ms": 300});
@@ -214,6 +215,7 @@ fn slow_disks_and_regions_survive_being_written() {
             disk_sync_ms: 100,
             device_operation_ms: 70,
             separate_signers: true,
+            signers_answer_clients: true,
             proxy_delay_ms: Some(500),
             regions
         }

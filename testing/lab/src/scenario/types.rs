@@ -88,6 +88,9 @@ pub struct Machines {
     /// Whether each device and each producer process has its keys in a signer process of its own. A fault hits both.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub separate_signers: bool,
+    /// Whether the nodes of those signers answer clients, each from a second replica. If not they only relay, and followers answer.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub signers_answer_clients: bool,
     /// If there is one, every producer reaches its peers through a SOCKS5 proxy that adds this many real milliseconds each way.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub proxy_delay_ms: Option<u32>,
