@@ -110,6 +110,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [attack-amendments-and-the-signer](attack-amendments-and-the-signer.md): an independent attempt on amendments, the separate signer, the record's commit and the pause.
 - [posing-as-basalt](posing-as-basalt.md): what a lying Basalt server can get signed, why the signer asks who runs it, and the memory that a hacked node can use.
 - [signer-process](signer-process.md): the keys in a process with no listener, where to cut a node in two, and the pause.
+- [relay](relay.md): a signer's node with no replica and no store, and the questions that it may ask.
 - [keys-apart-by-default](keys-apart-by-default.md): why a node refuses signing keys unless it has a signer.
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
 - [segments](segments.md): a store for five years, in sorted files that never change.

@@ -139,9 +139,6 @@ impl Cluster {
         for (id, at, wiring) in wire(scenario, options, &sites, keyring, links, testing, &faults) {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
-            // The dashboard that people are sent to is the first node's.
-            let is_relay = wiring.has_separate_signer && !servers.is_empty() && !wiring.index;
-            let wiring = Wiring { is_relay, ..wiring };
             let program = release.as_ref().filter(|_| wiring.is_on_release).unwrap_or(&program);
             let service =
                 service(program.clone(), &managed::dir_name(id), at)?.with_signer(wiring.has_separate_signer);
@@ -397,9 +394,12 @@ fn wire(
     };
     let device_names: BTreeMap<_, _> = (0..federation.len()).filter_map(name).collect();
     let regions = regions(scenario, sites.iter().map(|&(id, _)| id), keyring);
+    let has_servers = sites.iter().any(|(id, _)| *id == NodeId::Follower(scenario.joins()));
     let wiring = |(place, &(id, [api, p2p, operator])): (usize, &(NodeId, [Site; 3]))| {
         let device_operation_ms = Some(scenario.machines.device_operation_ms)
             .filter(|&millis| millis > 0 && matches!(id, NodeId::Device(_)));
+        // The dashboard that people are sent to needs the index for its search.
+        let has_dashboard = place == 0 && options.api_address.is_some();
         let bootstrap = managed::bootstrap(place, &founders, &producers);
         let proxy = proxy.filter(|_| matches!(id, NodeId::Producer(_))).map(|it| it.address);
         let p2p =
@@ -418,13 +418,12 @@ fn wire(
                 api,
                 operator,
                 device_names: device_names.clone(),
-                // The dashboard that people are sent to needs the index for its search.
-                index: place == 0 && options.api_address.is_some(),
+                index: has_dashboard,
                 basalt,
                 elections,
                 testing,
                 has_separate_signer: scenario.machines.separate_signers && !matches!(id, NodeId::Follower(_)),
-                is_relay: false,
+                is_relay: has_servers && !matches!(id, NodeId::Follower(_)) && !has_dashboard,
                 is_on_release: starts_on_release(scenario, id),
                 faults: Faults { region: regions.get(&id).cloned(), device_operation_ms, ..faults.clone() },
             },
