@@ -126,17 +126,16 @@ impl Cluster {
         let control = basalt::control::Client::new(site.address, &settings.credential)?;
         start_basalt(&mut basalt, settings, &control).await?;
 
-        let shares = HashrateScale::of(scenario);
+        let (shares, servers) = (HashrateScale::of(scenario), servers(scenario, options, layout));
         let (program, testing, p2p) = node_program(options, for_peers.address);
         let release = release_program(scenario, options)?;
         let source = basalt_source(site, p2p, layout);
         let faults = if testing { opening_faults(scenario, options)? } else { Faults::default() };
         let mut nodes = Vec::new();
-        let servers = servers(scenario, options, layout);
         let sites = sites(scenario, options, &servers, layout, &mut ports)?;
         let proxy = proxy(scenario, &mut ports).await.context("starting the proxy")?;
-        let links = (&source, proxy.as_ref());
-        for (id, at, wiring) in wire(scenario, options, &sites, keyring, links, testing, &faults) {
+        let wirings = wire(scenario, options, &sites, keyring, (&source, proxy.as_ref()), testing, &faults);
+        for (id, at, wiring) in wirings {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
             let program = release.as_ref().filter(|_| wiring.is_on_release).unwrap_or(&program);
