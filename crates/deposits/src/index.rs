@@ -3,6 +3,7 @@
 //! They lie on disk in pages, and memory holds eight bytes for each: a part of the address, and the number of its page. A match in memory
 //! proves nothing, because anyone can pay a key that only begins like a watched one. So the page has the last word.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use books::coins::Address;
@@ -12,7 +13,7 @@ use primitives::Epoch;
 use store::{SharedStore, Table};
 use vault::AddressTerms;
 
-/// The most addresses on a page. Each payment reads one page.
+/// The most addresses on a page.
 pub(super) const PAGE_ADDRESSES: u32 = 64;
 
 const PAGES: Table<u64, Page> = Table::state("deposits/address-pages");
@@ -47,11 +48,14 @@ pub(super) struct Index {
     /// Each holds keys with their pages, sorted.
     buckets: BTreeMap<u16, Vec<(u32, u32)>>,
     epochs: BTreeMap<Epoch, EpochPages>,
+    /// The page that was read last, by its number. No number is used twice.
+    at_hand: RefCell<Option<(u32, Page)>>,
 }
 
 impl Index {
     pub(super) fn open(store: SharedStore) -> Self {
-        let (mut index, mut next) = (Self { store, buckets: BTreeMap::new(), epochs: BTreeMap::new() }, 0);
+        let (buckets, epochs, at_hand) = Default::default();
+        let (mut index, mut next) = (Self { store, buckets, epochs, at_hand }, 0);
         while let rows @ [.., (last, ..)] = &TAGS.scan(&*index.store, &next, 1_024)[..] {
             next = u64::from(*last) + 1;
             for (number, epoch, tags) in rows {
@@ -115,9 +119,12 @@ impl Index {
 
     pub(super) fn get(&self, address: Address) -> Option<(Epoch, AddressTerms)> {
         self.pages_with(Tag::of(address)).find_map(|number| {
-            let Page { watches, addresses } = PAGES.get(&*self.store, &number.into())?;
-            let mut all =
-                watches.into_iter().flat_map(|watch| watch.terms().map(move |it| (watch.epoch, it)));
+            let mut at_hand = self.at_hand.borrow_mut();
+            if at_hand.as_ref().is_none_or(|it| it.0 != number) {
+                *at_hand = Some((number, PAGES.get(&*self.store, &number.into())?));
+            }
+            let (_, Page { watches, addresses }) = at_hand.as_ref()?;
+            let mut all = watches.iter().flat_map(|watch| watch.terms().map(move |it| (watch.epoch, it)));
             all.nth(addresses.iter().position(|it| *it == address)?)
         })
     }

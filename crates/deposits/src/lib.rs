@@ -30,6 +30,7 @@ pub mod spenders;
 pub mod status;
 mod timeouts;
 pub mod tracker;
+mod unread;
 mod unsealed_blocks;
 pub mod waiting;
 pub mod watches;

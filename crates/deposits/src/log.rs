@@ -138,6 +138,7 @@ impl DepositLog {
     pub fn is_done(&self, chain: &Chain, tracker: &Tracker) -> bool {
         let watches = &tracker.watchlist.sealed;
         self.read.min(self.credits.last()) >= chain.sealed().height
+            && !tracker.is_reading()
             && watches.is_done()
             && self.rereads.look_back.is_done(watches)
             && self.rereads.judge.has_judged_all()

@@ -20,7 +20,7 @@ use primitives::{BasaltHeight, Digest, Height, Key, Sats, codec};
 use store::{SharedStore, Store, Table};
 
 use crate::released::arrivals as released;
-use crate::{credits, pending};
+use crate::{credits, pending, unread};
 
 /// The hash of each block. It is read for every payment, so it is kept apart from the list below, which grows with the block's payments.
 pub(crate) const HASHES: Table<u64, [u8; 32]> = Table::state("deposits/hashes");
@@ -419,7 +419,9 @@ pub fn has_no_deposit_since(
     let newest = BY_ACCOUNT.floor(store, &(account.0, (u64::MAX, ([u8::MAX; 32], u64::MAX))));
     let is_older =
         |(owner, (position, _)): AccountKey| owner != account.0 || position >> ORDER_BITS < height.0.into();
-    newest.is_none_or(is_older) && HASHES.get(store, &height.0.into()) == block.map(BlockHash::to_byte_array)
+    newest.is_none_or(is_older)
+        && !unread::has_any(store)
+        && HASHES.get(store, &height.0.into()) == block.map(BlockHash::to_byte_array)
 }
 
 /// Whether `spending` has brought `payment` to the vault.

@@ -13,7 +13,7 @@ use store::SharedStore;
 
 use crate::before_snapshot::BeforeSnapshot;
 use crate::look_back::LookBack;
-use crate::records::{Payment, Source};
+use crate::records::Source;
 use crate::released::judge::{Case, Judge};
 use crate::tracker::Tracker;
 
@@ -122,10 +122,7 @@ impl Rereads {
     ) {
         match purpose {
             Purpose::LookBack => {
-                let found = block.transactions.iter().flat_map(|tx| tracker.watchlist.payments(tx));
-                for announcement in Vec::from_iter(found) {
-                    tracker.track(books, Payment { announcement, mined: source, spent: None });
-                }
+                tracker.look_back(books, block, source);
                 self.look_back.searched(source.height, block, &tracker.watchlist.sealed);
             }
             Purpose::BeforeSnapshot => {

@@ -17,6 +17,7 @@ use crate::released::sightings::Sightings;
 use crate::released::undone::Undone;
 use crate::sets::Sets;
 use crate::spenders::Spenders;
+use crate::unread::{self, Output, Reading, Unread};
 use crate::waiting::Waiting;
 use crate::watchlist::Watchlist;
 
@@ -30,6 +31,7 @@ pub struct Tracker {
     pub undone: Undone,
     pub(crate) learnt_late: LearntLate,
     waiting: Waiting,
+    unread: Unread,
     /// The payments that have changed since their [sightings were offered](Self::offer_sightings).
     pub(crate) recorded: Vec<Payment>,
     /// Whether it has taken on an unspent payment since its block, and nobody has seen to announcing that.
@@ -44,6 +46,7 @@ impl Tracker {
             sets: Sets::new(store.clone()),
             recorded: Vec::new(),
             waiting: Waiting::open(store.clone(), &records),
+            unread: Unread::open(store.clone()),
             watchlist: Watchlist::open(store.clone()),
             records,
             spenders: Spenders::open(store.clone()),
@@ -55,7 +58,7 @@ impl Tracker {
         }
     }
 
-    /// Reads the block that `books` have just connected.
+    /// Reads the block that `books` have just connected. If it has many payments, the caller must [read on](Self::read_on).
     pub fn block_connected(
         &mut self,
         books: &Books,
@@ -63,6 +66,8 @@ impl Tracker {
         entries: &Entries,
         forwards: impl Fn(Epoch) -> bool,
     ) {
+        // This block may spend the payments of the last.
+        self.record_unread(books, usize::MAX);
         let source = Source { height: books.height(), block: block.hash };
         // This block may replace a buried one. The payments that it had forwarded were closed, and must be announced again.
         for txid in self.records.changed_at(source.height) {
@@ -71,6 +76,10 @@ impl Tracker {
         let mut changed = BTreeSet::from_iter(self.records.add_arrivals(source, block, entries));
         if !self.watchlist.is_empty() || self.records.has_payments() {
             block.transactions.iter().for_each(|tx| self.read(source, tx, &mut changed));
+            let outputs = unread::outputs_of(block, source, &self.watchlist);
+            changed.extend(outputs.iter().map(|it| it.outpoint.txid));
+            self.unread.begin(Reading { mined: source, is_late: false }, outputs);
+            self.record_unread(books, unread::FIRST_PART);
         }
         self.records.add_block(source, changed);
         if block.transactions.iter().any(|tx| tx.may_reclaim) {
@@ -81,19 +90,58 @@ impl Tracker {
 
     /// Call it whenever the books are at Basalt's tip.
     pub fn reached_tip(&mut self, books: &Books, forwards: impl Fn(Epoch) -> bool) {
-        self.waiting.review(books, &self.records, forwards);
+        if !self.is_reading() {
+            self.waiting.review(books, &self.records, forwards);
+        }
     }
 
+    /// Searches a block of the best chain again, for addresses that were not watched when it came.
+    pub(crate) fn look_back(&mut self, books: &Books, block: &BasaltBlock, mined: Source) {
+        self.record_unread(books, usize::MAX);
+        self.unread
+            .begin(Reading { mined, is_late: true }, unread::outputs_of(block, mined, &self.watchlist));
+        self.record_unread(books, unread::FIRST_PART);
+    }
+
+    /// Whether it has yet to record some payments of a block.
+    pub fn is_reading(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Records the next part of those.
+    pub fn read_on(&mut self, books: &Books) {
+        self.record_unread(books, unread::PART);
+    }
+
+    fn record_unread(&mut self, books: &Books, most: usize) {
+        let Some((Reading { mined, is_late }, outputs)) = self.unread.take(most) else { return };
+        for Output { outpoint, amount, address, spent } in outputs {
+            let Some(announcement) = self.watchlist.payment(outpoint, amount, address) else { continue };
+            if !is_late {
+                self.add(Payment { announcement, mined, spent });
+            } else if self.records.is_on_best_chain(books, mined) {
+                self.track(books, Payment { announcement, mined, spent: None });
+            }
+        }
+    }
+
+    fn add(&mut self, payment: Payment) {
+        self.record(&payment);
+        self.waiting.add(payment);
+    }
+
+    /// Records what `tx` does to the payments that are known already.
     fn read(&mut self, mined: Source, tx: &BasaltTx, changed: &mut BTreeSet<Txid>) {
         let spent = tx.inputs.iter().filter_map(|&input| self.records.payment(input));
         let spent = spent.map(|payment| Payment { spent: Some(Spending { by: tx.txid, mined }), ..payment });
         // A payment that was announced need not be at a watched address.
-        let paid =
-            BTreeSet::from_iter(self.watchlist.payments(tx).chain(self.waiting.of_transaction(tx.txid)));
-        let paid = paid.into_iter().map(|announcement| Payment { announcement, mined, spent: None });
+        let paid = self.waiting.of_transaction(tx.txid).map(|announcement| Payment {
+            announcement,
+            mined,
+            spent: None,
+        });
         for payment in Vec::from_iter(spent.chain(paid)) {
-            self.record(&payment);
-            self.waiting.add(payment);
+            self.add(payment);
             changed.insert(payment.announcement.deposit.outpoint.txid);
         }
     }

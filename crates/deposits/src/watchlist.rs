@@ -12,6 +12,7 @@ use primitives::{Epoch, Key, Sats};
 use store::{SharedStore, Store, Table};
 use vault::AddressTerms;
 
+use super::index::Tag;
 use super::unsealed_blocks::UnsealedBlocks;
 use super::watches::SealedWatches;
 
@@ -118,13 +119,24 @@ impl Watchlist {
     /// The outputs of `tx` that pay a watched address.
     pub fn payments(&self, tx: &BasaltTx) -> impl Iterator<Item = Announcement> {
         (0..).zip(&tx.outputs).filter_map(|(vout, output)| {
-            let watched = self.get(Address::of(&output.script_pubkey)?)?;
-            let (outpoint, amount) = (OutPoint::new(tx.txid, vout), output.value.into());
-            Some(Announcement {
-                epoch: watched.epoch,
-                deposit: Deposit::new(outpoint, amount, watched.terms()),
-            })
+            self.payment(
+                OutPoint::new(tx.txid, vout),
+                output.value.into(),
+                Address::of(&output.script_pubkey)?,
+            )
         })
+    }
+
+    pub(crate) fn payment(&self, outpoint: OutPoint, amount: Sats, address: Address) -> Option<Announcement> {
+        let watched = self.get(address)?;
+        Some(Announcement { epoch: watched.epoch, deposit: Deposit::new(outpoint, amount, watched.terms()) })
+    }
+
+    /// `None` if `address` is not watched. Otherwise it may be, and [`get`](Self::get) will read this page of the index, if any.
+    pub(crate) fn likely_page(&self, address: Address) -> Option<Option<u32>> {
+        let page = self.sealed.index.pages_with(Tag::of(address)).next();
+        let is_own = || self.own() > 0 && OWN.get(&*self.store, &address.0).is_some();
+        (page.is_some() || is_own()).then_some(page)
     }
 
     /// Returns false if the list is full. It forgets only addresses of sets that have stopped forwarding, so a stranger who fills it

@@ -124,9 +124,11 @@ impl<'a> Deposits<'a> {
         self.tracker.undone.transaction(txid)
     }
 
-    /// What gives the answers above, and says when they may be shown. There is none while a deep reorg has the books read anew.
+    /// What gives the answers above, and says when they may be shown. There is none while a deep reorg has the books read anew,
+    /// or while the payments of a large block are being recorded.
     pub fn reader(self, chain: &'a Chain) -> Option<Reader<'a>> {
         let Self { tracker, log, follower, .. } = self;
-        Some(Reader { tracker, log, follower, books: follower.books()?, chain })
+        let books = follower.books().filter(|_| !tracker.is_reading())?;
+        Some(Reader { tracker, log, follower, books, chain })
     }
 }

@@ -9,10 +9,11 @@ use deposits::records::Payment;
 use deposits::status::deposits::forwards;
 use policy::priority::Priority;
 use policy::view::announcement::Announcement;
-use primitives::Sender;
+use primitives::{Sender, Timer};
 use vault::{AddressTerms, Vault};
 
 use super::Custody;
+use crate::timeouts;
 
 impl Custody {
     /// Looks for payments to a deposit address of `vault` from the next Basalt block on. Returns false if this node watches too many.
@@ -65,6 +66,15 @@ impl Custody {
     /// Drops the offer of a peer that has gone.
     pub fn forget_offer(&mut self, from: Sender) {
         self.log.forget(from);
+    }
+
+    /// Records the next part of a large block's payments. The log waits until all are recorded.
+    pub(super) fn read_on(&mut self, cx: &Context) {
+        self.follower.books().into_iter().for_each(|books| self.tracker.read_on(books));
+        if let Some(books) = self.follower.current(cx.now) {
+            self.tracker.reached_tip(books, |epoch| forwards(cx.chain, books, epoch));
+        }
+        self.reading = Timer::started(cx.now, timeouts::BUSY_TICK);
     }
 
     /// Does a bounded part of [reading the log](super::Deposits::has_read_log).

@@ -225,6 +225,7 @@ impl Custody {
                 | Event::Basalt(Reply::Block(_) | Reply::OldBlock(_))
                 | Event::Done(Done(_, Priority::Address))
         );
+        let is_tick = matches!(event, Event::Tick);
         let is_about_a_block = matches!(event, Event::Basalt(Reply::Block(_)));
         match event {
             Event::Tick => {}
@@ -248,7 +249,11 @@ impl Custody {
         }
         self.check_chains(&cx);
         self.act(&mut cx, world.ready);
-        if reads_log {
+        if self.tracker.is_reading() {
+            if is_tick {
+                self.read_on(&cx);
+            }
+        } else if reads_log {
             self.read_deposit_log(&mut cx);
             let is_done = self.log.is_idle(chain, &self.tracker);
             self.reading =
@@ -279,7 +284,8 @@ impl Custody {
             .chain(is_busy.then(|| Timer::started(now, timeouts::BUSY_TICK)));
         // Only a tick reads the log, so no other event may put that off.
         let is_overdue = self.reading != Timer::default() && !self.reading.is_running(now);
-        if is_overdue { Some(now) } else { Timer::first_end(timers, now) }
+        let has_more = self.tracker.is_reading() && self.follower.books().is_some();
+        if is_overdue || has_more { Some(now) } else { Timer::first_end(timers, now) }
     }
 
     /// A new device begins to coordinate when it takes office, and a retired one stops.
@@ -559,6 +565,7 @@ impl Custody {
     fn announce(&mut self, cx: &Context, ready: bool) {
         if self.announcing.is_some_and(|timer| !timer.is_running(cx.now))
             && ready
+            && !self.tracker.is_reading()
             && let Some((view, mempool)) = self.view(cx.chain)
             && let Some(home) = view.home()
         {

@@ -9,8 +9,9 @@ use books::basalt::{Fetched, Reply, Request};
 use chain::Chain;
 use chain::testing::{Network, Setup};
 use cosign::protocol::context::Action;
-use custody::testing::{ScriptedBasalt, transaction};
+use custody::testing::{ScriptedBasalt, tell, transaction};
 use custody::{Custody, Event, World};
+use deposits::status::deposits::DepositState;
 use primitives::{Millis, Now, Sats};
 use store::{MemoryStore, SharedStore, Store, StoreError};
 
@@ -57,7 +58,8 @@ impl Flooded {
             };
             let mut events = Vec::from_iter(requests.drain(..).map(serve).chain([Event::Tick]));
             let world = World { chain, now: *now, ready: true, lock: None, live: &BTreeSet::new() };
-            while let Some(event) = events.pop() {
+            let is_due = |node: &Custody| node.next_wake().is_some_and(|at| at <= world.now.steady);
+            while let Some(event) = events.pop().or_else(|| is_due(node).then_some(Event::Tick)) {
                 for action in node.handle(event, &world) {
                     match action {
                         Action::Basalt(request) => requests.push(request),
@@ -69,6 +71,38 @@ impl Flooded {
             }
         }
         announced
+    }
+
+    /// Answers the node's call for the next block, and no other.
+    fn show_block(&mut self) {
+        let call = self.requests.extract_if(.., |it| matches!(it, Request::Block { .. })).next().unwrap();
+        self.tell(Event::Basalt(self.basalt.serve(&call).unwrap()));
+    }
+
+    fn tell(&mut self, event: Event) {
+        let world =
+            World { chain: &self.chain, now: self.now, ready: true, lock: None, live: &BTreeSet::new() };
+        for action in self.node.handle(event, &world) {
+            if let Action::Basalt(request) = action {
+                self.requests.push(request);
+            }
+        }
+    }
+
+    fn burst(&self) -> impl Iterator<Item = OutPoint> + use<> {
+        let is_burst = |tx: &&books::basalt::BasaltTx| tx.outputs.len() == BURST;
+        let txid = self.basalt.blocks.iter().flat_map(|it| &it.transactions).find(is_burst).unwrap().txid;
+        (0..BURST as u32).map(move |vout| OutPoint::new(txid, vout))
+    }
+
+    /// How many payments of the burst it shows as waiting, and as spent.
+    fn counts(&self) -> (usize, usize) {
+        let status = |it| self.node.deposits().of_output(&self.chain, it, customer(1).account);
+        let (waiting, spent): (Vec<_>, Vec<_>) = self
+            .burst()
+            .filter_map(status)
+            .partition(|it| matches!(it.state, DepositState::AwaitingForward { .. }));
+        (waiting.len(), spent.len())
     }
 }
 
@@ -130,6 +164,70 @@ fn every_payment_of_a_burst_of_20_000_is_announced_in_its_turn() {
     }
 
     assert_eq!(announced.len(), BURST);
+}
+
+#[test]
+fn a_burst_is_recorded_in_small_steps_and_no_answer_shows_a_part_of_it() {
+    let store = Arc::new(Counted(MemoryStore::shared(), AtomicUsize::new(0)));
+    let mut flooded = Flooded::new(store.clone(), Sats(400_000));
+    let (account, height) = (customer(1).account, primitives::BasaltHeight(1));
+    store.1.store(0, Ordering::Relaxed);
+
+    flooded.show_block();
+    assert_eq!(flooded.node.basalt().height(), Some(height));
+    let tip = flooded.node.basalt().block();
+    let mut steps = 0;
+    while flooded.node.deposits().reader(&flooded.chain).is_none() {
+        assert!(!deposits::records::has_no_deposit_since(
+            &*store,
+            chain::testing::account(0).key(),
+            height,
+            tip
+        ));
+        assert!(!flooded.node.deposits().has_read_log(&flooded.chain));
+        // The first step looks each output up once, since no sealed watch covers the address.
+        let lookups = store.1.swap(0, Ordering::Relaxed);
+        assert!(lookups < BURST / 5 + if steps == 0 { BURST } else { 0 }, "{lookups} in step {steps}");
+        assert_eq!(flooded.node.next_wake(), Some(flooded.now.steady));
+        flooded.tell(Event::Tick);
+        steps += 1;
+    }
+
+    assert!(steps > 10);
+    assert_eq!(flooded.counts(), (BURST, 0));
+    assert!(!deposits::records::has_no_deposit_since(&*store, account, height, tip));
+    assert!(deposits::records::has_no_deposit_since(&*store, chain::testing::account(0).key(), height, tip));
+}
+
+#[test]
+fn a_node_that_restarts_in_the_middle_of_a_burst_records_the_rest() {
+    let store = MemoryStore::shared();
+    let mut flooded = Flooded::new(store.clone(), Sats(400_000));
+    flooded.show_block();
+    flooded.tell(Event::Tick);
+
+    flooded.node = Custody::open(flooded.chain.genesis().clone(), store, vec![]);
+    assert!(flooded.node.deposits().reader(&flooded.chain).is_none());
+    for _ in 0..BURST / 100 {
+        tell(&mut flooded.node, &flooded.chain, None, Event::Tick);
+    }
+
+    assert_eq!(flooded.counts(), (BURST, 0));
+}
+
+#[test]
+fn a_payment_that_is_spent_before_its_turn_to_be_recorded_is_shown_as_spent() {
+    let mut flooded = Flooded::new(MemoryStore::shared(), Sats(400_000));
+    let spend = |first| transaction(Vec::from_iter(flooded.burst().skip(first).step_by(1_000)), Vec::new());
+    let (in_the_same_block, in_the_next) = (spend(0), spend(1));
+    let burst = flooded.basalt.blocks.pop().unwrap().transactions.last().unwrap().clone();
+    flooded.basalt.mine(vec![burst, in_the_same_block]);
+    flooded.basalt.mine(vec![in_the_next]);
+
+    flooded.show_block();
+    flooded.show_block();
+
+    assert_eq!(flooded.counts(), (BURST - 40, 40));
 }
 
 #[test]
