@@ -9,6 +9,7 @@ mod hex_bytes;
 mod ids;
 mod keys;
 mod rate_limiter;
+mod recent;
 mod sender;
 pub mod text;
 mod time;

@@ -19,6 +19,21 @@ fn a_signature_holds_only_for_its_key_and_its_digest() {
 }
 
 #[test]
+fn a_signature_that_has_held_vouches_for_no_other_that_begins_like_it() {
+    let (key, digest) = (device(0).key(), Digest::of("vote", &7u32));
+    let (signature, mut other_key) = (device(0).sign(&digest), key);
+    let mut other_signature = signature;
+    other_signature.0[63] ^= 1;
+    other_key.0[31] ^= 1;
+
+    for _ in 0..2 {
+        assert!(key.verify(&digest, &signature));
+        assert!(!key.verify(&digest, &other_signature));
+        assert!(!other_key.verify(&digest, &signature));
+    }
+}
+
+#[test]
 fn signing_matches_the_first_vector_of_bip_340() {
     let mut three = [0; 32];
     three[31] = 3;
