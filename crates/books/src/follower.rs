@@ -130,8 +130,8 @@ pub struct Follower {
     winner: Option<Winner>,
     /// The last loss that was worked out, and what it is for.
     loss: Cell<Option<(LossInputs, Sats)>>,
-    /// The credit that was read last, until a block is connected. Every step of a node asks for the same one.
-    last_logged: RefCell<Option<Credit>>,
+    /// The two credits that were read last, until a block is connected. Every step of a node asks for its newest and its newest firm one.
+    last_logged: RefCell<[Option<Credit>; 2]>,
     /// What [`count_from`](Self::count_from) has counted at the books' block.
     counts: RefCell<BTreeMap<(Address, Sats), usize>>,
 }
@@ -565,10 +565,11 @@ impl Follower {
             return None;
         }
         let mut last = self.last_logged.borrow_mut();
-        if last.as_ref().is_none_or(|credit| credit.number != number) {
-            *last = CREDITS.get(&*self.store, &number);
+        if let Some(credit) = last.iter().flatten().find(|credit| credit.number == number) {
+            return Some(credit.clone());
         }
-        last.clone()
+        *last = [CREDITS.get(&*self.store, &number), last[0].take()];
+        last[0].clone()
     }
 
     /// A store that has failed shows every row as missing, until the node stops.
