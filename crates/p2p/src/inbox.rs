@@ -28,6 +28,9 @@ const BATCH: [usize; 6] = [128, 32, 1, 1, 1, 16];
 /// Gossip of requests counts as one input up to this length in all, which is less than one full message.
 const SHORT_GOSSIP_BYTES: usize = 4_096;
 
+/// A routine input wakes the replica after all once its queue has this many. That is half of what strangers may have waiting.
+const MOST_ROUTINE: usize = 8;
+
 /// Runs on the replica's thread, and returns what to do once the store is synced, if anything.
 pub type Call = Box<dyn FnOnce(&mut Replica, Now) -> Option<Answer> + Send>;
 
@@ -71,6 +74,8 @@ struct Queues {
     /// When the last batch was taken, if it held a stranger's message.
     strangers_turn: Option<Instant>,
     strangers_rest_until: Option<Instant>,
+    /// Whether the last wait for a batch was one that a routine input can sit out.
+    wakes_soon: bool,
     closed: bool,
 }
 
@@ -85,11 +90,15 @@ struct Waiting {
 impl Inbox {
     /// Queues an input. Only a sender that is bounded in some other way may pass no permit.
     pub fn push(&self, priority: Priority, input: Input, permit: Option<Permit>) {
+        self.lock().push(priority, input, permit);
+        self.0.1.notify_one();
+    }
+
+    /// The same for an input that can wait until the replica wakes for another reason. A wake costs far more than such an input does.
+    pub(crate) fn push_routine(&self, priority: Priority, input: Input, permit: Option<Permit>) {
         let mut queues = self.lock();
-        if !queues.closed {
-            queues.pushed += 1;
-            let waiting = Waiting { number: queues.pushed, since: Instant::now(), input, _permit: permit };
-            queues.waiting[priority as usize].push_back(waiting);
+        queues.push(priority, input, permit);
+        if !queues.wakes_soon || queues.waiting[priority as usize].len() >= MOST_ROUTINE {
             drop(queues);
             self.0.1.notify_one();
         }
@@ -116,6 +125,7 @@ impl Inbox {
         if let Some(began) = queues.strangers_turn.take() {
             queues.strangers_rest_until = Some(now + (now - began).min(timeouts::MAX_STRANGERS_REST));
         }
+        queues.wakes_soon = max_wait <= timeouts::MAX_ROUTINE_WAIT;
         let rest = queues.strangers_rest(now).min(max_wait);
         // Only the other queues end the wait during a rest.
         for (wait, awake) in [(rest, Priority::Strangers as usize), (max_wait - rest, BATCH.len())] {
@@ -148,6 +158,14 @@ impl Inbox {
 }
 
 impl Queues {
+    fn push(&mut self, priority: Priority, input: Input, permit: Option<Permit>) {
+        if !self.closed {
+            self.pushed += 1;
+            let waiting = Waiting { number: self.pushed, since: Instant::now(), input, _permit: permit };
+            self.waiting[priority as usize].push_back(waiting);
+        }
+    }
+
     fn strangers_rest(&self, now: Instant) -> Duration {
         self.strangers_rest_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
     }
@@ -199,6 +217,20 @@ mod tests {
     fn marks(inbox: &Inbox) -> Vec<u8> {
         let mark = |input| if let Input::Event(Event::Disconnected(peer)) = input { peer.0[0] } else { 0 };
         inbox.take(Duration::ZERO).unwrap().into_iter().map(mark).collect()
+    }
+
+    #[test]
+    fn a_routine_input_wakes_a_reader_that_would_sleep_for_long() {
+        let inbox = Inbox::default();
+        assert_eq!(marks(&inbox), []);
+        std::thread::scope(|scope| {
+            let reader = scope.spawn(|| inbox.take(Duration::from_secs(86_400)));
+            while inbox.lock().wakes_soon {
+                std::thread::yield_now();
+            }
+            inbox.push_routine(Priority::Urgent, Input::Event(Event::Disconnected(PeerId([1; 32]))), None);
+            assert_eq!(reader.join().unwrap().unwrap().len(), 1);
+        });
     }
 
     #[test]

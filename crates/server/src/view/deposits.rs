@@ -73,7 +73,9 @@ impl View<'_> {
 
     pub(super) fn deposit_reader(&self) -> Result<Reader<'_>> {
         let reader = self.custody.deposits().reader(self.chain);
-        reader.ok_or_else(|| HttpError::new(ErrorCode::NotReady, "this node is still reading Basalt for deposits"))
+        reader.ok_or_else(|| {
+            HttpError::new(ErrorCode::NotReady, "this node is still reading Basalt for deposits")
+        })
     }
 
     pub(crate) fn basalt_block(&self) -> Option<BlockHash> {
