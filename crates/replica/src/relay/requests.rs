@@ -194,8 +194,8 @@ fn accept_to_mempool(
     cx.peers.charge(from, requests.len(), now);
     let (mut new, mut known) = (Vec::new(), 0);
     for request in requests {
-        // A block has overtaken it. Its signature goes unchecked, so it does not count as known.
-        if cx.chain.has_used_nonce(&request) {
+        // Its signature goes unchecked, so it does not count as known.
+        if cx.chain.has_overtaken(&request) {
             continue;
         }
         match cx.chain.submit(request.clone()) {

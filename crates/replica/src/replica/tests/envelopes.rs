@@ -33,6 +33,28 @@ fn envelopes_published(actions: &[Action]) -> Vec<Option<Rules>> {
         .collect()
 }
 
+/// Gossip in rounds often comes after the block. Only a forged signature can show that none was checked.
+#[test]
+fn a_named_request_that_a_block_has_recorded_is_neither_checked_again_nor_passed_on() {
+    let mut harness = under_the_third_rules();
+    let (action, reference) = (harness.network.withdrawal(3, 0, Sats(1_000)).action, "rent".parse().unwrap());
+    let named = Request::named(
+        harness.network.id(),
+        &chain::testing::account(3),
+        reference,
+        action,
+        primitives::Height::MAX,
+    );
+    let body = Body { requests: vec![named.clone()], ..Body::default() };
+    let block = harness.network.block(&harness.theirs.tip_header(), 3, body);
+    harness.replica.submit_block(block, harness.now).unwrap();
+    let requests = vec![Request { signature: Signature([7; 64]), ..named }];
+    let gossip = Gossip::Requests { salt: harness.status().timestamp, requests };
+
+    assert_eq!(harness.gossip_bytes(gossip.encode_under(Rules::THIRD)), IGNORE);
+    assert_eq!(harness.replica.chain().pending_count(), 0);
+}
+
 #[test]
 fn a_block_is_taken_only_in_the_envelope_of_its_own_rules() {
     let (third, future) = (Some(Rules::THIRD), Some(Rules::of_version(Rules::NEWEST.version() + 1)));
