@@ -24,8 +24,10 @@ def fees_by_block(run):
             if request["kind"] == "advertise":
                 is_own = block["producer"] in (key_bytes(request["account"]).hex(), request.get("replaces", {}).get("old"))
                 fees[request["id"]] = 0 if is_own and request["place"] == 0 else params["account_fee"]
-            elif request["kind"] in ("vote", "approve", "stamp"):
+            elif request["kind"] in ("vote", "approve", "stamp", "revoke"):
                 fees[request["id"]] = 0
+            elif request["kind"] == "appoint":
+                fees[request["id"]] = params["account_fee"] + params["transfer_fee"]
             elif request["kind"] == "watch":
                 fees[request["id"]] = max(request["fee"], params["transfer_fee"])
             else:

@@ -75,6 +75,8 @@ class Ledger:
             bought = self.watched[request.watch.epoch]
             self.watched[request.watch.epoch] += request.watch.addresses()
             return max(request.watch_fee, params.transfer_fee + price_of_addresses(bought, request.watch.addresses()))
+        if request.kind == "appoint":
+            return params.account_fee + params.transfer_fee
         return params.transfer_fee if request.kind in ("cancel", "duplicate") else 0
 
 

@@ -7,10 +7,12 @@ from .amendments import Amendment
 from .encoding import Reader, borsh_bytes, digest, le, prefixed
 from .watches import Watch
 
-KINDS = ("transfer", "withdraw", "advertise", "cancel", "vote", "approve", "stamp", "watch", "amend")
+KINDS = ("transfer", "withdraw", "advertise", "cancel", "vote", "approve", "stamp", "watch", "amend", "appoint", "revoke")
 CANCEL = b"\3"
-# Either may stand before an action.
-NAMED, DUPLICATE = 128, 129
+# One of these may stand before an action.
+NAMED, DUPLICATE, REVOCATION = 128, 129, 131
+# This and a key may stand before that.
+SPENDER = 130
 
 
 def transfer_action(to: bytes, sats: int) -> bytes:
@@ -49,7 +51,7 @@ class DeviceChange(NamedTuple):
 class Request:
     """A recorded request. Keys, scripts and ids are in hex. The `id` of an advertisement is unique, but not the one that nodes report.
 
-    A named one has a `last_height` and no `nonce`. A duplicate keeps nothing of what was asked but the `signed_id`.
+    A named one has a `last_height` and no `nonce`, and a revocation has neither. A duplicate keeps nothing of what was asked but the `signed_id`.
     """
 
     account: str
@@ -69,12 +71,19 @@ class Request:
     amendment: Amendment | None = None
     watch: Watch | None = None
     watch_fee: int = 0
+    # The key that signed in place of the account's, and the one that is appointed or revoked.
+    spender: str | None = None
+    appointee: str | None = None
+    daily_limit: int | None = None
 
     @staticmethod
     def read(reader: Reader) -> "Request":
         account, number, first = reader.take(32), reader.number(8), reader.number(1)
-        tag = reader.number(1) if first in (NAMED, DUPLICATE) else first
-        request, start = Request(account.hex(), number, KINDS[tag]), reader.tell() - 1
+        spender = None
+        if first == SPENDER:
+            spender, first = reader.hex(32), reader.number(1)
+        tag = reader.number(1) if first in (NAMED, DUPLICATE, REVOCATION) else first
+        request, start = Request(account.hex(), number, KINDS[tag], spender=spender), reader.tell() - 1
         request.read_action(reader)
         action = reader.since(start)
         if request.kind == "withdraw":
@@ -84,6 +93,8 @@ class Request:
         request.reference, request.signature = reader.borsh_bytes().decode(), reader.hex(64)
         if first == NAMED:
             request.nonce, request.last_height, id = None, number, named_id(account, action, request.reference)
+        elif first == REVOCATION:
+            request.nonce, id = None, named_id(account, action, request.reference)
         else:
             id = request_id(account, number, action, request.reference)
         request.id, request.signed_id = (digest("duplicate-id", id) if first == DUPLICATE else id).hex(), id.hex()
@@ -111,3 +122,7 @@ class Request:
                 reader.take(8)
             case "watch":
                 self.watch, self.watch_fee = Watch.read(reader), reader.number(8)
+            case "appoint":
+                self.appointee, self.daily_limit = reader.hex(32), reader.number(8)
+            case "revoke":
+                self.appointee = reader.hex(32)

@@ -1,7 +1,7 @@
 //! All of one account's requests, whether they wait, are recorded or are saved.
 
 use chain::Reference;
-use primitives::{Height, RequestId, Sats};
+use primitives::{Bech32Key, Height, RequestId, Sats};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -24,11 +24,15 @@ pub struct AccountRequest {
     pub kind: EntryKind,
     /// The reference that it was signed with, if any.
     pub reference: Option<String>,
-    /// Its nonce, unless it is named.
+    /// The spender that signed it, unless the account's own key did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub spender: Option<Bech32Key>,
+    /// Its nonce, if it has one.
     pub nonce: Option<u64>,
     /// The highest block that may record it, if it is named.
     pub last_height: Option<Height>,
-    /// The address of a withdrawal, or the account of a transfer.
+    /// The address of a withdrawal, the account of a transfer, or the spender that it appoints or revokes.
     pub to: Option<String>,
     /// What the recipient gets.
     pub amount: Sats,

@@ -1,6 +1,6 @@
 //! The one format of every error.
 
-use primitives::RequestId;
+use primitives::{Millis, RequestId};
 use serde::{Deserialize, Serialize};
 use strum::{EnumIter, EnumMessage};
 use utoipa::ToSchema;
@@ -28,6 +28,9 @@ pub struct Error {
     /// With `not_ready`, the id of a request that the node has kept and relays, although it cannot tell whether a saved one has ended it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id: Option<RequestId>,
+    /// With `over_limit`, the time from which the request fits if its spender signs nothing else. It is absent if the request exceeds the whole limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fits_at_ms: Option<Millis>,
 }
 
 /// Why a call failed.
@@ -56,6 +59,12 @@ pub enum ErrorCode {
     BadSignature,
     /// The account holds less than the amount and the fee just now. The request can be recorded once it holds enough.
     InsufficientBalance,
+    /// The request's spender has too little left of its daily limit just now.
+    OverLimit,
+    /// The account has not appointed that key as a spender.
+    NotASpender,
+    /// The account has revoked that spender. The same request can still be recorded under another key's signature.
+    SpenderRevoked,
     /// Another request with that nonce is waiting, or is in a block that is not sealed. Either may win.
     NonceContested,
     /// Another request with that nonce is in a sealed block, so this one can never be recorded.
@@ -99,6 +108,7 @@ impl Error {
             is_final: matches!(code, ErrorCode::NonceUsed | ErrorCode::ReferenceUsed),
             cancelled: false,
             id: None,
+            fits_at_ms: None,
         }
     }
 
@@ -170,6 +180,9 @@ impl ErrorCode {
             Self::Other => 500,
             Self::BadSignature
             | Self::InsufficientBalance
+            | Self::OverLimit
+            | Self::NotASpender
+            | Self::SpenderRevoked
             | Self::NonceTooFar
             | Self::Dust
             | Self::NonStandardRecipient
@@ -187,6 +200,8 @@ impl ErrorCode {
                 | Self::NotReady
                 | Self::Busy
                 | Self::InsufficientBalance
+                | Self::OverLimit
+                | Self::NotASpender
                 | Self::NonceContested
                 | Self::ReferenceContested
                 | Self::Expiring
@@ -214,6 +229,15 @@ impl ErrorCode {
             }
             Self::InsufficientBalance => {
                 "This is not final: the request can be recorded as soon as the account can pay. Send it again after a deposit, or sign a smaller one under the same nonce or reference."
+            }
+            Self::OverLimit => {
+                "This is not final. Send it again once it fits, raise the limit, or sign it under the same reference with another key."
+            }
+            Self::NotASpender => {
+                "This is not final. Send it again once the appointment is recorded, or sign it under the same reference with the account's key."
+            }
+            Self::SpenderRevoked => {
+                "Sign a payment under the same reference with another key. A revoked key is never appointed again."
             }
             Self::NonceContested => {
                 "This is not final, so do not sign it under a new nonce. Send the same request again until it is saved, or the answer is nonce_used."

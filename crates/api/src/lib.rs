@@ -34,6 +34,7 @@ mod seen;
 mod seen_so_far;
 mod signers;
 mod socket;
+mod spenders;
 mod status;
 pub mod tls;
 
@@ -80,6 +81,7 @@ pub use signers::{
     Candidate, Committee, CommitteesQuery, Election, Hindrance, LastAnswer, Layer, Signer, Signers,
 };
 pub use socket::{OPERATOR_SOCKET, SocketPath};
+pub use spenders::{Appointment, Spender, SpenderQuery};
 pub use status::{
     Alarm, Bump, BumpCause, CostlyPayout, Counts, HistoryQuery, JoinStage, Joining, Sample, Status,
     StatusQuery, SyncState,

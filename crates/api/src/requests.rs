@@ -2,7 +2,7 @@
 
 use bitcoin::{ScriptBuf, Txid};
 use chain::Reference;
-use primitives::{BasaltHeight, Height, Key, RequestId, Sats, Seq};
+use primitives::{BasaltHeight, Height, Key, Millis, RequestId, Sats, Seq};
 use serde::{Deserialize, Serialize};
 use strum::{EnumIter, EnumMessage};
 use utoipa::{IntoParams, ToSchema};
@@ -117,6 +117,9 @@ pub struct Waiting {
     pub message: String,
     /// The maximum fee that would be enough just now, if the cause is `fee_too_low`.
     pub fee: Option<Sats>,
+    /// When it will be within the limit, if the cause is `over_limit` and it ever will.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fits_at_ms: Option<Millis>,
 }
 
 /// What keeps a submitted request out of the next block.
@@ -127,6 +130,8 @@ pub enum WaitingCause {
     FeeTooLow,
     /// The account can no longer pay for it.
     InsufficientBalance,
+    /// Its spender has too little left of its daily limit. Wait, or sign it with another key.
+    OverLimit,
     /// A request of the same account with a lower nonce is missing, or is itself waiting.
     EarlierRequest,
     /// It has a nonce, and another request has used its reference. It will use up its nonce, and do nothing else.

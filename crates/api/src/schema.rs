@@ -1,7 +1,7 @@
 //! Describes [`chain::Request`] for the OpenAPI document. A test holds the two to the same JSON.
 
 use bitcoin::ScriptBuf;
-use primitives::{Epoch, Height, Key, Sats, Signature};
+use primitives::{Bech32Key, Epoch, Height, Key, Sats, Signature};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -11,7 +11,7 @@ pub struct SignedRequest {
     /// Who asks: an x-only public key in bech32m, `lark1…`.
     #[serde(with = "primitives::as_bech32")]
     pub account: Key,
-    /// How many of the account's requests with nonces come before this one. Give either this or `last_height`.
+    /// How many of the account's requests with nonces come before this one. Give either this or `last_height`, unless it is a revocation.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub nonce: Option<u64>,
     /// The highest block that may record it, if it has no nonce. Such a request is *named*: it must have a `reference`, and
@@ -24,6 +24,10 @@ pub struct SignedRequest {
     /// part of the id, and it is public. The chain records each of an account's references once.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// The spender that has signed, `lark1…`, unless the account's own key has. Only a named request can have one. It is no part of the id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub spender: Option<Bech32Key>,
     /// BIP 340, over the genesis hash, the request's id, the maximum fee and any last height.
     pub signature: Signature,
 }
@@ -62,6 +66,20 @@ pub enum Action {
         watch: Watch,
         /// Exactly what the account pays. It must reach the price of those addresses.
         fee: Sats,
+    },
+    /// Lets another key pay from the account, or changes that key's limit. It has a nonce and no reference.
+    Appoint {
+        /// The key, `lark1…`.
+        #[serde(with = "primitives::as_bech32")]
+        spender: Key,
+        /// The most that it may take in any 24 hours, fees included.
+        daily_limit: Sats,
+    },
+    /// Ends a spender's authority for good. It is free, and has no nonce, last height or reference.
+    Revoke {
+        /// The key, `lark1…`.
+        #[serde(with = "primitives::as_bech32")]
+        spender: Key,
     },
 }
 
@@ -140,7 +158,23 @@ mod tests {
             max_fee: Sats(2),
             customers: Some((3..=4).into()),
         };
+        let (hot, named) = (SecretKey::from_seed(b"hot"), chain::Once::Named { last_height: Height(9) });
         for request in [
+            Request::sign(
+                network,
+                &secret,
+                0,
+                chain::Action::Appoint { spender: hot.key(), daily_limit: Sats(5) },
+            ),
+            Request::revocation(network, &secret, hot.key()),
+            Request::sign_for(
+                network,
+                &hot,
+                secret.key(),
+                named,
+                chain::Action::Cancel,
+                "17".parse().unwrap(),
+            ),
             Request::sign(network, &secret, 0, chain::Action::Watch { watch, fee: Sats(5) }),
             Request::transfer(network, &secret, 0, secret.key(), Sats(1)),
             Request::sign(

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use strum::{EnumIter, EnumMessage};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::RequestStatus;
+use crate::{Appointment, RequestStatus};
 
 /// What to search for. Give exactly one of `reference`, `recipient` and `txid`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -44,9 +44,16 @@ pub struct Entry {
     pub height: Height,
     /// That block's time.
     pub time_ms: Millis,
-    /// The account that was credited with the deposit, or that signed the request.
+    /// The account that was credited with the deposit, or whose request it is.
     #[schema(value_type = String)]
     pub account: Bech32Key,
+    /// The key that signed the request, which is the account's own or a spender's. A search by `txid` leaves it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub signer: Option<Bech32Key>,
+    /// Whom the request appoints or revokes, if it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub appointment: Option<Appointment>,
     /// The account that received it, if it is a transfer or an opening balance.
     #[schema(value_type = Option<String>)]
     pub to: Option<Bech32Key>,
@@ -97,4 +104,8 @@ pub enum EntryKind {
     Stamp,
     /// The purchase of a watch.
     Watch,
+    /// The appointment of a spender, or a change of its limit.
+    Appoint,
+    /// The revocation of a spender.
+    Revoke,
 }

@@ -4,7 +4,7 @@
 //! a later build skips those of rules that it lacks. So new rules are free to add to blocks and requests.
 
 use borsh::BorshSerialize;
-use chain::Rules;
+use chain::{Request, Rules};
 
 use crate::Bytes;
 
@@ -35,26 +35,38 @@ pub(crate) fn kind_inside(bytes: &[u8]) -> Option<u8> {
     open(bytes).1.first().copied()
 }
 
+/// The rules under which alone a node can decode all of `requests`, unless release 0.3.0 can.
+fn needed_by(requests: &[Request]) -> Option<Rules> {
+    requests.iter().map(Request::oldest_rules).reduce(Rules::or_newer).filter(|it| it.requires_annex())
+}
+
 /// What decides a message's envelope.
 #[derive(Clone, Copy)]
 pub(crate) enum Contents {
-    /// Blocks, with the newest rules that any of them names. A laggard still gets those that tell it to upgrade.
+    /// Blocks, with the newest rules that any of them names or its requests need. A laggard still gets those that tell it to upgrade.
     Blocks(Option<Rules>),
-    /// Requests, which go under the rules that their sender has reached.
-    Requests,
+    /// Requests, with the rules that they need, if those have an envelope. They go under no older ones than their sender has reached.
+    Requests(Option<Rules>),
     Other,
 }
 
 impl Contents {
     pub(crate) fn of_blocks<'a>(blocks: impl IntoIterator<Item = &'a chain::Block>) -> Self {
-        Self::Blocks(blocks.into_iter().filter_map(|it| it.body.named_rules()).reduce(Rules::or_newer))
+        let rules = blocks.into_iter().flat_map(|it| [it.body.named_rules(), needed_by(&it.body.requests)]);
+        Self::Blocks(rules.flatten().reduce(Rules::or_newer))
+    }
+
+    pub(crate) fn of_requests(requests: &[Request]) -> Self {
+        Self::Requests(needed_by(requests))
     }
 
     /// The envelope that a node uses once its chain has `reached` those rules.
     pub(crate) fn envelope(self, reached: Rules) -> Option<Rules> {
         match self {
             Self::Blocks(named) => named,
-            Self::Requests => Some(reached).filter(|it| it.requires_annex()),
+            Self::Requests(needed) => {
+                Some(reached.or_newer(needed.unwrap_or(reached))).filter(|it| it.requires_annex())
+            }
             Self::Other => None,
         }
     }

@@ -60,6 +60,12 @@ impl From<RequestError> for HttpError {
             RequestError::NonStandardRecipient => ErrorCode::NonStandardRecipient,
             RequestError::Dust { .. } => ErrorCode::Dust,
             RequestError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
+            RequestError::OverLimit { fits, .. } => {
+                let error = Error::new(ErrorCode::OverLimit, refusal);
+                return Self(Error { fits_at_ms: fits.at(), retryable: fits.at().is_some(), ..error });
+            }
+            RequestError::NotASpender(_) => ErrorCode::NotASpender,
+            RequestError::SpenderRevoked(_) => ErrorCode::SpenderRevoked,
             RequestError::NonceContested => ErrorCode::NonceContested,
             RequestError::NonceUsed => ErrorCode::NonceUsed,
             RequestError::NonceAhead { .. } => ErrorCode::NonceTooFar,
@@ -74,6 +80,9 @@ impl From<RequestError> for HttpError {
             RequestError::NothingToTransfer
             | RequestError::RecipientIsNoKey
             | RequestError::CannotBeNamed
+            | RequestError::NotForSpenders
+            | RequestError::MisshapenAppointment
+            | RequestError::UnfitSpender
             | RequestError::FalseDuplicate
             | RequestError::NeedsNewerRules
             | RequestError::AlreadyAdvertised

@@ -1,6 +1,6 @@
 """Each check is a generator of `(reason, details)` for what it finds wrong, and returns what it looked at."""
 
-from . import answers, books, committees, costs, deposits, events, forwards, keys, layers, nonces, payments, reboots, references, rewinds, seen
+from . import answers, books, committees, costs, deposits, events, forwards, keys, layers, nonces, payments, reboots, references, rewinds, seen, spenders
 
 CHECKS = {
     "basalt is valid": books.basalt_is_valid,
@@ -8,6 +8,7 @@ CHECKS = {
     "no rival could pay twice": payments.rivals_exclude_each_other,
     "one request for a nonce": nonces.one_request_for_each_nonce,
     "each reference once": references.one_request_for_each_reference,
+    "spenders' limits": spenders.spenders_keep_their_limits,
     "not before depth 12": payments.not_before_depth_12,
     "both layers": layers.both_layers,
     "one committee": committees.one_committee,

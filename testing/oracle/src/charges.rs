@@ -6,6 +6,7 @@ use api::RequestKind;
 use chain::Tariff;
 use primitives::{Height, Key, Sats};
 
+use crate::spenders::Spenders;
 use crate::{Records, Withdrawal};
 
 /// The money that requests have moved on Larkspur.
@@ -21,6 +22,8 @@ pub struct Charges {
     pub accounts_opened: usize,
     /// The blocks whose headers add up the fees differently.
     pub(crate) miscounted: Vec<Height>,
+    /// What is wrong with each request that breaks a rule on spenders.
+    pub(crate) unauthorized: Vec<String>,
 }
 
 impl Charges {
@@ -29,6 +32,7 @@ impl Charges {
         let (params, mut charges) = (&records.genesis.params, Self::default());
         let mut accounts: BTreeSet<Key> = records.genesis.accounts.iter().map(|&(key, _)| key).collect();
         let (mut queue, mut stated) = ((0_u64..).zip(queue), Sats::ZERO);
+        let mut spenders = Spenders::default();
         for block in &records.larkspur {
             let before = charges.fees;
             accounts.extend(block.credited.iter().map(|credit| credit.account));
@@ -68,12 +72,16 @@ impl Charges {
                         (Sats::ZERO, request.fee.unwrap_or_default().max(params.transfer_fee))
                     }
                     (RequestKind::Advertise, _) => (Sats::ZERO, params.account_fee),
+                    (RequestKind::Appoint, _) => (Sats::ZERO, params.account_fee + params.transfer_fee),
+                    (RequestKind::Revoke, _) => (Sats::ZERO, Sats::ZERO),
                     (RequestKind::Cancel | RequestKind::Duplicate | RequestKind::Transfer, None) => {
                         (Sats::ZERO, params.transfer_fee)
                     }
                 };
                 *charges.spent.entry(request.account).or_default() += amount + fee;
                 charges.fees += fee;
+                let breach = spenders.breach(request, block.slot, amount + fee);
+                charges.unauthorized.extend(breach.map(|fault| format!("request {} {fault}", request.id)));
             }
             if block.fees.checked_sub(stated) != charges.fees.checked_sub(before) {
                 charges.miscounted.push(block.height);

@@ -17,6 +17,7 @@ mod federations;
 pub mod promises;
 mod records;
 mod references;
+mod spenders;
 mod vault_history;
 mod verdict;
 mod withdrawals;

@@ -108,7 +108,7 @@ impl Withdrawal {
     fn open_tries(&self, saved: &BTreeSet<RequestId>) -> impl Iterator<Item = &Try> {
         self.tries.iter().filter(|it| match it.request.once {
             Once::Nonce(_) => !saved.contains(&it.id) && !saved.contains(&duplicate_id(it.id)),
-            Once::Named { .. } => !saved.contains(&self.id(saved)),
+            Once::Named { .. } | Once::Revocation => !saved.contains(&self.id(saved)),
         })
     }
 

@@ -85,6 +85,22 @@ impl Client {
         self.json(self.get(&format!("accounts/{}/requests", Bech32Key(key))).query(&query).query(&page)).await
     }
 
+    /// Every key that an account has appointed.
+    pub async fn spenders(&self, key: Key, page: PageQuery) -> Result<Page<crate::Spender>> {
+        self.json(self.get(&format!("accounts/{}/spenders", Bech32Key(key))).query(&page)).await
+    }
+
+    /// One of them. With a `cost` in the query, it fails unless that spender could pay so much now.
+    pub async fn spender(
+        &self,
+        key: Key,
+        spender: Key,
+        query: crate::SpenderQuery,
+    ) -> Result<crate::Spender> {
+        let path = format!("accounts/{}/spenders/{}", Bech32Key(key), Bech32Key(spender));
+        self.json(self.get(&path).query(&query)).await
+    }
+
     /// Whether a recorded or waiting request of the account has each of up to [`MAX_PAGE`](crate::MAX_PAGE) references.
     pub async fn used_references(&self, key: Key, references: Vec<chain::Reference>) -> Result<Vec<bool>> {
         self.json(

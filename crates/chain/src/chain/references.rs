@@ -1,13 +1,13 @@
 //! Which references are used at a block, and what a waiting request is judged against.
 
-use primitives::{BlockId, Key};
+use primitives::{BlockId, Key, Sats};
 
 use super::Chain;
 use crate::mempool::Mempool;
-use crate::rules::Admission;
+use crate::rules::{Admission, spenders};
 use crate::state::UsedReferences;
 use crate::state::reference_list::{CANCELLED, Half, entry_of};
-use crate::state::tables::{self, BLOCKS, REFERENCES};
+use crate::state::tables::{self, BLOCKS, REFERENCES, REQUESTS};
 use crate::types::{Action, Once, Reference, ReferenceKey, Request, RequestError};
 
 /// What a sealed block has done with a reference.
@@ -60,8 +60,12 @@ impl Chain {
         if !uses.is_empty() && REFERENCES.get(&*self.store, &key).is_some() { Vec::new() } else { uses }
     }
 
-    /// Whether this very request is sealed in a block that this node does not have. Only one with a reference leaves a trace.
+    /// Whether this very request is sealed in a block that this node does not have. Only a revocation, or one with a reference, leaves a trace.
     pub fn is_saved_without_block(&self, request: &Request) -> bool {
+        if request.is_revocation() {
+            return spenders::is_revoked(&self.sealed_state, request)
+                && REQUESTS.get(&*self.store, &request.id()).is_none();
+        }
         // All cancellations leave the same trace, which is enough only for one that has no nonce to use up.
         let is_traced = request.action != Action::Cancel || request.nonce().is_none();
         let entry = entry_of(request).filter(|_| is_traced);
@@ -88,9 +92,13 @@ impl Chain {
             _ if self.references.up_to(sealed).contains(request, self.sealed_state.rules()) => {
                 Some(RequestError::ReferenceUsed)
             }
+            _ if spenders::is_revoked(&self.sealed_state, request) => {
+                request.depends_on().map(RequestError::SpenderRevoked)
+            }
             Once::Named { last_height } => {
                 (last_height <= sealed).then_some(RequestError::Expired(last_height))
             }
+            Once::Revocation => None,
         }
     }
 
@@ -103,13 +111,15 @@ impl Chain {
             references: self.references.at_tip(),
             tariff,
             height,
+            slot: self.tip_header().slot.next(),
+            ahead: Sats::ZERO,
         }
     }
 
     /// The mempool, to be changed according to that.
     pub(super) fn mempool_at_tip(&mut self) -> (&mut Mempool, Admission<'_>) {
-        let (tariff, height) = (self.tariff(), self.tip().height.next());
+        let Admission { tariff, height, slot, ahead, .. } = self.admission();
         let Self { mempool, genesis, tip_state: state, references, .. } = self;
-        (mempool, Admission { genesis, state, references: references.at_tip(), tariff, height })
+        (mempool, Admission { genesis, state, references: references.at_tip(), tariff, height, slot, ahead })
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use primitives::{Height, Key, Sats};
 
-use crate::types::{CheckedRequest, Claim, Place, Request};
+use crate::types::{Action, CheckedRequest, Claim, Place, Request};
 
 /// How many withdrawals the mempool takes from users: eight hours of the heaviest load.
 pub const MAX_PENDING_WITHDRAWALS: usize = 20_000;
@@ -13,10 +13,13 @@ pub const MAX_PENDING_WITHDRAWALS: usize = 20_000;
 /// How many other requests it takes: five full blocks.
 pub const MAX_PENDING_OTHERS: usize = 5_000;
 
+/// How many revocations it takes. Each block has room for 500.
+const MAX_PENDING_REVOCATIONS: usize = 5_000;
+
 /// How many requests it takes back from blocks that have lost a reorg: 80 full blocks.
 pub(crate) const MAX_UNDONE: usize = 4 * MAX_PENDING_WITHDRAWALS;
 
-/// A block takes withdrawals first.
+/// A block takes withdrawals first. An appointment counts as one, since withdrawals wait for it and it costs more than they do.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Class {
     Withdrawals,
@@ -29,6 +32,8 @@ pub(super) enum Room {
     /// No flood of cheaper requests can keep these out.
     Withdrawals,
     Others,
+    /// Nothing that a thief can sign competes with these.
+    Revocations,
     /// Their senders were told that they are recorded, and may have stopped sending them.
     Undone,
 }
@@ -40,8 +45,10 @@ pub(super) struct Entry {
     pub(super) room: Room,
     /// What it was expected to take from its account when it arrived.
     pub(super) cost: Sats,
-    /// Whether the fee is above its maximum or, if it is named, the account's earlier requests leave too little for it.
+    /// Whether the fee is above its maximum or, if it is named, the earlier requests leave too little of the balance or of its spender's limit.
     pub(super) is_held: bool,
+    /// If it is held, what its signer's earlier requests then took.
+    pub(super) ahead: Sats,
     pub(super) arrival: u64,
     pub(super) arrived_at: Height,
     /// If it is a cancellation, the request that has made way for it.
@@ -50,21 +57,29 @@ pub(super) struct Entry {
 
 impl Class {
     pub(super) fn of(request: &Request) -> Self {
-        if request.is_withdrawal() { Self::Withdrawals } else { Self::Others }
+        match request.action {
+            Action::Withdraw { .. } | Action::Appoint { .. } => Self::Withdrawals,
+            _ => Self::Others,
+        }
     }
 }
 
 impl Room {
-    pub(super) const COUNT: usize = 3;
+    pub(super) const COUNT: usize = 4;
 
     pub(super) fn of_new(request: &Request) -> Self {
-        if request.is_withdrawal() { Self::Withdrawals } else { Self::Others }
+        match Class::of(request) {
+            _ if request.is_revocation() => Self::Revocations,
+            Class::Withdrawals => Self::Withdrawals,
+            Class::Others => Self::Others,
+        }
     }
 
     pub(super) fn capacity(self) -> usize {
         match self {
             Self::Withdrawals => MAX_PENDING_WITHDRAWALS,
             Self::Others => MAX_PENDING_OTHERS,
+            Self::Revocations => MAX_PENDING_REVOCATIONS,
             Self::Undone => MAX_UNDONE,
         }
     }

@@ -4,7 +4,7 @@
 //! request that is further from a block than itself. Every eviction improves the mempool, which means that a flood can
 //! neither hold the places nor have its requests relayed for ever by evicting its own.
 
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use primitives::Sats;
 
@@ -19,7 +19,7 @@ pub(super) struct Distance {
     pub(super) is_stuck: bool,
     /// An earlier request of its account is not a withdrawal, and so may be held up by a flood.
     pub(super) follows_others: bool,
-    /// How many of its account's requests come before it: those with lower nonces or, if it is named, those that came first.
+    /// How many of its account's requests come before it: those with lower nonces or, if it is named, those of its signer that came first.
     pub(super) behind: u64,
 }
 
@@ -39,7 +39,7 @@ impl Distance {
         let may_expire =
             request.ends_by(admission.height.plus((blocks as u64).min(DEFAULT_LIFETIME_BLOCKS / 2)));
         let is_stuck = may_expire || admission.admit(request, available).is_err();
-        Self { is_stuck, follows_others: false, behind }
+        Self { is_stuck, follows_others: false, behind: if request.is_revocation() { 0 } else { behind } }
     }
 }
 
@@ -78,11 +78,14 @@ impl EvictionCandidates {
                 (left, ready) = balance.map_or((left, ready), |it| (it, ready + 1));
             }
             named.sort_by_key(|entry| entry.arrival);
+            let mut by_signer = BTreeMap::from([(None, (ready, Sats::ZERO))]);
             for entry in named {
-                let distance = Distance::of_named(entry.request(), ready, left, admission);
+                let (ready, ahead) = by_signer.entry(entry.request().spender).or_default();
+                let distance = Distance::of_named(entry.request(), *ready, left, admission.behind(*ahead));
                 candidates.add(entry, distance);
                 if !distance.is_stuck {
-                    (left, ready) = (left.saturating_sub(entry.cost), ready + 1);
+                    (left, *ready, *ahead) =
+                        (left.saturating_sub(entry.cost), *ready + 1, *ahead + entry.cost);
                 }
             }
         }

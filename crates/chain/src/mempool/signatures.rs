@@ -1,7 +1,8 @@
 //! The signatures of requests that were signed more than once.
 //!
 //! Each has its own maximum fee and last height. One that offers less than another is still needed if it lasts longer, and
-//! all are needed until the request is sealed, since a reorg may leave the recorded one too cheap or too old.
+//! all are needed until the request is sealed, since a reorg may leave the recorded one too cheap or too old. One key's signature
+//! never stands in for another's, since that key may be revoked.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,10 +10,14 @@ use std::sync::Arc;
 use primitives::{Height, RequestId};
 
 use super::entry::{MAX_PENDING_OTHERS, MAX_PENDING_WITHDRAWALS};
+use crate::rules::{Admission, spenders};
 use crate::types::{CheckedRequest, Request, RequestError};
 
-/// How many signatures of one request are kept, of which none both offers as much and lasts as long as another.
-const MAX_PER_REQUEST: usize = 16;
+/// How many of one key's signatures of a request are kept, of which none both offers as much and lasts as long as another.
+const MAX_PER_SIGNER: usize = 16;
+
+/// How many are kept of all keys together.
+const MAX_PER_REQUEST: usize = 4 * MAX_PER_SIGNER;
 
 /// How many are kept in all. Requests that are already recorded can add to only the first half.
 const MAX_SIGNATURES: usize = 3 * (MAX_PENDING_WITHDRAWALS + MAX_PENDING_OTHERS);
@@ -49,7 +54,8 @@ impl Signatures {
             return Ok(());
         }
         let count = self.count + all.len() - before;
-        if all.len() > MAX_PER_REQUEST {
+        let own = all.iter().filter(|it| it.request().signer() == new.request().signer());
+        if own.count() > MAX_PER_SIGNER || all.len() > MAX_PER_REQUEST {
             return Err(RequestError::TooManySignatures);
         }
         if count > MAX_SIGNATURES {
@@ -83,10 +89,13 @@ impl Signatures {
         }
     }
 
-    /// The highest offer that a block at `height` may record.
-    pub(super) fn best(&self, id: RequestId, height: Height) -> Option<Arc<CheckedRequest>> {
-        let valid = self.by_request.get(&id)?.all.iter().filter(|it| !it.request().ends_by(height.minus(1)));
-        valid.max_by_key(|it| it.request().action.max_fee()).cloned()
+    /// The highest offer for the same request as `like` that the next block may record. It is by the same key, if any is.
+    pub(super) fn best(&self, like: &CheckedRequest, tip: Admission<'_>) -> Option<Arc<CheckedRequest>> {
+        let is_valid =
+            |it: &Request| !it.ends_by(tip.height.minus(1)) && !spenders::is_revoked(tip.state, it);
+        let valid = self.by_request.get(&like.id())?.all.iter().filter(|it| is_valid(it.request()));
+        let rank = |it: &Request| (it.signer() == like.request().signer(), it.action.max_fee());
+        valid.max_by_key(|it| rank(it.request())).cloned()
     }
 
     pub(super) fn sealed(&mut self, height: Height) {
@@ -107,5 +116,5 @@ impl Signatures {
 
 /// Whether any block that could record `other` could record `one`.
 fn covers(one: &Request, other: &Request) -> bool {
-    !other.outbids(one) && !other.outlasts(one)
+    one.signer() == other.signer() && !other.outbids(one) && !other.outlasts(one)
 }

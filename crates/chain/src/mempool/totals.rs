@@ -20,7 +20,14 @@ pub(super) struct Total {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Group {
     Numbered,
-    Named { is_held: bool },
+    Named {
+        is_held: bool,
+    },
+    /// The part of those that one key has signed.
+    Signed {
+        signer: Key,
+        is_held: bool,
+    },
 }
 
 #[derive(Default)]
@@ -51,13 +58,17 @@ impl Totals {
     }
 
     pub(super) fn insert(&mut self, entry: &Entry) {
-        let total = self.0.entry(group_of(entry)).or_default();
-        *total = *total + Total::of([entry]);
+        for group in groups_of(entry) {
+            let total = self.0.entry(group).or_default();
+            *total = *total + Total::of([entry]);
+        }
     }
 
     pub(super) fn remove(&mut self, entry: &Entry) {
-        let left = self.0.remove(&group_of(entry)).map(|total| total - Total::of([entry]));
-        self.0.extend(left.filter(|it| it.count > 0).map(|it| (group_of(entry), it)));
+        for group in groups_of(entry) {
+            let left = self.0.remove(&group).map(|total| total - Total::of([entry]));
+            self.0.extend(left.filter(|it| it.count > 0).map(|it| (group, it)));
+        }
     }
 
     /// The account's requests with nonces from `first` up to, but without, `end`. It walks only the shorter side of `end`, which
@@ -85,14 +96,25 @@ impl Totals {
         all - Total::of(rival.filter(|it| it.is_held == is_held))
     }
 
+    /// Those of them that have the request's own signer.
+    pub(super) fn signed_besides(&self, entries: &Entries, request: &Request, is_held: bool) -> Total {
+        let (signer, rival) = (request.signer(), entries.get(&request.place()));
+        let all = self.get(request.account, Group::Signed { signer, is_held });
+        all - Total::of(rival.filter(|it| it.is_held == is_held && it.request().signer() == signer))
+    }
+
     fn get(&self, account: Key, group: Group) -> Total {
         self.0.get(&(account, group)).copied().unwrap_or_default()
     }
 }
 
-fn group_of(entry: &Entry) -> (Key, Group) {
-    match entry.place {
-        (account, Claim::Nonce(_)) => (account, Group::Numbered),
-        (account, Claim::Reference(_)) => (account, Group::Named { is_held: entry.is_held }),
-    }
+fn groups_of(
+    &Entry { place: (account, claim), is_held, ref checked, .. }: &Entry,
+) -> impl Iterator<Item = (Key, Group)> {
+    let signer = checked.request().signer();
+    let groups = match claim {
+        Claim::Nonce(_) => [Some(Group::Numbered), None],
+        Claim::Reference(_) => [Some(Group::Named { is_held }), Some(Group::Signed { signer, is_held })],
+    };
+    groups.into_iter().flatten().map(move |group| (account, group))
 }

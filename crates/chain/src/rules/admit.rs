@@ -2,9 +2,9 @@
 
 use std::borrow::Cow;
 
-use primitives::{Height, Sats};
+use primitives::{Height, Sats, Slot};
 
-use super::{amendment, device_change, turnout, watches};
+use super::{amendment, device_change, spenders, turnout, watches};
 use crate::state::{State, UsedReferences};
 use crate::types::{Action, Genesis, Request, RequestError, Rules, Tariff};
 
@@ -17,9 +17,26 @@ pub(crate) struct Admission<'a> {
     pub(crate) tariff: Tariff,
     /// That of the block which would record it.
     pub(crate) height: Height,
+    /// That block's slot or, for a waiting request, the earliest that it can have.
+    pub(crate) slot: Slot,
+    /// What the signer's requests that wait ahead of this one will take of its limit, if it is a spender.
+    pub(crate) ahead: Sats,
 }
 
 impl Admission<'_> {
+    /// The same for a request whose signer has others waiting, which take `ahead`.
+    pub(crate) fn behind(self, ahead: Sats) -> Self {
+        Self { ahead, ..self }
+    }
+
+    /// Whether the request is of a kind that the next block can hold.
+    ///
+    /// A node relays what it admits, and its peers may be unable to read a request of rules that are not in force.
+    pub(crate) fn check_kind(&self, request: &Request) -> Result<(), RequestError> {
+        let is_known = self.state.rules().extended().includes(request.oldest_rules());
+        is_known.then_some(()).ok_or(RequestError::NeedsNewerRules)
+    }
+
     /// What a request pays into the reserve.
     pub(crate) fn fee(&self, request: &Request) -> Sats {
         self.tariff.fee(&self.genesis.params, &request.action, |to| self.state.accounts.get(to).is_some())
@@ -43,18 +60,15 @@ impl Admission<'_> {
     /// `available` to spend. Returns what is left.
     pub(crate) fn admit(&self, request: &Request, available: Sats) -> Result<Sats, RequestError> {
         let request = self.as_recorded(request);
-        // A node relays what it admits, and its peers may be unable to read a request of rules that are not in force.
-        if !self.state.rules().extended().includes(request.oldest_rules()) {
-            return Err(RequestError::NeedsNewerRules);
-        }
+        self.check_kind(&request)?;
         self.admit_with_fee(self.fee(&request), &request, available)
     }
 
-    /// Whether this chain has left the request its nonce or, if it is named, its reference and some time.
+    /// Whether this chain has left the request its nonce or, if it is named, its reference, its signer and some time.
     pub(crate) fn is_open(&self, request: &Request) -> bool {
         match request.nonce() {
             Some(nonce) => nonce >= self.state.account(&request.account).nonce,
-            None => self.check_reference(request).is_ok(),
+            None => self.check_reference(request).is_ok() && !spenders::is_revoked(self.state, request),
         }
     }
 
@@ -87,8 +101,10 @@ impl Admission<'_> {
         request: &Request,
         available: Sats,
     ) -> Result<Sats, RequestError> {
+        spenders::check_authority(self.state, request)?;
         match &request.action {
             Action::Transfer { .. } | Action::Withdraw { .. } | Action::Cancel | Action::Duplicate(_) => {}
+            Action::Appoint { .. } | Action::Revoke { .. } => {}
             Action::Watch { watch, fee } => {
                 watches::check_fee(&self.genesis.params, self.state, watch, *fee)?
             }
@@ -124,6 +140,10 @@ impl Admission<'_> {
         let needed = request.action.amount().checked_add(fee.min(max_fee)).ok_or(RequestError::Overflow)?;
         let left =
             available.checked_sub(needed).ok_or(RequestError::InsufficientBalance { needed, available })?;
+        // The fee counts against a spender's limit too, or a thief could burn the whole balance.
+        if let Some(spender) = request.spender {
+            spenders::check_limit(*self, request.account, spender, needed)?;
+        }
         // It never pays more than it agreed to. This comes last, since the mempool keeps a request that fails only this rule.
         if fee > max_fee { Err(RequestError::FeeTooLow { fee, max_fee }) } else { Ok(left) }
     }

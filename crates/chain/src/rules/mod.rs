@@ -12,6 +12,7 @@ pub(crate) mod planted;
 mod precheck;
 pub(crate) mod seal;
 pub(crate) mod snapshots;
+pub(crate) mod spenders;
 pub(crate) mod supply;
 pub(crate) mod turnout;
 mod validate;

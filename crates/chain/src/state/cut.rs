@@ -98,6 +98,7 @@ impl Cut {
             last_credit,
             advances,
             watched,
+            spenders,
             unamended: _,
         } = &self.state;
         writer.bytes("accounts", |part| accounts::write_sealed(&*self.store, &self.genesis, part));
@@ -114,6 +115,7 @@ impl Cut {
         writer.rows("last-credit", last_credit)?;
         writer.rows("advances", advances)?;
         writer.rows("watched", watched)?;
+        writer.rows("spenders", spenders)?;
         writer.rows("first-extended", FIRST_EXTENDED.get(&*self.store, &()))
     }
 

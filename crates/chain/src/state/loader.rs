@@ -85,6 +85,7 @@ impl<'a> Loader<'a> {
         self.map("amendments", &tables::AMENDMENTS)?;
         self.map("advances", &tables::ADVANCES)?;
         self.map("watched", &tables::WATCHED)?;
+        self.map("spenders", &tables::SPENDERS)?;
         self.table("turnouts", &tables::TURNOUTS, |it: &Turnout| it.epoch.0.into())?;
         self.table("elections", &tables::ELECTIONS, |it: &SignerSet| it.epoch().0.into())?;
         self.table("last-credit", &tables::LAST_CREDIT, |_| ())?;

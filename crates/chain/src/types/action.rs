@@ -88,6 +88,22 @@ pub enum Action {
         /// The epoch of the last election that was not void. The approval lapses at the next.
         elected: Epoch,
     },
+    /// Lets another key pay from the account, or changes that key's limit. What the key has spent goes on counting.
+    ///
+    /// It has a nonce, so that changes apply in order. It has no reference, since a thief with a spender's key could use that up.
+    Appoint {
+        /// The key.
+        #[serde(with = "primitives::as_bech32")]
+        spender: Key,
+        /// The most that it may take in any 24 hours, fees included.
+        daily_limit: Sats,
+    },
+    /// Ends a spender's authority for good. Its appointment has paid for this.
+    Revoke {
+        /// The key.
+        #[serde(with = "primitives::as_bech32")]
+        spender: Key,
+    },
     /// How a block records a request that has a nonce and repeats a reference. It costs and does what a cancellation
     /// does, so the account's later requests can follow. Nobody signs it: the signature is that of the action inside.
     Duplicate(#[borsh(deserialize_with = "read_signed")] Box<Action>) = DUPLICATE,
@@ -119,6 +135,8 @@ impl Action {
             | Self::Stamp { .. }
             | Self::Watch { .. }
             | Self::Amend { .. }
+            | Self::Appoint { .. }
+            | Self::Revoke { .. }
             | Self::Duplicate(_) => Digest::of("payment-id", &(account, nonce, self)),
         };
         RequestId(digest.0)
@@ -168,6 +186,15 @@ impl Action {
         matches!(self, Self::Withdraw { .. } | Self::Transfer { .. })
     }
 
+    /// The spender that it appoints or revokes.
+    pub fn spender(&self) -> Option<Key> {
+        if let Self::Appoint { spender, .. } | Self::Revoke { spender } = *self {
+            Some(spender)
+        } else {
+            None
+        }
+    }
+
     /// What leaves the account, besides the fee.
     pub fn amount(&self) -> Sats {
         match *self {
@@ -179,6 +206,8 @@ impl Action {
             | Self::Stamp { .. }
             | Self::Watch { .. }
             | Self::Amend { .. }
+            | Self::Appoint { .. }
+            | Self::Revoke { .. }
             | Self::Duplicate(_) => Sats::ZERO,
         }
     }

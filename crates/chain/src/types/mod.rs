@@ -23,6 +23,7 @@ mod seal;
 mod seal_error;
 mod sighting;
 mod signed_snapshot;
+mod spender;
 mod tariff;
 mod turnout;
 mod watch;
@@ -47,7 +48,7 @@ pub use reference::{BadReference, Reference, ReferenceKey};
 pub use request::{
     CheckedRequest, Claim, DEFAULT_LIFETIME_BLOCKS, Once, Place, Request, Withdrawal, dust_limit,
 };
-pub use request_error::RequestError;
+pub use request_error::{Fits, RequestError};
 pub use rig::{Hashrate, Rig, RigId, Ticket};
 pub use rules::Rules;
 pub use seal::{
@@ -57,6 +58,7 @@ pub use seal::{
 pub use seal_error::{Never, NotYet, SealError};
 pub use sighting::{Sighted, Sighting};
 pub use signed_snapshot::{SignedSnapshot, SnapshotSignature};
+pub use spender::{HOUR_SLOTS, Spender};
 pub use tariff::Tariff;
 pub use turnout::Turnout;
 pub use watch::{Customers, MAX_EPOCHS_AHEAD, Watch, price_of_addresses};

@@ -24,7 +24,10 @@ pub struct Request {
     pub action: Action,
     /// The client's own name for it. It is part of the id.
     pub reference: Reference,
-    /// The account's signature over the network, the request's [`id`](Self::id), any maximum fee and any last height.
+    /// The [spender](super::Spender) that has signed in place of the account's own key. It is no part of the id, so a request that
+    /// another key signs again is the same request.
+    pub spender: Option<Key>,
+    /// The signer's signature over the network, the request's [`id`](Self::id), any maximum fee and any last height.
     pub signature: Signature,
 }
 
@@ -39,6 +42,9 @@ pub enum Once {
         /// again with another is the same request.
         last_height: Height,
     },
+    /// It is an [`Action::Revoke`], and a key is revoked only once. It has no nonce, reference or last height, so nothing that
+    /// happens after it was signed can spoil it.
+    Revocation,
 }
 
 /// What an account's requests compete for. A mempool holds one request for each.
@@ -46,7 +52,7 @@ pub enum Once {
 pub enum Claim {
     /// That of a request with a nonce.
     Nonce(u64),
-    /// That of a named request.
+    /// That of a named request. A revocation has one of its own, which no reference gives.
     Reference(ReferenceKey),
 }
 
@@ -87,6 +93,9 @@ impl Request {
     /// The oldest rules under which a block can record it.
     pub fn oldest_rules(&self) -> Rules {
         match self.action {
+            _ if self.is_revocation() || self.spender.or(self.action.signed().spender()).is_some() => {
+                Rules::FIRST_WITH_SPENDERS
+            }
             Action::Duplicate(_) | Action::Watch { .. } | Action::Amend { .. } => Rules::FIRST,
             _ if self.nonce().is_none() => Rules::FIRST,
             _ => Rules::UNEXTENDED,
@@ -128,14 +137,32 @@ impl Request {
         action: Action,
         reference: Reference,
     ) -> Self {
-        let unsigned = Self { account: secret.key(), once, action, reference, signature: Signature([0; 64]) };
+        Self::sign_for(network, secret, secret.key(), once, action, reference)
+    }
+
+    /// The same for `account`. Unless `secret` is its key, it signs as a spender.
+    pub fn sign_for(
+        network: GenesisHash,
+        secret: &SecretKey,
+        account: Key,
+        once: Once,
+        action: Action,
+        reference: Reference,
+    ) -> Self {
+        let spender = Some(secret.key()).filter(|&it| it != account);
+        let unsigned = Self { account, once, action, reference, spender, signature: Signature([0; 64]) };
         Self { signature: secret.sign(&unsigned.digest(network)), ..unsigned }
+    }
+
+    /// A signed [`Action::Revoke`], which anyone can send at any time.
+    pub fn revocation(network: GenesisHash, secret: &SecretKey, spender: Key) -> Self {
+        Self::sign_as(network, secret, Once::Revocation, Action::Revoke { spender }, Reference::default())
     }
 
     /// Signs `action` with this request's reference, and its nonce or last height.
     #[must_use]
     pub fn signed_again(&self, network: GenesisHash, secret: &SecretKey, action: Action) -> Self {
-        Self::sign_as(network, secret, self.once, action, self.reference.clone())
+        Self::sign_for(network, secret, self.account, self.once, action, self.reference.clone())
     }
 
     /// The same request, signed so that its owner can tell on any machine that it was meant to empty the account.
@@ -184,19 +211,34 @@ impl Request {
         let action = self.action.signed();
         match self.once {
             Once::Nonce(nonce) => with_reference(action.id(self.account, nonce), &self.reference),
-            Once::Named { .. } => action.named_id(self.account, &self.reference),
+            Once::Named { .. } | Once::Revocation => action.named_id(self.account, &self.reference),
         }
     }
 
     fn digest(&self, network: GenesisHash) -> Digest {
         let terms = (network, self.signed_id(), self.action.signed().max_fee().unwrap_or_default());
         match self.once {
-            Once::Nonce(_) => Digest::of("request", &terms),
+            Once::Nonce(_) | Once::Revocation => Digest::of("request", &terms),
             Once::Named { last_height } => Digest::of("named-request", &(terms, last_height)),
         }
     }
 
-    /// Its nonce, unless it is named.
+    /// The key that has signed it.
+    pub fn signer(&self) -> Key {
+        self.spender.unwrap_or(self.account)
+    }
+
+    /// Whether it revokes a spender.
+    pub fn is_revocation(&self) -> bool {
+        self.once == Once::Revocation
+    }
+
+    /// The spender whose revocation leaves no block that can record it: its signer, or the one that it appoints or revokes.
+    pub(crate) fn depends_on(&self) -> Option<Key> {
+        self.spender.or(self.action.spender())
+    }
+
+    /// Its nonce, if it has one.
     pub fn nonce(&self) -> Option<u64> {
         if let Once::Nonce(nonce) = self.once { Some(nonce) } else { None }
     }
@@ -213,8 +255,12 @@ impl Request {
 
     /// What it competes for with the account's other requests.
     pub fn place(&self) -> Place {
-        let by_reference = || Claim::Reference(self.reference.key(self.account));
-        (self.account, self.nonce().map_or_else(by_reference, Claim::Nonce))
+        let claim = match self.once {
+            Once::Nonce(nonce) => Claim::Nonce(nonce),
+            Once::Named { .. } => Claim::Reference(self.reference.key(self.account)),
+            Once::Revocation => Claim::Reference(self.signed_id().0),
+        };
+        (self.account, claim)
     }
 
     /// The id of the cancellation that has this request's reference, and `nonce` unless it is named.
@@ -257,10 +303,10 @@ impl Request {
         if let Action::Duplicate(signed) = self.action { Self { action: *signed, ..self } } else { self }
     }
 
-    /// The [terms](Action::terms) under which a client can find it without knowing its nonce. One with a reference has none.
+    /// The [terms](Action::terms) under which a client can find it without knowing its nonce. One with a reference has none, nor has a revocation.
     pub fn terms(&self) -> Vec<RequestId> {
         let Self { account, action, .. } = self;
-        if !self.reference.is_empty() {
+        if !self.reference.is_empty() || self.is_revocation() {
             return Vec::new();
         }
         Vec::from_iter(action.terms_of_any_amount(*account).into_iter().chain([action.terms(*account)]))
@@ -277,14 +323,34 @@ impl Request {
         self.account == producer || replaces.is_some_and(|old| old.key == producer)
     }
 
-    /// Runs the checks that need no state. What fails them can never be recorded.
-    pub fn check(self, network: GenesisHash) -> Result<CheckedRequest, RequestError> {
+    /// Whether its action goes with its nonce or last height, its reference and its signer.
+    fn check_form(&self) -> Result<(), RequestError> {
         let can_be_named = !self.reference.is_empty()
             && matches!(self.action, Action::Withdraw { .. } | Action::Transfer { .. } | Action::Cancel);
         // With neither a nonce nor a reference, it could be recorded any number of times.
-        if self.nonce().is_none() && !can_be_named {
+        if self.last_height().is_some() && !can_be_named {
             return Err(RequestError::CannotBeNamed);
         }
+        // A spender uses no nonce, and only the account's own key appoints or revokes.
+        if self.spender.is_some() && self.last_height().is_none() {
+            return Err(RequestError::NotForSpenders);
+        }
+        // These two have no reference, which a spender could use up.
+        if self.is_revocation() != matches!(self.action.signed(), Action::Revoke { .. })
+            || (self.action.signed().spender().is_some() && !self.reference.is_empty())
+        {
+            return Err(RequestError::MisshapenAppointment);
+        }
+        // Anyone could otherwise present the account's own signature as a spender's.
+        if self.depends_on().is_some_and(|it| it == self.account) {
+            return Err(RequestError::UnfitSpender);
+        }
+        Ok(())
+    }
+
+    /// Runs the checks that need no state. What fails them can never be recorded.
+    pub fn check(self, network: GenesisHash) -> Result<CheckedRequest, RequestError> {
+        self.check_form()?;
         match self.action.signed() {
             Action::Duplicate(_) => return Err(RequestError::FalseDuplicate),
             // A transfer moves something.
@@ -297,8 +363,11 @@ impl Request {
             Action::Watch { watch, .. } if !watch.account.is_valid() => {
                 return Err(RequestError::RecipientIsNoKey);
             }
+            Action::Appoint { spender, .. } if !spender.is_valid() => return Err(RequestError::UnfitSpender),
             Action::Transfer { .. }
             | Action::Watch { .. }
+            | Action::Appoint { .. }
+            | Action::Revoke { .. }
             | Action::Advertise { replaces: None }
             | Action::Cancel
             | Action::Vote { .. }
@@ -324,8 +393,8 @@ impl Request {
                 }
             }
         }
-        // The account signed this very request, for this network.
-        if !self.account.verify(&self.digest(network), &self.signature) {
+        // The signer signed this very request, for this network. Only the state says whether a spender may.
+        if !self.signer().verify(&self.digest(network), &self.signature) {
             return Err(RequestError::BadSignature);
         }
         Ok(CheckedRequest { id: self.id(), request: self })

@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use primitives::{Height, Key, Signature};
+use primitives::{Bech32Key, Height, Key, Signature};
 use serde::de::Error;
 
 use super::action::Action;
@@ -12,13 +12,21 @@ use super::request::{Once, Request};
 
 /// Stands before the action of a named request, whose last height takes the place of the nonce. No action has this tag.
 const NAMED: u8 = 128;
+/// Stands before a spender's key, which comes before that.
+const SPENDER: u8 = 130;
+/// Stands before the action of a revocation, which has 0 in the place of the nonce.
+const REVOCATION: u8 = 131;
 
 impl BorshSerialize for Request {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        match self.once {
-            Once::Nonce(nonce) => (self.account, nonce).serialize(writer)?,
-            Once::Named { last_height } => (self.account, last_height, NAMED).serialize(writer)?,
-        }
+        let (number, marker) = match self.once {
+            Once::Nonce(nonce) => (nonce, None),
+            Once::Named { last_height } => (last_height.0, Some(NAMED)),
+            Once::Revocation => (0, Some(REVOCATION)),
+        };
+        (self.account, number).serialize(writer)?;
+        self.spender.iter().try_for_each(|spender| (SPENDER, spender).serialize(writer))?;
+        writer.write_all(marker.as_slice())?;
         (&self.action, &self.reference, self.signature).serialize(writer)
     }
 }
@@ -26,12 +34,17 @@ impl BorshSerialize for Request {
 impl BorshDeserialize for Request {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (account, number, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let (spender, tag) = match tag {
+            SPENDER => (Some(Key::deserialize_reader(reader)?), u8::deserialize_reader(reader)?),
+            tag => (None, tag),
+        };
         let (once, action) = match tag {
+            REVOCATION if number == 0 => (Once::Revocation, Action::deserialize_reader(reader)?),
             NAMED => (Once::Named { last_height: Height(number) }, Action::deserialize_reader(reader)?),
             tag => (Once::Nonce(number), Action::read_after(tag, reader)?),
         };
         let (reference, signature) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { account, once, action, reference, signature })
+        Ok(Self { account, once, action, reference, spender, signature })
     }
 }
 
@@ -47,6 +60,8 @@ struct Json {
     action: Action,
     #[serde(skip_serializing_if = "Option::is_none")]
     reference: Option<Reference>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    spender: Option<Bech32Key>,
     signature: Signature,
 }
 
@@ -55,8 +70,9 @@ impl serde::Serialize for Request {
         let Self { account, action, reference, signature, .. } = self.clone();
         let (nonce, last_height) = (self.nonce(), self.last_height());
         let reference = Some(reference).filter(|it| !it.is_empty());
+        let spender = self.spender.map(Bech32Key);
         serde::Serialize::serialize(
-            &Json { account, nonce, last_height, action, reference, signature },
+            &Json { account, nonce, last_height, action, reference, spender, signature },
             serializer,
         )
     }
@@ -64,13 +80,15 @@ impl serde::Serialize for Request {
 
 impl<'de> serde::Deserialize<'de> for Request {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Json { account, nonce, last_height, action, reference, signature } =
+        let Json { account, nonce, last_height, action, reference, spender, signature } =
             Json::deserialize(deserializer)?;
         let once = match (nonce, last_height) {
             (Some(nonce), None) => Once::Nonce(nonce),
             (None, Some(last_height)) => Once::Named { last_height },
+            (None, None) if matches!(action, Action::Revoke { .. }) => Once::Revocation,
             _ => return Err(D::Error::custom("a request has either a `nonce` or a `last_height`")),
         };
-        Ok(Self { account, once, action, reference: reference.unwrap_or_default(), signature })
+        let (reference, spender) = (reference.unwrap_or_default(), spender.map(|it| it.0));
+        Ok(Self { account, once, action, reference, spender, signature })
     }
 }

@@ -1,6 +1,6 @@
 //! Why a request is not taken, in words for the person who sent it.
 
-use primitives::{Epoch, Height, Key, Sats};
+use primitives::{Bech32Key, Epoch, Height, Key, Millis, Sats};
 
 /// Why a request cannot be recorded on top of one node's chain. A block that holds such a request is invalid.
 ///
@@ -166,6 +166,33 @@ pub enum RequestError {
         /// The least that it would have to.
         price: Sats,
     },
+    /// A spender has signed what only the account's own key may.
+    #[error(
+        "a spender can sign only withdrawals, transfers and cancellations that have a reference and no nonce"
+    )]
+    NotForSpenders,
+    /// A thief could spoil it.
+    #[error("an appointment has a nonce and no reference, and a revocation has neither, and no last height")]
+    MisshapenAppointment,
+    /// Nobody could sign with it, or it has full authority already.
+    #[error("a spender must be a valid key, and not the account's own")]
+    UnfitSpender,
+    /// The appointment may yet come.
+    #[error("the account has not appointed {} as a spender", Bech32Key(*.0))]
+    NotASpender(Key),
+    /// That says nothing of the same request under another key's signature.
+    #[error("the account has revoked its spender {} for good", Bech32Key(*.0))]
+    SpenderRevoked(Key),
+    /// The spender has too little left of its daily limit.
+    #[error("this takes {needed}, fee included, and the spender has {left} left of its daily limit: {fits}")]
+    OverLimit {
+        /// The amount and the fee.
+        needed: Sats,
+        /// The limit, less what it has spent and its earlier requests.
+        left: Sats,
+        /// When that changes.
+        fits: Fits,
+    },
     /// A balance or a nonce would not fit in 64 bits.
     #[error("the request would overflow an account")]
     Overflow,
@@ -182,6 +209,29 @@ pub enum RequestError {
     TooManySignatures,
 }
 
+/// When a request that is over its spender's limit will be within it, if the spender takes nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
+pub enum Fits {
+    /// Once enough of what was spent is a day old.
+    #[display("it will fit within {hours} h")]
+    Later {
+        /// The time from which a block can record it.
+        at: Millis,
+        /// How many hours of chain time that is away, rounded up.
+        hours: u64,
+    },
+    /// It is larger than the whole limit.
+    #[display("it will never fit unless the limit is raised")]
+    Never,
+}
+
+impl Fits {
+    /// The time, unless it is never.
+    pub fn at(self) -> Option<Millis> {
+        if let Self::Later { at, .. } = self { Some(at) } else { None }
+    }
+}
+
 impl RequestError {
     /// Whether every node refuses this request whatever its state, so that a peer which relays it is at fault.
     pub fn is_forgery(&self) -> bool {
@@ -194,6 +244,9 @@ impl RequestError {
                 | Self::NonStandardRecipient
                 | Self::Dust { .. }
                 | Self::CannotBeNamed
+                | Self::NotForSpenders
+                | Self::MisshapenAppointment
+                | Self::UnfitSpender
                 | Self::FalseDuplicate
         )
     }

@@ -20,6 +20,8 @@ impl Rules {
     pub const SECOND: Self = Self(2);
     /// The version that this release adds.
     pub const THIRD: Self = Self(3);
+    /// The oldest under which an account can appoint [spenders](super::Spender).
+    pub const FIRST_WITH_SPENDERS: Self = Self::THIRD;
     /// The newest that this build knows, under which a new network starts.
     pub const NEWEST: Self = Self::THIRD;
 

@@ -70,6 +70,9 @@ impl Tariff {
             Action::Cancel | Action::Duplicate(_) => params.transfer_fee,
             Action::Advertise { .. } => params.account_fee,
             Action::Watch { fee, .. } => *fee,
+            // It pays for the revocation too, which a thief could otherwise stop by emptying the account.
+            Action::Appoint { .. } => params.account_fee + params.transfer_fee,
+            Action::Revoke { .. } => Sats::ZERO,
             // Votes and approvals are free, because funding a member's key could reveal who holds it.
             Action::Vote { .. } | Action::Approve { .. } | Action::Amend { .. } => Sats::ZERO,
             // A device holds no money.

@@ -28,6 +28,7 @@ fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
     let net = Network::default();
     let request = |bytes| Request {
         reference: "x".repeat(Reference::MAX_BYTES).parse().unwrap(),
+        spender: Some(account(1).key()),
         ..Request::withdraw(net.id(), &account(0), 0, ScriptBuf::from(vec![0; bytes]), Sats(1))
     };
     let credit = FixedPeg::default().deposit(account(0).key(), Sats(1));

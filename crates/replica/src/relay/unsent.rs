@@ -17,9 +17,9 @@ const BURST: u64 = 2_000;
 
 #[derive(Debug)]
 pub(super) struct Unsent {
-    /// By their account's turn, and then as they came.
+    /// By their signer's turn, and then as they came.
     waiting: BTreeMap<(usize, u64), Request>,
-    /// How many each account has had since none was waiting.
+    /// How many each signer has had since none was waiting.
     counts: BTreeMap<Key, usize>,
     arrivals: u64,
     pace: RateLimiter,
@@ -44,7 +44,7 @@ impl Unsent {
     /// What exceeds a whole mempool is left for a rebroadcast.
     pub(super) fn extend(&mut self, requests: impl IntoIterator<Item = Request>) {
         for request in requests {
-            let count = self.counts.entry(request.account).or_default();
+            let count = self.counts.entry(request.signer()).or_default();
             self.waiting.insert((*count / MAX_REQUESTS, self.arrivals), request);
             (*count, self.arrivals) = (*count + 1, self.arrivals + 1);
             if self.waiting.len() > MAX_PENDING_WITHDRAWALS + MAX_PENDING_OTHERS {

@@ -18,6 +18,7 @@ mod rejoining;
 mod requests;
 mod search;
 mod signers;
+mod spenders;
 mod status;
 
 use std::sync::Arc;
@@ -68,6 +69,7 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
         .routes(routes!(deposits::announce))
         .routes(routes!(customers::deposit_addresses))
         .routes(routes!(feed::deposit_feed))
+        .routes(routes!(spenders::spenders))
         .routes(routes!(money::coins))
         .routes(routes!(money::waypoints))
         .routes(routes!(signers::committees))
@@ -90,6 +92,7 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
         .routes(routes!(requests::withdrawal))
         .routes(routes!(events::events))
         .routes(routes!(money::account))
+        .routes(routes!(spenders::spender))
         .routes(routes!(deposits::deposit_address))
         .routes(routes!(customers::owner))
         .routes(routes!(customers::watch_price))

@@ -104,12 +104,13 @@ fn describe(queue: &Queue, request: &Request) -> Option<AccountRequest> {
         id: status.id,
         kind: kind_of(&request.action),
         reference: (!request.reference.is_empty()).then(|| request.reference.to_string()),
+        spender: request.spender.map(Bech32Key),
         nonce: request.nonce(),
         last_height: request.last_height(),
         to: match &request.action {
             Action::Withdraw { script, .. } => api::address_of(script),
             Action::Transfer { to, .. } => Some(Bech32Key(*to).to_string()),
-            _ => None,
+            other => other.spender().map(|it| Bech32Key(it).to_string()),
         },
         amount: request.action.amount(),
         max_fee: request.action.max_fee(),
@@ -124,6 +125,7 @@ fn advice(cause: WaitingCause) -> &'static str {
             "Wait for the fee to fall, sign it again with a higher max_fee, or cancel it."
         }
         WaitingCause::InsufficientBalance => "Deposit more, or cancel it.",
+        WaitingCause::OverLimit => "Wait until it fits, raise the limit, or sign it again with another key.",
         WaitingCause::EarlierRequest => {
             "Send, reprice or cancel the request with the account's first unused nonce."
         }

@@ -205,7 +205,12 @@ fn confirmation_depth(blocks: u64, is_saved: bool) -> u64 {
 }
 
 fn waiting(obstacle: Obstacle) -> Waiting {
+    let mut fits_at_ms = None;
     let (cause, fee) = match obstacle {
+        Obstacle::Refused(RequestError::OverLimit { fits, .. }) => {
+            fits_at_ms = fits.at();
+            (WaitingCause::OverLimit, None)
+        }
         Obstacle::Refused(RequestError::FeeTooLow { fee, .. }) => (WaitingCause::FeeTooLow, Some(fee)),
         Obstacle::Refused(RequestError::InsufficientBalance { .. }) => {
             (WaitingCause::InsufficientBalance, None)
@@ -215,7 +220,7 @@ fn waiting(obstacle: Obstacle) -> Waiting {
         Obstacle::Duplicate => (WaitingCause::Duplicate, None),
         Obstacle::OwnBlock(_) => (WaitingCause::OwnBlock, None),
     };
-    Waiting { cause, message: obstacle.to_string(), fee }
+    Waiting { cause, message: obstacle.to_string(), fee, fits_at_ms }
 }
 
 /// A payout that Basalt has accepted needs nothing more from the signers, unless the market fee rate has risen above

@@ -125,6 +125,8 @@ fn plain(kind: EntryKind, height: Height, account: Key, amount: Sats) -> Entry {
         time_ms: Millis::default(),
         balance: None,
         account: Bech32Key(account),
+        signer: None,
+        appointment: None,
         to: None,
         amount,
         fee: Sats::ZERO,
@@ -151,6 +153,8 @@ fn entry(queue: &Queue, height: Height, item: Item, charge: Sats) -> Entry {
     let to = if let Action::Transfer { to, .. } = request.action { Some(Bech32Key(to)) } else { None };
     Entry {
         to,
+        signer: Some(Bech32Key(request.signer())),
+        appointment: api::Appointment::of(&request.action),
         reference: (!request.reference.is_empty()).then(|| request.reference.to_string()),
         request: queue.request(request.id()),
         fee: charge,
@@ -169,6 +173,8 @@ pub(super) fn kind_of(action: &Action) -> EntryKind {
         Action::Approve { .. } | Action::Amend { .. } => EntryKind::Approve,
         Action::Stamp { .. } => EntryKind::Stamp,
         Action::Watch { .. } => EntryKind::Watch,
+        Action::Appoint { .. } => EntryKind::Appoint,
+        Action::Revoke { .. } => EntryKind::Revoke,
     }
 }
 

@@ -7,7 +7,7 @@ use bitcoin::TxOut;
 use crate::{Audit, Promise, Records, Withdrawal, references};
 
 /// Whatever leaves the vault is a withdrawal at depth 12, and each of those leaves once. Identical withdrawals
-/// cannot be told apart on Basalt, so they are counted. No account uses a reference twice.
+/// cannot be told apart on Basalt, so they are counted. No account uses a reference twice, and no spender exceeds its authority.
 pub fn exactly_once(audit: &Audit, records: &Records) -> Promise {
     let mut owed = BTreeMap::<&TxOut, usize>::new();
     for withdrawal in audit.withdrawals.iter().filter(|withdrawal| withdrawal.is_deep) {
@@ -18,6 +18,7 @@ pub fn exactly_once(audit: &Audit, records: &Records) -> Promise {
         .map(|(seq, _)| format!("withdrawal {seq} is a repeat, or one that no client asked for"))
         .collect();
     breaches.extend(references::breaches(&records.larkspur));
+    breaches.extend(audit.charges.unauthorized.iter().cloned());
     for payment in &audit.history.payments {
         match owed.get_mut(&payment.output) {
             Some(count @ 1..) => *count -= 1,
