@@ -143,6 +143,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [search-index](search-index.md): an optional index that never has to undo anything.
 - [paying-by-name](paying-by-name.md): which of the clients' guards the rule on references replaced.
 - [one-place-for-a-payments-fate](one-place-for-a-payments-fate.md): what became of a payment, from the outbox and the node together.
+- [spenders](spenders.md): an account's key stays offline, what a daily limit bounds, and why a thief cannot hold up its own revocation.
 - [one-way-to-pay-once](one-way-to-pay-once.md): every payment has a reference, and the outbox is one file under one lock.
 - [paying-a-list](paying-a-list.md): lists, cold keys and statements.
 - [long-statements](long-statements.md): a history is read from a snapshot, and so may cost less.

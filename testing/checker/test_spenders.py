@@ -14,7 +14,8 @@ def read(name):
 
 class GoldenBytes(unittest.TestCase):
     def test_each_kind_has_the_id_that_nodes_give_it(self):
-        (appointment, _), (spent, _), (revocation, _) = requests = [read(name) for name in ("appointment", "a spender's request", "revocation")]
+        requests = [read(name) for name in ("appointment", "a spender's request", "revocation")]
+        appointment, spent, revocation = (request for request, _ in requests)
         self.assertEqual([request.id for request, _ in requests], [id for _, id in requests])
         self.assertEqual((appointment.nonce, appointment.daily_limit, appointment.appointee), (2, 70, spent.spender))
         self.assertEqual((spent.kind, spent.last_height), ("cancel", 71))

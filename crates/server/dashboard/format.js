@@ -52,6 +52,8 @@ const KINDS = {
   advertise: "Advertisement",
   cancel: "Cancellation",
   duplicate: "Duplicate",
+  appoint: "Spender appointed",
+  revoke: "Spender revoked",
   vote: "Vote",
   approve: "Approval",
   stamp: "Stamp",

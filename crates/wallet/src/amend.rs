@@ -12,6 +12,7 @@ use crate::outbox::{self, Shown};
 use crate::output::{advise, explain};
 use crate::records::Records;
 use crate::spend::{Consent, Spend};
+use crate::spenders::signed_by_another;
 
 impl Wallet {
     pub(crate) async fn resend(&self, id: RequestId, wait: bool) -> anyhow::Result<()> {
@@ -31,6 +32,9 @@ impl Wallet {
     ) -> anyhow::Result<()> {
         let records = self.records_for_signing().await?;
         let earlier = self.signed(&records, id).await?;
+        if !self.trusts(&earlier)? {
+            return Err(signed_by_another(&earlier).into());
+        }
         let Action::Withdraw { script, amount, max_fee: offered } = earlier.action.clone() else {
             return Err(advise("that request is not a withdrawal, so its fee is fixed", "").into());
         };
@@ -109,6 +113,9 @@ impl Wallet {
         name: &str,
         wait: bool,
     ) -> anyhow::Result<()> {
+        if request.is_revocation() {
+            return Err(advise("a revocation cannot be taken back", "Appoint another key.").into());
+        }
         let (id, fate) = (request.id(), self.fate(&records, request).await?);
         if fate.is_recorded() && request.action != Action::Cancel {
             return Err(too_late(name));

@@ -22,7 +22,7 @@ const TELLING_LETTERS: usize = 4;
 
 impl Wallet {
     pub(super) fn backup(&self) -> anyhow::Result<()> {
-        let words = Mnemonic::from_entropy(&*Zeroizing::new(self.secret()?.to_bytes()))?;
+        let words = Mnemonic::from_entropy(&*Zeroizing::new(self.key()?.to_bytes()))?;
         let mut out = unbuffered(io::stdout())?;
         if self.output.json {
             return Ok(writeln!(out, r#"{{"words":"{words}"}}"#)?);

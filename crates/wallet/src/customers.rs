@@ -64,8 +64,13 @@ pub(super) struct AddressesArgs {
 }
 
 impl Wallet {
-    pub(super) async fn watch(&self, WatchArgs { of, owner, options }: WatchArgs) -> anyhow::Result<()> {
-        let (account, max_fee) = (owner.map_or(self.secret()?.key(), |it| it.0), of.max_fee()?);
+    /// The key's own account pays, since no spender can sign a watch.
+    pub(super) async fn watch(mut self, WatchArgs { of, owner, options }: WatchArgs) -> anyhow::Result<()> {
+        let payer = self.key()?.key();
+        let (account, max_fee) = (owner.map(|it| it.0).or(self.watched).unwrap_or(payer), of.max_fee()?);
+        if self.watched.take().is_some_and(|it| it != payer) {
+            eprintln!("  paying from the key's own account, {}", Bech32Key(payer));
+        }
         let customers = Some(of.numbers.numbers().into());
         let epoch = match of.epoch {
             Some(epoch) => Some(Epoch(epoch)),

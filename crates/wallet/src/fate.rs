@@ -5,7 +5,7 @@
 
 use api::{ClientError, ErrorCode, MAX_PAGE, RequestQuery, RequestStatus, State};
 use chain::{Action, Reference, Request};
-use primitives::{Key, RequestId};
+use primitives::{Bech32Key, Key, RequestId};
 
 use crate::output::{advise, explain};
 use crate::records::Records;
@@ -92,7 +92,7 @@ impl Wallet {
         Ok(requests.iter().zip(statuses).map(fate).collect())
     }
 
-    async fn statuses(
+    pub(crate) async fn statuses(
         &self,
         ids: impl Iterator<Item = RequestId>,
     ) -> anyhow::Result<Vec<Option<RequestStatus>>> {
@@ -113,7 +113,7 @@ impl Wallet {
         // The node is asked last, so that it also shows a request which was made after a cancellation of a nonce.
         match self.request_with(records.account.key, reference).await? {
             Some(it) if it.action == Action::Cancel && self.fate(records, &it).await?.has_ended() => {
-                return Ok(Use::Cancelled(cancelled(&it)));
+                return Ok(Use::Cancelled(cancelled(reference, true)));
             }
             Some(it) => return Ok(Use::Made(it)),
             None => {}
@@ -122,7 +122,7 @@ impl Wallet {
         let numbered =
             kept.iter().zip(&fates).filter(|(it, _)| it.nonce().is_some() && it.action.is_payment());
         if let Some((request, Fate::Cancelled)) = numbered.max_by_key(|(it, _)| it.nonce()) {
-            return Ok(Use::Cancelled(cancelled(request)));
+            return Ok(Use::Cancelled(cancelled(&request.reference, false)));
         }
         let all = kept.into_iter().zip(fates).zip(have_ended);
         let open =
@@ -257,7 +257,8 @@ impl Wallet {
         self.signed_at_node(account, &query).await
     }
 
-    /// Money is lost if the wallet signs again what a node has made up, so it must carry the account's signature for this network.
+    /// Money is lost if the wallet signs again what a node has made up, so it must carry a signature for this network. If that is
+    /// another spender's, it [proves nothing](Self::trusts).
     pub(crate) async fn signed_at_node(
         &self,
         account: Key,
@@ -305,7 +306,9 @@ pub(crate) fn taken_by(other: &Request) -> api::Error {
         return api::Error { retryable: false, ..being_cancelled(other, id) };
     }
     let advice = format!("Nothing was signed. See `larkspur wallet status {id}`.");
-    advise(format!("the reference {reference} already names another payment, {id}"), advice)
+    let by =
+        other.spender.map(|it| format!(", which the spender {} signed", Bech32Key(it))).unwrap_or_default();
+    advise(format!("the reference {reference} already names another payment, {id}{by}"), advice)
 }
 
 fn being_cancelled(request: &Request, by: RequestId) -> api::Error {
@@ -317,13 +320,12 @@ fn being_cancelled(request: &Request, by: RequestId) -> api::Error {
     api::Error { what_to_do, ..api::Error::new(code, format!("{name} is being cancelled by {by}")) }
 }
 
-/// `request` is the cancellation of its reference, or else a request whose nonce was cancelled.
-fn cancelled(request: &Request) -> api::Error {
-    let reference = &request.reference;
+/// The refusal of a payment that was cancelled `by_reference`, or else by its nonce.
+pub(crate) fn cancelled(reference: &Reference, by_reference: bool) -> api::Error {
     let message = format!("the request with the reference {reference} was cancelled");
-    let (kind, caveat) = match request.action {
-        Action::Cancel => (api::Error::reference_cancelled(), String::new()),
-        _ => (
+    let (kind, caveat) = match by_reference {
+        true => (api::Error::reference_cancelled(), String::new()),
+        false => (
             api::Error::cancelled(),
             format!(
                 " Only its nonce is used up, so first run `larkspur wallet cancel --reference {reference} --wait`, as before a refund."

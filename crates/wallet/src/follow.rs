@@ -86,7 +86,10 @@ impl Wallet {
         if cause == Some(WaitingCause::FeeTooLow) {
             rows.push(("offer more", format!("larkspur wallet reprice {}", status.id)));
         }
-        if matches!(cause, Some(WaitingCause::FeeTooLow | WaitingCause::InsufficientBalance)) {
+        if matches!(
+            cause,
+            Some(WaitingCause::FeeTooLow | WaitingCause::InsufficientBalance | WaitingCause::OverLimit)
+        ) {
             rows.push(("take it back", format!("larkspur wallet cancel {}", status.id)));
         }
         if !is_done(&status) {
@@ -269,7 +272,7 @@ fn terms(request: &Request) -> Vec<(&'static str, String)> {
         request.action.max_fee().map(|limit| ("fee", format!("at most {}", Amount(limit)))),
         to.map(|to| ("to", to)),
     ];
-    rows.into_iter().flatten().collect()
+    rows.into_iter().flatten().chain(super::list::terms_of_mandate(&request.action)).collect()
 }
 
 fn rows(status: &RequestStatus, request: Option<&Request>) -> Vec<(&'static str, String)> {

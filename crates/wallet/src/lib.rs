@@ -34,6 +34,7 @@ mod reminders;
 mod send;
 mod span;
 mod spend;
+mod spenders;
 mod statement;
 mod walk;
 
@@ -74,10 +75,10 @@ pub struct Args {
     /// Trust only the certificate authorities in this PEM file, instead of the system's.
     #[arg(long, global = true, env = "LARKSPUR_CA_CERT", value_name = "FILE")]
     ca_cert: Option<PathBuf>,
-    /// The account's key file.
+    /// The key file of the account, or of one of its spenders.
     #[arg(long, global = true, env = "LARKSPUR_KEY", value_name = "FILE", default_value = "wallet.key")]
     key: PathBuf,
-    /// The account, in place of a key file. It is enough for every command that signs nothing.
+    /// The account, in place of a key file. It is enough for every command that signs nothing. Beside a spender's key, it says whose money to pay.
     #[arg(long = "account", global = true, env = "LARKSPUR_ACCOUNT", value_name = "ACCOUNT", value_parser = names::account)]
     watched: Option<Bech32Key>,
     /// A Basalt server that you trust. If the URL holds a password, give it in the variable, since others can see a command line.
@@ -184,12 +185,14 @@ enum Command {
     Pay(list::PayArgs),
     /// Take back every row of a list that no block has recorded. Each costs the fee of a transfer, and uses its reference up.
     CancelList(list::ListArgs),
-    /// Write a payment or a list to a file, for a key that is kept offline. It needs only --account.
+    /// Write a payment, a list, or a spender's appointment or revocation to a file, for a key that is kept offline. It needs only --account.
     Prepare(list::PrepareArgs),
     /// Show and sign a file from `prepare`. It needs no node.
     Sign(list::SignArgs),
     /// Send a file from `sign`. It needs no key, and may be run again.
     Submit(list::SubmitArgs),
+    /// List the keys that may pay from the account, and what each has left of its daily limit.
+    Spenders,
     /// List your requests, newest first, with what to do about those that are held up.
     Payments(payments::Args),
     /// Show every change of your saved balance in a range of days or heights. The node must keep the index.
@@ -358,6 +361,7 @@ async fn perform(wallet: Wallet, command: Command) -> anyhow::Result<()> {
         Command::Prepare(args) => wallet.prepare(args).await,
         Command::Sign(args) => wallet.sign_file(&args),
         Command::Submit(args) => wallet.submit(&args).await,
+        Command::Spenders => wallet.spenders().await,
         Command::Payments(args) => wallet.payments(&args).await,
         Command::Statement(args) => wallet.statement(&args).await,
         Command::Receipt(args) => wallet.write_receipt(args).await,
@@ -406,18 +410,24 @@ impl Wallet {
         Ok(with_retries(async || self.node.account(key).await).await?)
     }
 
-    fn secret(&self) -> anyhow::Result<SecretKey> {
+    /// What the key file holds, whichever account that signs for.
+    fn key(&self) -> anyhow::Result<SecretKey> {
         if !files::exists(&self.key_file)? {
             let missing = format!("there is no key file {}", self.key_file.display());
             return Err(
                 advise(missing, "Make one with `larkspur wallet new`, or name yours with --key.").into()
             );
         }
-        let secret = keyfile::read_one(&self.key_file)?;
+        Ok(keyfile::read_one(&self.key_file)?)
+    }
+
+    /// The account's own key.
+    fn secret(&self) -> anyhow::Result<SecretKey> {
+        let secret = self.key()?;
         if let Some(account) = self.watched.filter(|&account| account != secret.key()) {
             let problem = format!("{} is not the key of {}", self.key_file.display(), Bech32Key(account));
             return Err(
-                advise(problem, "Name that account's key file with --key, or leave out --account.").into()
+                advise(problem, "Name that account's key file with --key, or leave out --account. Another key can only pay and cancel, once it is appointed as a spender.").into()
             );
         }
         Ok(secret)

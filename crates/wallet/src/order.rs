@@ -211,6 +211,12 @@ impl Wallet {
         earlier: &Request,
     ) -> anyhow::Result<Request> {
         self.rule_out_rivals(records, earlier).await?;
+        if !self.trusts(earlier)? {
+            // It is the same payment, but its maximum fee and its last height may be a thief's.
+            self.approve_again(records, earlier, &order.action, order.options.consent).await?;
+            let once = Once::Named { last_height: self.last_height().await? };
+            return self.sign(once, order.action.clone(), earlier.reference.clone(), false).await;
+        }
         let mut action = order.repeating(earlier);
         match self.approve_again(records, earlier, &action, order.options.consent).await {
             // The owner has asked for no higher fee, and the node may have lost the request.
@@ -266,8 +272,8 @@ impl Wallet {
         reference: Reference,
         is_all: bool,
     ) -> anyhow::Result<Request> {
-        let (secret, network) = (self.secret()?, self.outbox().await?.network);
-        let signed = Request::sign_as(network, &secret, once, action, reference);
+        let (secret, network) = (self.signer().await?, self.outbox().await?.network);
+        let signed = Request::sign_for(network, &secret, self.owner()?, once, action, reference);
         // A request that no node can ever take is not worth filing.
         signed.clone().check(network)?;
         Ok(if is_all { signed.marked_as_all(network, &secret) } else { signed })
@@ -275,7 +281,7 @@ impl Wallet {
 
     /// Whether `withdraw all` made `request`, on any machine.
     pub(crate) async fn was_for_all(&self, request: &Request) -> anyhow::Result<bool> {
-        Ok(request.is_marked_as_all(self.outbox().await?.network, &self.secret()?))
+        Ok(request.is_marked_as_all(self.outbox().await?.network, &self.key()?))
     }
 
     /// Divides the whole balance into an amount and a maximum fee.

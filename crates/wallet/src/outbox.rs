@@ -159,7 +159,8 @@ impl Outbox {
 pub(crate) fn add<'a>(entries: &'a mut Entries, request: &Request) -> &'a mut Entry {
     let new = || Entry { request: request.clone(), shown: None, has_ended: false };
     let entry = entries.entry(request.id()).or_insert_with(new);
-    if !entry.request.outlasts(request) {
+    // The key that signed the other may have been revoked.
+    if !entry.request.outlasts(request) || entry.request.signer() != request.signer() {
         entry.request = request.clone();
     }
     entry.has_ended = false;

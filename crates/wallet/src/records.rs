@@ -77,7 +77,8 @@ impl Wallet {
 
     /// Every command that signs or sends a request checks it against these. They hold the wallet's lock until they are dropped.
     pub(crate) async fn records_for_signing(&self) -> anyhow::Result<Records> {
-        let lock = if self.has_key_of(self.owner()?)? { self.outbox().await?.lock()? } else { None };
+        let can_sign = self.has_key_of(self.owner()?)? || self.as_spender().await?.is_some();
+        let lock = if can_sign { self.outbox().await?.lock()? } else { None };
         self.records_under(lock).await
     }
 

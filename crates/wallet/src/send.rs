@@ -137,7 +137,12 @@ impl Wallet {
     ) -> anyhow::Result<()> {
         // An advertisement's own producer carries it for free, so it needs no funds.
         let funds = funds.filter(|_| !matches!(action, Action::Advertise { .. }));
-        Ok(Spend { funds, ..self.price(action).await? }.approve(consent)?)
+        let spend = Spend { funds, ..self.price(action).await? };
+        if funds.is_some() {
+            spend.check(consent)?;
+            self.check_allowance(spend.total()).await?;
+        }
+        Ok(spend.approve(consent)?)
     }
 
     pub(super) async fn price<'a>(&self, action: &'a Action) -> anyhow::Result<Spend<'a>> {

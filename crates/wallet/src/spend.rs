@@ -122,12 +122,16 @@ impl<'a> Spend<'a> {
 
     pub(super) fn check(&self, consent: Consent) -> Result<(), api::Error> {
         self.to.check_amount(self.amount)?;
-        let total = self.amount.saturating_add(self.likely_fee());
-        self.funds.map_or(Ok(()), |funds| check_funds(total, funds))?;
+        self.funds.map_or(Ok(()), |funds| check_funds(self.total(), funds))?;
         match self.excess().filter(|_| !consent.allow_high_fee) {
             Some(problem) => Err(refuse(ErrorCode::Other, problem, "If you mean it, add --allow-high-fee.")),
             None => Ok(()),
         }
+    }
+
+    /// What it is likely to take from the account.
+    pub(super) fn total(&self) -> Sats {
+        self.amount.saturating_add(self.likely_fee())
     }
 
     /// A withdrawal whose limit is below the present fee waits until it costs no more than that.

@@ -22,7 +22,7 @@ fn closed() -> (Network, Chain) {
     (net, chain)
 }
 
-fn commitment(chain: &Chain, height: u64) -> Commitment {
+pub(crate) fn commitment(chain: &Chain, height: u64) -> Commitment {
     let header = chain.header_at(Height(height)).unwrap();
     let (basalt_block, root) = (bitcoin::BlockHash::all_zeros(), Digest([1; 32]));
     Commitment { block: header.id(), basalt_height: header.basalt_height, basalt_block, root }

@@ -2,11 +2,11 @@
 
 use chain::testing::{Network, Setup, account, producer, recipient};
 use chain::{
-    Action, CHAIN_VERSION, Chain, DAY_SLOTS, Fits, Genesis, HOUR_SLOTS, MAX_PENDING_OTHERS,
+    Action, CHAIN_VERSION, Chain, DAY_SLOTS, Fits, Genesis, HOUR_SLOTS, Loader, MAX_PENDING_OTHERS,
     MAX_PENDING_PER_ACCOUNT, Obstacle, Once, Params, Reference, Request, RequestError, RequestStatus,
     Submitted,
 };
-use primitives::{Height, Key, Sats, SecretKey, Slot};
+use primitives::{Height, Key, Sats, SecretKey, Seq, Slot};
 use store::{MemoryStore, Store};
 
 use crate::references::{NAMED, assert_invalid, mine, seal_tip, sign, transfer, withdraw};
@@ -79,7 +79,12 @@ fn a_spender_pays_from_the_accounts_balance_up_to_its_limit_with_every_fee_count
     let more = by(&net, 0, "d", Action::Cancel);
 
     assert_eq!(chain.submit(more.clone()), Err(over(&net, FEE, 0, (25, 25))));
-    assert_invalid(&net, &mut chain, &[&all[..], &[more.clone()]].concat(), over(&net, FEE, 0, (25, 25)));
+    assert_invalid(
+        &net,
+        &mut chain,
+        &[&all[..], std::slice::from_ref(&more)].concat(),
+        over(&net, FEE, 0, (25, 25)),
+    );
     assert_eq!(mine(&net, &mut chain), all);
     assert_invalid(&net, &mut chain, &[more], over(&net, FEE, 0, (25, 25)));
     assert_eq!(chain.account(cold()).balance, Sats(before.balance.0 - LIMIT));
@@ -342,4 +347,34 @@ fn a_restart_keeps_what_is_sealed_and_what_is_not() {
     let [first, second] = [0, 1].map(|it| restarted.spender(cold(), hot(it).key()).unwrap());
     assert_eq!((first.spent, first.is_saved), (Sats(2_000), true));
     assert_eq!((second.spender.is_revoked, second.is_saved), (true, false));
+}
+
+#[test]
+fn a_node_that_loads_a_snapshot_knows_each_limit_and_revocation() {
+    let net = network(1_000);
+    let mut chain = appointed(&net, LIMIT);
+    [by(&net, 0, "a", transfer(LIMIT - FEE)), revoke(&net, 1)]
+        .into_iter()
+        .for_each(|it| _ = chain.submit(it).unwrap());
+    net.grow(&mut chain, run(0, 19));
+    seal_tip(&net, &mut chain);
+
+    let (store, block) = (MemoryStore::shared(), chain.tip());
+    let shelf = store.shelf();
+    let mut writer = snapshot::Writer::new(Some(&*shelf));
+    chain.take_cut().unwrap().write(&mut writer, Seq::ZERO, block, 0).unwrap();
+    let manifest = writer.finish().unwrap();
+    let commitment =
+        snapshot::Commitment { block, root: manifest.root(), ..crate::snapshots::commitment(&chain, 20) };
+    let loader = Loader::begin(&*store, snapshot::Reader::new(&manifest, &*shelf), commitment).unwrap();
+    loader.unwrap().finish(&net.genesis).unwrap();
+    let mut loaded = net.open(store);
+
+    assert_eq!(Vec::from_iter(loaded.spenders(cold())), Vec::from_iter(chain.spenders(cold())));
+    assert_eq!(loaded.submit(by(&net, 0, "b", Action::Cancel)), Err(over(&net, FEE, 0, (25, 25))));
+    assert_eq!(
+        loaded.submit(by(&net, 1, "b", Action::Cancel)),
+        Err(RequestError::SpenderRevoked(hot(1).key()))
+    );
+    assert_eq!(loaded.submit(revoke(&net, 1)), Ok(Submitted::Known));
 }

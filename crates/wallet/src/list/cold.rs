@@ -3,12 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use chain::{Action, DEFAULT_LIFETIME_BLOCKS, Reference, Request};
+use chain::{Action, DEFAULT_LIFETIME_BLOCKS, Once, Reference, Request};
 use primitives::{Bech32Key, GenesisHash, Height, Sats};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::assent::Assent;
+use super::mandate;
 use super::payment::Payment;
 use super::plan::{Fees, Purpose};
 use super::report::report;
@@ -23,7 +24,7 @@ use crate::{Wallet, names};
 #[derive(clap::Args)]
 pub(crate) struct PrepareArgs {
     /// A list of payments, as for `pay`.
-    #[arg(required_unless_present = "reference", conflicts_with_all = ["reference", "to", "amount"])]
+    #[arg(required_unless_present_any = ["reference", "mandate"], conflicts_with_all = ["reference", "to", "amount"])]
     file: Option<PathBuf>,
     /// The reference of a single payment, in place of a list.
     #[arg(long, value_name = "TEXT", value_parser = names::reference, requires = "single", conflicts_with = "about_the_list")]
@@ -42,6 +43,8 @@ pub(crate) struct PrepareArgs {
     days: u64,
     #[command(flatten)]
     fees: Fees,
+    #[command(flatten)]
+    mandate: mandate::Args,
     /// The file to write, for `wallet sign`.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -93,6 +96,9 @@ pub(super) struct Draft {
 
 impl Wallet {
     pub(crate) async fn prepare(&self, args: PrepareArgs) -> anyhow::Result<()> {
+        if let Some(action) = args.mandate.action() {
+            return self.prepare_mandate(action, &args.out).await;
+        }
         let list = match (&args.file, args.to.zip(args.amount)) {
             (Some(file), _) => List::read(file, &args.options)?,
             (None, single) => {
@@ -132,22 +138,34 @@ impl Wallet {
 
     /// It calls no node.
     pub(crate) fn sign_file(&self, args: &SignArgs) -> anyhow::Result<()> {
-        let unsigned: Unsigned = serde_json::from_str(&text_of(&args.file)?)
+        let text = text_of(&args.file)?;
+        if let Ok(mandate) = serde_json::from_str(&text) {
+            if args.total.is_some() {
+                return Err(
+                    advise("--total is for payments, and that file has none", "Nothing was signed.").into()
+                );
+            }
+            return self.sign_mandate(mandate, args.assent, &args.out);
+        }
+        let unsigned: Unsigned = serde_json::from_str(&text)
             .with_context(|| format!("{} is not a file from `wallet prepare`", args.file.display()))?;
-        let secret = self.secret()?;
-        if unsigned.account.0 != secret.key() {
+        let secret = self.key()?;
+        if unsigned.account.0 != self.owner()? {
             let problem = format!(
-                "these payments are from {}, and {} holds another key",
+                "these payments are from {}, and {} holds another key or --account names another",
                 unsigned.account,
                 self.key_file.display()
             );
             return Err(
-                advise(problem, "Nothing was signed. Name that account's key file with --key.").into()
+                advise(problem, "Nothing was signed. Name that account's key file with --key, or sign as its spender with --account.").into()
             );
         }
         refuse_to_replace(&args.out)?;
         unsigned.payments.iter().try_for_each(|it| it.check(args.consent))?;
         unsigned.show()?;
+        if secret.key() != unsigned.account.0 {
+            eprintln!("as spender   {}", Bech32Key(secret.key()));
+        }
         if let Some(total) = args.total {
             let checked = sheet::check_given_total(total, unsigned.sum(Action::amount).0);
             checked.map_err(|why| {
@@ -155,9 +173,10 @@ impl Wallet {
             })?;
         }
         args.assent.ask("Sign these payments?")?;
-        let Unsigned { genesis, last_height, payments, .. } = unsigned;
-        let sign =
-            |Draft { reference, action }| Request::named(genesis, &secret, reference, action, last_height);
+        let Unsigned { genesis, account, last_height, payments } = unsigned;
+        let sign = |Draft { reference, action }| {
+            Request::sign_for(genesis, &secret, account.0, Once::Named { last_height }, action, reference)
+        };
         let signed = Vec::from_iter(payments.into_iter().map(sign));
         self.write(
             &args.out,
@@ -181,10 +200,13 @@ impl Wallet {
             return Err(advise(problem, "Nothing was sent.").into());
         }
         let (account, network) = (*self.watched.insert(first.account), self.outbox().await?.network);
+        if requests.len() == 1 && first.action.spender().is_some() {
+            return self.submit_mandate(first, args.wait).await;
+        }
         for request in &requests {
             let problem = match request.clone().check(network) {
                 Err(why) => format!("payment {}: {why}", request.reference),
-                Ok(_) if request.account == account && request.nonce().is_none() => continue,
+                Ok(_) if request.account == account && request.last_height().is_some() => continue,
                 Ok(_) => "the file must hold only named requests of one account".into(),
             };
             return Err(advise(problem, "Nothing was sent.").into());
@@ -224,7 +246,7 @@ fn left_out(payments: &[Payment]) -> Result<(), api::Error> {
     if lines.is_empty() {
         return Ok(());
     }
-    let advice = "The file has the other payments, and can be signed. Give a payment a new reference only if it is cancelled.";
+    let advice = "The file has the other payments, and can be signed. Give a payment a new reference only if it is cancelled, or taken by a payment that is not yours.";
     Err(advise(lines.join(".\n"), advice))
 }
 

@@ -84,7 +84,9 @@ impl Wallet {
     /// It stops when the node has no more room, which a block will make.
     async fn send_unsent(&self, payments: &mut [Payment]) -> anyhow::Result<()> {
         let mut unsent = Vec::from_iter(
-            payments.iter_mut().filter(|it| !it.is_sent && it.is_open() && it.signed.is_some()),
+            payments
+                .iter_mut()
+                .filter(|it| !it.is_sent && it.is_open() && !it.is_over_limit() && it.signed.is_some()),
         );
         for batch in unsent.chunks_mut(BATCH) {
             let requests = Vec::from_iter(batch.iter().filter_map(|it| it.signed.clone()));
@@ -111,7 +113,7 @@ impl Wallet {
                     };
                     self.meet_rival(records, payment).await?;
                 }
-                if payment.id == id {
+                if payment.id == id && !payment.is_taken {
                     (payment.refusal, payment.status) = (Some(refusal), None);
                 }
             }

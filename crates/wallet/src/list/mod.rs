@@ -5,6 +5,7 @@ mod cold;
 mod delivery;
 #[cfg(feature = "lab")]
 pub(super) mod fuzzing;
+mod mandate;
 mod payment;
 mod plan;
 mod problems;
@@ -20,6 +21,7 @@ use chain::{Once, Request};
 
 use self::assent::Assent;
 pub(super) use self::cold::{PrepareArgs, SignArgs, SubmitArgs};
+pub(super) use self::mandate::terms as terms_of_mandate;
 use self::payment::Payment;
 pub(super) use self::payment::standing;
 use self::plan::{Fees, Purpose};
@@ -60,7 +62,7 @@ impl Wallet {
     }
 
     async fn send_list(&self, args: ListArgs, purpose: Purpose) -> anyhow::Result<()> {
-        let (list, secret) = (List::read(&args.file, &args.options)?, self.secret()?);
+        let (list, secret) = (List::read(&args.file, &args.options)?, self.signer().await?);
         let unconfirmed = list.unconfirmed.clone();
         let mut records = self.records_for_signing().await?;
         let mut payments = self.plan(&records, list, purpose).await?;
@@ -79,9 +81,13 @@ impl Wallet {
         let (network, named) =
             (self.outbox().await?.network, Once::Named { last_height: self.last_height().await? });
         for it in payments.iter_mut().filter(|it| it.is_open()) {
-            let once = it.signed.as_ref().and_then(Request::nonce).map_or(named, Once::Nonce);
-            it.signed =
-                Some(Request::sign_as(network, &secret, once, it.action.clone(), it.reference.clone()));
+            let (account, nonce) = (records.account.key, it.signed.as_ref().and_then(Request::nonce));
+            // A spender can only pass on what the account's own key has signed with a nonce.
+            if nonce.is_none() || secret.key() == account {
+                let (once, action) = (nonce.map_or(named, Once::Nonce), it.action.clone());
+                it.signed =
+                    Some(Request::sign_for(network, &secret, account, once, action, it.reference.clone()));
+            }
         }
         self.deliver_all(&mut payments, records, args.wait).await
     }

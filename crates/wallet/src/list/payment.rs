@@ -1,6 +1,6 @@
 //! One payment of a list, and where it stands.
 
-use api::{RequestStatus, State};
+use api::{ErrorCode, RequestStatus, State};
 use chain::{Action, BURIED_DEPTH, Reference, Request};
 use primitives::{Key, RequestId};
 
@@ -20,6 +20,8 @@ pub(super) struct Payment {
     pub(super) is_new: bool,
     /// Whether the node has all that it needs of this payment, as far as we know.
     pub(super) is_sent: bool,
+    /// Whether a spender that is now revoked has used its reference for another payment.
+    pub(super) is_taken: bool,
     pub(super) status: Option<RequestStatus>,
     pub(super) refusal: Option<api::Error>,
 }
@@ -35,6 +37,7 @@ impl Payment {
             signed: None,
             is_new: false,
             is_sent: false,
+            is_taken: false,
             status: None,
             refusal: None,
         }
@@ -64,9 +67,16 @@ impl Payment {
         self.is_sent = self.is_recorded() || is_as_sent;
     }
 
-    /// Whether it is paid, or refused for good.
+    /// Whether the node has refused it for its spender's limit. It may not fit for a day, which is for another run.
+    pub(super) fn is_over_limit(&self) -> bool {
+        self.refusal.as_ref().is_some_and(|it| it.code == ErrorCode::OverLimit)
+    }
+
+    /// Whether it is paid, or refused for the rest of this run.
     pub(super) fn has_ended(&self) -> bool {
-        self.refusal.as_ref().is_some_and(|it| !it.retryable) || self.status.as_ref().is_some_and(is_done)
+        self.is_over_limit()
+            || self.refusal.as_ref().is_some_and(|it| !it.retryable)
+            || self.status.as_ref().is_some_and(is_done)
     }
 
     /// Whether it was last seen in a payout that was not buried.
@@ -97,6 +107,7 @@ impl Payment {
     pub(super) fn standing(&self) -> &'static str {
         match (&self.refusal, &self.status) {
             (Some(refusal), _) if refusal.cancelled => "cancelled",
+            (Some(_), _) if self.is_taken => "taken",
             (Some(refusal), _) if !refusal.is_transient() => "refused",
             (_, None) => "unsent",
             (_, Some(status)) => standing(status),

@@ -12,7 +12,7 @@ use super::problems::Problems;
 use super::report::tally;
 use super::review::List;
 use crate::amount::Amount;
-use crate::fate::{Use, asks_for, taken_by};
+use crate::fate::{Use, asks_for, cancelled, taken_by};
 use crate::progress::Progress;
 use crate::records::Records;
 use crate::spend::{Consent, Payee, Spend, check_funds, pays_the_vault};
@@ -74,6 +74,9 @@ impl Wallet {
         eprintln!("{label:11}{by}{} of them", new.len());
         eprintln!("fees       {} now, and at most {}", Amount(fee), Amount(max_fee));
         eprintln!("available  {}", Amount(funds));
+        if let Some(spender) = self.as_spender().await? {
+            eprintln!("limit      {} is left of this spender's daily limit", Amount(spender.available));
+        }
         Ok(payments)
     }
 
@@ -97,7 +100,11 @@ impl Wallet {
             let made =
                 batch.iter_mut().zip(&used).filter_map(|(payment, &is_used)| is_used.then_some(payment));
             self.look_up(made.collect()).await?;
-            for (payment, is_used) in batch.iter_mut().zip(used).filter(|(it, _)| it.status.is_none()) {
+            let lost = batch.iter_mut().zip(&used).filter(|(it, is_used)| **is_used && it.status.is_none());
+            self.note_cancelled(records, lost.map(|(payment, _)| payment).collect()).await?;
+            let is_unknown =
+                |it: &Payment| it.status.is_none() && !it.refusal.as_ref().is_some_and(|it| it.cancelled);
+            for (payment, is_used) in batch.iter_mut().zip(used).filter(|(it, _)| is_unknown(it)) {
                 if !is_used
                     && records.with_reference(&payment.reference).all(|it| it.request.id() == payment.id)
                 {
@@ -128,8 +135,20 @@ impl Wallet {
         Ok(problems)
     }
 
-    /// Settles a payment whose reference has gone to a request with another id. That may be the same payment under a nonce, or its
-    /// cancellation. If it is neither, the result says so.
+    /// Finds in one call those whose references are cancelled, since a thief can cancel a whole list.
+    async fn note_cancelled(&self, records: &Records, mut payments: Vec<&mut Payment>) -> anyhow::Result<()> {
+        payments.retain(|it| it.action != Action::Cancel);
+        let ids = payments.iter().map(|it| Action::Cancel.named_id(records.account.key, &it.reference));
+        for (status, payment) in self.statuses(ids).await?.into_iter().zip(payments) {
+            if status.is_some_and(|it| it.is_saved()) {
+                payment.refusal = Some(cancelled(&payment.reference, true));
+            }
+        }
+        Ok(())
+    }
+
+    /// Settles a payment whose reference has gone to a request with another id. That may be the same payment under a nonce, its
+    /// cancellation, or a thief's payment. If it is none of those, the result says so.
     pub(super) async fn meet_rival(
         &self,
         records: &Records,
@@ -146,6 +165,11 @@ impl Wallet {
             }
             Use::Made(other) | Use::Open(other) if other.action == Action::Cancel => {
                 payment.refusal = Some(taken_by(&other))
+            }
+            Use::Made(other) if let Some(refusal) = self.taken_by_a_revoked_key(&other).await? => {
+                // Only a payment that is saved frees the row for a new reference.
+                (payment.is_taken, payment.status) = (refusal.is_final, None);
+                payment.refusal = Some(refusal);
             }
             Use::Made(other) | Use::Open(other) => return Ok(Some(taken_by(&other))),
             Use::Cancelled(error) => payment.refusal = Some(error),

@@ -66,7 +66,7 @@ pub(super) fn report(output: Output, payments: &[Payment]) -> anyhow::Result<()>
         0 => Ok(()),
         count => {
             let kind = if are_cancellations(payments) { "cancellations" } else { "payments" };
-            let advice = "Running the same command again pays nothing twice. Give a payment a new reference only if it is cancelled.";
+            let advice = "Running the same command again pays nothing twice. Give a payment a new reference only if it is cancelled, or taken by a payment that is not yours.";
             Err(advise(format!("the node has not taken {count} of the {} {kind}", payments.len()), advice)
                 .into())
         }

@@ -108,8 +108,21 @@ mod tests {
         });
         let (time, reference, customer, fee, balance, party, id) = Default::default();
         let (kind, amount, repaid, output) = (EntryKind::Deposit, 1_300, Sats(1_000), Some(vault_output));
-        let credit =
-            Line { time, height, kind, reference, customer, amount, fee, repaid, balance, party, output, id };
+        let credit = Line {
+            time,
+            height,
+            kind,
+            reference,
+            customer,
+            amount,
+            fee,
+            repaid,
+            balance,
+            party,
+            output,
+            id,
+            signer: None,
+        };
 
         let lines =
             deposits.split(credit).into_iter().map(|it| (it.customer, it.output, it.amount, it.change()));

@@ -2,7 +2,7 @@
 
 use api::{Entry, EntryKind};
 use bitcoin::OutPoint;
-use primitives::{Height, Key, RequestId, Sats};
+use primitives::{Bech32Key, Height, Key, RequestId, Sats};
 use serde::Serialize;
 
 use super::range::in_utc;
@@ -21,11 +21,13 @@ pub(super) struct Line {
     /// The part of a deposit that repaid an advance.
     pub(super) repaid: Sats,
     pub(super) balance: i128,
-    /// The address or the account at the other end.
+    /// The address or the account at the other end, or the spender that is appointed or revoked.
     pub(super) party: Option<String>,
     /// The Basalt output of a deposit, or of a withdrawal that is mined.
     pub(super) output: Option<OutPoint>,
     pub(super) id: Option<RequestId>,
+    /// The key that signed one of the account's own requests.
+    pub(super) signer: Option<Bech32Key>,
 }
 
 impl Line {
@@ -40,6 +42,7 @@ impl Line {
             EntryKind::Transfer => {
                 entry.to.filter(|_| is_own).or(Some(entry.account)).map(|it| it.to_string())
             }
+            EntryKind::Appoint | EntryKind::Revoke => entry.appointment.map(|it| it.spender.to_string()),
             _ => withdrawal.and_then(|it| it.address.clone()),
         };
         Self {
@@ -55,6 +58,7 @@ impl Line {
             output: entry.payment.or(entry.deposit).or(payment.map(|it| OutPoint::new(it.txid, it.vout))),
             id: entry.request.map(|it| it.id),
             reference: entry.reference,
+            signer: entry.signer.filter(|_| is_own),
         }
     }
 

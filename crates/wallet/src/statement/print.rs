@@ -10,7 +10,7 @@ use crate::amount::Amount;
 use crate::list::could_rewrite;
 use crate::output::{name_of, table};
 
-const COLUMNS: [&str; 12] = [
+const COLUMNS: [&str; 13] = [
     "time",
     "height",
     "kind",
@@ -23,6 +23,7 @@ const COLUMNS: [&str; 12] = [
     "party",
     "output",
     "id",
+    "signer",
 ];
 
 #[derive(Serialize)]
@@ -47,10 +48,24 @@ impl Statement {
         writeln!(out, "blocks           {} to {}{so_far}", self.first_height.0, self.last_height.0)?;
         writeln!(out, "opening balance  {}\n", Amount(self.opening_balance))?;
         let row = |line: &Line| {
-            let [time, height, kind, reference, customer, amount, fee, repaid, balance, party, output, _] =
-                cells(line);
+            let [
+                time,
+                height,
+                kind,
+                reference,
+                customer,
+                amount,
+                fee,
+                repaid,
+                balance,
+                party,
+                output,
+                _,
+                signer,
+            ] = cells(line);
             let party = if party.is_empty() { output } else { party };
-            [time, height, kind, reference, customer, amount, fee, repaid, balance, party]
+            let signer = if line.signer == Some(self.account) { "own key".into() } else { signer };
+            [time, height, kind, reference, customer, amount, fee, repaid, balance, party, signer]
         };
         let columns = [
             "time",
@@ -63,6 +78,7 @@ impl Statement {
             "repaid",
             "balance",
             "to or from",
+            "signed by",
         ];
         table(&mut out, columns, self.entries.iter().map(row))?;
         let sum = |part: fn(&Line) -> i128| self.entries.iter().map(part).sum::<i128>();
@@ -113,6 +129,7 @@ fn cells(line: &Line) -> [String; COLUMNS.len()] {
         or_empty(line.party.as_ref()),
         or_empty(line.output),
         or_empty(line.id),
+        or_empty(line.signer),
     ]
 }
 

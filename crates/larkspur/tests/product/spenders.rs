@@ -1,0 +1,276 @@
+//! An exchange whose account's key is offline, and whose spender's key is stolen.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use api::{DepositState, ErrorCode, Outcome, PageQuery, SpenderQuery};
+use chain::testing::recipient;
+use chain::{Action, DAY_SLOTS, Genesis, Once, Request};
+use primitives::{Bech32Key, Height, Sats};
+use serde_json::{Value, json};
+
+use crate::audit::verdict_at;
+use crate::deposits::{address, pay, reaches};
+use crate::exchange::restart_with_index;
+use crate::http::answer;
+use crate::lists::{column, list_of, wallet, write_list};
+use crate::network::{Network, Process, RECIPIENT, repository, until};
+use crate::reruns::withdrawals_made;
+
+/// An exchange with 10 BTC, whose key is in `cold.key`.
+struct Exchange {
+    network: Network,
+    account: Bech32Key,
+}
+
+impl Exchange {
+    async fn new() -> Self {
+        let mut network = Network::running().await;
+        restart_with_index(&mut network, "device-1", true);
+        let account = Bech32Key(network.key("wallet"));
+        fs::rename(network.path("wallet.key"), network.path("cold.key")).unwrap();
+        network.until("device-1", "it is back", |it| it.sync_state == api::SyncState::Ready).await;
+        Self { network, account }
+    }
+
+    async fn run(&self, command: &str) -> Result<Value, api::Error> {
+        wallet(&self.network, &format!("{command} --account {}", self.account)).await
+    }
+
+    async fn new_key(&self, name: &str) -> Bech32Key {
+        wallet(&self.network, &format!("new --key {name}.key")).await.unwrap();
+        Bech32Key(self.network.key(name))
+    }
+
+    /// Writes the signed `file`. The cold key meets no node.
+    async fn sign(&self, what: &str, file: &str) {
+        self.run(&format!("prepare {what} --out {file}.unsigned")).await.unwrap();
+        let sign = format!("sign {file}.unsigned --yes --key cold.key --out {file} --node=");
+        wallet(&self.network, &sign).await.unwrap();
+    }
+
+    /// Anyone can do this.
+    async fn submit(&self, file: &str) -> Result<Value, api::Error> {
+        wallet(&self.network, &format!("submit {file} --wait")).await
+    }
+
+    async fn appoint(&self, spender: Bech32Key, limit: u64) {
+        let file = format!("appoint-{spender}-{limit}");
+        self.sign(&format!("--appoint {spender} --daily-limit {limit}sat"), &file).await;
+        assert_eq!(self.submit(&file).await.unwrap()["state"], "saved");
+    }
+
+    /// Pays `list.csv`, and returns whether that succeeded and each row.
+    async fn pay_list(&self, key: &str) -> (bool, Value) {
+        let command =
+            format!("wallet pay list.csv --yes --wait --json --key {key} --account {}", self.account);
+        let (succeeded, said) =
+            self.network.output(self.network.command(&Vec::from_iter(command.split(' ')))).await;
+        (succeeded, serde_json::from_str(said.lines().find(|it| it.starts_with('[')).expect(&said)).unwrap())
+    }
+
+    async fn take_a_deposit(&self) {
+        let node = self.network.client("device-2");
+        let to = address(&node, self.account.0, None).await;
+        reaches(&node, pay(&self.network, &[(&to.script, Sats(1_000_000))]).await, DepositState::Saved).await;
+    }
+
+    /// Its entries, once the index has every block that is saved now.
+    async fn statement(&self) -> Vec<Value> {
+        let entries = self.run("statement").await.unwrap()["entries"].take();
+        serde_json::from_value(entries).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_key_that_is_stolen_in_the_middle_of_a_payroll_costs_at_most_its_limit_and_no_row_is_paid_twice() {
+    const LIMIT: u64 = 2_000_000;
+    let exchange = Exchange::new().await;
+    let (network, account) = (&exchange.network, exchange.account);
+    let (stolen, fresh) = (exchange.new_key("stolen").await, exchange.new_key("fresh").await);
+    exchange.sign(&format!("--revoke {stolen}"), "revocation").await;
+    exchange.appoint(stolen, LIMIT).await;
+
+    // Forty rows are paid, and the other sixty wait for a lower fee.
+    write_list(network, 0..40, "");
+    assert!(exchange.pay_list("stolen.key").await.0);
+    write_list(network, 0..100, "");
+    let payroll =
+        format!("wallet pay list.csv --yes --wait --max-fee 50sat --key stolen.key --account {account}");
+    let mut payroll = Process::start(
+        &mut network.command(&Vec::from_iter(payroll.split(' '))),
+        &network.path("payroll.log"),
+    );
+    until("they wait", async || {
+        network.read("payroll.log").contains("\n  100 payments: 60 held").then_some(())
+    })
+    .await;
+
+    let genesis: Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    let (id, secret) = (genesis.hash(), keyfile::read_one(&network.path("stolen.key")).unwrap());
+    let sign = |reference: String, action| {
+        let once = Once::Named { last_height: Height::MAX };
+        Request::sign_for(id, &secret, account.0, once, action, reference.parse().unwrap())
+    };
+    let loot = |sats, max_fee| Action::Withdraw {
+        script: recipient(666),
+        amount: Sats(sats),
+        max_fee: Sats(max_fee),
+    };
+    let node = network.client("device-1");
+    let spoil =
+        |row| sign(format!("order-{row}"), if row < 45 { Action::Cancel } else { loot(1_000, 9_000) });
+    for request in (40..50).map(spoil) {
+        answer(async || node.submit(&request).await).await.unwrap();
+        until("it is recorded", async || node.request(request.id()).await.ok()??.height).await;
+    }
+    // Each node is offered other requests, of which any two batches exceed the limit, until it knows of the revocation.
+    let flood = async |node: &'static str, is_flooding: &std::cell::Cell<bool>| {
+        let client = network.client(node);
+        for round in 0.. {
+            let action = |it| [Action::Cancel, loot(20_000, 9_000), loot(300, 1)][it % 3].clone();
+            let batch = Vec::from_iter((0..150).map(|it| sign(format!("{node}-{round}-{it}"), action(it))));
+            let outcomes = answer(async || client.submit_batch(&batch).await).await.unwrap();
+            let has = |code| outcomes.iter().any(|it| matches!(it, Outcome::Refused(no) if no.code == code));
+            is_flooding.set(is_flooding.get() || has(ErrorCode::OverLimit));
+            if has(ErrorCode::SpenderRevoked) {
+                break;
+            }
+        }
+    };
+    let is_flooding = std::cell::Cell::new(false);
+    let revoke = async {
+        until("the thief is at the limit", async || is_flooding.get().then_some(())).await;
+        assert_eq!(exchange.submit("revocation").await.unwrap()["state"], "saved");
+    };
+    tokio::join!(
+        flood("device-1", &is_flooding),
+        flood("producer-1", &is_flooding),
+        revoke,
+        exchange.take_a_deposit()
+    );
+    assert!(!payroll.succeeds().await && network.read("payroll.log").contains("has revoked its spender"));
+
+    exchange.appoint(fresh, LIMIT).await;
+    let ((succeeded, rows), ()) = tokio::join!(exchange.pay_list("fresh.key"), exchange.take_a_deposit());
+
+    let states = [["paid"; 40].as_slice(), &["cancelled"; 5], &["taken"; 5], &["paid"; 50]].concat();
+    assert_eq!((succeeded, column(&rows, "state")), (false, json!(states)));
+    assert!(rows[45]["error"]["message"].as_str().unwrap().contains(&format!("revoked spender {stolen}")));
+    let made = withdrawals_made(network).await;
+    assert_eq!(column(&exchange.pay_list("cold.key").await.1, "state"), json!(states));
+    assert_eq!(withdrawals_made(network).await, made);
+    network.write(
+        "list.csv",
+        &list_of(&String::from_iter((40..50).map(|it| format!("again-{it},@,{}\n", 10_000 + it)))),
+    );
+    assert!(exchange.pay_list("fresh.key").await.0);
+
+    let entries = exchange.statement().await;
+    let mut paid = Vec::from_iter(
+        entries.iter().filter(|it| it["party"] == RECIPIENT).map(|it| -it["amount"].as_i64().unwrap()),
+    );
+    paid.sort_unstable();
+    assert_eq!(paid, Vec::from_iter(10_000..10_100));
+    assert_eq!(entries.iter().filter(|it| it["kind"] == "deposit").count(), 2);
+    let mut taken = BTreeMap::<u64, u64>::new();
+    for entry in entries.iter().filter(|it| it["signer"] == json!(stolen)) {
+        let block = answer(async || node.block(Height(entry["height"].as_u64().unwrap())).await)
+            .await
+            .unwrap()
+            .unwrap();
+        let cost = entry["amount"].as_i64().unwrap().unsigned_abs() + entry["fee"].as_u64().unwrap();
+        *taken.entry(block.slot.0).or_default() += cost;
+    }
+    let most = taken.keys().map(|&from| taken.range(from..=from + DAY_SLOTS).map(|it| it.1).sum()).max();
+    assert!((400_000..=LIMIT).contains(&most.unwrap()), "{taken:?}");
+    assert_eq!(verdict_at(network, &network.operator_url("device-1")).await.0, 0);
+}
+
+#[tokio::test]
+async fn a_payment_over_the_limit_says_when_it_fits_and_holds_up_no_other() {
+    let exchange = Exchange::new().await;
+    let (network, hot) = (&exchange.network, exchange.new_key("hot").await);
+    let withdraw = async |sats, name| {
+        exchange.run(&format!("withdraw {sats}sat @ --reference {name} --key hot.key")).await
+    };
+    assert!(withdraw(9_000, "early").await.unwrap_err().message.contains("is not the key of"));
+    exchange.appoint(hot, 100_000).await;
+    withdraw(60_000, "first").await.unwrap();
+
+    let (later, never) =
+        (withdraw(50_000, "second").await.unwrap_err(), withdraw(100_000, "second").await.unwrap_err());
+    assert_eq!(
+        (later.code, never.code, never.fits_at_ms),
+        (ErrorCode::OverLimit, ErrorCode::OverLimit, None)
+    );
+    assert!(later.fits_at_ms.is_some() && later.message.contains("will fit within"), "{later:?}");
+    network.write("list.csv", &list_of("second,@,50000\nthird,@,9000"));
+    let (succeeded, rows) = exchange.pay_list("hot.key").await;
+    assert_eq!((succeeded, column(&rows, "state")), (false, json!(["refused", "paid"])));
+    assert!(rows[0]["error"]["fits_at_ms"].is_u64());
+
+    exchange.sign(&format!("--appoint {hot} --daily-limit 1sat"), "overtaken").await;
+    exchange.appoint(hot, 200_000).await;
+    assert!(exchange.submit("overtaken").await.unwrap_err().what_to_do.contains("sign it again"));
+    assert!(exchange.pay_list("hot.key").await.0);
+    let listed = exchange.run("spenders").await.unwrap();
+    assert_eq!((&listed[0]["key"], &listed[0]["daily_limit"]), (&json!(hot), &json!(200_000)));
+    assert!(listed[0]["spent"].as_u64().unwrap() > 119_000);
+    assert_eq!(withdrawals_made(network).await, 3);
+}
+
+#[tokio::test]
+async fn a_spenders_key_transfers_cancels_signs_files_and_buys_watches_from_its_own_balance() {
+    let exchange = Exchange::new().await;
+    let (network, account, hot) = (&exchange.network, exchange.account, exchange.new_key("hot").await);
+    exchange.appoint(hot, 1_000_000).await;
+    let run = async |command: &str| exchange.run(&format!("{command} --key hot.key")).await;
+
+    run(&format!("transfer 50000sat {hot} --reference float --wait")).await.unwrap();
+    run("watch 1-100 --wait").await.unwrap();
+    let held = run("withdraw 9000sat @ --reference rent --max-fee 1sat").await.unwrap();
+    run(&format!("reprice {} --wait", held["id"].as_str().unwrap())).await.unwrap();
+    run("cancel --reference wages --wait").await.unwrap();
+    run("prepare --reference tax --to @ --amount 8000sat --out tax.unsigned").await.unwrap();
+    run("sign tax.unsigned --yes --out tax").await.unwrap();
+    exchange.submit("tax").await.unwrap();
+    run(&format!("prepare --appoint {hot} --daily-limit 9btc --out raise.unsigned")).await.unwrap();
+    for command in ["sign raise.unsigned --yes --out raise", "advertise", "redeposit"] {
+        assert!(run(command).await.unwrap_err().message.contains("is not the key of"), "{command}");
+    }
+
+    let entries = json!(exchange.statement().await[1..]);
+    assert_eq!(column(&entries, "kind"), json!(["appoint", "transfer", "withdraw", "cancel", "withdraw"]));
+    assert_eq!(column(&entries, "signer"), json!([account, hot, hot, hot, hot]));
+    let node = network.client("device-1");
+    let watch = answer(async || node.account_history(hot.0, PageQuery::default()).await)
+        .await
+        .unwrap()
+        .items
+        .remove(0);
+    let query = api::RequestQuery { id: watch.request.map(|it| it.id), ..Default::default() };
+    let bought = answer(async || node.signed_request(hot.0, &query).await).await.unwrap().unwrap();
+    assert!(matches!(bought.action, Action::Watch { watch, .. } if watch.account == account.0));
+    let stranger = answer(async || node.spender(hot.0, account.0, SpenderQuery::default()).await).await;
+    assert_eq!(stranger.unwrap_err().code(), Some(ErrorCode::NotASpender));
+}
+
+#[tokio::test]
+async fn the_python_example_pays_as_a_spender_and_leaves_the_rest_to_another_key() {
+    let exchange = Exchange::new().await;
+    let (hot, revoked) = (exchange.new_key("hot").await, exchange.new_key("revoked").await);
+    exchange.appoint(hot, 100_000).await;
+    exchange.appoint(revoked, 9_000_000).await;
+    exchange.sign(&format!("--revoke {revoked}"), "revocation").await;
+    exchange.submit("revocation").await.unwrap();
+
+    let mut python = exchange.network.program(repository(".venv/bin/python"));
+    python
+        .arg(repository("crates/larkspur/tests/product/spenders.py"))
+        .env("LARKSPUR_ACCOUNT", exchange.account.to_string());
+    let (succeeded, printed) = exchange.network.output(python).await;
+
+    assert!(succeeded && printed.contains("large waits") && printed.contains("has revoked"), "{printed}");
+    assert_eq!(withdrawals_made(&exchange.network).await, 2);
+}
