@@ -1,12 +1,13 @@
 //! An exchange whose account's key is offline, and whose spender's key is stolen.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs;
 
 use api::{DepositState, ErrorCode, Outcome, PageQuery, SpenderQuery};
 use chain::testing::recipient;
 use chain::{Action, DAY_SLOTS, Genesis, Once, Request};
-use primitives::{Bech32Key, Height, Sats};
+use primitives::{Bech32Key, GenesisHash, Height, Sats, SecretKey};
 use serde_json::{Value, json};
 
 use crate::audit::verdict_at;
@@ -82,6 +83,72 @@ impl Exchange {
     }
 }
 
+/// Someone with a copy of a spender's key.
+struct Thief<'a> {
+    exchange: &'a Exchange,
+    genesis: GenesisHash,
+    secret: SecretKey,
+    is_at_the_limit: Cell<bool>,
+}
+
+fn loot(sats: u64, max_fee: u64) -> Action {
+    Action::Withdraw { script: recipient(666), amount: Sats(sats), max_fee: Sats(max_fee) }
+}
+
+impl<'a> Thief<'a> {
+    fn new(exchange: &'a Exchange, key_file: &str) -> Self {
+        let genesis: Genesis = serde_json::from_str(&exchange.network.read("genesis.json")).unwrap();
+        let secret = keyfile::read_one(&exchange.network.path(key_file)).unwrap();
+        Self { exchange, genesis: genesis.hash(), secret, is_at_the_limit: false.into() }
+    }
+
+    fn sign(&self, reference: &str, action: Action) -> Request {
+        let (account, once) = (self.exchange.account.0, Once::Named { last_height: Height::MAX });
+        Request::sign_for(self.genesis, &self.secret, account, once, action, reference.parse().unwrap())
+    }
+
+    /// Has each action recorded under the reference of a row.
+    async fn take_references(&self, rows: impl Iterator<Item = (u64, Action)>) {
+        let node = self.exchange.network.client("device-1");
+        for request in rows.map(|(row, action)| self.sign(&format!("order-{row}"), action)) {
+            answer(async || node.submit(&request).await).await.unwrap();
+            until("it is recorded", async || node.request(request.id()).await.ok()??.height).await;
+        }
+    }
+
+    /// Offers a node cancellations, withdrawals and withdrawals that never pay, until it knows of the revocation. Each node gets others.
+    async fn flood(&self, node: &str) {
+        let client = self.exchange.network.client(node);
+        let kinds = [Action::Cancel, loot(20_000, 9_000), loot(300, 1)];
+        let mut requests = (0..)
+            .zip(kinds.iter().cycle())
+            .map(|(it, kind)| self.sign(&format!("{node}-{it}"), kind.clone()));
+        loop {
+            let batch = Vec::from_iter(requests.by_ref().take(150));
+            let outcomes = answer(async || client.submit_batch(&batch).await).await.unwrap();
+            let has = |code| outcomes.iter().any(|it| matches!(it, Outcome::Refused(no) if no.code == code));
+            self.is_at_the_limit.update(|it| it || has(ErrorCode::OverLimit));
+            if has(ErrorCode::SpenderRevoked) {
+                return;
+            }
+        }
+    }
+}
+
+/// The most that these entries of a statement have cost in any 24 hours of chain time.
+async fn most_in_a_day(network: &Network, entries: impl Iterator<Item = &Value>) -> u64 {
+    let (node, mut by_height, mut by_slot) =
+        (network.client("device-1"), BTreeMap::<_, u64>::new(), BTreeMap::new());
+    for entry in entries {
+        let cost = entry["amount"].as_i64().unwrap().unsigned_abs() + entry["fee"].as_u64().unwrap();
+        *by_height.entry(Height(entry["height"].as_u64().unwrap())).or_default() += cost;
+    }
+    for (height, cost) in by_height {
+        by_slot.insert(answer(async || node.block(height).await).await.unwrap().unwrap().slot.0, cost);
+    }
+    by_slot.keys().map(|&from| by_slot.range(from..=from + DAY_SLOTS).map(|it| it.1).sum()).max().unwrap()
+}
+
 #[tokio::test]
 async fn a_key_that_is_stolen_in_the_middle_of_a_payroll_costs_at_most_its_limit_and_no_row_is_paid_twice() {
     const LIMIT: u64 = 2_000_000;
@@ -106,49 +173,17 @@ async fn a_key_that_is_stolen_in_the_middle_of_a_payroll_costs_at_most_its_limit
     })
     .await;
 
-    let genesis: Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
-    let (id, secret) = (genesis.hash(), keyfile::read_one(&network.path("stolen.key")).unwrap());
-    let sign = |reference: String, action| {
-        let once = Once::Named { last_height: Height::MAX };
-        Request::sign_for(id, &secret, account.0, once, action, reference.parse().unwrap())
-    };
-    let loot = |sats, max_fee| Action::Withdraw {
-        script: recipient(666),
-        amount: Sats(sats),
-        max_fee: Sats(max_fee),
-    };
-    let node = network.client("device-1");
-    let spoil =
-        |row| sign(format!("order-{row}"), if row < 45 { Action::Cancel } else { loot(1_000, 9_000) });
-    for request in (40..50).map(spoil) {
-        answer(async || node.submit(&request).await).await.unwrap();
-        until("it is recorded", async || node.request(request.id()).await.ok()??.height).await;
-    }
-    // Each node is offered other requests, of which any two batches exceed the limit, until it knows of the revocation.
-    let flood = async |node: &'static str, is_flooding: &std::cell::Cell<bool>| {
-        let client = network.client(node);
-        for round in 0.. {
-            let action = |it| [Action::Cancel, loot(20_000, 9_000), loot(300, 1)][it % 3].clone();
-            let batch = Vec::from_iter((0..150).map(|it| sign(format!("{node}-{round}-{it}"), action(it))));
-            let outcomes = answer(async || client.submit_batch(&batch).await).await.unwrap();
-            let has = |code| outcomes.iter().any(|it| matches!(it, Outcome::Refused(no) if no.code == code));
-            is_flooding.set(is_flooding.get() || has(ErrorCode::OverLimit));
-            if has(ErrorCode::SpenderRevoked) {
-                break;
-            }
-        }
-    };
-    let is_flooding = std::cell::Cell::new(false);
+    let thief = Thief::new(&exchange, "stolen.key");
+    thief
+        .take_references(
+            (40..45).map(|it| (it, Action::Cancel)).chain((45..50).map(|it| (it, loot(1_000, 9_000)))),
+        )
+        .await;
     let revoke = async {
-        until("the thief is at the limit", async || is_flooding.get().then_some(())).await;
+        until("the thief is at the limit", async || thief.is_at_the_limit.get().then_some(())).await;
         assert_eq!(exchange.submit("revocation").await.unwrap()["state"], "saved");
     };
-    tokio::join!(
-        flood("device-1", &is_flooding),
-        flood("producer-1", &is_flooding),
-        revoke,
-        exchange.take_a_deposit()
-    );
+    tokio::join!(thief.flood("device-1"), thief.flood("producer-1"), revoke, exchange.take_a_deposit());
     assert!(!payroll.succeeds().await && network.read("payroll.log").contains("has revoked its spender"));
 
     exchange.appoint(fresh, LIMIT).await;
@@ -173,17 +208,8 @@ async fn a_key_that_is_stolen_in_the_middle_of_a_payroll_costs_at_most_its_limit
     paid.sort_unstable();
     assert_eq!(paid, Vec::from_iter(10_000..10_100));
     assert_eq!(entries.iter().filter(|it| it["kind"] == "deposit").count(), 2);
-    let mut taken = BTreeMap::<u64, u64>::new();
-    for entry in entries.iter().filter(|it| it["signer"] == json!(stolen)) {
-        let block = answer(async || node.block(Height(entry["height"].as_u64().unwrap())).await)
-            .await
-            .unwrap()
-            .unwrap();
-        let cost = entry["amount"].as_i64().unwrap().unsigned_abs() + entry["fee"].as_u64().unwrap();
-        *taken.entry(block.slot.0).or_default() += cost;
-    }
-    let most = taken.keys().map(|&from| taken.range(from..=from + DAY_SLOTS).map(|it| it.1).sum()).max();
-    assert!((400_000..=LIMIT).contains(&most.unwrap()), "{taken:?}");
+    let most = most_in_a_day(network, entries.iter().filter(|it| it["signer"] == json!(stolen))).await;
+    assert!((400_000..=LIMIT).contains(&most), "{most}");
     assert_eq!(verdict_at(network, &network.operator_url("device-1")).await.0, 0);
 }
 
@@ -273,4 +299,28 @@ async fn the_python_example_pays_as_a_spender_and_leaves_the_rest_to_another_key
 
     assert!(succeeded && printed.contains("large waits") && printed.contains("has revoked"), "{printed}");
     assert_eq!(withdrawals_made(&exchange.network).await, 2);
+}
+
+#[tokio::test]
+async fn another_key_goes_on_with_a_spenders_payment_but_takes_none_of_its_terms() {
+    let exchange = Exchange::new().await;
+    let (network, hot) = (&exchange.network, exchange.new_key("hot").await);
+    exchange.appoint(hot, 100_000).await;
+    let (node, held) =
+        (network.client("device-1"), Thief::new(&exchange, "hot.key").sign("rent", loot(9_000, 1)));
+    answer(async || node.submit(&held).await).await.unwrap();
+
+    let refusal = exchange.run(&format!("reprice {} --key cold.key", held.id())).await.unwrap_err();
+    assert!(refusal.message.contains("another spender has signed"), "{refusal:?}");
+    let to = api::address_of(&recipient(666)).unwrap();
+    for key in ["cold", "hot"] {
+        let paid =
+            exchange.run(&format!("withdraw 9000sat {to} --reference rent --wait --key {key}.key")).await;
+        assert_eq!(paid.unwrap()["id"], json!(held.id()));
+    }
+
+    let query = api::RequestQuery { id: Some(held.id()), ..Default::default() };
+    let recorded = answer(async || node.signed_request(held.account, &query).await).await.unwrap().unwrap();
+    assert_eq!((recorded.spender, withdrawals_made(network).await), (None, 1));
+    assert!(recorded.last_height() < held.last_height());
 }
