@@ -30,6 +30,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [three-sites](three-sites.md): where the slowest signatures came from over long links, and blocks without witnesses.
 - [recycle](recycle.md): what moving 8,000 coins costs, and how to tell.
 - [funding-ahead](funding-ahead.md): funding the next sweeps while the last are being mined.
+- [rising-recycle](rising-recycle.md): keeping blocks full of sweeps while the market rises.
+- [consolidation](consolidation.md): merging small UTXOs while the key path is available.
 - [recycle-follows-changes](recycle-follows-changes.md): a recycle whose work follows what changed.
 - [emergency](emergency.md): paying after the deadline, when nothing can be sealed.
 

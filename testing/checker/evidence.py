@@ -354,6 +354,17 @@ class Evidence:
         return {coin: sats for coin, sats in self.beside_batons.items() if sats != CONNECTOR}
 
     @cached_property
+    def for_consolidations(self) -> set[Outpoint]:
+        """The fee outputs that a payout sends to the address of its own baton, which version 3 of the rules allows."""
+        is_own = (coin for coin in self.fee_outputs if self.owner(coin) is self.owner(coin._replace(vout=0)))
+        return set(is_own) if self.third_rules_after < float("inf") else set()
+
+    def is_consolidation(self, tx: Transaction) -> bool:
+        """Whether it spends such a fee output first, and has one output, at the same address."""
+        first = tx.inputs[0].spends
+        return first in self.for_consolidations and [each.script for each in tx.outputs] == [self.coin(first).script]
+
+    @cached_property
     def beside_batons(self):
         """What payouts send to the vault beside the baton, in satoshis by outpoint: fee outputs and connectors."""
         return {

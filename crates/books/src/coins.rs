@@ -158,6 +158,11 @@ impl Coin {
         *self == Self::new(self.outpoint, self.address, self.amount)
     }
 
+    /// Whether it is a fee output that a payout sent to its own address.
+    pub(crate) fn pays_for_consolidation(&self) -> bool {
+        self.fee_output.is_some_and(|it| it.made_for == self.address)
+    }
+
     pub(crate) fn claimed(&self) -> Sats {
         self.claims.iter().map(|claim| claim.amount).sum()
     }
@@ -185,7 +190,10 @@ impl BareCoin {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holding {
     by_size: PackedSet<(Reverse<Sats>, OutPoint)>,
+    /// Those that pay for sweeps to a later address.
     pub fee_outputs: BTreeMap<OutPoint, (Sats, FeeOutput)>,
+    /// The fee outputs that pay for consolidations. They are listed by size too, since the recycle moves them like any other coin.
+    pub for_consolidations: BTreeMap<OutPoint, (Sats, FeeOutput)>,
     /// Each of this set's forwards must spend one of these, and make it again. Payouts and sweeps leave them alone.
     pub connectors: BTreeSet<OutPoint>,
     /// Fee outputs and connectors included.
@@ -200,7 +208,7 @@ impl Holding {
         !self.connectors.is_empty()
     }
 
-    /// The coins other than fee outputs and connectors. Every node must pick the same ones, so equal amounts go by outpoint.
+    /// The coins other than `fee_outputs` and connectors. Every node must pick the same ones, so equal amounts go by outpoint.
     pub fn largest_first(&self) -> impl ExactSizeIterator<Item = (OutPoint, Sats)> {
         self.by_size.iter().map(|(Reverse(amount), outpoint)| (outpoint, amount))
     }
@@ -209,6 +217,12 @@ impl Holding {
     pub fn amounts_up_to(&self, most: Sats) -> impl Iterator<Item = Sats> {
         let first = (Reverse(most), OutPoint::new(Txid::all_zeros(), 0));
         self.by_size.iter_from(first).map(|(Reverse(amount), _)| amount)
+    }
+
+    /// Those of them that are worth more than `least`, in the opposite order.
+    pub fn smallest_first_above(&self, least: Sats) -> impl Iterator<Item = (OutPoint, Sats)> {
+        let end = (Reverse(least), OutPoint::new(Txid::all_zeros(), 0));
+        self.by_size.iter_back_from(end).map(|(Reverse(amount), outpoint)| (outpoint, amount))
     }
 
     /// Those of them that `txid` made, and that are worth just as much as a connector.
@@ -262,6 +276,7 @@ impl Coins {
         static EMPTY: Holding = Holding {
             by_size: PackedSet::new(),
             fee_outputs: BTreeMap::new(),
+            for_consolidations: BTreeMap::new(),
             connectors: BTreeSet::new(),
             value: Sats::ZERO,
             claimed: Sats::ZERO,
@@ -324,6 +339,10 @@ impl Coins {
     pub fn insert(&mut self, coin: Coin) {
         let holding = self.by_address.entry(coin.address).or_default();
         match coin.fee_output {
+            Some(output) if coin.pays_for_consolidation() => {
+                holding.for_consolidations.insert(coin.outpoint, (coin.amount, output));
+                holding.by_size.insert((Reverse(coin.amount), coin.outpoint));
+            }
             Some(output) => drop(holding.fee_outputs.insert(coin.outpoint, (coin.amount, output))),
             None if coin.is_connector => drop(holding.connectors.insert(coin.outpoint)),
             None => holding.by_size.insert((Reverse(coin.amount), coin.outpoint)),
@@ -358,6 +377,7 @@ impl Coins {
         holding.claimed = holding.claimed.saturating_sub(coin.claimed());
         holding.surplus = holding.surplus.saturating_sub(coin.surplus);
         holding.fee_outputs.remove(outpoint);
+        holding.for_consolidations.remove(outpoint);
         holding.connectors.remove(outpoint);
         if holding.by_size.is_empty() && holding.fee_outputs.is_empty() && !holding.has_connector() {
             self.by_address.remove(&coin.address);

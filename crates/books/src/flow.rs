@@ -135,10 +135,13 @@ pub(crate) fn naming_connector<'a>(tx: &BasaltTx, spent: &'a [Coin]) -> Option<&
 /// Claims follow their coins into it whole, since a sweep burns only fee outputs. If less arrives than they add up to, both layers of
 /// that address have stolen, and nobody is credited: a Basalt miner could otherwise be credited for a deposit that came back to it as
 /// the fee. Claims move only to later addresses, so that not even such thieves can make every node copy them again and again.
+///
+/// They also follow a consolidation, which uses up a fee output. It is signed only for deposits that are credited, but a reorg can put
+/// the handover ahead of them.
 fn swept(tx: &BasaltTx, spent: &[Coin], addresses: &Addresses) -> Option<Coin> {
     let ([output], [_, ..]) = (tx.outputs.as_slice(), spent) else { return None };
     let address = Address::of(&output.script_pubkey).filter(|&address| addresses.contains(address))?;
-    let moving_on = spent.iter().filter(|coin| addresses.place(coin.address) < addresses.place(address));
+    let moving_on = spent.iter().filter(|coin| may_go(coin, address, spent, addresses));
     let claims = moving_on.flat_map(|coin| coin.claims.iter().copied()).collect();
     let (outpoint, amount) = (OutPoint::new(tx.txid, 0), output.value.into());
     let mut coin = Coin { claims, ..Coin::new(outpoint, address, amount) };
@@ -152,11 +155,17 @@ fn swept(tx: &BasaltTx, spent: &[Coin], addresses: &Addresses) -> Option<Coin> {
     Some(coin)
 }
 
+/// Whether a sweep of the coins `spent` may take `coin` `to` that address: a later one, or its own if a fee output pays for that.
+fn may_go(coin: &Coin, to: Address, spent: &[Coin], addresses: &Addresses) -> bool {
+    let is_consolidation = spent.first().is_some_and(|it| it.pays_for_consolidation() && it.address == to);
+    addresses.place(coin.address) < addresses.place(to) || (coin.address == to && is_consolidation)
+}
+
 /// What `tx`, which is no payout, has taken from the vault or from its depositors. It is zero for whatever honest signers make.
 ///
 /// Their forward spends no coin of the vault but a connector. Their sweep takes its coins to a later address, no further than the
-/// baton's at `home`, and burns only fee outputs. Any other spend counts in full even if the coins stay in the vault, since it can drop
-/// a claim or make a false one.
+/// baton's at `home`, or consolidates them, and burns only fee outputs. Any other spend counts in full even if the coins stay in the
+/// vault, since it can drop a claim or make a false one.
 pub(crate) fn stolen(
     tx: &BasaltTx,
     spent: &[Coin],
@@ -167,7 +176,7 @@ pub(crate) fn stolen(
     let total = |coins: &[Coin]| coins.iter().map(|coin| coin.amount).sum::<Sats>();
     let place = |address| addresses.place(address);
     let is_on_the_way =
-        |coin: &Coin, to: Address| place(coin.address) < place(to) && place(to) <= place(home);
+        |coin: &Coin, to: Address| may_go(coin, to, spent, addresses) && place(to) <= place(home);
     match (tx.outputs.len(), spent, made) {
         (1, _, [to]) if spent.iter().all(|coin| is_on_the_way(coin, to.address)) => {
             let whole = spent.iter().filter(|coin| coin.fee_output.is_none()).map(|coin| coin.amount);

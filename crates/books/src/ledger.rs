@@ -288,6 +288,11 @@ impl Books {
         self.mature_at(outpoint).is_none_or(|height| height <= self.summary.height)
     }
 
+    /// Whether a payout or a consolidation may take `coin`, which lies at the baton's address, for what it holds.
+    pub fn may_spend_beside_baton(&self, coin: &OutPoint) -> bool {
+        self.is_mature(coin) && !self.at(self.summary.baton.address).for_consolidations.contains_key(coin)
+    }
+
     /// Whether `rules` let `coin` count for nothing yet, wherever it lies.
     fn must_mature(&self, coin: &Coin, rules: Rules) -> bool {
         rules.credits_coinbases_when_mature() && !self.is_mature(&coin.outpoint)
@@ -350,6 +355,7 @@ impl Books {
             held += holding.value;
             uncredited += holding.claimed;
             fee_outputs += holding.in_fee_outputs();
+            fee_outputs += holding.for_consolidations.values().map(|(amount, _)| amount).sum();
         }
         // Each side is a sum, because a difference that stopped at zero would make deposits look like income, and payments like costs.
         let Summary { paid_in, paid_out, .. } = self.summary;
@@ -467,6 +473,12 @@ impl Books {
         }
         let coins = self.coins.special().values().filter(|it| it.address == address && !it.claims.is_empty());
         coins.sorted_by_key(|coin| Reverse(coin.amount)).collect()
+    }
+
+    /// The coins that came to `address` while the baton was not there. Only they carry a deposit or a surplus.
+    pub fn latecomers(&self, address: Address) -> impl Iterator<Item = &Coin> {
+        let is_late = |coin: &&Coin| !coin.claims.is_empty() || coin.surplus > Sats::ZERO;
+        self.coins.special().values().filter(move |coin| coin.address == address).filter(is_late)
     }
 
     /// Where the sweeps that are not buried have taken such gifts. A reorg would only put them back.
@@ -903,10 +915,12 @@ impl BlockConnector<'_> {
         let Baton { paid, address, .. } = summary.baton;
         let first_fee_output = FIRST_PAYMENT as usize + paid.since(parent.paid) as usize;
         let (mut fee_outputs, user_fees) = (Sats::ZERO, summary.baton.fees.saturating_sub(parent.fees));
-        let mut fetched = BTreeSet::new();
+        let (mut fetched, consolidates) =
+            (BTreeSet::new(), self.books.postings.rules_at(summary.height.plus(1)).consolidates());
         for output in tx.outputs.iter().skip(first_fee_output) {
             match Address::of(&output.script_pubkey) {
                 Some(to) if self.books.addresses.contains(to) && output.value == CONNECTOR.into() => {}
+                Some(to) if to == address && consolidates => fee_outputs += output.value.into(),
                 Some(to) if to != address && self.books.addresses.contains(to) => {
                     fee_outputs += output.value.into();
                     fetched.extend(is_marked(output.value.into()).then_some(to));

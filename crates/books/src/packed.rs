@@ -40,6 +40,12 @@ impl<T: Copy + Ord> PackedSet<T> {
         around.skip_while(move |&&item| item < first).chain(later).copied()
     }
 
+    /// The items that are below `end`, from the last.
+    pub(super) fn iter_back_from(&self, end: T) -> impl Iterator<Item = T> {
+        let items = self.runs.range(..end).rev().flat_map(|(_, run)| run.iter().rev());
+        items.skip_while(move |&&item| item >= end).copied()
+    }
+
     pub(super) fn insert(&mut self, item: T) {
         let run = match self.runs.range_mut(..=item).next_back() {
             Some((_, run)) => run,

@@ -56,8 +56,9 @@ fn payout(view: &View, mempool: &MempoolView, attack: Attack) -> Option<Attempt>
 }
 
 fn sweep(view: &View, mempool: &MempoolView, attack: Attack, nth: usize) -> Option<Attempt> {
-    let from = view.retired().next()?;
-    let batch = nth.checked_rem(sweep::batches(view, from).len())? as u16;
+    let is_funded = |from: &&Vault| sweep::batches(view, from).next().is_some();
+    let from = view.retired().take(1).chain(view.home()).find(is_funded)?;
+    let batch = nth.checked_rem(sweep::batches(view, from).count())? as u16;
     let spend_path = match attack {
         Attack::BurnSweep => SpendPath::KeyPath,
         Attack::BloatSweep if !batch.is_multiple_of(3) => deepest_leaf(from)?,

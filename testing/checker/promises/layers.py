@@ -139,7 +139,7 @@ def judge_destination(run, tx, signers):
     to = run.signer_sets.get(tx.outputs[0].script)
     if to is None or to.epoch not in in_office or to.epoch < signers.epoch:
         yield "not to a set that took office", tx.txid
-    elif tx.txid in run.forwards:
+    elif tx.txid in run.forwards or run.is_consolidation(tx):
         return
     elif tx.txid not in run.payouts and (len(tx.outputs) > 1 or to.epoch == signers.epoch):
         yield "not a sweep", f"{tx.txid} has no baton, and does more or less than move coins to a later epoch"

@@ -38,6 +38,8 @@ pub struct Coin {
     pub baton_then: Epoch,
     /// Whether a payout made it beside the baton, to pay for a sweep.
     pub is_fee_output: bool,
+    /// Whether it is one of those, and lies at the address of that payout's baton.
+    pub is_for_consolidation: bool,
     /// Whether its transaction spends from the vault. If it backs a memo, that is a forward, which has taken its fee already.
     pub is_from_signers: bool,
     /// Whether it is one of the outputs after the first baton that can be connectors.
@@ -45,6 +47,12 @@ pub struct Coin {
 }
 
 impl Coin {
+    /// Whether a sweep that pays the address of `to` may burn it. A fee output that its payout sent to the baton's own address is for
+    /// a sweep that stays there, and any other is for one that leaves.
+    fn pays_for_sweep_to(&self, to: Option<Epoch>) -> bool {
+        self.is_fee_output && self.is_for_consolidation == (to == Some(self.epoch))
+    }
+
     /// Whether signers or the founders made it for forwards, so that it stays behind after a recycle.
     pub fn is_connector(&self) -> bool {
         (self.is_from_signers || self.is_beside_first_baton) && self.value == CONNECTOR
@@ -87,6 +95,8 @@ pub struct Spend {
     pub fee_outputs_made: Sats,
     /// What the fee outputs among its inputs hold.
     pub fee_outputs_spent: Sats,
+    /// The part of that which was sent for this kind of sweep.
+    pub may_burn: Sats,
     /// The address that it passes the baton to, if it spends the baton.
     pub baton_to: Option<Epoch>,
     /// Its commitment, if it is a payout.
@@ -315,19 +325,28 @@ impl VaultHistory {
         amounts
     }
 
+    /// Marks the vault's coins that `transaction` spends. Returns what they hold if there are any, the part of that which is in fee
+    /// outputs, and the part that a sweep `to` that set's address may burn.
+    fn spend_coins(&mut self, transaction: &Transaction, to: Option<Epoch>) -> (Option<Sats>, Sats, Sats) {
+        let (mut taken, mut fee_outputs, mut may_burn) = (None, Sats::ZERO, Sats::ZERO);
+        for input in &transaction.input {
+            if let Some(coin) = self.coins.get_mut(&input.previous_output) {
+                coin.spent_by = Some(self.spends.len());
+                *taken.get_or_insert(Sats::ZERO) += coin.value;
+                fee_outputs += if coin.is_fee_output { coin.value } else { Sats::ZERO };
+                may_burn += if coin.pays_for_sweep_to(to) { coin.value } else { Sats::ZERO };
+            }
+        }
+        (taken, fee_outputs, may_burn)
+    }
+
     fn connect(&mut self, height: BasaltHeight, index: usize, transaction: &Transaction) {
         let txid = transaction.compute_txid();
         let is_payout = self.is_next_payout(transaction);
         // What the first block grants can be spent at once.
         let is_mined_coinbase = transaction.is_coinbase() && height > BasaltHeight::ZERO;
-        let (mut taken, mut fee_outputs_spent) = (None, Sats::ZERO);
-        for input in &transaction.input {
-            if let Some(coin) = self.coins.get_mut(&input.previous_output) {
-                coin.spent_by = Some(self.spends.len());
-                *taken.get_or_insert(Sats::ZERO) += coin.value;
-                fee_outputs_spent += if coin.is_fee_output { coin.value } else { Sats::ZERO };
-            }
-        }
+        let to = transaction.output.first().and_then(|output| self.epoch_of(&output.script_pubkey));
+        let (taken, fee_outputs_spent, may_burn) = self.spend_coins(transaction, to);
         let (mut kept, mut fee_outputs_made) = (Sats::ZERO, Sats::ZERO);
         let from = transaction.input.iter().find_map(|input| self.coins.get(&input.previous_output));
         let forwarded = self.spend_outside(transaction, from.map(|coin| coin.epoch).filter(|_| !is_payout));
@@ -350,6 +369,7 @@ impl VaultHistory {
                 deposits: BTreeMap::new(),
                 baton_then,
                 is_fee_output,
+                is_for_consolidation: is_fee_output && to == Some(epoch),
                 is_from_signers: taken.is_some(),
                 is_beside_first_baton: self.follows_baton(txid, vout),
             };
@@ -383,6 +403,7 @@ impl VaultHistory {
             kept,
             fee_outputs_made,
             fee_outputs_spent,
+            may_burn,
             baton_to,
             commitment: baton_to.and(Commitment::of(transaction)),
             skipped: Commitment::skipped(transaction),

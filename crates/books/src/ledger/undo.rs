@@ -65,7 +65,7 @@ impl Undo {
         for change in &mut self.changes {
             match change {
                 Change::Made(_) => {}
-                Change::Spent(coin) if coin.fee_output.is_some() => {
+                Change::Spent(coin) if coin.fee_output.is_some() && !coin.pays_for_consolidation() => {
                     let spent = self.spent.entry(coin.address).or_default();
                     spent.fee_outputs += 1;
                     spent.in_fee_outputs += coin.amount;

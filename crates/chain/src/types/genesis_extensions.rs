@@ -17,6 +17,10 @@ pub struct GenesisExtensions {
     /// Each of Basalt's blocks must take 2 to the power of this many hashes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub basalt_min_work_bits: Option<u8>,
+    /// Leaves the vault's small UTXOs unmerged until the recycle, which then costs up to five times as much if signers are down. Set it
+    /// only to measure a recycle of a given size. See journal/consolidation.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_consolidation: bool,
     /// Says that the network holds nothing of value, so that it may run on a Basalt whose blocks anyone can forge.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub test_network: bool,
@@ -42,10 +46,11 @@ impl GenesisExtensions {
             value.map(|value| (name, Digest::of("genesis-extension", &value)))
         }
         // Every field is named here, so that a new one cannot be left out of the hash.
-        let &Self { basalt_block_key, basalt_min_work_bits, test_network } = self;
+        let &Self { basalt_block_key, basalt_min_work_bits, no_consolidation, test_network } = self;
         let entries = [
             entry("basalt_block_key", basalt_block_key),
             entry("basalt_min_work_bits", basalt_min_work_bits),
+            entry("no_consolidation", no_consolidation.then_some(true)),
             entry("test_network", test_network.then_some(true)),
         ];
         entries.into_iter().flatten().collect()

@@ -108,6 +108,21 @@ impl Rules {
         self.includes(Self::THIRD)
     }
 
+    /// Whether a payout may send fee outputs to its own address, each of which pays for merging a batch of the UTXOs there.
+    pub fn consolidates(self) -> bool {
+        self.includes(Self::THIRD)
+    }
+
+    /// Whether a UTXO that comes to a retired address leaves the earlier batches of its sweeps as they are.
+    pub fn keeps_batches_in_place(self) -> bool {
+        self.includes(Self::THIRD)
+    }
+
+    /// Whether every device signs a sweep that bids ahead of a rising market. Those of release 0.3.0 refuse it as wasteful.
+    pub fn lets_sweeps_bid_ahead(self) -> bool {
+        self.includes(Self::THIRD)
+    }
+
     /// Whether, in a network that was founded under them, every build spends a member's founding mark before that member attests.
     pub fn trusts_members_marks(self) -> bool {
         self.includes(Self::THIRD)

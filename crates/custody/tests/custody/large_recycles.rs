@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 
 use basalt::Rules;
+use bitcoin::Transaction;
 use books::coins::CONNECTOR;
 use chain::Params;
-use chain::testing::Setup;
+use chain::testing::{Setup, account};
+use cosign::protocol::message::{Message, SessionProposal};
 use policy::tx::proposal::Terms;
 use primitives::{Epoch, Millis, Sats, VBytes};
 use vault::SpendPath;
@@ -116,4 +118,109 @@ fn no_backup_steps_in_while_batches_are_funded_as_fast_as_they_are_signed() {
     let sweeps = Vec::from_iter(bench.signed.iter().filter(|tx| tx.output.len() == 1));
     let different = BTreeSet::from_iter(sweeps.iter().map(|tx| tx.input[0].previous_output));
     assert_eq!(sweeps.len(), different.len());
+}
+
+/// Forty batches whose fee outputs have just been mined. The coordinator takes two blocks to hold `pending` sweeps by the key path.
+fn funded(has_newest_rules: bool, pending: u64) -> Bench {
+    funded_with(has_newest_rules, pending, Params::default())
+}
+
+fn funded_with(has_newest_rules: bool, pending: u64, params: Params) -> Bench {
+    let params =
+        Params { max_tx_size: VBytes(8_100), max_cluster_size: VBytes(pending * 514 / 20), ..params };
+    let coins = Vec::from_iter((0..40 * BATCH as u64).map(|rank| COIN - rank));
+    let mut bench = if has_newest_rules { Bench::newest } else { Bench::with }(&coins, COIN, params);
+    bench.elect();
+    bench.run(Millis(600));
+    bench.ledger.mine();
+    bench
+}
+
+fn sweeps(bench: &Bench) -> Vec<&Transaction> {
+    bench.signed.iter().filter(|tx| tx.output.len() == 1).map(|tx| &**tx).collect()
+}
+
+/// The fee rates of the pending sweeps, in whole sat/vB.
+fn pending_rates(bench: &Bench) -> Vec<u64> {
+    let pending = bench.ledger.mempool().entries().filter(|it| it.tx.output.len() == 1);
+    pending.map(|it| it.fee.to_sat() / it.tx.vsize() as u64).collect()
+}
+
+#[test]
+fn a_rise_of_the_market_has_only_two_blocks_of_sweeps_signed_again_and_that_at_once() {
+    let mut bench = funded(true, 10);
+    // The last pass has just found nothing to do.
+    bench.run(Millis(1_000));
+    assert_eq!(pending_rates(&bench), [5; 10]);
+
+    bench.set_market(6);
+    assert_eq!(pending_rates(&bench), [6; 10]);
+    assert_eq!(sweeps(&bench).len(), 20);
+    finish(&mut bench);
+    assert_eq!(bench.coins_at(0), [0; 0]);
+}
+
+/// A deposit reaches the old address while every sweep is pending, and the market then rises.
+fn after_a_late_deposit_and_a_rise(has_newest_rules: bool) -> Bench {
+    let mut bench = funded(has_newest_rules, 100);
+    bench.run(Millis(1_000));
+    bench.ledger.set_market_rate(basalt::Rate::from_sat_per_vb(20));
+    bench.deposit(0, &account(1), COIN / 2);
+    bench.ledger.mine();
+    assert!(bench.coins_at(0).contains(&(COIN / 2)) && bench.mempool_len() > 30);
+    bench.ledger.set_market_rate(basalt::Rate::from_sat_per_vb(6));
+    bench.run(Millis(2_000));
+    bench
+}
+
+#[test]
+fn a_late_deposit_leaves_all_batches_but_the_last_as_they_were() {
+    let bench = after_a_late_deposit_and_a_rise(true);
+    let (sweeps, pending) = (sweeps(&bench), bench.mempool_len());
+    let inputs = BTreeSet::from_iter(
+        sweeps
+            .iter()
+            .map(|tx| &tx.input)
+            .map(|inputs| Vec::from_iter(inputs.iter().map(|it| it.previous_output))),
+    );
+    assert!(sweeps.len() >= 2 * pending - 2 && inputs.len() <= pending + 2, "{} of {pending}", inputs.len());
+}
+
+#[test]
+fn where_a_late_deposit_moves_every_batch_no_stranded_sweep_is_paid_for_twice() {
+    let bench = after_a_late_deposit_and_a_rise(false);
+    let rates = pending_rates(&bench);
+    assert!(rates.len() > 30 && rates.iter().filter(|&&it| it != 6).count() <= 2, "{rates:?}");
+    assert!(bench.answers.iter().all(|(_, answer)| answer.is_ok()));
+}
+
+#[test]
+fn a_batch_that_nobody_signs_holds_up_no_other() {
+    let mut bench = funded(true, 100);
+    bench.intercepts = Box::new(|_, message| {
+        let (Message::Proposal(proposal) | Message::SessionProposal(SessionProposal { proposal, .. })) =
+            message
+        else {
+            return false;
+        };
+        matches!(proposal.terms, Terms::Sweep(terms) if terms.batch == 0)
+    });
+    bench.run(Millis(45_000));
+    assert!(bench.mempool_len() > 30);
+}
+
+#[test]
+fn where_signing_is_slow_beside_the_blocks_sweeps_outlast_a_second_rise_and_payouts_stay_ahead_of_them() {
+    for (basalt_block_seconds, signed) in [(600, 3), (10, 2)] {
+        let mut bench = funded_with(true, 10, Params { basalt_block_seconds, ..Params::default() });
+        bench.run(Millis(1_000));
+        bench.set_market(15);
+        bench.save(&[COIN / 2]);
+        let rate_of = |it: &basalt::Entry| it.fee.to_sat() * 1_000 / it.vbytes;
+        let best = bench.ledger.mempool().entries().max_by_key(|it| rate_of(it)).unwrap();
+        assert!(best.tx.output.len() > 1);
+
+        bench.set_market(17);
+        assert_eq!((pending_rates(&bench), sweeps(&bench).len()), (vec![17; 10], signed * 10));
+    }
 }

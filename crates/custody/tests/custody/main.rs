@@ -12,6 +12,7 @@ mod bursts;
 mod coinbases;
 mod collecting;
 mod connectors;
+mod consolidating;
 mod crowding;
 mod dear_markets;
 mod deposit_answers;

@@ -29,7 +29,7 @@ const BATCHES_IN_SIGHT: usize = 512;
 /// One place in this many is left empty in each batch, for the deposits that are mined in the same block as the fee outputs.
 const ROOM_DIVISOR: usize = 32;
 /// An input by the key path.
-const SMALLEST_INPUT: VBytes = VBytes(58);
+pub(crate) const SMALLEST_INPUT: VBytes = VBytes(58);
 /// A sweep of one fee output by aggregated keys is no larger.
 const LONE_SWEEP: VBytes = VBytes(400);
 /// A coin at a lapsed set's address is dust unless it is worth more than this many of its own sweeps by the script.

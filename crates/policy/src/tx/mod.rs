@@ -1,6 +1,7 @@
 //! Building a [`payout`] or a [`sweep`] from a few terms. Every signer builds the same transaction, and none is ever sent.
 
 pub mod budget;
+mod consolidation;
 pub mod delay;
 pub mod deposit;
 pub mod fee_outputs;

@@ -389,8 +389,8 @@ impl<'a> Builder<'a> {
 
 /// The coins beside the baton at `home` that pay for their inputs, largest first.
 ///
-/// Basalt would refuse a payout that spends a young coinbase, or a coin that a forward is spending. So the first kind is left out, and
-/// so is any coin that is worth no more than a connector.
+/// Basalt would refuse a payout that spends a young coinbase, or a coin that a forward or a consolidation is spending. So young coinbases
+/// and fee outputs are left out, and so is any coin that is worth no more than a connector.
 fn usable_coins<'a>(
     view: &View<'a>,
     home: &Vault,
@@ -398,7 +398,7 @@ fn usable_coins<'a>(
 ) -> impl Iterator<Item = (OutPoint, Sats)> + use<'a> {
     let (books, least) = (view.books, input_fee.max(CONNECTOR));
     let coins = books.at(home.into()).largest_first().take_while(move |&(_, amount)| amount > least);
-    coins.filter(|(coin, _)| books.is_mature(coin))
+    coins.filter(|(coin, _)| books.may_spend_beside_baton(coin))
 }
 
 /// What a payout may plan to spend of `budget`. A quarter is held back, because a replacement must pay more than what it replaces.

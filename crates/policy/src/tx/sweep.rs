@@ -6,6 +6,8 @@
 //! - Its fee is at most its [fee outputs](crate::tx::fee_outputs), so every other coin arrives whole.
 //! - It pays the address that its newest fee output was made for. Once that is spent, nothing that was signed can bring coins there.
 //!
+//! A sweep of the baton's own address is a [consolidation].
+//!
 //! The books say which coins go with which fee output. A coordinator that could choose would spend each on one small coin.
 
 use std::cmp::Reverse;
@@ -15,6 +17,7 @@ use bitcoin::{OutPoint, TxOut};
 use books::baton::SMALLEST_COIN;
 use books::coins::{Address, CONNECTOR};
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use primitives::{Epoch, Sats, VBytes};
 use vault::{SpendPath, Vault};
 
@@ -22,7 +25,7 @@ use super::fee_outputs::Planner;
 use super::refusal::{Refusal, require};
 use super::sizes::batch_len;
 use super::spend::{Spend, VAULT_OUTPUT_BYTES, fullest_script, spend_size};
-use super::{fee_outputs, funding, late_deposits, top_ups};
+use super::{consolidation, fee_outputs, funding, late_deposits, top_ups};
 use crate::view::chains::View;
 
 /// What a coordinator chooses about a sweep. Its one output is not among the choices, and nor is any coin that is worth more than a connector.
@@ -43,62 +46,105 @@ pub struct SweepTerms {
 /// What one sweep may spend.
 pub struct Batch {
     pub fee_outputs: Vec<(OutPoint, Sats)>,
-    /// Largest first, after any [top-ups](top_ups) and [late deposits](late_deposits).
+    /// Largest first, after any [top-ups](top_ups) and [late deposits](late_deposits). A consolidation's begin with the smallest.
     pub coins: Vec<(OutPoint, Sats)>,
+    /// Whether it begins with a top-up or a late deposit.
+    pub is_awaited: bool,
     to: Address,
     is_fresh: bool,
 }
 
-/// The fee outputs at `from` take its coins in order of size. Those that are spare, or left over, go home with no coins.
+/// The batches at `from`, in the order in which terms number them. Each is made only when it is asked for.
+pub fn batches<'a>(view: &View<'a>, from: &Vault) -> Box<dyn Iterator<Item = Batch> + 'a> {
+    let planner = Planner::as_posted(view.genesis, view.books);
+    match from.into() {
+        address if address == planner.to => Box::new(consolidations(planner)),
+        address => Box::new(of_retired(planner, address)),
+    }
+}
+
+fn consolidations(planner: Planner) -> impl Iterator<Item = Batch> {
+    let (len, mut coins) = (batch_len(planner.genesis), consolidation::coins(&planner));
+    consolidation::fee_outputs(&planner).into_iter().map_while(move |(outpoint, amount, output)| {
+        let (fee_outputs, coins) = (vec![(outpoint, amount)], Vec::from_iter(coins.by_ref().take(len)));
+        let batch = Batch { fee_outputs, coins, to: output.made_for, is_fresh: false, is_awaited: false };
+        (batch.coins.len() == len).then_some(batch)
+    })
+}
+
+/// The fee outputs at `address` take its coins [in order](in_order). Those that are spare, or left over, go home with no coins.
 ///
 /// Dust is left out unless the dust budget has paid for it. It would otherwise use up what a fee output had for the script.
 ///
 /// A young coinbase is left out of its batch only after the coins are divided, so that the other batches are those of release 0.3.0. A
 /// batch with nothing else gives its fee output to the next, and the one that is then left over waits for it.
-pub fn batches(view: &View, from: &Vault) -> Vec<Batch> {
-    let (holding, len) = (view.books.at(from.into()), batch_len(view.genesis));
-    let dust = Planner::as_posted(view.genesis, view.books).dust_limit(from.into());
-    let mut coins = in_order(view, from.into()).peekable();
-    let ((movers, mut spare), mut batches) =
-        (funding::sort_out(holding, view.books.baton().address), Vec::new());
-    let mut young_batches = 0;
-    for (outpoint, amount, output) in movers {
-        let may_move = |&(_, coin): &(OutPoint, Sats)| coin > dust || output.moves_dust;
-        let coins = loop {
-            let mut batch = Vec::from_iter(std::iter::from_fn(|| coins.next_if(may_move)).take(len));
-            let young = batch.extract_if(.., |(coin, _)| !view.books.is_mature(coin)).count();
-            if young == 0 || !batch.is_empty() {
-                break batch;
+fn of_retired(planner: Planner, address: Address) -> impl Iterator<Item = Batch> {
+    let (books, len, dust) = (planner.books, batch_len(planner.genesis), planner.dust_limit(address));
+    let (movers, mut spare) = funding::sort_out(books.at(address), planner.to);
+    let awaited = awaited(&planner, address);
+    let mut coins = in_order(planner, address, awaited.clone(), movers.len()).peekable();
+    let (mut movers, mut young_batches) = (movers.into_iter(), 0);
+    std::iter::from_fn(move || {
+        for (outpoint, amount, output) in movers.by_ref() {
+            let may_move = |&(_, coin): &(OutPoint, Sats)| coin > dust || output.moves_dust;
+            let coins = loop {
+                let mut batch = Vec::from_iter(std::iter::from_fn(|| coins.next_if(may_move)).take(len));
+                let young = batch.extract_if(.., |(coin, _)| !books.is_mature(coin)).count();
+                if young == 0 || !batch.is_empty() {
+                    break batch;
+                }
+                young_batches += 1;
+            };
+            if let Some(first) = coins.first() {
+                let (to, is_fresh) = (output.made_for, funding::is_fresh(books, &output));
+                let (fee_outputs, is_awaited) = (vec![(outpoint, amount)], awaited.contains(first));
+                return Some(Batch { fee_outputs, coins, to, is_fresh, is_awaited });
+            } else if young_batches > 0 {
+                young_batches -= 1;
+            } else {
+                spare.push((outpoint, amount, output));
             }
-            young_batches += 1;
-        };
-        if coins.is_empty() && young_batches > 0 {
-            young_batches -= 1;
-        } else if coins.is_empty() {
-            spare.push((outpoint, amount, output));
-        } else {
-            let (to, is_fresh) = (output.made_for, funding::is_fresh(view.books, &output));
-            batches.push(Batch { fee_outputs: vec![(outpoint, amount)], coins, to, is_fresh });
         }
-    }
-    // They go together to where the newest was made for, so that it can pay for those that the market has outgrown.
-    spare.sort_by_key(|&(outpoint, _, output)| (Reverse(output.height), outpoint));
-    batches.extend(spare.chunks(len).filter_map(|outputs| {
-        let fee_outputs = outputs.iter().map(|&(outpoint, amount, _)| (outpoint, amount)).collect();
-        Some(Batch { fee_outputs, coins: Vec::new(), to: outputs.first()?.2.made_for, is_fresh: false })
-    }));
-    batches
+        // They go together to where the newest was made for, so that it can pay for those that the market has outgrown.
+        spare.sort_by_key(|&(outpoint, _, output)| (Reverse(output.height), outpoint));
+        let to = spare.first()?.2.made_for;
+        let fee_outputs =
+            spare.drain(..len.min(spare.len())).map(|(coin, amount, _)| (coin, amount)).collect();
+        Some(Batch { fee_outputs, coins: Vec::new(), to, is_fresh: false, is_awaited: false })
+    })
 }
 
-/// The coins at `address` in the order in which sweeps take them: the top-ups, the late deposits, and then the others by size.
-fn in_order(view: &View, address: Address) -> impl Iterator<Item = (OutPoint, Sats)> {
-    let mut first = top_ups::coins(view.genesis, view.books, address);
-    first.extend(late_deposits::at(&Planner::as_posted(view.genesis, view.books), address));
-    let mut taken = BTreeSet::new();
-    first.retain(|&(coin, _)| taken.insert(coin));
-    first
-        .into_iter()
-        .chain(view.books.at(address).largest_first().filter(move |(coin, _)| !taken.contains(coin)))
+/// The top-ups and then the late deposits at `address`.
+fn awaited(planner: &Planner, address: Address) -> Vec<(OutPoint, Sats)> {
+    let top_ups = top_ups::coins(planner.genesis, planner.books, address);
+    top_ups.into_iter().chain(late_deposits::at(planner, address)).unique().collect()
+}
+
+/// The coins at `address` in the order in which so many `fee_outputs` take them: the `awaited` ones, and then the others by size.
+///
+/// Each coin that came late would then move the bounds of every batch, and each replacement would have to pay for two pending sweeps. So
+/// from version 3 of the rules that order begins only with the last whole batch. Those before it have only coins that met the baton there.
+fn in_order(
+    planner: Planner,
+    address: Address,
+    awaited: Vec<(OutPoint, Sats)>,
+    fee_outputs: usize,
+) -> impl Iterator<Item = (OutPoint, Sats)> {
+    let (books, len, dust) = (planner.books, batch_len(planner.genesis), planner.dust_limit(address));
+    let holding = books.at(address);
+    let late =
+        BTreeSet::from_iter(books.latecomers(address).filter(|it| it.amount > dust).map(|it| it.outpoint));
+    let funded = if books.rules().keeps_batches_in_place() { fee_outputs * len + late.len() } else { 0 };
+    let funded = holding.amounts_up_to(Sats::MAX).take(funded).take_while(|&it| it > dust).count();
+    let in_place = (funded.saturating_sub(late.len()) / len).saturating_sub(1) * len;
+
+    let (taken, is_late) = (BTreeSet::from_iter(awaited.iter().map(|&(coin, _)| coin)), late.clone());
+    let mut place = 0..;
+    let rest = holding.largest_first().filter(move |(coin, _)| {
+        (is_late.contains(coin) || place.next() >= Some(in_place)) && !taken.contains(coin)
+    });
+    let first = holding.largest_first().filter(move |(coin, _)| !late.contains(coin)).take(in_place);
+    first.chain(awaited).chain(rest)
 }
 
 /// A sweep whose fee is still open.
@@ -116,8 +162,10 @@ impl<'a> Sweep<'a> {
     pub fn build(view: &View<'a>, terms: &SweepTerms) -> Result<Self, Refusal> {
         let SweepTerms { from, batch, spend_path, leaves_spares, .. } = *terms;
         let from = view.vault_of(from).ok_or(Refusal::UnknownEpoch)?;
-        let batch = batches(view, from).into_iter().nth(batch.into()).ok_or(Refusal::Unfunded)?;
-        let Batch { fee_outputs: mut inputs, mut coins, to, is_fresh } = batch;
+        let batch = batches(view, from).nth(batch.into()).ok_or(Refusal::Unfunded)?;
+        let Batch { fee_outputs: mut inputs, mut coins, to, is_fresh, .. } = batch;
+        let is_consolidation = to == from.into();
+        require(!is_consolidation || spend_path == SpendPath::KeyPath, Refusal::Unfunded)?;
         if leaves_spares {
             coins.retain(|&(_, amount)| amount != CONNECTOR);
             require(!coins.is_empty(), Refusal::Unfunded)?;
@@ -135,7 +183,9 @@ impl<'a> Sweep<'a> {
         let is_paid_for = |&count: &usize| rate.fee_for(size(from, at_worst, count + 1)) <= most_fee;
         let count = (1..=coins.len()).rev().find(is_paid_for).unwrap_or(0);
         // One hostile coordinator could otherwise spend on the script what was sent for a cheaper spend path.
-        let least = if is_fresh && spend_path != SpendPath::KeyPath {
+        let least = if is_consolidation {
+            coins.len()
+        } else if is_fresh && spend_path != SpendPath::KeyPath {
             // A coin need not wait for the dust beside it.
             let dust = Planner::as_posted(view.genesis, view.books).dust_limit(from.into());
             let others = coins.partition_point(|&(_, amount)| amount > dust);

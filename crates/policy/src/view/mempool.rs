@@ -95,6 +95,8 @@ pub struct MempoolView<'a> {
     pub left_out: FeeRate,
     /// Whether deposits wait for a forward. Only a coordinator sets it.
     pub has_deposits: bool,
+    /// What sweeps bid to stay ahead of a rising market, or else zero. Only a device sets it.
+    pub sweeps_ahead: FeeRate,
 }
 
 impl<'a> MempoolView<'a> {
@@ -128,6 +130,7 @@ impl Mempool {
             missed: 0,
             left_out: FeeRate::ZERO,
             has_deposits: false,
+            sweeps_ahead: FeeRate::ZERO,
         };
         let snapshot = empty.with(books, snapshot.payout.as_ref());
         let Some((spends, pending)) = self.spends.as_ref().zip(snapshot.pending) else {

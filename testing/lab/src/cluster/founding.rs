@@ -80,6 +80,7 @@ impl Founding {
             basalt: BasaltStart { height: BasaltHeight::ZERO, block: block.block_hash(), baton },
             extensions: GenesisExtensions {
                 basalt_block_key: (!scenario.from_release).then(|| keyring.basalt_miner().key()),
+                no_consolidation: !scenario.consolidation && !scenario.from_release,
                 ..Default::default()
             },
         };

@@ -43,6 +43,8 @@ pub struct Scenario {
     pub basalt_limits: u64,
     /// Whether the events that are left when the first recycle is over are dropped.
     pub ends_with_recycle: bool,
+    /// Whether the vault merges its small UTXOs before the recycle.
+    pub consolidation: bool,
     /// Whether the lab's operators confirm disks and override. They approve what an event asks for in any case.
     pub operators: bool,
     /// Whether every withdrawal is a named request with a reference.

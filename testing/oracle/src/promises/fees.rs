@@ -21,11 +21,8 @@ const MOST_SHRINKAGE: u64 = 3;
 pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
     let history = &audit.history;
     let sweeps = history.spends.iter().filter(|spend| spend.is_sweep());
-    let overspent = sweeps.filter(|sweep| sweep.fee > sweep.fee_outputs_spent).map(|sweep| {
-        format!(
-            "sweep {} pays {}, and its fee outputs hold {}",
-            sweep.txid, sweep.fee, sweep.fee_outputs_spent
-        )
+    let overspent = sweeps.filter(|sweep| sweep.fee > sweep.may_burn).map(|sweep| {
+        format!("sweep {} pays {}, and its fee outputs hold {}", sweep.txid, sweep.fee, sweep.may_burn)
     });
     let mut breaches: Vec<_> = overspent.collect();
 

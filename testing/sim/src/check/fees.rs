@@ -1,6 +1,6 @@
 //! The guarantees on fees that concern transactions which the devices keep back or replay.
 //!
-//! A payout's outputs are the baton, the commitment, the payments and then the fee outputs, which pay retired addresses.
+//! A payout's outputs are the baton, the commitment, the payments and then the fee outputs, which pay retired addresses or the baton's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,18 +27,25 @@ impl Checker {
         // What a sweep must deliver of each vault output, which is nothing for a fee output. Spent outputs are kept, so that
         // conflicting transactions can all be checked.
         let mut due = BTreeMap::<OutPoint, Amount>::new();
+        // A fee output at its own baton's address must arrive whole too, unless it is the first input of a sweep that stays there.
+        let mut for_consolidations = BTreeMap::new();
         for (txid, tx) in by_strangers.chain(signed.iter().map(|it| (it.txid, &*it.tx))) {
             let is_payout = tx.input.first().is_some_and(|input| batons.contains(&input.previous_output));
-            let spent: Vec<Amount> =
+            let mut spent: Vec<Amount> =
                 tx.input.iter().filter_map(|it| due.get(&it.previous_output).copied()).collect();
+            let to = tx.output.first().map(|output| &output.script_pubkey);
+            let paid_for = tx.input.first().and_then(|it| for_consolidations.get(&it.previous_output));
+            if paid_for == Some(&to) {
+                spent.remove(0);
+            }
             let mut delivered = Amount::ZERO;
             for (vout, output) in
                 (0..).zip(&tx.output).filter(|(_, it)| self.epoch_of(&it.script_pubkey).is_some())
             {
-                due.insert(
-                    OutPoint { txid, vout },
-                    if is_payout && vout > 0 { Amount::ZERO } else { output.value },
-                );
+                let (coin, is_beside_baton) = (OutPoint { txid, vout }, is_payout && vout > 0);
+                let stays = to == Some(&output.script_pubkey) && output.value != CONNECTOR.into();
+                for_consolidations.extend((is_beside_baton && stays).then_some((coin, to)));
+                due.insert(coin, if is_beside_baton && !stays { Amount::ZERO } else { output.value });
                 delivered += output.value;
             }
             if is_payout {

@@ -43,3 +43,23 @@ fn a_high_market_and_replays_take_the_reserve_towards_the_limit_and_not_beyond()
     let in_use = trial.checker.check_fee_guarantees(&trial.cluster, &trial.users).unwrap();
     assert!(in_use > 0.25, "only {in_use} of the limit was in use, so it was never tried");
 }
+
+#[test]
+fn consolidations_that_are_kept_back_past_their_epoch_wrong_nobody_when_they_are_replayed() {
+    let mut trial =
+        Trial::new(Topology { coins: 120, cramped: true, signs_blocks: true, ..Topology::default() }, 0);
+    trial.cluster.keep_back(0.5);
+    trial.work_for(seconds(25)).unwrap();
+
+    trial.cluster.keep_back(0.0);
+    trial.replays = true;
+    assert!(trial.finish().unwrap().recycles > 0);
+    let ledger = trial.cluster.ledger();
+    let stays = |tx: &bitcoin::Transaction| {
+        let spent = tx.input[0].previous_output;
+        let from = ledger.transaction(&spent.txid).map(|it| &it.output[spent.vout as usize].script_pubkey);
+        tx.output.len() == 1 && from == Some(&tx.output[0].script_pubkey)
+    };
+    let mined = (1..=ledger.height()).flat_map(|height| &ledger.block_at(height).unwrap().txdata);
+    assert!(mined.filter(|tx| stays(tx)).count() > 5);
+}

@@ -209,6 +209,7 @@ impl Plan {
             },
             extensions: GenesisExtensions {
                 basalt_block_key: block_key,
+                no_consolidation: false,
                 test_network: self.basalt.test_network,
                 ..Default::default()
             },

@@ -82,6 +82,7 @@ impl Play {
             self_vote_seconds: chain::SELF_VOTE_SECONDS,
             basalt_limits: 1,
             ends_with_recycle: false,
+            consolidation: true,
             operators: true,
             references: false,
             from_release: false,

@@ -5,6 +5,7 @@
 //! 3. It funds the sweeps that the next withdrawal [waits for](super::waiting), and sets aside what the rest of that work will cost.
 //! 4. It funds the sweep of [deposits](late_deposits) at old addresses.
 //! 5. It funds the other sweeps, from what is left above the floor, unless the market is over `fee_cap`.
+//! 6. It funds [consolidations](consolidation), with the room and the budget that are left.
 //!
 //! No step asks whether a later one has found something to do, or a few satoshis of income could switch it off.
 
@@ -19,7 +20,7 @@ use crate::tx::budget::half;
 use crate::tx::delay::Delay;
 use crate::tx::fee_outputs::{Means, Planned, Planner, total};
 use crate::tx::refusal::{Refusal, require};
-use crate::tx::{late_deposits, top_ups};
+use crate::tx::{consolidation, late_deposits, top_ups};
 
 /// Sweeps that nobody waits for leave this many times what the work for the next withdrawal will cost.
 const SET_ASIDE_FACTOR: u64 = 2;
@@ -128,14 +129,29 @@ impl Builder<'_> {
             }
             _ => self.add_spare_coins(draft),
         };
-        let fee_outputs = self.less_for_coins_taken(planner, work, draft, fee_outputs);
-        Ok(Choice {
-            draft: draft.with_fee_outputs(&fee_outputs),
-            fee_outputs,
-            delay,
-            fee_budget: self.budget.fee,
-            is_fetch: false,
-        })
+        let mut fee_outputs = self.less_for_coins_taken(planner, work, draft, fee_outputs);
+        draft = draft.with_fee_outputs(&fee_outputs);
+        if draft.payments > 0 || delay.is_none() {
+            draft = self.add_for_consolidations(planner, draft, &mut fee_outputs);
+        }
+        Ok(Choice { draft, fee_outputs, delay, fee_budget: self.budget.fee, is_fetch: false })
+    }
+
+    /// Adds as many fee outputs for consolidations as fit beside all that `draft` does, and leave the baton its cushion.
+    fn add_for_consolidations(&self, planner: Planner, mut draft: Draft, all: &mut Vec<Planned>) -> Draft {
+        let budget = self.budget.sweeps.saturating_sub(total(all));
+        let room = planner.most_outputs().saturating_sub(all.len());
+        for output in consolidation::plan(&planner, budget, self.fee_cap()).into_iter().take(room) {
+            all.push(output);
+            let Ok(more) =
+                self.fund(draft.with_fee_outputs(all), self.budget.cushion).and_then(|it| self.afford(it))
+            else {
+                all.pop();
+                break;
+            };
+            draft = more;
+        }
+        draft
     }
 
     /// The fee outputs for top-ups, for `work`, for deposits and for the rest, in that order. Together they hold at most `cash`.

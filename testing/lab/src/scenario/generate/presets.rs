@@ -98,6 +98,12 @@ pub enum Preset {
 }
 
 impl Preset {
+    /// Whether it is about moving all the UTXOs that the vault began with.
+    fn measures_a_recycle(self) -> bool {
+        use Preset::*;
+        matches!(self, Recycle | WholeRecycle | FiveRegions | LargeRecycle | WorstRecycle)
+    }
+
     /// The size that it is meant for.
     pub fn scale(self) -> Scale {
         match self {
@@ -148,6 +154,7 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         self_vote_seconds: chain::SELF_VOTE_SECONDS,
         basalt_limits: if preset == Preset::Capacity { 10 } else { 1 },
         ends_with_recycle: matches!(preset, Preset::WholeRecycle | Preset::FiveRegions),
+        consolidation: !preset.measures_a_recycle(),
         operators: true,
         references: false,
         from_release: false,
