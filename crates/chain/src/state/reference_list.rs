@@ -87,7 +87,7 @@ pub(crate) fn half(hash: ReferenceKey) -> Half {
 }
 
 /// What a request adds to the list.
-pub(crate) fn entry_of(request: &Request) -> Option<RunEntry> {
+pub fn entry_of(request: &Request) -> Option<RunEntry> {
     let key = request.reference_key().filter(|_| !request.is_duplicate())?;
     Some([half(key), if request.action == Action::Cancel { CANCELLED } else { half(request.id().0) }])
 }

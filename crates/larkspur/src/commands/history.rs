@@ -51,7 +51,7 @@ enum Command {
         // Turn it on when you need only the other figures. See journal/history.md.
         #[arg(long)]
         no_sync: bool,
-        /// Give the empty node the state that an aged history began with, and have it replay every block.
+        /// Have the empty node replay every block, and not join by snapshot. It is given the state that an aged history began with.
         #[arg(long, conflicts_with = "no_sync")]
         replay: bool,
         /// Run the nodes with this `larkspur` of the last release, on a history with `--released-rules`.
@@ -114,6 +114,7 @@ fn print_costs(costs: &Costs) {
         line("sync_seconds", sync.time.as_secs_f64());
         line("sync_cpu_seconds", sync.cpu.as_secs_f64());
         line("sync_peak_mib", mib(sync.peak_kib));
+        line("sync_snapshot_mib", mib(sync.snapshot_bytes / 1024));
         line("sync_store_mib", mib(sync.store_bytes / 1024));
         restart("synced", sync.restart);
     }

@@ -75,6 +75,11 @@ impl Cluster {
         Ok(self.managed_mut(node)?.service.replace_disk(None)?)
     }
 
+    /// From its next start, a node with an empty disk replays every block.
+    pub(crate) fn never_join(&mut self, node: NodeId) -> anyhow::Result<()> {
+        self.managed_mut(node)?.change(|config| config.replay_from_genesis = true)
+    }
+
     /// Copies a node's disk as a crash at this instant would leave it.
     pub fn snapshot(&mut self, node: NodeId, name: Snapshot) -> anyhow::Result<()> {
         Ok(self.managed_mut(node)?.service.snapshot(name)?)

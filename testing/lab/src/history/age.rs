@@ -1,23 +1,25 @@
 //! The state that years of busy days leave behind, written directly, since living through them would take a day and 130 GB.
 //!
-//! Its references belong to nobody and its accounts are empty, so they change no block's validity. They cost what real ones do to search, to
-//! commit to and to send.
+//! Its accounts are empty, and only the first reference of each run is anybody's, so they change no block's validity. They cost what real ones
+//! do to search, to commit to and to send.
 
-use chain::{Account, reference_list};
-use primitives::{Digest, Height, Key, Sats};
+use chain::{Account, Request, reference_list};
+use primitives::{Digest, GenesisHash, Height, Key, Sats};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use snapshot::{Chunk, Part};
 use store::{RUN_ENTRIES, RunEntry, Store};
 
+use super::traffic::Users;
+
 const REFERENCES_A_DAY: u64 = 100_000;
 /// That is 10 million in five years.
 const ACCOUNTS_A_DAY: u64 = 5_477;
 
 /// Fills a store that has no chain yet.
-pub(super) fn write(store: &dyn Store, days: u32) -> anyhow::Result<()> {
-    let runs = u64::from(days) * REFERENCES_A_DAY / RUN_ENTRIES as u64;
+pub(super) fn write(store: &dyn Store, users: &Users, network: GenesisHash, days: u32) -> anyhow::Result<()> {
+    let (runs, run) = (runs(days), |number| run(number, &users.aged_withdrawal(network, number)));
     let chunks = (0..runs).into_par_iter().map(|number| Chunk::of(&run(number))).collect();
     let part = Part { name: reference_list::PART.into(), chunks };
     (0..runs).try_for_each(|number| reference_list::import(store, &part, &run(number)))?;
@@ -38,8 +40,16 @@ pub(super) fn write(store: &dyn Store, days: u32) -> anyhow::Result<()> {
     Ok(store.sync()?)
 }
 
-fn run(number: u64) -> Vec<u8> {
+/// How many runs of references so many days fill.
+pub(super) fn runs(days: u32) -> u64 {
+    u64::from(days) * REFERENCES_A_DAY / RUN_ENTRIES as u64
+}
+
+fn run(number: u64, first: &Request) -> Vec<u8> {
     let mut bytes = vec![0; RUN_ENTRIES * size_of::<RunEntry>()];
     ChaCha8Rng::seed_from_u64(number).fill(&mut bytes[..]);
+    if let Some(entry) = reference_list::entry_of(first) {
+        bytes[..size_of::<RunEntry>()].copy_from_slice(entry.as_flattened());
+    }
     bytes
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::Context;
 use chain::testing::Network;
-use chain::{Attestation, Chain, Genesis, Peg, RigId, SAVED_DEPTH, Seal, Statement, precommit_digest};
+use chain::{Attestation, Chain, Genesis, Peg, RigId, SAVED_DEPTH, Seal, SnapshotSignature, Statement, precommit_digest};
+use custody::{Custody, snapshots};
 use primitives::{BasaltHeight, Epoch, GenesisHash, Height, Key, SecretKey, Weight};
 use rayon::prelude::*;
 use vault::testing::Keyring;
@@ -94,6 +95,22 @@ impl Signers {
             }
         }
         last.map(|seal| chain.add_seal(seal)).transpose()?;
+        Ok(())
+    }
+
+    /// Makes a snapshot if the last seals have passed the close of an election, and signs it for the next block.
+    pub(super) fn sign_snapshot(&self, chain: &mut Chain, custody: &Custody) -> anyhow::Result<()> {
+        let Some(cut) = chain.take_cut() else { return Ok(()) };
+        let draft = custody.peg().draft(cut).ok().context("the books give no snapshot")?;
+        let anchored = custody.finality().paid_from().map_or(Height::ZERO, |block| block.height);
+        let commitment = snapshots::make(draft, chain.store(), &snapshots::trim(chain.store(), chain, anchored))?;
+        snapshots::keep(chain.store(), &commitment);
+        let set = chain.snapshot_signers(commitment.block).context("nobody signs the snapshot")?.clone();
+        for (key, secret) in &self.by_key {
+            let Some(seat) = set.seat_of(key) else { continue };
+            let signature = secret.sign(&commitment.digest(self.network));
+            chain.add_snapshot_signature(SnapshotSignature { commitment, seat, signature });
+        }
         Ok(())
     }
 

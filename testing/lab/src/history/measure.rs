@@ -1,11 +1,13 @@
 //! What a history costs a cluster of real processes that goes on from it.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use api::{AddressRole, Status, SyncState, VaultAddress};
-use primitives::{Digest, Height};
+use api::{AddressRole, ErrorCode, JoinStage, Status, SyncState, VaultAddress};
+use chain::{Action, Request};
+use primitives::{Digest, Height, Sats};
 use serde::Serialize;
 
 use super::Size;
@@ -37,7 +39,7 @@ pub struct Trial {
     pub blocks: u64,
     /// Whether a producer also starts from an empty disk, and an outsider audits.
     pub sync: bool,
-    /// Whether that producer is given the state that the history began with, and so replays every block.
+    /// Whether that producer replays every block, from the state that the history began with. Otherwise it joins by snapshot, if there is one.
     pub replay: bool,
     /// How the nodes derive addresses.
     pub derivation: Derivation,
@@ -93,6 +95,8 @@ pub struct Sync {
     pub cpu: Duration,
     /// Its most memory, in KiB.
     pub peak_kib: u64,
+    /// The size of the snapshot that it was seen to fetch, in bytes. A small one can pass unseen.
+    pub snapshot_bytes: u64,
     /// Its store, in bytes. It has only the seals that it needed.
     pub store_bytes: u64,
     /// A restart afterwards.
@@ -118,6 +122,9 @@ pub async fn measure(dir: &Path, trial: Trial) -> anyhow::Result<Costs> {
     wait_for_recycle(&mut cluster, size).await.context("waiting for the recycle")?;
     let payouts = pay(&mut cluster, size, trial.blocks).await.context("paying withdrawals")?;
     let start = (trial.replay && size.aged_days > 0).then(|| past.aged_dir());
+    if trial.replay {
+        cluster.never_join(PRODUCER)?;
+    }
     let mut costs = Costs {
         store_bytes: bytes_in(&past.current_node_dir()?)?,
         payouts,
@@ -126,7 +133,7 @@ pub async fn measure(dir: &Path, trial: Trial) -> anyhow::Result<Costs> {
         device_restart: restart(&mut cluster, DEVICE).await?,
         producer_restart: restart(&mut cluster, PRODUCER).await?,
         sync: if trial.sync {
-            Some(sync(&mut cluster, start.as_deref()).await.context("syncing")?)
+            Some(sync(&mut cluster, size, start.as_deref()).await.context("syncing")?)
         } else {
             None
         },
@@ -214,7 +221,7 @@ async fn restart(cluster: &mut Cluster, node: NodeId) -> anyhow::Result<Restart>
     Ok(Restart { answered, ready: began.elapsed() })
 }
 
-async fn sync(cluster: &mut Cluster, start: Option<&Path>) -> anyhow::Result<Sync> {
+async fn sync(cluster: &mut Cluster, size: Size, start: Option<&Path>) -> anyhow::Result<Sync> {
     let sealed = cluster.client(DEVICE)?.status().await?.sealed.height;
     cluster.kill(PRODUCER)?;
     cluster.wipe(PRODUCER)?;
@@ -222,11 +229,41 @@ async fn sync(cluster: &mut Cluster, start: Option<&Path>) -> anyhow::Result<Syn
     start.map(|start| disk::share(start, &data_dir)).transpose()?;
     let began = Instant::now();
     cores::start_on(&cores::last(SYNC_CORES)?, || cluster.restart(PRODUCER))??;
-    let status = wait_for(cluster, PRODUCER, SYNC_POLL, |it| it.sync_state == SyncState::Ready).await?;
+    let snapshot_bytes = Cell::new(0);
+    let is_ready = |status: &Status| {
+        let fetching = status.joining.filter(|it| it.stage == JoinStage::Fetching);
+        snapshot_bytes.set(fetching.map_or(snapshot_bytes.get(), |it| it.total));
+        status.sync_state == SyncState::Ready
+    };
+    let status = wait_for(cluster, PRODUCER, SYNC_POLL, is_ready).await?;
     let (time, Usage { peak_kib, cpu }) = (began.elapsed(), cluster.usage_since_start(PRODUCER)?);
     ensure!(status.sealed.height >= sealed, "the node was ready at height {}", status.sealed.height);
     let store_bytes = bytes_in(&data_dir)?;
-    Ok(Sync { time, cpu, peak_kib, store_bytes, restart: restart(cluster, PRODUCER).await? })
+    check_old_references(cluster, size).await?;
+    let (snapshot_bytes, restart) = (snapshot_bytes.get(), restart(cluster, PRODUCER).await?);
+    Ok(Sync { time, cpu, peak_kib, snapshot_bytes, store_bytes, restart })
+}
+
+/// The new node must refuse another payment under the history's first reference, and under some from all through its earlier age.
+async fn check_old_references(cluster: &Cluster, size: Size) -> anyhow::Result<()> {
+    let (users, network) = (Users::new(size), cluster.genesis().hash());
+    // Under the release's rules a reference counts only if a block has it.
+    let runs = if size.released_rules { 0 } else { super::age::runs(size.aged_days) };
+    let aged = (0..runs).rev().step_by(1 + runs as usize / 20).map(|run| (run, users.aged_withdrawal(network, run)));
+    for (number, old) in aged.chain(size.busy.then(|| (0, users.withdrawal(network, 0)))) {
+        let action = Action::Withdraw { script: chain::testing::recipient(1), amount: Sats(12_345), max_fee: Sats::MAX };
+        let again = Request::named(network, users.whose(number), old.reference, action, Height::MAX);
+        let began = Instant::now();
+        let answer = loop {
+            match cluster.client(PRODUCER)?.submit(&again).await {
+                Err(error) if error.is_retryable() && began.elapsed() < STALL => tokio::time::sleep(POLL).await,
+                answer => break answer,
+            }
+        };
+        let is_refused = answer.as_ref().is_err_and(|it| it.code() == Some(ErrorCode::ReferenceUsed));
+        ensure!(is_refused, "the new node's answer to an old reference was {answer:?}");
+    }
+    Ok(())
 }
 
 /// The CPU time of some nodes together, and the most memory of any.
@@ -265,7 +302,7 @@ async fn wait_until(
             if holds(status).await {
                 return Ok(status.clone());
             }
-            let now = Some((status.withdrawals.saved, status.withdrawals.paid));
+            let now = Some((status.withdrawals.saved, status.withdrawals.paid, status.joining));
             if std::mem::replace(&mut progress, now) != now {
                 since = Instant::now();
             }

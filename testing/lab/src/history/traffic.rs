@@ -50,6 +50,13 @@ impl Users {
         Request::named(network, secret, reference.parse().expect("hex is printable"), action, Height::MAX)
     }
 
+    /// The withdrawal whose reference opens one of an aged history's runs.
+    pub(super) fn aged_withdrawal(&self, network: GenesisHash, run: u64) -> Request {
+        let reference = format!("aged-{run}").parse().expect("it is printable");
+        let action = Action::Withdraw { script: chain::testing::recipient(0), amount: Sats(MEAN_WITHDRAWAL), max_fee: Sats::MAX };
+        Request::named(network, self.whose(run), reference, action, Height::MAX)
+    }
+
     /// The deposits in one Basalt block. With 144 blocks a day, 38 in each are two million in a year.
     pub(super) fn deposits(&self, basalt_height: u32) -> Vec<(Key, Sats)> {
         let count = if self.size.busy { 139 } else { 38 };

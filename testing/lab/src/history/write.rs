@@ -50,7 +50,9 @@ pub fn write(dir: &Path, size: Size, mut progress: impl FnMut(Written)) -> anyho
 
     let genesis = Arc::new(genesis);
     if size.aged_days > 0 {
-        super::age::write(&DataDir::lock(&past.aged_dir())?.open(genesis.hash())?, size.aged_days)?;
+        let store = DataDir::lock(&past.aged_dir())?.open(genesis.hash())?;
+        super::age::write(&store, &users, genesis.hash(), size.aged_days)?;
+        drop(store);
         disk::share(&past.aged_dir(), &past.node_dir())?;
     }
     let store: SharedStore = Arc::new(DataDir::lock(&past.node_dir())?.open(genesis.hash())?);
@@ -103,6 +105,7 @@ impl Writer<'_> {
         for block in blocks {
             while basalt.height() < basalt_height_at(chain.genesis(), block.ticket.slot) {
                 signers.seal(chain, BasaltHeight(basalt.height()))?;
+                signers.sign_snapshot(chain, &basalt.custody)?;
                 let deposits = users.deposits(basalt.height());
                 basalt.mine(chain, signers, &deposits).with_context(|| format!("after {}", chain.tip()))?;
             }
