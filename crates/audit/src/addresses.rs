@@ -8,15 +8,15 @@ use books::rescan::first_payable;
 use chain::{Genesis, Watch};
 use fastbloom::BloomFilter;
 use itertools::Itertools;
-use primitives::{BasaltHeight, Key, Sats};
+use primitives::{BasaltHeight, Epoch, Key, Sats};
 use rayon::prelude::*;
 use store::{SharedStore, Store, Table, TableKey};
 use vault::{AddressTerms, Vault};
 
 /// The watches whose addresses have yet to be derived from a final election.
 const WATCHES: Table<WatchKey, Watch> = Table::state("audit/watches");
-/// By output key: the account, the fee limit and the customer.
-const TERMS: Table<[u8; 32], (Key, Sats, Option<u32>)> = Table::state("audit/addresses");
+/// By output key: the signer set, the account, the fee limit and the customer.
+const TERMS: Table<[u8; 32], (Epoch, Key, Sats, Option<u32>)> = Table::state("audit/addresses");
 /// The starts of those keys, from which the filter is quickly built. Each page is under the number of those before it.
 const PREFIXES: Table<u64, (u64, Vec<u64>)> = Table::state("audit/address-prefixes");
 /// Basalt's blocks below this height have been searched for every address that is here.
@@ -92,11 +92,11 @@ impl Addresses {
         Self { store, filter }
     }
 
-    /// The terms of the address that `script` pays, if it is one of these.
-    pub(crate) fn terms_of(&self, script: &Script) -> Option<AddressTerms> {
+    /// The set and the terms of the address that `script` pays, if it is one of these.
+    pub(crate) fn terms_of(&self, script: &Script) -> Option<(Epoch, AddressTerms)> {
         let Address(key) = Address::of(script).filter(|it| self.filter.contains_hash(prefix(&it.0)))?;
-        let (account, max_fee, customer) = TERMS.get(&*self.store, &key)?;
-        Some(AddressTerms { account, max_fee, customer })
+        let (epoch, account, max_fee, customer) = TERMS.get(&*self.store, &key)?;
+        Some((epoch, AddressTerms { account, max_fee, customer }))
     }
 }
 
@@ -110,8 +110,8 @@ fn add(store: &dyn Store, genesis: &Genesis, batch: Vec<(AddressTerms, &Vault)>)
     if SEARCHED.get(store, &()).is_some_and(|searched| first < searched) {
         SEARCHED.put(store, &(), &first);
     }
-    for (key, terms, _) in &new {
-        TERMS.put(store, key, &(terms.account, terms.max_fee, terms.customer));
+    for (key, terms, vault) in &new {
+        TERMS.put(store, key, &(vault.epoch(), terms.account, terms.max_fee, terms.customer));
     }
     let before = count(store);
     PREFIXES.put(store, &before, &(before, new.iter().map(|(key, ..)| prefix(key)).collect()));
@@ -120,7 +120,6 @@ fn add(store: &dyn Store, genesis: &Genesis, batch: Vec<(AddressTerms, &Vault)>)
 #[cfg(test)]
 mod tests {
     use chain::testing::{Setup, account};
-    use primitives::Epoch;
     use store::MemoryStore;
 
     use super::*;
@@ -148,7 +147,7 @@ mod tests {
 
         for addresses in [derive(&store, &[plain(), numbered]), derive(&store, &[])] {
             for terms in plain().terms().chain(numbered.terms()) {
-                assert_eq!(addresses.terms_of(&set.script_of(terms)), Some(terms));
+                assert_eq!(addresses.terms_of(&set.script_of(terms)), Some((Epoch::ZERO, terms)));
             }
         }
     }

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use bitcoin::{Block, OutPoint, Script, Txid};
 use books::basalt::{BasaltBlock, BasaltTx};
 use policy::tx::deposit::Deposit;
-use primitives::BasaltHeight;
+use primitives::{BasaltHeight, Epoch};
 use store::{Paged, SharedStore};
 use vault::{AddressTerms, DepositAddress};
 
@@ -17,7 +17,7 @@ use crate::addresses::{Addresses, SEARCHED};
 use crate::{Finding, VaultHistory};
 
 /// Those that were unspent when the search last [kept](DepositPayments::keep) its place. A search that goes back finds some of them again.
-const UNSPENT: Paged<Vec<Deposit>> = Paged::state("audit/unspent");
+const UNSPENT: Paged<Vec<(Epoch, Deposit)>> = Paged::state("audit/unspent");
 
 /// The search keeps its place after this many blocks, so that an audit which is interrupted loses little.
 const KEEP_EVERY_BLOCKS: u32 = 1_008;
@@ -31,9 +31,9 @@ pub struct DepositPayments<'a> {
     next: BasaltHeight,
 }
 
-/// The payments that lie at their addresses.
+/// The payments that lie at their addresses, each with the set of its address.
 #[derive(Default)]
-struct Unspent(BTreeMap<OutPoint, Deposit>);
+struct Unspent(BTreeMap<OutPoint, (Epoch, Deposit)>);
 
 /// A spend that is no forward, and is a theft unless its witness is the owner's.
 #[must_use = "a theft would go unnoticed"]
@@ -44,7 +44,7 @@ pub struct Departure {
 
 impl<'a> DepositPayments<'a> {
     pub(crate) fn open(store: SharedStore, addresses: Addresses, basalt: &'a VaultHistory) -> Self {
-        let unspent = UNSPENT.get(&*store).into_iter().flatten().map(|it| (it.outpoint, it)).collect();
+        let unspent = UNSPENT.get(&*store).into_iter().flatten().map(|it| (it.1.outpoint, it)).collect();
         let next = SEARCHED.get(&*store, &()).unwrap_or(basalt.genesis.basalt.height);
         Self { store, basalt, addresses, unspent: Unspent(unspent), next }
     }
@@ -81,15 +81,15 @@ impl Unspent {
         &mut self,
         block: &BasaltBlock,
         forwards: &BTreeSet<Txid>,
-        terms_of: impl Fn(&Script) -> Option<AddressTerms>,
+        terms_of: impl Fn(&Script) -> Option<(Epoch, AddressTerms)>,
     ) -> Result<Vec<Departure>, Finding> {
         let mut departures = Vec::new();
         for tx in &block.transactions {
             departures.extend(self.spend(tx, forwards.contains(&tx.txid))?);
             for (vout, output) in (0..).zip(&tx.outputs) {
-                if let Some(terms) = terms_of(&output.script_pubkey) {
+                if let Some((epoch, terms)) = terms_of(&output.script_pubkey) {
                     let outpoint = OutPoint::new(tx.txid, vout);
-                    self.0.insert(outpoint, Deposit::new(outpoint, output.value.into(), terms));
+                    self.0.insert(outpoint, (epoch, Deposit::new(outpoint, output.value.into(), terms)));
                 }
             }
         }
@@ -104,7 +104,7 @@ impl Unspent {
         let memo = chain::ForwardMemo::of(&tx.outputs);
         for (index, input) in tx.inputs.iter().enumerate() {
             let entry = if is_forward { entries.next().flatten() } else { None };
-            let Some(deposit) = self.0.remove(input) else { continue };
+            let Some((epoch, deposit)) = self.0.remove(input) else { continue };
             let Some((account, named)) = entry else {
                 departures.push(Departure { by: tx.txid, deposit });
                 continue;
@@ -116,6 +116,9 @@ impl Unspent {
             let excess = deposit.amount.saturating_sub(named + deposit.terms().fee_limit(deposit.amount));
             if excess.0 > 0 {
                 return Err(Finding::DepositStolen(tx.txid, deposit.outpoint, excess));
+            }
+            if memo.as_ref().is_some_and(|memo| memo.epoch != epoch) {
+                return Err(Finding::MisnamedDeposit(tx.txid, deposit.outpoint));
             }
         }
         Ok(departures)
@@ -141,7 +144,7 @@ mod tests {
     use bitcoin::{BlockHash, TxOut};
     use chain::Watch;
     use chain::testing::{Setup, account};
-    use primitives::{Epoch, Key, Sats};
+    use primitives::{Key, Sats};
 
     use super::*;
 
@@ -163,6 +166,17 @@ mod tests {
         script_pubkey: bitcoin::ScriptBuf,
         is_forward: bool,
     ) -> Result<usize, Sats> {
+        judge(named, script_pubkey, is_forward).map_err(|finding| match finding {
+            Finding::DepositStolen(.., taken) => taken,
+            other => panic!("{other}"),
+        })
+    }
+
+    fn judge(
+        named: impl Fn(Watch) -> Watch,
+        script_pubkey: bitcoin::ScriptBuf,
+        is_forward: bool,
+    ) -> Result<usize, Finding> {
         let vault = vault::testing::derived(&Setup::default().genesis().first_signers().unwrap());
         let payment =
             tx("payment", vec![], vec![vault.deposit_address(account(0).key(), LIMIT).output(PAID)]);
@@ -189,11 +203,7 @@ mod tests {
             transactions,
         };
 
-        match Unspent::default().connect_block(&block, &forwards, |script| addresses.terms_of(script)) {
-            Ok(departures) => Ok(departures.len()),
-            Err(Finding::DepositStolen(.., taken)) => Err(taken),
-            Err(other) => panic!("{other}"),
-        }
+        Ok(Unspent::default().connect_block(&block, &forwards, |script| addresses.terms_of(script))?.len())
     }
 
     #[test]
@@ -220,6 +230,17 @@ mod tests {
         };
 
         assert_eq!([naming(None), naming(Some(7))], [Ok(0), Err(PAID)]);
+    }
+
+    #[test]
+    fn a_forward_that_names_another_set_than_that_of_the_address_is_found() {
+        let naming = |epoch| {
+            let entries = vec![(AddressTerms::plain(account(0).key(), LIMIT), PAID)];
+            judge(|it| it, chain::ForwardMemo { epoch, charge: LIMIT, entries }.script(), true)
+        };
+
+        assert_eq!(naming(Epoch::ZERO), Ok(0));
+        assert!(matches!(naming(Epoch(1)), Err(Finding::MisnamedDeposit(..))));
     }
 
     #[test]

@@ -63,6 +63,8 @@ pub struct Report {
     pub reserve: Sats,
     /// The undone deposits that lie at an old address whose signers do not sweep them.
     pub stuck: Sats,
+    /// The snapshots that blocks commit to and that hold the true state. Those of Basalt blocks that a reorg has undone do not count.
+    pub snapshots: u64,
     /// The elections that were void, and so seated none of their winners.
     pub void_elections: Vec<Epoch>,
     /// The elections that have closed since that of the set in office, if the first of them should long have been seated.
@@ -121,6 +123,8 @@ impl Replayed {
         self.check_payouts(basalt)?;
         self.check_addresses(basalt)?;
         self.check_order(basalt)?;
+        let snapshot = self.remarks.snapshots.finding();
+        snapshot.clone().filter(Finding::is_conclusive).map_or(Ok(()), Err)?;
         if let Some(block) = self.remarks.unbacked {
             return Err(Finding::Unbacked(block));
         }
@@ -138,6 +142,7 @@ impl Replayed {
             return Err(unseated.map_or(Finding::Shortfall(balance.shortfall), unless));
         }
         basalt.theft().map_or(Ok(()), Err)?;
+        snapshot.map_or(Ok(()), Err)?;
         basalt.over_budget().map_or(Ok(()), Err)?;
         self.check_seats(basalt)?;
         let paid = basalt.books.baton().paid;
@@ -154,6 +159,7 @@ impl Replayed {
             owed: balance.owed + balance.uncredited,
             reserve: balance.reserve.saturating_sub(stuck),
             stuck,
+            snapshots: self.remarks.snapshots.confirmed,
             void_elections: self.chain.turnouts().filter(|it| it.is_void()).map(|it| it.epoch).collect(),
             unseated_elections: self
                 .chain

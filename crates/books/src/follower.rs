@@ -24,7 +24,7 @@ use vault::Vault;
 use self::doubt::Doubt;
 use self::inquiry::Inquiry;
 use self::old_coinbases::OldCoinbases;
-pub use self::snapshots::{Draft, Logs, NoDraft, load_snapshot, make_snapshot};
+pub use self::snapshots::{DigestedBooks, Draft, Logs, NoDraft, load_snapshot};
 use super::ahead::Ahead;
 use super::alarm::Alarm;
 use super::baton::Baton;

@@ -4,9 +4,10 @@
 //! after one that is too deep.
 
 use basalt_headers::Tip;
+use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Credit, Cut, Genesis, Loader, Peg};
-use primitives::{Epoch, FeeRate, Seq};
-use snapshot::{Commitment, Manifest, Reader, SnapshotError, Writer};
+use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Seq, codec};
+use snapshot::{Commitment, Manifest, Part, Reader, SnapshotError, Writer};
 use store::{SharedStore, Shelf, Store};
 
 use super::{CREDITS, Follower, PAYOUTS, PRICES, headers};
@@ -14,12 +15,33 @@ use crate::ledger::Books;
 use crate::records::PayoutRecord;
 use crate::stored::StoredBooks;
 
+const BOOKS: &str = "books";
+
 /// All that it takes to make one snapshot, on any thread.
 pub struct Draft {
     cut: Cut,
     books: Books,
     /// It has the logs of those books, and of later blocks.
     store: SharedStore,
+}
+
+/// All that a snapshot's root needs of the books at one Basalt block. It is small enough to keep for every block.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct DigestedBooks {
+    part: Part,
+    standing: Standing,
+}
+
+/// What the books decide about a snapshot's other parts.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Standing {
+    height: BasaltHeight,
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    block: bitcoin::BlockHash,
+    paid: Seq,
+    relies_on: BlockId,
+    retired: usize,
+    credits: u64,
 }
 
 /// What Basalt's blocks have added up to beside the books. Each list may go on past them.
@@ -56,9 +78,11 @@ impl Follower {
 }
 
 impl Draft {
-    /// See [`make_snapshot`].
+    /// Reads and digests all the state, which takes seconds for millions of accounts. It keeps the chunks if there is a `shelf`.
     pub fn make(self, shelf: Option<&dyn Shelf>) -> Result<Commitment, SnapshotError> {
-        let commitment = make_snapshot(&self.cut, &self.books, &self, shelf)?;
+        let mut writer = Writer::new(shelf);
+        let standing = write_books(&self.books, &mut writer)?;
+        let commitment = finish(writer, &self.cut, standing, &self)?;
         self.store.health()?;
         Ok(commitment)
     }
@@ -78,26 +102,41 @@ impl Logs for Draft {
     }
 }
 
-/// Reads and digests all the state, which takes seconds for millions of accounts. It keeps the chunks if there is a `shelf`.
-///
-/// `books` are [those at](Books::canonical_at) the Basalt height in the header of `cut`.
-pub fn make_snapshot(
-    cut: &Cut,
-    books: &Books,
-    logs: &impl Logs,
-    shelf: Option<&dyn Shelf>,
-) -> Result<Commitment, SnapshotError> {
-    let (mut writer, baton, height) = (Writer::new(shelf), books.baton(), books.height());
-    cut.write(&mut writer, baton.paid, baton.relies_on, books.oldest_guarded())?;
-    writer.value("books", &(books, &books.postings, &books.coinbases))?;
+impl DigestedBooks {
+    /// Those at their newest block.
+    pub fn of(books: &Books) -> Option<Self> {
+        let (books, mut writer) = (books.canonical_at(books.height())?, Writer::new(None));
+        let standing = write_books(&books, &mut writer).ok()?;
+        Some(Self { part: writer.finish().ok()?.part(BOOKS)?.clone(), standing })
+    }
+
+    /// The snapshot that a node [makes](Draft::make) of `cut`, if these are the books at the Basalt height in its header.
+    pub fn snapshot(self, cut: &Cut, logs: &impl Logs) -> Result<Commitment, SnapshotError> {
+        let mut writer = Writer::new(None);
+        writer.add(self.part, &[]);
+        finish(writer, cut, self.standing, logs)
+    }
+}
+
+/// `books` are [canonical](Books::canonical_at).
+fn write_books(books: &Books, writer: &mut Writer) -> Result<Standing, SnapshotError> {
+    writer.value(BOOKS, &(books, &books.postings, &books.coinbases))?;
+    let (paid, relies_on) = (books.baton().paid, books.baton().relies_on);
+    let (retired, credits) = (books.oldest_guarded(), books.credits());
+    Ok(Standing { height: books.height(), block: books.block(), paid, relies_on, retired, credits })
+}
+
+/// Adds all parts but the books' own.
+fn finish(mut writer: Writer, cut: &Cut, books: Standing, logs: &impl Logs) -> Result<Commitment, SnapshotError> {
+    cut.write(&mut writer, books.paid, books.relies_on, books.retired)?;
     // The last recorded credit vouches for all before it.
     let first = cut.last_credit().map_or(0, |credit| credit.number);
-    writer.rows("credits", logs.credits_from(first).take_while(|it| it.number < books.credits()))?;
-    writer.rows("payouts", logs.payouts().take_while(|it| it.first < baton.paid))?;
-    let blocks = height.0.saturating_sub(cut.genesis().basalt.height.0) as usize;
+    writer.rows("credits", logs.credits_from(first).take_while(|it| it.number < books.credits))?;
+    writer.rows("payouts", logs.payouts().take_while(|it| it.first < books.paid))?;
+    let blocks = books.height.0.saturating_sub(cut.genesis().basalt.height.0) as usize;
     writer.rows("prices", logs.prices().take(blocks))?;
     let (block, root) = (cut.header().id(), writer.finish()?.root());
-    Ok(Commitment { block, basalt_height: height, basalt_block: books.block(), root })
+    Ok(Commitment { block, basalt_height: books.height, basalt_block: books.block, root })
 }
 
 /// Fills an empty `store` from the chunks on its shelf. If it is cut short, run it again. `tip` is the checked header of the books' block.
@@ -117,7 +156,7 @@ pub fn load_snapshot(
     let Some(mut loader) = Loader::begin(&**store, Reader::new(manifest, &*shelf), *commitment)? else {
         return Ok(());
     };
-    let (mut books, postings, coinbases): (Books, _, _) = loader.reader.value("books")?;
+    let (mut books, postings, coinbases): (Books, _, _) = loader.reader.value(BOOKS)?;
     (books.postings, books.coinbases) = (postings, coinbases);
     if (books.height(), books.block()) != place || tip.is_some_and(|it| (it.height(), it.hash()) != place) {
         return Err(SnapshotError::Unusable("its books stand at another Basalt block".into()));

@@ -32,7 +32,12 @@ pub enum Pooled {
 impl Chain {
     /// The chain's part of a snapshot at the newest sealed block that closes an election, unless it has been taken since the node passed it.
     pub fn take_cut(&mut self) -> Option<Cut> {
-        self.cut.take()
+        self.cuts.pop_front()
+    }
+
+    /// Has [`take_cut`](Self::take_cut) give every cut, oldest first, even if one seal passes several. Each holds memory until it is taken.
+    pub fn keep_every_cut(&mut self) {
+        self.keeps_every_cut = true;
     }
 
     /// Call it when the store holds exactly the state of the sealed block.
@@ -40,8 +45,9 @@ impl Chain {
         let closes = self.sealed_state.turnouts.back().is_some_and(|it| it.closing == self.sealed());
         if closes && self.sealed_state.rules().commits_to_snapshots() {
             let (store, header) = (self.store.snapshot(), *self.tree.root_header());
-            self.cut =
-                Some(Cut::new(self.genesis.clone(), store, header, &self.sealed_state, self.offices()));
+            let cut = Cut::new(self.genesis.clone(), store, header, &self.sealed_state, self.offices());
+            self.cuts.retain(|_| self.keeps_every_cut);
+            self.cuts.push_back(cut);
         }
     }
 

@@ -139,6 +139,7 @@ pub(super) fn show(
         ),
         ("withdrawals", format!("{} paid, {} waiting", report.paid, report.waiting)),
         ("payouts", report.payouts.to_string()),
+        ("snapshots", format!("{} hold the true state", report.snapshots)),
         ("in the vault", Amount(report.holdings).to_string()),
         ("owed", Amount(report.owed).to_string()),
         ("reserve", Amount(report.reserve).to_string()),
