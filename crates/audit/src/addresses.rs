@@ -11,7 +11,7 @@ use itertools::Itertools;
 use primitives::{BasaltHeight, Epoch, Key, Sats};
 use rayon::prelude::*;
 use store::{SharedStore, Store, Table, TableKey};
-use vault::{AddressTerms, Vault};
+use vault::{AddressTerms, DepositAddresses, Vault};
 
 /// The watches whose addresses have yet to be derived from a final election.
 const WATCHES: Table<WatchKey, Watch> = Table::state("audit/watches");
@@ -65,10 +65,11 @@ impl Addresses {
         incoming: &[Vault],
         progress: impl Fn(u64),
     ) -> Self {
-        let sets = BTreeMap::from_iter(elected.iter().chain(incoming).map(|it| (it.epoch(), it)));
+        let sets = elected.iter().chain(incoming).map(|it| (it.epoch(), (it, it.deposit_addresses())));
+        let sets = BTreeMap::from_iter(sets);
         let watches = || WATCHES.under(&*store, ());
-        let named = watches().filter_map(|watch| Some((watch, *sets.get(&watch.epoch)?)));
-        let addresses = named.flat_map(|(watch, vault)| watch.terms().map(move |terms| (terms, vault)));
+        let named = watches().filter_map(|watch| Some((watch, sets.get(&watch.epoch)?)));
+        let addresses = named.flat_map(|(watch, set)| watch.terms().map(move |terms| (terms, set)));
         for batch in &addresses.chunks(BATCH) {
             add(&*store, genesis, Vec::from_iter(batch));
             crate::relieve(&*store);
@@ -101,10 +102,9 @@ impl Addresses {
 }
 
 /// An address can be paid before a block names it, so a new one takes the search back to its set's election.
-fn add(store: &dyn Store, genesis: &Genesis, batch: Vec<(AddressTerms, &Vault)>) {
-    let derived = batch
-        .into_par_iter()
-        .map(|(terms, vault)| (vault.deposit_addresses().output_key(terms), terms, vault));
+fn add(store: &dyn Store, genesis: &Genesis, batch: Vec<(AddressTerms, &(&Vault, DepositAddresses))>) {
+    let derived =
+        batch.into_par_iter().map(|(terms, (vault, addresses))| (addresses.output_key(terms), terms, vault));
     let new: Vec<_> = derived.filter(|(key, ..)| TERMS.get(store, key).is_none()).collect();
     let Some(first) = new.iter().map(|(.., vault)| first_payable(genesis, vault)).min() else { return };
     if SEARCHED.get(store, &()).is_some_and(|searched| first < searched) {

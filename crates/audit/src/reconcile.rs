@@ -207,6 +207,7 @@ impl Replayed {
                 && payout.baton.relies_on.height <= self.chain.sealed().height;
             if is_settled {
                 CHECKED.put(&*self.store, &(), &checked);
+                crate::relieve(&*self.store);
             }
         }
         Ok(())

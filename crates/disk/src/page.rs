@@ -161,9 +161,43 @@ impl From<&[OwnedEntry]> for Page {
 /// Appends the columns of a matrix that has so many `rows`.
 fn transpose(matrix: &[u8], rows: usize, output: &mut Vec<u8>) {
     let Some(width) = matrix.len().checked_div(rows).filter(|&width| width > 0) else { return };
-    output.reserve(matrix.len());
-    for column in 0..width {
-        output.extend(matrix.chunks_exact(width).map(|row| row[column]));
+    if rows.min(width) < SIDE {
+        output.reserve(matrix.len());
+        return (0..width)
+            .for_each(|column| output.extend(matrix.chunks_exact(width).map(|row| row[column])));
+    }
+    let start = output.len();
+    output.resize(start + rows * width, 0);
+    // The last square of each line overlaps the one before.
+    let corners = |length: usize| (0..length).step_by(SIDE).map(move |it| it.min(length - SIDE));
+    let [mut square, mut spare] = [[[0; SIDE]; SIDE]; 2];
+    for row in corners(rows) {
+        for column in corners(width) {
+            for (number, line) in (row..).zip(&mut square) {
+                line.copy_from_slice(&matrix[number * width + column..][..SIDE]);
+            }
+            for _ in 0..2 {
+                riffle(&square, &mut spare);
+                riffle(&spare, &mut square);
+            }
+            for (number, line) in (column..).zip(&square) {
+                output[start + number * rows + row..][..SIDE].copy_from_slice(line);
+            }
+        }
+    }
+}
+
+const SIDE: usize = 16;
+type Square = [[u8; SIDE]; SIDE];
+
+/// Interleaves the two halves, which rotates the eight bits of each byte's place by one. So four of these transpose a square.
+///
+/// The compiler makes vector instructions of it, and they take half the time of moving each byte.
+#[inline(never)]
+fn riffle(from: &Square, to: &mut Square) {
+    let (first, second) = from.as_flattened().split_at(SIDE * SIDE / 2);
+    for ((pair, &a), &b) in to.as_flattened_mut().as_chunks_mut().0.iter_mut().zip(first).zip(second) {
+        *pair = [a, b];
     }
 }
 
@@ -171,6 +205,8 @@ fn transpose(matrix: &[u8], rows: usize, output: &mut Vec<u8>) {
 pub(super) fn compare(a: &[u8], b: &[u8]) -> Ordering {
     match (a.first_chunk(), b.first_chunk()) {
         (Some(&a), Some(&b)) if a != b => u64::from_be_bytes(a).cmp(&u64::from_be_bytes(b)),
+        // The bounds in a tree's upper pages have only a few bytes.
+        (None, _) | (_, None) => a.iter().cmp(b),
         _ => a.cmp(b),
     }
 }
@@ -206,5 +242,23 @@ impl Cache {
             *slot() = Some((address, page.clone()));
         }
         Ok(page)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::transpose;
+
+    #[test]
+    fn a_matrix_of_any_shape_is_transposed() {
+        for (rows, width) in (1..50).flat_map(|rows| (1..50).map(move |width| (rows, width))) {
+            let (matrix, mut columns) =
+                (Vec::from_iter((0..rows * width).map(|it| (it % 251) as u8)), vec![7]);
+
+            transpose(&matrix, rows, &mut columns);
+
+            let expected = (0..rows * width).map(|it| matrix[it % rows * width + it / rows]);
+            assert_eq!(columns, Vec::from_iter([7].into_iter().chain(expected)), "{rows} by {width}");
+        }
     }
 }

@@ -30,6 +30,11 @@ pub(super) fn fingerprint(key: &[u8]) -> Fingerprint {
     (crc32fast::hash(key.get(..HASHED_KEY_BYTES).unwrap_or(key)) as u16).to_le_bytes()
 }
 
+/// It does not stop at a match, so the compiler compares many at once.
+fn is_among(print: Fingerprint, prints: &[Fingerprint]) -> bool {
+    prints.iter().fold(false, |found, &it| found | (u16::from_ne_bytes(it) == u16::from_ne_bytes(print)))
+}
+
 /// The shortest start of `first` that lies above `previous`. Whole keys would halve what a page can point to.
 fn shortest_above<'a>(first: &'a [u8], previous: &[u8]) -> &'a [u8] {
     let shared = first.iter().zip(previous).take_while(|(a, b)| a == b).count();
@@ -66,7 +71,7 @@ impl Tree {
                 return Ok((first == key).then(|| value.map(Vec::from)));
             }
             let (child, prints) = self.child(value)?;
-            if level == 1 && !prints.contains(&print) {
+            if level == 1 && !is_among(print, prints) {
                 return Ok(None);
             }
             (pointer, level) = (child, level - 1);
@@ -126,7 +131,7 @@ impl Cursor<'_> {
             } else if level > 0 {
                 let (pointer, prints) = self.tree.child(value)?;
                 self.next =
-                    (level > 1 || self.print.is_none_or(|it| prints.contains(&it))).then_some(pointer);
+                    (level > 1 || self.print.is_none_or(|it| is_among(it, prints))).then_some(pointer);
             } else if !is_too_early {
                 return Ok(Some(Row { page: page.clone(), index }));
             }

@@ -127,7 +127,12 @@ fn write_books(books: &Books, writer: &mut Writer) -> Result<Standing, SnapshotE
 }
 
 /// Adds all parts but the books' own.
-fn finish(mut writer: Writer, cut: &Cut, books: Standing, logs: &impl Logs) -> Result<Commitment, SnapshotError> {
+fn finish(
+    mut writer: Writer,
+    cut: &Cut,
+    books: Standing,
+    logs: &impl Logs,
+) -> Result<Commitment, SnapshotError> {
     cut.write(&mut writer, books.paid, books.relies_on, books.retired)?;
     // The last recorded credit vouches for all before it.
     let first = cut.last_credit().map_or(0, |credit| credit.number);

@@ -59,7 +59,7 @@ impl Chain {
             BLOCKS.put(live, &block.id(), block);
             BEST.put(live, &block.header.height, &block.header);
             if block.body.extension.is_some() {
-                tables::connect(live, block, &[], &self.genesis.params);
+                tables::connect(live, block, &[], &self.genesis.params, true);
             }
         }
         if next.height == Height::ZERO {
@@ -73,7 +73,7 @@ impl Chain {
     fn index_unextended_blocks(&self, live: &dyn Store) {
         let blocks = (1..).map_while(|it| BLOCKS.get(live, &BEST.get(live, &Height(it))?.id()));
         for block in blocks.take_while(|it| it.body.extension.is_none()) {
-            tables::connect(live, &block, &[], &self.genesis.params);
+            tables::connect(live, &block, &[], &self.genesis.params, true);
         }
     }
 }

@@ -31,13 +31,9 @@ pub enum Pooled {
 
 impl Chain {
     /// The chain's part of a snapshot at the newest sealed block that closes an election, unless it has been taken since the node passed it.
+    /// An [audit](Self::serve_an_audit) gets them all, oldest first, even if one seal passes several.
     pub fn take_cut(&mut self) -> Option<Cut> {
         self.cuts.pop_front()
-    }
-
-    /// Has [`take_cut`](Self::take_cut) give every cut, oldest first, even if one seal passes several. Each holds memory until it is taken.
-    pub fn keep_every_cut(&mut self) {
-        self.keeps_every_cut = true;
     }
 
     /// Call it when the store holds exactly the state of the sealed block.
@@ -46,7 +42,7 @@ impl Chain {
         if closes && self.sealed_state.rules().commits_to_snapshots() {
             let (store, header) = (self.store.snapshot(), *self.tree.root_header());
             let cut = Cut::new(self.genesis.clone(), store, header, &self.sealed_state, self.offices());
-            self.cuts.retain(|_| self.keeps_every_cut);
+            self.cuts.retain(|_| self.serves_an_audit);
             self.cuts.push_back(cut);
         }
     }

@@ -2,19 +2,23 @@
 
 use std::sync::Arc;
 
+use primitives::Key;
 use store::SharedStore;
 
 use super::lottery::Lottery;
 use super::validate::WonBlock;
 use crate::state::Searched;
 use crate::state::tables::RequestKeys;
-use crate::types::{Block, CheckedRequest, Genesis, InvalidBlock};
+use crate::types::{Action, Block, CheckedRequest, Genesis, InvalidBlock};
 
-/// Checks the signatures in one chain's blocks, and searches its old references for theirs.
+/// Checks the signatures in one chain's blocks, searches its old references for theirs, and reads the accounts that they name.
+///
+/// It reads fewer accounts as the chain moves on, so take a new one for each batch.
 pub struct Prechecker {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) lottery: Lottery,
     pub(crate) store: SharedStore,
+    pub(crate) preload: Box<dyn Fn(Key) + Send + Sync>,
 }
 
 /// A block whose ticket and signature are good, with those of its first requests that have been checked.
@@ -33,7 +37,19 @@ impl Prechecker {
             won.block().body.requests.iter().map_while(|it| it.clone().check(self.lottery.network()).ok());
         let keys = won.block().body.requests.iter().map(RequestKeys::of).collect();
         let searched = Searched::for_block(&*self.store, won.block());
+        self.preload_accounts(won.block());
         Ok(Prechecked { requests: requests.collect(), keys, searched, won })
+    }
+
+    /// Adding the block then waits for no disk.
+    fn preload_accounts(&self, Block { body, .. }: &Block) {
+        body.credits.iter().for_each(|credit| (self.preload)(credit.account));
+        for request in &body.requests {
+            (self.preload)(request.account);
+            if let Action::Transfer { to, .. } = request.action {
+                (self.preload)(to);
+            }
+        }
     }
 }
 

@@ -3,12 +3,11 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use ::snapshot::PartWriter;
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
 use primitives::{Key, Sats};
 use serde::{Deserialize, Serialize};
-use store::{SharedStore, Store, Table};
+use store::{SharedStore, Store, StoreError, Table};
 
 use crate::types::Genesis;
 
@@ -122,14 +121,14 @@ impl Accounts {
 
     /// The sum of their balances. It reads every sealed account.
     pub(crate) fn total(&self) -> Sats {
-        let store = &*self.sealed.store;
-        let stored = ACCOUNTS.under(store, ()).map(|(key, account)| (key, account.balance));
-        let untouched =
-            self.sealed.genesis.accounts.iter().filter(|it| ACCOUNTS.get(store, &it.0.0).is_none());
-        let unchanged =
-            stored.chain(untouched.copied()).filter(|it| !self.different.contains_key(&words(&it.0)));
-        let changed = self.different.values().flatten().map(|it| it.balance);
-        unchanged.map(|(_, balance)| balance).chain(changed).sum()
+        let (store, mut total) =
+            (&*self.sealed.store, self.different.values().flatten().map(|it| it.balance).sum());
+        visit_sealed(store, &self.sealed.genesis, |row| match borsh::from_slice::<(Key, Account)>(row) {
+            Ok((key, _)) if self.different.contains_key(&words(&key)) => {}
+            Ok((_, account)) => total = [total, account.balance].into_iter().sum(),
+            Err(error) => store.fail(StoreError::Unreadable(format!("an account: {error}"))),
+        });
+        total
     }
 
     pub(crate) fn set(&mut self, key: Key, account: Option<Account>) {
@@ -156,24 +155,23 @@ impl Accounts {
     }
 }
 
-/// Writes every account at the sealed block of `store`, in the order of their keys. There are millions, so none is decoded.
-pub(super) fn write_sealed(store: &dyn Store, genesis: &Genesis, part: &mut PartWriter) {
+/// Shows `visit` the row of every account at the sealed block of `store`, in the order of their keys. There are millions, so none is decoded.
+pub(super) fn visit_sealed(store: &dyn Store, genesis: &Genesis, mut visit: impl FnMut(&[u8])) {
     let mut opening = Vec::from_iter(&genesis.accounts);
     opening.sort_unstable_by_key(|(key, _)| key.0);
     let mut opening = opening.into_iter().peekable();
-    let untouched = |&(key, balance): &(Key, Sats), part: &mut PartWriter| {
-        // Writing to a part never fails.
-        _ = BorshSerialize::serialize(&(key, Account { balance, nonce: 0 }), part);
+    let untouched = |&(key, balance): &(Key, Sats)| {
+        borsh::to_vec(&(key, Account { balance, nonce: 0 })).expect("an account has a fixed size")
     };
     store.visit_values(ACCOUNTS.name(), &mut |row| {
         while let Some(account) = opening.next_if(|(key, _)| key.0[..] <= *row) {
             if !row.starts_with(&account.0.0) {
-                untouched(account, part);
+                visit(&untouched(account));
             }
         }
-        part.push(row);
+        visit(row);
     });
-    opening.for_each(|account| untouched(account, part));
+    opening.for_each(|account| visit(&untouched(account)));
 }
 
 impl Sealed {

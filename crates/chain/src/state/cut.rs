@@ -101,7 +101,9 @@ impl Cut {
             spenders,
             unamended: _,
         } = &self.state;
-        writer.bytes("accounts", |part| accounts::write_sealed(&*self.store, &self.genesis, part));
+        writer.bytes("accounts", |part| {
+            accounts::visit_sealed(&*self.store, &self.genesis, |row| part.push(row))
+        });
         writer.rows("producers", producers)?;
         writer.rows("tally", tally)?;
         writer.rows("counted", counted)?;

@@ -14,8 +14,8 @@ pub type Spawn = Box<dyn Fn(Box<dyn FnOnce() + Send>) + Send>;
 pub(super) type Checks = Box<dyn Iterator<Item = Result<Prechecked, InvalidBlock>> + Send>;
 
 pub(super) fn precheck(chain: &Chain, blocks: Vec<Block>, spawn: &Spawn) -> Checks {
-    let (checker, preload) = (chain.prechecker(), chain.account_preloader());
-    let check = Arc::new(move |block| checker.check(block).inspect(|checked| preload(checked.block())));
+    let checker = chain.prechecker();
+    let check = Arc::new(move |block| checker.check(block));
     let (mut blocks, mut results) = (blocks.into_iter(), Vec::new());
     while blocks.len() > 0 {
         let (part, wanted) = (Vec::from_iter(blocks.by_ref().take(BLOCKS_PER_TASK)), Arc::downgrade(&check));

@@ -5,7 +5,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use primitives::GenesisHash;
 use serde::Serialize;
+use store::Store;
 
 use crate::cluster::{Cluster, NodeId, Usage, cores};
 
@@ -22,6 +24,15 @@ pub struct Audit {
     pub peak_kib: u64,
     /// It is 0 if the audit passed, and `None` if a signal ended it.
     pub exit_code: Option<i32>,
+}
+
+/// Gives the audits in `dir` the state that an aged history began with, since no block explains that.
+pub(super) fn begin_with(aged: &Path, dir: &Path, genesis: GenesisHash) -> anyhow::Result<()> {
+    let folder = dir.join(format!("audit/audit-{genesis}"));
+    disk::share(aged, &folder)?;
+    let store = disk::DiskStore::open(&folder.join("store"))?;
+    audit::adopt(&store);
+    Ok(store.sync()?)
 }
 
 /// Audits on `cores`, going on from the last audit that kept its memory in `dir`. The output is added to a log there.

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use anyhow::Context;
 use chain::testing::Network;
-use chain::{Attestation, Chain, Genesis, Peg, RigId, SAVED_DEPTH, Seal, SnapshotSignature, Statement, precommit_digest};
+use chain::{
+    Attestation, Chain, Genesis, Peg, RigId, SAVED_DEPTH, Seal, SnapshotSignature, Statement,
+    precommit_digest,
+};
 use custody::{Custody, snapshots};
 use primitives::{BasaltHeight, Epoch, GenesisHash, Height, Key, SecretKey, Weight};
 use rayon::prelude::*;
@@ -103,7 +106,8 @@ impl Signers {
         let Some(cut) = chain.take_cut() else { return Ok(()) };
         let draft = custody.peg().draft(cut).ok().context("the books give no snapshot")?;
         let anchored = custody.finality().paid_from().map_or(Height::ZERO, |block| block.height);
-        let commitment = snapshots::make(draft, chain.store(), &snapshots::trim(chain.store(), chain, anchored))?;
+        let commitment =
+            snapshots::make(draft, chain.store(), &snapshots::trim(chain.store(), chain, anchored))?;
         snapshots::keep(chain.store(), &commitment);
         let set = chain.snapshot_signers(commitment.block).context("nobody signs the snapshot")?.clone();
         for (key, secret) in &self.by_key {

@@ -62,7 +62,7 @@ pub struct Costs {
     pub producer_restart: Restart,
     /// A producer that starts with nothing.
     pub sync: Option<Sync>,
-    /// An audit from genesis and one that goes on from it, on the same cores. An aged history has none, since no block explains its state.
+    /// An audit from genesis and one that goes on from it, on the same cores.
     pub audits: Vec<Audit>,
 }
 
@@ -139,7 +139,10 @@ pub async fn measure(dir: &Path, trial: Trial) -> anyhow::Result<Costs> {
         },
         audits: Vec::new(),
     };
-    if trial.sync && size.aged_days == 0 {
+    if trial.sync {
+        if size.aged_days > 0 {
+            audit::begin_with(&past.aged_dir(), &options.dir, cluster.genesis().hash())?;
+        }
         let cores = cores::last(SYNC_CORES)?;
         for _ in 0..2 {
             costs.audits.push(audit::run(&options.binary, &cluster, DEVICE, &options.dir, &cores).await?);
@@ -249,14 +252,21 @@ async fn check_old_references(cluster: &Cluster, size: Size) -> anyhow::Result<(
     let (users, network) = (Users::new(size), cluster.genesis().hash());
     // Under the release's rules a reference counts only if a block has it.
     let runs = if size.released_rules { 0 } else { super::age::runs(size.aged_days) };
-    let aged = (0..runs).rev().step_by(1 + runs as usize / 20).map(|run| (run, users.aged_withdrawal(network, run)));
+    let aged =
+        (0..runs).rev().step_by(1 + runs as usize / 20).map(|run| (run, users.aged_withdrawal(network, run)));
     for (number, old) in aged.chain(size.busy.then(|| (0, users.withdrawal(network, 0)))) {
-        let action = Action::Withdraw { script: chain::testing::recipient(1), amount: Sats(12_345), max_fee: Sats::MAX };
+        let action = Action::Withdraw {
+            script: chain::testing::recipient(1),
+            amount: Sats(12_345),
+            max_fee: Sats::MAX,
+        };
         let again = Request::named(network, users.whose(number), old.reference, action, Height::MAX);
         let began = Instant::now();
         let answer = loop {
             match cluster.client(PRODUCER)?.submit(&again).await {
-                Err(error) if error.is_retryable() && began.elapsed() < STALL => tokio::time::sleep(POLL).await,
+                Err(error) if error.is_retryable() && began.elapsed() < STALL => {
+                    tokio::time::sleep(POLL).await
+                }
                 answer => break answer,
             }
         };
@@ -276,7 +286,12 @@ fn usage_of(cluster: &mut Cluster, is_counted: impl Fn(NodeId) -> bool) -> Usage
 /// What the files of a node's store take on the disk. The database's is longer than that, since it grows in large steps.
 fn bytes_in(data_dir: &Path) -> anyhow::Result<u64> {
     use std::os::unix::fs::MetadataExt;
-    std::fs::read_dir(data_dir.join("store"))?.map(|file| Ok(file?.metadata()?.blocks() * 512)).sum()
+    let bytes = |file: std::io::Result<std::fs::DirEntry>| match file?.metadata() {
+        // A merge has just replaced it.
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(0),
+        metadata => Ok(metadata?.blocks() * 512),
+    };
+    std::fs::read_dir(data_dir.join("store"))?.map(bytes).sum()
 }
 
 async fn wait_for(

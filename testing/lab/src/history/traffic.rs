@@ -53,7 +53,11 @@ impl Users {
     /// The withdrawal whose reference opens one of an aged history's runs.
     pub(super) fn aged_withdrawal(&self, network: GenesisHash, run: u64) -> Request {
         let reference = format!("aged-{run}").parse().expect("it is printable");
-        let action = Action::Withdraw { script: chain::testing::recipient(0), amount: Sats(MEAN_WITHDRAWAL), max_fee: Sats::MAX };
+        let action = Action::Withdraw {
+            script: chain::testing::recipient(0),
+            amount: Sats(MEAN_WITHDRAWAL),
+            max_fee: Sats::MAX,
+        };
         Request::named(network, self.whose(run), reference, action, Height::MAX)
     }
 

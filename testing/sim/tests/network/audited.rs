@@ -22,7 +22,21 @@ fn assert_nobody_is_accused(trial: &Trial) {
 
 #[test]
 fn an_audit_passes_forwards_renewals_and_the_sweeps_of_late_deposits_and_dust() {
-    let mut trial = forwarding_network(Topology { epoch_blocks: 100, ..Topology::default() });
+    audit_a_renewal(false);
+}
+
+#[test]
+fn an_audit_finds_the_roots_that_the_signers_found_through_a_renewal() {
+    let trial = audit_a_renewal(true);
+
+    let host = trial.cluster.followers().next().unwrap();
+    let committed = chain(&trial.cluster, host).commitments().count() as u64;
+    assert!(committed > 1);
+    assert_eq!(trial.cluster.audit_at(host, 0).unwrap().unwrap().snapshots, committed);
+}
+
+fn audit_a_renewal(signs_blocks: bool) -> Trial {
+    let mut trial = forwarding_network(Topology { epoch_blocks: 100, signs_blocks, ..Topology::default() });
     trial.work_for(seconds(30)).unwrap();
     for host in trial.cluster.producers() {
         trial.cluster.steer(host, Some(Hashrate::from_share(0.08)), None);
@@ -41,12 +55,25 @@ fn an_audit_passes_forwards_renewals_and_the_sweeps_of_late_deposits_and_dust() 
     let summary = trial.finish().unwrap();
     assert!(summary.recycles > 1 && summary.forwarded > 0, "{summary:?}");
     assert_nobody_is_accused(&trial);
+    trial
+}
+
+#[test]
+fn an_audit_that_goes_on_from_earlier_ones_says_what_one_from_genesis_says() {
+    audit_again_and_again(false);
+}
+
+#[test]
+fn an_audit_that_goes_on_from_earlier_ones_confirms_the_same_snapshots() {
+    let trial = audit_again_and_again(true);
+
+    let report = trial.cluster.audit_at(trial.cluster.followers().next().unwrap(), 0);
+    assert!(report.unwrap().unwrap().snapshots > 1);
 }
 
 /// Each audit follows one at a node that withheld its newest seal, and so left blocks that were not final.
-#[test]
-fn an_audit_that_goes_on_from_earlier_ones_says_what_one_from_genesis_says() {
-    let mut trial = forwarding_network(Topology { epoch_blocks: 100, ..Topology::default() });
+fn audit_again_and_again(signs_blocks: bool) -> Trial {
+    let mut trial = forwarding_network(Topology { epoch_blocks: 100, signs_blocks, ..Topology::default() });
     let (host, mut memory) =
         (trial.cluster.followers().next().unwrap(), MemoryStore::shared() as SharedStore);
     let mut paid = BTreeSet::new();
@@ -66,4 +93,5 @@ fn an_audit_that_goes_on_from_earlier_ones_says_what_one_from_genesis_says() {
         }
     }
     assert!(paid.len() > 4 && trial.checker.offices().count() > 2, "{paid:?}");
+    trial
 }

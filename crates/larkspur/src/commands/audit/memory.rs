@@ -9,11 +9,8 @@ use std::{env, fs};
 use anyhow::Context;
 use disk::{DataDir, DataDirError, DiskStore};
 use primitives::GenesisHash;
-use store::{SharedStore, Store, StoreError, Table};
+use store::{SharedStore, Store, StoreError};
 use tempfile::TempDir;
-
-/// Another release may check more, or store it otherwise.
-const RELEASE: Table<(), String> = Table::state("audit/release");
 
 /// The folder is locked while this lives.
 pub(super) struct Memory {
@@ -47,9 +44,7 @@ impl Memory {
             DataDirError::InUse => anyhow::anyhow!("another audit is using it"),
             other => other.into(),
         })?;
-        let is_ours =
-            |store: &DiskStore| RELEASE.get(store, &()).as_deref() == Some(env!("CARGO_PKG_VERSION"));
-        let kept = DiskStore::open(&store_in(&path)).ok().filter(is_ours);
+        let kept = DiskStore::open(&store_in(&path)).ok().filter(|it| audit::has_adopted(it));
         let store = kept.map_or_else(|| empty_store(&path), Ok)?.into();
         Ok(Self { store, path, lock, temporary: None })
     }
@@ -89,6 +84,6 @@ fn empty_store(folder: &Path) -> anyhow::Result<DiskStore> {
     }
     fs::create_dir(&path)?;
     let store = DiskStore::open(&path)?;
-    RELEASE.put(&store, &(), &env!("CARGO_PKG_VERSION").into());
+    audit::adopt(&store);
     Ok(store)
 }

@@ -1,11 +1,12 @@
 //! Reading the two chains for an audit: Basalt from a trusted server, and Larkspur from a node that may lie.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
-use api::{Client, ClientError, ErrorCode, PageQuery};
+use api::{Client, ClientError, ErrorCode, MAX_PAGE, PageQuery};
 use audit::{Departure, Finding, Replay, Replayed, Signed, SignerLog, VaultHistory, Words};
 use bitcoin::BlockHash;
 use books::basalt::BasaltBlock;
@@ -15,8 +16,7 @@ use futures::{Stream, StreamExt, stream};
 use primitives::{BasaltHeight, BlockId, Height};
 use rayon::prelude::*;
 use store::SharedStore;
-use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
+use tokio::sync::{mpsc, oneshot};
 
 use super::progress::Progress;
 use wallet::output::advise;
@@ -30,6 +30,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A node that has only just started, or has lost its peers for a moment, is ready well within this.
 const UNREADY_PATIENCE: Duration = Duration::from_secs(120);
 const BASALT_BLOCKS_AT_ONCE: usize = 8;
+const PAGES_FETCHED_AHEAD: usize = 4;
+/// They keep the other cores busy for the half second in which a busy day is sealed and its snapshot digested.
+const PAGES_CHECKED_AHEAD: usize = 16;
 /// An audit that is interrupted reads at most so many of Basalt's blocks again.
 const KEEP_EVERY_BLOCKS: u32 = 1_008;
 
@@ -38,9 +41,6 @@ pub(super) struct Sources {
     pub(super) basalt: Arc<basalt_client::Client>,
     pub(super) progress: Progress,
 }
-
-/// A page of Larkspur's blocks, whose signatures other threads are checking.
-type Checking = JoinHandle<Vec<Result<Prechecked, Finding>>>;
 
 impl Sources {
     /// Whether Basalt's best chain has the block on which all that is in `store` rests.
@@ -224,7 +224,7 @@ impl Sources {
         }
     }
 
-    /// One page is fetched while the one before it has its signatures checked, and the one before that is replayed.
+    /// One page is fetched while those before it have their signatures checked, and the oldest is replayed.
     pub(super) async fn read_larkspur(
         &self,
         replay: &mut Replay,
@@ -232,12 +232,17 @@ impl Sources {
         basalt: &VaultHistory,
         store: &SharedStore,
     ) -> anyhow::Result<()> {
-        let (sender, mut pages) = mpsc::channel(1);
-        tokio::spawn(fetch_pages(self.node.clone(), replay.height(), end, replay.prechecker(), sender));
+        let ((sender, mut pages), mut checking) = (mpsc::channel(PAGES_FETCHED_AHEAD), VecDeque::new());
+        tokio::spawn(fetch_pages(self.node.clone(), replay.height(), end, sender));
         while replay.height() < end {
             let from = replay.height();
             self.progress.show(format!("replaying Larkspur: block {from} of {end}"));
-            let blocks = pages.recv().await.ok_or(Finding::BlocksWithheld(from, end))??.await?;
+            while checking.len() < PAGES_CHECKED_AHEAD
+                && let Some(page) = pages.recv().await
+            {
+                checking.push_back(page.map(|blocks| begin_checks(replay, blocks)));
+            }
+            let blocks = checking.pop_front().ok_or(Finding::BlocksWithheld(from, end))??.await?;
             let now = SystemTime::now().duration_since(UNIX_EPOCH)?.into();
             for block in blocks {
                 replay.connect_block(block?, basalt, now)?;
@@ -250,27 +255,38 @@ impl Sources {
     }
 }
 
+fn begin_checks(replay: &Replay, blocks: Vec<Block>) -> oneshot::Receiver<Vec<Result<Prechecked, Finding>>> {
+    let ((sender, receiver), precheck) = (oneshot::channel(), replay.prechecker());
+    rayon::spawn(move || {
+        let checked = blocks.into_par_iter().map(precheck).collect();
+        _ = sender.send(checked);
+    });
+    receiver
+}
+
 /// Sends the blocks above `last` up to `end`, until the node fails or has no more, or nobody listens.
 async fn fetch_pages(
     node: Arc<Client>,
     mut last: Height,
     end: Height,
-    precheck: impl Fn(Block) -> Result<Prechecked, Finding> + Send + Sync + 'static,
-    pages: mpsc::Sender<Result<Checking, ClientError>>,
+    pages: mpsc::Sender<Result<Vec<Block>, ClientError>>,
 ) {
-    let precheck = Arc::new(precheck);
+    let mut limit = MAX_PAGE;
     while last < end
         && let Ok(place) = pages.reserve().await
     {
-        let page = match with_retries(|| node.raw_blocks(PageQuery::starting_at(last.next().0))).await {
+        let query = PageQuery { from: Some(last.next().0), limit: Some(limit) };
+        let page = match with_retries(|| node.raw_blocks(query)).await {
             Ok(page) => page,
             Err(error) => return place.send(Err(error)),
         };
+        // A node's rate limit counts the blocks that are asked for, and a page of busy ones ends after a twentieth of the most.
+        let count = page.items.len();
+        limit = MAX_PAGE.min(if count < limit { count + 1 } else { count + count.div_ceil(4) });
         let blocks = Vec::from_iter(page.items.into_iter().take_while(|block| block.header.height <= end));
         let Some(newest) = blocks.last() else { return };
         last = newest.header.height;
-        let precheck = precheck.clone();
-        place.send(Ok(tokio::task::spawn_blocking(move || blocks.into_par_iter().map(&*precheck).collect())));
+        place.send(Ok(blocks));
     }
 }
 
