@@ -34,6 +34,8 @@ const SMALLEST_PAYMENT_BYTES: u64 = 31;
 const FLOAT_DIVISOR: u64 = 10;
 /// A payout takes at most this many coins that no payment needs, since each is signed again whenever it is replaced.
 const SPARE_COINS: usize = 48;
+/// So many payments are added at once, where none of them calls for a choice.
+const PRICED_TOGETHER: usize = 32;
 
 /// What a coordinator chooses about a payout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -85,9 +87,11 @@ impl<'a> Payout<'a> {
         let from = view.vault_at(baton.address).ok_or(Refusal::UnknownEpoch)?;
         let to = view.vault_of(terms.to).ok_or(Refusal::UnknownEpoch)?;
         let connectors = connectors::outputs(view, terms, from, to)?;
-        let recorded = view.chain.recorded_at(terms.relies_on).ok_or(Refusal::NotSealed)?;
-        let due = recorded.since(baton.paid).min(params.max_tx_size.0 / SMALLEST_PAYMENT_BYTES + 1);
-        let queue = view.chain.withdrawals(baton.paid, due as usize);
+        let more_than_fit = params.max_tx_size.0 / SMALLEST_PAYMENT_BYTES + 1;
+        let queue = view
+            .chain
+            .queue(baton.paid, terms.relies_on, more_than_fit as usize)
+            .ok_or(Refusal::NotSealed)?;
         let commitment = Commitment {
             paid: baton.paid,
             relies_on: terms.relies_on,
@@ -281,13 +285,23 @@ impl<'a> Builder<'a> {
     /// Adds the longest run of `queue` that fits, is funded and can be afforded, and says why that is not all of it.
     fn pay(&self, mut draft: Draft, queue: &[Withdrawal]) -> (Draft, Option<Delay>) {
         let (mut best, mut delay) = (draft, None);
-        for withdrawal in queue {
-            draft = match self.fund(draft.with_payment(withdrawal), self.budget.cushion) {
-                Ok(funded) => funded,
-                Err(reason) => return (best, delay.or(Some(reason))),
-            };
-            // Each withdrawal brings its own fee, so a longer run can be affordable where a shorter one is not.
-            (best, delay) = self.afford(draft).map_or_else(|why| (best, Some(why)), |draft| (draft, None));
+        for run in queue.chunks(PRICED_TOGETHER) {
+            // Each payment only adds to the size and the outlay, so if the last needs no further coin, none before it does.
+            let with_run = run.iter().fold(draft, Draft::with_payment);
+            let is_funded = self.change(with_run) >= self.budget.cushion.max(SMALLEST_COIN);
+            if is_funded && self.fits(with_run) && self.afford(with_run).is_ok() {
+                (draft, best, delay) = (with_run, with_run, None);
+                continue;
+            }
+            for withdrawal in run {
+                draft = match self.fund(draft.with_payment(withdrawal), self.budget.cushion) {
+                    Ok(funded) => funded,
+                    Err(reason) => return (best, delay.or(Some(reason))),
+                };
+                // Each withdrawal brings its own fee, so a longer run can be affordable where a shorter one is not.
+                (best, delay) =
+                    self.afford(draft).map_or_else(|why| (best, Some(why)), |draft| (draft, None));
+            }
         }
         (best, delay)
     }
