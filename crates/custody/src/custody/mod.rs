@@ -10,6 +10,7 @@ mod basalt;
 mod coordination;
 mod deposit_answers;
 mod deposit_log;
+mod expectation;
 mod false_branch;
 mod finality;
 mod forward_waits;
@@ -117,6 +118,7 @@ pub struct Custody {
     forward_waits: RefCell<forward_waits::ForwardWaits>,
     late_sweeps: RefCell<Arc<sweep_waits::LateSweeps>>,
     poller: Poller,
+    expectation: expectation::Expectation,
     tracker: Tracker,
     log: DepositLog,
     pool: Pool,
@@ -159,6 +161,7 @@ impl Custody {
             forward_waits: RefCell::default(),
             late_sweeps: RefCell::default(),
             poller: Poller::default(),
+            expectation: expectation::Expectation::default(),
             tracker: Tracker::open(store.clone()),
             log: DepositLog::open(store),
             pool: Pool::default(),
@@ -279,7 +282,7 @@ impl Custody {
         let timers = [self.follower.timer(), self.reading, self.announcing.unwrap_or_default()]
             .into_iter()
             .chain(self.poller.timers())
-            .chain([self.pool.timer()])
+            .chain([self.pool.timer(), self.expectation.timer()])
             .chain(self.coordinator.iter().flat_map(Coordinator::timers))
             .chain(is_busy.then(|| Timer::started(now, timeouts::BUSY_TICK)));
         // Only a tick reads the log, so no other event may put that off.
@@ -587,6 +590,9 @@ impl Custody {
         cx.actions.extend(self.tracker.spenders.ask(cx.now, is_on_best_chain).map(Action::Basalt));
         cx.actions.extend(self.tracker.undone.ask(cx.now).map(Action::Basalt));
         cx.actions.extend(self.burials.ask(cx.now).map(Action::Basalt));
+        let is_expected =
+            self.view(cx.chain).is_some_and(|(view, mempool)| expectation::is_expected(&view, &mempool));
+        self.expectation.step(is_expected, books.baton().outpoint, cx.poller, cx.now);
         let every =
             || if self.signs(cx.chain) { timeouts::SIGNERS_POLL_EVERY } else { timeouts::OTHERS_POLL_EVERY };
         if let Some(request) = cx.poller.ask(cx.now, every, books.baton().outpoint) {

@@ -7,11 +7,12 @@ use cosign::coordinator::Coordinator;
 use cosign::signer::costly::CostlyPayout;
 use policy::tx::delay::Delay;
 use policy::view::mempool::Bump;
-use primitives::{Now, Seq};
+use primitives::{Millis, Now, Seq};
 use vault::Vault;
 
 use super::Custody;
 use crate::status::diagnosis::{Diagnosis, diagnose};
+use crate::timeouts;
 
 /// The mined and pending payouts, and what delays the next.
 #[derive(Clone, Copy)]
@@ -54,6 +55,19 @@ impl<'a> Payouts<'a> {
     pub fn newest_baton(self) -> Option<Baton> {
         let Custody { mempool, follower, poller, .. } = self.custody;
         Some(mempool.view(follower.books()?).filter(|_| poller.is_current())?.newest_baton)
+    }
+
+    /// Notes that a client is watching, which pays for looking more often while a payout is expected.
+    pub fn note_question(self) {
+        self.custody.expectation.note_question();
+    }
+
+    /// For how long the signers are known to have made no payout for a withdrawal that has `waited`. They could make none before the last
+    /// was mined, and may have made one since this node looked.
+    pub fn unsigned_for(self, waited: Millis, now: Now) -> Millis {
+        let Custody { expectation, poller, .. } = self.custody;
+        let possible = expectation.last_mined().map_or(waited, |at| now.steady.since(at).min(waited));
+        possible.since(now.steady.since(poller.seen_at()).min(timeouts::OTHERS_POLL_EVERY))
     }
 
     /// The last costly payouts that this node has approved since it started, oldest first.

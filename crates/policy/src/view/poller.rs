@@ -34,6 +34,9 @@ pub struct Poller {
     coins_wanted: BTreeSet<OutPoint>,
     /// The coins of the poll that is outstanding, if one is.
     outstanding: Option<Vec<OutPoint>>,
+    /// When the newest poll was begun, and the newest one that has finished.
+    begun_at: Millis,
+    seen_at: Millis,
     recent: Timer,
     retry: Timer,
 }
@@ -60,13 +63,18 @@ impl Poller {
         self.finished >= self.wanted
     }
 
+    /// The time up to which the mempool is known.
+    pub fn seen_at(&self) -> Millis {
+        self.seen_at
+    }
+
     /// The next request, if a poll is wanted or the last one is older than `every`.
     pub fn ask(&mut self, now: Millis, every: impl FnOnce() -> Millis, baton: OutPoint) -> Option<Request> {
         let due = self.wanted > self.finished_whole || !self.recent.is_running(now);
         if !due || self.outstanding.is_some() || self.retry.is_running(now) {
             return None;
         }
-        self.begun += 1;
+        (self.begun, self.begun_at) = (self.begun + 1, now);
         self.recent.start(now, every());
         let coins = match self.leaves_out_coins {
             true => Vec::new(),
@@ -83,7 +91,7 @@ impl Poller {
 
     /// The outstanding poll has arrived. Says whether it looked for sweeps.
     pub fn succeeded(&mut self) -> bool {
-        self.finished = self.begun;
+        (self.finished, self.seen_at) = (self.begun, self.begun_at);
         self.tries = if std::mem::take(&mut self.leaves_out_coins) { self.tries + 1 } else { 0 };
         // Coordinators then go by the last list. At worst they have a sweep signed that Basalt has already.
         if self.tries == TRIES_FOR_SWEEPS {

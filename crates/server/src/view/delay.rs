@@ -92,8 +92,7 @@ impl View<'_> {
             return Some(delay);
         }
         let Some(delay) = self.custody.payouts().delay(self.chain, self.now) else {
-            let message = "the next payout is still waiting for signatures".into();
-            return is_unsigned.then_some(Delay { cause: DelayCause::AwaitingSignatures, message });
+            return is_unsigned.then(|| self.without_an_obstacle(counts));
         };
         let cause = match delay {
             policy::tx::delay::Delay::ReserveEmpty => DelayCause::ReserveEmpty,
@@ -116,6 +115,16 @@ impl View<'_> {
             }
         };
         Some(Delay { cause, message: delay.to_string() })
+    }
+
+    /// In a long queue each payout waits for the block that mines the one before, which is no fault of the signers.
+    fn without_an_obstacle(&self, counts: Counts) -> Delay {
+        let unsigned = self.custody.payouts().unsigned_for(self.wait_of(counts.accepted), self.now);
+        let (cause, message) = match unsigned > timeouts::DELAY_GRACE {
+            true => (DelayCause::AwaitingSignatures, "the next payout is still waiting for signatures"),
+            false => (DelayCause::AwaitingBasalt, "the next payout should appear on Basalt at any moment"),
+        };
+        Delay { cause, message: message.into() }
     }
 
     /// The sets whose deposits are waiting for a forward that something holds up.

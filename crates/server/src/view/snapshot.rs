@@ -21,6 +21,7 @@ const PAUSED: &str = "signer_paused";
 
 impl View<'_> {
     pub(super) fn snapshot(&self, node: &Handle) -> Snapshot {
+        self.custody.payouts().note_question();
         Snapshot {
             chain: self.chain.snapshot(),
             progress: self.progress(),
