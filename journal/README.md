@@ -43,6 +43,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [reserve-floor](reserve-floor.md): sharing the reserve between sweeps and payouts.
 - [planner-order](planner-order.md): what a payout does first, and signers that upgrade at different times.
 - [stuck](stuck.md): paying again for a transaction that will never be mined.
+- [stormy-backlog](stormy-backlog.md): why payouts in a backlog paid far over the market, and a ceiling on what a replacement may add to the rate.
+- [parallel-batons](parallel-batons.md): why one baton stays, although it orders only 2,940 payments in a block.
 - [pins](pins.md): mining by chunks, and an allowance that grows with the blocks missed.
 - [dust](dust.md): how the reserve pays for sweeping coins that are worth less than their inputs.
 

@@ -11,7 +11,7 @@ use crate::view::chains::View;
 /// Any payout may pay for this much more than its own size, which evicts the ordinary transactions of its recipients.
 pub const LEAST_ALLOWANCE: VBytes = VBytes(2_500);
 /// The allowance covers a whole cluster once this many blocks have held no payout.
-const BLOCKS_TO_FULL_ALLOWANCE: u64 = 4;
+pub const BLOCKS_TO_FULL_ALLOWANCE: u32 = 4;
 
 /// Bitcoin Core 30 estimates 1 sat/vB or a little more however far the market falls below that, and later releases follow it down. So
 /// an estimate under this says nothing about how cheap the market is.
@@ -61,7 +61,7 @@ pub fn most_fee(estimate: FeeRate, size: VBytes, allowance: VBytes) -> Sats {
 /// A cluster that Basalt does not mine pays less than the market fee rate, so the whole allowance evicts any pin. Spending it takes a
 /// mined payout, which starts the count again, so a hostile coordinator wastes at most a quarter of a cluster a block.
 pub fn allowance(view: &View) -> VBytes {
-    let blocks = u64::from(view.books.blocks_since_payout()).min(BLOCKS_TO_FULL_ALLOWANCE);
+    let blocks = u64::from(view.books.blocks_since_payout().min(BLOCKS_TO_FULL_ALLOWANCE));
     let cluster = view.genesis.params.max_cluster_size;
-    VBytes(cluster.0.saturating_mul(blocks) / BLOCKS_TO_FULL_ALLOWANCE).max(LEAST_ALLOWANCE)
+    VBytes(cluster.0.saturating_mul(blocks) / u64::from(BLOCKS_TO_FULL_ALLOWANCE)).max(LEAST_ALLOWANCE)
 }

@@ -7,6 +7,7 @@ use primitives::FeeRate;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Range {
     pub(super) lowest: FeeRate,
+    pub(super) middle: FeeRate,
     pub(super) highest: FeeRate,
 }
 
@@ -14,23 +15,26 @@ impl Range {
     /// It lies within a quarter of `own`, unless that is too low to trust and an honest device's is lower still. Up to `faulty` of the `others` may be false.
     ///
     /// Without the `faulty` highest and lowest estimates, the rest lie between honest ones. An estimate counts if it is no further from
-    /// that rest than twice its width.
+    /// that rest than twice its width, and within an eighth of the median. Liars would otherwise gain most where honest estimates differ.
     pub(super) fn of(own: FeeRate, others: impl Iterator<Item = FeeRate>, faulty: usize) -> Self {
         let mut all = Vec::from_iter(others.chain([own]));
         all.sort_unstable();
         let middle = all.get(faulty..all.len().saturating_sub(faulty)).unwrap_or_default();
         let (mut least, most) = (own.scaled(4, 5), own.scaled(5, 4));
+        let median = all.get(all.len() / 2).copied().unwrap_or(own);
         if let Some((&low, &high)) = middle.first().zip(middle.last()) {
             if own < LEAST_TRUSTED_ESTIMATE {
                 least = least.min(low);
             }
             let reach = high.saturating_sub(low).scaled(2, 1);
-            all.retain(|it| (low.saturating_sub(reach)..=high.saturating_add(reach)).contains(it));
+            let from = low.saturating_sub(reach).max(median.scaled(7, 8)).min(low);
+            let to = high.saturating_add(reach).min(median.scaled(9, 8)).max(high);
+            all.retain(|it| (from..=to).contains(it));
         }
         // If all others are far from us, they have yet to see that the market has jumped.
         let highest = all.last().copied().filter(|&it| it >= least).map_or(own, |it| it.min(most));
         let lowest = all.first().copied().filter(|&it| it <= most).map_or(own, |it| it.max(least));
-        Self { lowest, highest }
+        Self { lowest, middle: median.max(lowest).min(highest), highest }
     }
 
     /// The rate within it that is nearest to `own`.
@@ -46,7 +50,7 @@ mod tests {
     /// In tenths of a sat/vB.
     fn range(own: u64, others: &[&[u64]]) -> [u64; 2] {
         let rate = |tenths: u64| FeeRate::from_sat_per_kvb(tenths.saturating_mul(100));
-        let Range { lowest, highest } = Range::of(rate(own), others.concat().into_iter().map(rate), 4);
+        let Range { lowest, highest, .. } = Range::of(rate(own), others.concat().into_iter().map(rate), 4);
         [lowest, highest].map(|it| it.sat_per_kvb() / 100)
     }
 
@@ -60,6 +64,13 @@ mod tests {
     #[test]
     fn estimates_that_are_spread_evenly_all_count() {
         assert_eq!(range(100, &[&Vec::from_iter(93..107)]), [93, 106]);
+    }
+
+    #[test]
+    fn liars_gain_nothing_from_that_spread_beyond_an_eighth_of_the_median() {
+        let honest = [90, 92, 94, 96, 98, 102, 104, 106, 108, 109];
+        assert_eq!(range(100, &[&honest, &[120; 4]])[1], 109);
+        assert_eq!(range(100, &[&honest, &[80; 4]])[0], 90);
     }
 
     #[test]

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
 use books::basalt::{PendingPayout, PendingSweep};
+use books::commitment::Commitment;
 use policy::fees;
 use policy::tx::forward::MAX_DEPOSITS;
 use policy::tx::spend::Spend;
@@ -21,19 +22,28 @@ use super::plan::{self, Task};
 
 /// Two nodes may round the rate of one transaction differently.
 const ROUNDING: FeeRate = FeeRate::from_sat_per_kvb(2);
-/// Once recipients spend from a payout, its coordinator may know of this much more than we do, or of as much again.
+/// Once recipients spend from a payout, its coordinator may know of this much more than we do. In a rescue it may know of as much again.
 const UNSEEN_CHILDREN: VBytes = VBytes(500);
+const LARGEST_PAYMENT: VBytes = VBytes(43);
 
 /// For a payout that relies on `relies_on`: the bid, or the cost of replacing the pending one if that is worth doing now.
 pub fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend: &Spend) -> Sats {
     let (params, size, highest) = (&view.params(), spend.size, mempool.highest_urgent);
+    let expected = bid::expected_size(view, relies_on, size);
+    let replaceable = bid::replaceable(mempool, expected);
+    let ahead = bid::ahead_of_market(view, mempool, expected).unwrap_or_default();
+    let ahead = ahead.scaled(33, 32).min(replaceable).max(ahead);
+    let bid = bid::payout_rate(mempool).scaled(33, 32).max(ahead).fee_for(size);
+    let ceiling = bid::ceiling(view, mempool, relies_on, size).scaled(65, 64).min(replaceable);
     let mempool = &MempoolView { market: highest.into(), lowest_urgent: highest, ..*mempool };
-    let ahead = bid::ahead_of_market(view, mempool, size).unwrap_or_default();
-    let bid = bid::payout_rate(mempool).max(ahead).scaled(33, 32).fee_for(size);
     let is_rescue = plan::is_underpaid(mempool);
-    let Some(pending) = mempool.pending.filter(|it| is_rescue || does_more(spend, it)) else { return bid };
+    let Some(pending) = mempool.pending.filter(|it| is_rescue || does_more(view, mempool, spend, it)) else {
+        return bid;
+    };
 
-    let children = pending.with_descendants.fee.saturating_sub(pending.own.fee);
+    let can_wait = plan::can_wait(view, mempool);
+    let children =
+        if can_wait { Sats::ZERO } else { pending.with_descendants.fee.saturating_sub(pending.own.fee) };
     let unseen =
         if pending.is_pinned() { children.max(highest.fee_for(UNSEEN_CHILDREN)) } else { Sats::ZERO };
     // If aggregate keys would make it smaller than the pending one, the script pays the same fee at a lower rate.
@@ -44,8 +54,18 @@ pub fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend:
         bid::replacement_fee([(pending.chunk_rate, pending.with_descendants.fee)], unshrunk, params);
     let to_replace = (FeeRate::of(to_replace, unshrunk) + ROUNDING).fee_for(size);
     let task = Task::up_to(relies_on);
-    let most = plan::highest_offer(mempool, size, plan::allowance(view, mempool, task, size, is_rescue));
+    let mut most = plan::highest_offer(mempool, size, plan::allowance(view, mempool, task, size, is_rescue));
+    if can_wait {
+        let unavoidable = if is_rescue { to_replace } else { (pending.chunk_rate + ROUNDING).fee_for(size) };
+        most = most.min(ceiling.fee_for(size).max(unavoidable));
+    }
     (to_replace + unseen).min(most).max(bid)
+}
+
+/// The least rate of a payout that an honest coordinator would ask for. Estimates at Bitcoin Core 30's floor may be the majority.
+pub fn least_payout_rate(mempool: &MempoolView) -> FeeRate {
+    let is_trusted = mempool.lowest_urgent >= fees::LEAST_TRUSTED_ESTIMATE;
+    if is_trusted { mempool.middle.urgent } else { mempool.lowest_urgent }
 }
 
 /// For a sweep or a forward of `size`: the bid, or the cost of replacing rivals that underpay or give way.
@@ -102,7 +122,21 @@ pub(super) fn may_leave_band(mempool: &MempoolView, spend: &Spend) -> bool {
 }
 
 /// Whether `spend` pays or funds more than `pending`, gathers twice as much, or hands the baton over.
-fn does_more(Spend { tx, .. }: &Spend, PendingPayout { tx: pending, .. }: &PendingPayout) -> bool {
+fn does_more(
+    view: &View,
+    mempool: &MempoolView,
+    Spend { tx, size, .. }: &Spend,
+    pending: &PendingPayout,
+) -> bool {
+    let (first, pending) = (view.books.baton().paid, &pending.tx);
+    let payments = Commitment::among(&tx.output).map_or(0, |it| it.paid.since(first));
+    let pending_payments = mempool.newest_baton.paid.since(first);
+    let is_full = *size + LARGEST_PAYMENT > view.genesis.params.max_tx_size;
+    let too_few = if is_full { pending_payments / (2 * plan::LEAST_GAIN_DIVISOR) } else { 0 };
+    let funds_more = tx.output.len() as u64 + pending_payments > pending.outputs.len() as u64 + payments;
     let [to, before] = [&tx.output, &pending.outputs].map(|it| it.first().map(|baton| &baton.script_pubkey));
-    tx.output.len() > pending.outputs.len() || tx.input.len() > 2 * pending.inputs.len() || to != before
+    payments > pending_payments + too_few
+        || (payments >= pending_payments && funds_more)
+        || tx.input.len() > 2 * pending.inputs.len()
+        || to != before
 }

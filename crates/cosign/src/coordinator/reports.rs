@@ -70,13 +70,17 @@ impl Reports {
         }
     }
 
-    /// The same mempool, with the [range](Range) of the devices' estimates. Our own is moved into it.
+    /// The same mempool, with the [range](Range) of the devices' estimates. Our own is moved into it, and for the next block to at least its middle.
     pub(super) fn added_to<'a>(&self, cx: &Context, mempool: &MempoolView<'a>) -> MempoolView<'a> {
         let (own, faulty) = (mempool.market, cx.chain.federation().most_faulty());
         let urgent = Range::of(own.urgent, self.current(cx).map(|(_, it)| it.urgent_rate), faulty);
         let patient = Range::of(own.patient, self.current(cx).map(|(_, it)| it.patient_rate), faulty);
         MempoolView {
-            market: Estimate { urgent: urgent.nearest(own.urgent), patient: patient.nearest(own.patient) },
+            market: Estimate {
+                urgent: urgent.nearest(own.urgent).max(urgent.middle),
+                patient: patient.nearest(own.patient),
+            },
+            middle: Estimate { urgent: urgent.middle, patient: patient.middle },
             lowest_urgent: urgent.lowest,
             highest_urgent: urgent.highest,
             highest_patient: patient.highest,

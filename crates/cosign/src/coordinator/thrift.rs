@@ -27,7 +27,7 @@ use policy::tx::{forward, joint, top_ups};
 use policy::view::chains::View;
 use policy::view::mempool::MempoolView;
 use policy::view::pool::Pool;
-use primitives::{BasaltHeight, BlockId, FeeRate, Key, Millis, Sats, VBytes};
+use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Key, Millis, Sats, VBytes};
 use vault::{SpendPath, Tier};
 
 use super::ages::Ages;
@@ -76,6 +76,8 @@ struct Conduct {
     flaws: BTreeMap<OutPoint, traps::Flaws>,
     /// Its last payout, which its own mempool may show before ours does.
     payout: Option<PendingPayout>,
+    /// The address and the spend path of that, if it is by aggregate keys.
+    session: Option<(Epoch, SpendPath)>,
     /// Its last payouts by the script, with the sizes that their fees were set for.
     scripts: VecDeque<(Txid, VBytes)>,
     /// Whether one of those reached Basalt with a larger witness, which lowers its fee rate.
@@ -119,6 +121,12 @@ impl Thrift {
                 }
             }
         }
+    }
+
+    /// The aggregate keys that signed the pending payout, if this device was asked too.
+    pub(super) fn session_of(&self, pending: &PendingPayout) -> Option<(Epoch, SpendPath)> {
+        let mut devices = self.duties.get(&Duty::Payout)?.devices.values();
+        devices.find(|it| it.payout.as_ref().is_some_and(|it| it.tx.txid == pending.tx.txid))?.session
     }
 
     /// Whether to sign `spend`, which the policy has approved. `mempool` has the range of the devices' estimates.
@@ -177,7 +185,7 @@ impl Thrift {
         }
         require(!strands_deposits || needs_connector, Refusal::Wasteful)?;
         // Only a payout has outputs by which a stranger could pin it.
-        let underpays = duty == Duty::Payout && rate < mempool.lowest_urgent;
+        let underpays = duty == Duty::Payout && rate < need::least_payout_rate(mempool);
         let waiting = whose_turn(view, deposits.pool, duty);
         let ages = Ages::new(view, mempool, deposits.pool, &spend.vault, &waiting);
         let overpays = (!is_backed && !conduct.may_need(view, mempool, terms, spend, &ages))
@@ -379,7 +387,9 @@ impl Conduct {
         if duty == Duty::Payout {
             let own = PackageStats { count: 1, size: spend.size, fee: spend.fee };
             self.payout = Some(PendingPayout::alone(&spend.tx, own, height));
-            if matches!(spend.spend_path, SpendPath::Script { .. }) {
+            let is_by_script = matches!(spend.spend_path, SpendPath::Script { .. });
+            self.session = (!is_by_script).then(|| (spend.vault.epoch(), spend.spend_path));
+            if is_by_script {
                 self.scripts.push_front((spend.txid, spend.size));
                 self.scripts.truncate(MAX_SCRIPTS);
             }

@@ -82,6 +82,13 @@ impl Unresponsive {
         Some(best)
     }
 
+    /// Whether all the signers of `spend_path` are there, and none is left out.
+    pub(super) fn can_count_on(&self, cx: &Context, vault: &Vault, spend_path: SpendPath) -> bool {
+        let willing =
+            live_seats(cx, vault, |key| self.0.get(key).is_none_or(|it| !it.left_out.is_running(cx.now)));
+        vault.seats_of(spend_path).is_ok_and(|seats| seats.into_iter().all(|seat| willing.contains(&seat)))
+    }
+
     /// What the top-ups at old addresses are worth whose signers are there to sweep them.
     pub(super) fn top_ups_in_reach(&self, cx: &Context, view: &View) -> Sats {
         let in_reach = |from: &Vault| {

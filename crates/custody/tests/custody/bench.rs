@@ -111,6 +111,8 @@ pub(crate) struct Bench {
     pub(crate) greatest_loss_shown: Option<Sats>,
     /// Compromised signers. They find each other at once.
     pub(crate) adversaries: BTreeMap<Key, Adversary>,
+    /// How long they let a payout wait before they attack it.
+    pub(crate) dawdle: Millis,
     /// The height of each Basalt block that a node has been sent.
     pub(crate) fetched: Vec<u32>,
     /// All that was asked for, said and broadcast so far.
@@ -233,6 +235,7 @@ impl Bench {
             quick: BTreeSet::new(),
             working: Vec::new(),
             adversaries: BTreeMap::new(),
+            dawdle: Millis::ZERO,
             fetched: Vec::new(),
             twins: BTreeMap::new(),
             jobs: 0,
@@ -630,7 +633,7 @@ impl Bench {
             Event::Basalt(reply) => adversary.overhear_basalt(reply),
             Event::Tick | Event::Announced(..) | Event::Done(_) => {}
         }
-        for deed in adversary.step(&self.nodes[&node], &self.chain, self.now.steady, Millis::ZERO) {
+        for deed in adversary.step(&self.nodes[&node], &self.chain, self.now.steady, self.dawdle) {
             match deed {
                 AdversaryAction::Send { from, to, message } => self.post(from, &to, &message),
                 AdversaryAction::Broadcast(tx) => {

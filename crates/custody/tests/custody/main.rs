@@ -5,6 +5,7 @@
 mod accepting;
 mod aged_deposits;
 mod attribution;
+mod backlog;
 mod bench;
 mod boundaries;
 mod burning;

@@ -42,7 +42,7 @@ fn output(script_pubkey: ScriptBuf, sats: u64) -> TxOut {
     TxOut { value: Amount::from_sat(sats), script_pubkey }
 }
 
-fn spending(coins: &[OutPoint], script: &ScriptBuf, output: Vec<TxOut>) -> Transaction {
+pub(crate) fn spending(coins: &[OutPoint], script: &ScriptBuf, output: Vec<TxOut>) -> Transaction {
     let witness = Witness::from_slice(&[script]);
     let input = coins.iter().map(|&previous_output| TxIn {
         previous_output,

@@ -20,7 +20,7 @@ use crate::forwards_attacked::has_arrived;
 use crate::hostile::{POOLS, compromise};
 
 /// Six members with 40% of the weight.
-const HOSTILE_MEMBERS: [usize; 6] = [1, 3, 5, 7, 8, 10];
+pub(crate) const HOSTILE_MEMBERS: [usize; 6] = [1, 3, 5, 7, 8, 10];
 /// How many seals come before each Basalt block.
 const GAPS: [usize; 4] = [8, 30, 3, 19];
 /// That is 2,500 an hour.
@@ -34,7 +34,7 @@ struct Service {
     percent_of_market: u64,
 }
 
-fn sped_up(mut bench: Bench, speed: u32) -> Bench {
+pub(crate) fn sped_up(mut bench: Bench, speed: u32) -> Bench {
     bench.network = Network::with(Genesis { speed, ..Genesis::clone(&bench.network.genesis) });
     bench.chain = bench.network.chain();
     bench.restart_all(|_| MemoryStore::shared());
