@@ -64,4 +64,4 @@ A device now ends that after 1.5 s if two ready peers confirm its chain, which i
 
 On a mixed network, four upgraded devices of five came back with no operator, beside a device and a producer of release 0.3.0.
 
-The lab's reorg often fails while every device is down, for a cause that we did not find. So `power-cut.json` has it just before the cut.
+The lab's reorg often failed while every device was down, so `power-cut.json` has it just before the cut. Two causes were found later. The lab asked the dead devices first, since their last seal was the newest. And for some seconds each living node's status waits for a roll call, longer than the lab waited. Each used up attempts. With both mended, a reorg at the moment of a cut of 6.5 s took 5 of its 12 attempts on a busy machine, where it had taken 8 and 9. The outcome now lists why each failed.

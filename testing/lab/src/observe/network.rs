@@ -157,6 +157,24 @@ impl Network {
         Some((endpoint.clone(), status.clone()))
     }
 
+    /// The same among those that answer now, and what it says. The last word of a node that has just died can be the furthest,
+    /// and just after the devices have died every node is slow to answer, while it waits for them.
+    pub(crate) async fn living_front_runner(&self) -> Option<(Endpoint, Status)> {
+        let ask = async {
+            loop {
+                match self.front_runner() {
+                    None => tokio::time::sleep(CALL_TIMEOUT / 20).await,
+                    Some((endpoint, _)) => {
+                        if let Some(status) = self.status(&endpoint).await {
+                            return (endpoint, status);
+                        }
+                    }
+                }
+            }
+        };
+        tokio::time::timeout(AVOID_FOR, ask).await.ok()
+    }
+
     /// Asks one node where it stands, and takes note.
     pub(crate) async fn status(&self, endpoint: &Endpoint) -> Option<Status> {
         let answer = endpoint.api.status().await.ok();

@@ -91,7 +91,7 @@ async fn attempt(
     coin: OutPoint,
     rate: Rate,
 ) -> anyhow::Result<Pin> {
-    let (endpoint, status) = network.front_runner().context("no node answers")?;
+    let (endpoint, status) = network.living_front_runner().await.context("no node answers")?;
     let first_unpaid =
         endpoint.api.withdrawal(Seq(status.withdrawals.paid)).await?.context("the queue is empty")?;
     let payment =
