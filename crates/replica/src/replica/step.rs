@@ -39,10 +39,12 @@ impl Replica {
     pub fn next_wake(&self) -> Millis {
         let Now { wall, steady } = self.clock.for_mining(self.stepped_at);
         let next_win = self.miner.next_wake().map(|at| steady + at.since(wall));
+        let next_retry = self.cx.chain.next_retry(self.stepped_at, self.cx.custody.peg());
         // These stay in the past while there is nothing to do about them.
         let lapsing = [self.sealing.next_wake(), Some(self.downloader.next_wake())];
         let timers = [
             next_win,
+            next_retry.map(|at| steady + at.since(self.stepped_at.wall)),
             lapsing.into_iter().flatten().filter(|&at| at > steady).min(),
             self.cx.custody.next_wake(),
             self.heartbeat.next_wake(),
@@ -56,7 +58,8 @@ impl Replica {
 
     fn step(&mut self, now: Now) {
         let is_tick = now.steady >= self.tick_at;
-        if is_tick || self.cx.chain.tip() != self.last_step.tip {
+        let has_new_tip = self.cx.chain.tip() != self.last_step.tip;
+        if is_tick || has_new_tip || self.cx.chain.can_retry(now, self.cx.custody.peg()) {
             self.cx.update_best_chain(&self.relay.polkas.preferred, self.relay.settlements.block(), now);
             self.presence.update_role(&mut self.cx, now);
             crate::readiness::step(&mut self.cx, &self.presence, now);
