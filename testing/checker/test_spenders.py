@@ -20,3 +20,7 @@ class GoldenBytes(unittest.TestCase):
         self.assertEqual((appointment.nonce, appointment.daily_limit, appointment.appointee), (2, 70, spent.spender))
         self.assertEqual((spent.kind, spent.last_height), ("cancel", 71))
         self.assertEqual((revocation.nonce, revocation.last_height, revocation.appointee), (None, None, spent.spender))
+
+
+if __name__ == "__main__":
+    unittest.main()

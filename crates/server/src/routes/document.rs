@@ -84,7 +84,7 @@ fn describe(name: &str, schema: &mut Value) {
             schema["maxItems"] = MAX_PAGE.into();
             return describe(name.trim_end_matches('s'), &mut schema["items"]);
         }
-        "account" | "deposits" | "to" => {
+        "account" | "deposits" | "spender" | "to" => {
             schema["format"] = "larkspur-account".into();
             schema["examples"] = json!([AN_ACCOUNT]);
             ("pattern", ACCOUNT)
