@@ -53,6 +53,11 @@ Revocations get only half of a block, because an attacker can buy a stock of the
 - It first called a row `taken` once the revocation was saved. The thief's payment might only have been waiting when the wallet saw it, which would have left both the old and the new reference payable. It now asks whether that payment is saved.
 - The example exchange ended an order at any refusal that was not retryable. A revocation would have closed all its open orders.
 
+## How it was tested
+
+Twenty rules were broken one at a time, among them each row of the table above. The first tests missed two, the rank for eviction and the revocations' own room, and now have a case for each.
+The simulation's users and the long-running judges' clients do not yet sign as spenders.
+
 ## What it does not do
 
 A reclaim is a Basalt transaction that only the account's key can sign, and the wallet cannot yet prepare one for an offline key. There is no list of allowed recipients. Spenders are held in memory, like producers' keys, and a revoked one stays for ever.

@@ -277,10 +277,26 @@ fn a_flood_keeps_neither_the_revocation_nor_another_key_out_of_the_mempool_or_th
     chain.submit(by(&net, 1, "tax", transfer(9_000))).unwrap();
     let block = mine(&net, &mut chain);
     assert!(honest.iter().all(|it| block.contains(it)));
+    // It evicts one of the flood, and not the account's newest request.
+    let strangers = Request::transfer(net.id(), &account(1), 0, cold(), Sats(1));
+    chain.submit(strangers.clone()).unwrap();
 
     chain.submit(revoke(&net, 0)).unwrap();
-    assert_eq!(mine(&net, &mut chain), [revoke(&net, 0), by(&net, 1, "tax", transfer(9_000))]);
+    assert_eq!(mine(&net, &mut chain), [revoke(&net, 0), by(&net, 1, "tax", transfer(9_000)), strangers]);
     assert_eq!(chain.pending_count(), 0);
+}
+
+#[test]
+fn a_revocation_has_room_although_other_accounts_have_filled_the_mempool() {
+    let setup = Setup { accounts: MAX_PENDING_OTHERS + 2, ..Setup::default() };
+    let net = Network::with(Genesis { version: CHAIN_VERSION, ..setup.genesis() });
+    let mut chain = appointed(&net, LIMIT);
+    let mut offer = |from| chain.submit(Request::sign(net.id(), &account(from), 0, Action::Cancel));
+    (1..=MAX_PENDING_OTHERS).for_each(|from| _ = offer(from).unwrap());
+    assert_eq!(offer(MAX_PENDING_OTHERS + 1), Err(RequestError::MempoolFull));
+
+    assert_eq!(chain.submit(revoke(&net, 0)), Ok(Submitted::New));
+    assert_eq!(mine(&net, &mut chain)[0], revoke(&net, 0));
 }
 
 #[test]
