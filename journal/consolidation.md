@@ -28,7 +28,8 @@ We call it a consolidation, as Bitcoin does. *Gathering* already means what payo
 - **Hostile devices waste no more.** A fee output can be burnt only with 98 UTXOs by the key path. It holds 162 vB at the posted price for each of them, and the recycle's would hold 1,400.
   Both come from the same half of the daily limit. Devices could choose a dear hour, so nothing is funded above twice the buried price or a tenth of `fee_cap`.
 - **No payout waits.** The fee outputs are added last, and a consolidation never takes a UTXO that the payout of the same block could need. One case remains.
-  A consolidation may be stranded by a rise while the key path is down, and withdrawals may then use up all 1,755 larger UTXOs. The payout must evict it, within its allowance, as it would a pin.
+  A consolidation may be stranded by a rise while the key path is down, and withdrawals may then use up all 1,755 larger UTXOs. We assumed that the payout would evict it as it does a pin. A test showed that it
+  never did, since a coordinator uses the allowance only against a pending payout. It now looks for the consolidation once Basalt has refused, and pays for that. The allowance of a first block may be too small, so this can cost one block.
 - **No credit is lost.** We first assumed that UTXOs at the baton's address carry no claim. A reorg can put the handover ahead of a deposit that is already consolidated, so claims must follow a consolidation too.
 - **The recycle is not misled.** Fee outputs at an address tell the next handover that it is funded, and their spending that sweeps flow. So these are listed apart, and count as ordinary UTXOs once the baton has left.
 

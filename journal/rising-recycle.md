@@ -52,6 +52,11 @@ The limit is 9. It has no payouts and no reorg. Seeds 100 to 107 were not used f
 | Everything off, as before | 10, 10, 12, 11, 10, 10, 13, 12 | 11.0 | 318 | 588 | 1.38 |
 | All but the lead | 9, 10, 11, 11, 12, 11, 11, 11 | 10.8 | 302 | 0 | 1.03 |
 | **All** | 10, 10, 10, 10, 10, 9, 9, 11 | 9.9 | 196 | 0 | 1.12 |
+| All but `place` | 10, 10, 10, 10, 10, 11, 9, 13 | 10.4 | 196 | 0 | 1.12 |
+| All but `place` and `evict` | 10, 10, 10, 12, 10, 10, 9, 13 | 10.5 | 191 | 27 | 1.27 |
+| All but `window` | 9, 10, 9, 9, 10, 10, 9, 11 | 9.6 | 271 | 1 | 1.11 |
+| All but `wake` | 10, 10, 10, 10, 10, 10, 9, 11 | 10.0 | 196 | 0 | 1.11 |
+| All but `excuse` | 10, 10, 10, 10, 10, 9, 9, 11 | 9.9 | 197 | 0 | 1.12 |
 
 ## What stands in the way
 

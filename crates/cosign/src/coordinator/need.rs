@@ -38,7 +38,8 @@ pub fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend:
     let mempool = &MempoolView { market: highest.into(), lowest_urgent: highest, ..*mempool };
     let is_rescue = plan::is_underpaid(mempool);
     let Some(pending) = mempool.pending.filter(|it| is_rescue || does_more(view, mempool, spend, it)) else {
-        return bid;
+        let inputs = spend.tx.input.iter().map(|it| it.previous_output);
+        return bid.max(bid::over_consolidations(view, mempool, inputs, size).unwrap_or_default());
     };
 
     let can_wait = plan::can_wait(view, mempool);

@@ -36,7 +36,7 @@ use super::connectors::Connectors;
 use super::forward_market::ForwardMarket;
 use super::routes;
 use super::unresponsive::{SpendPaths, Unresponsive};
-use super::{need, plan, traps};
+use super::{bid, need, plan, traps};
 use crate::protocol::context::Context;
 use crate::protocol::deposits::KnownDeposits;
 use crate::timeouts;
@@ -190,7 +190,9 @@ impl Thrift {
         let ages = Ages::new(view, mempool, deposits.pool, &spend.vault, &waiting);
         let overpays = (!is_backed && !conduct.may_need(view, mempool, terms, spend, &ages))
             || (!needs_this_connector && splits_needlessly(view, mempool, duty, spend, &ages));
-        if overpays && duty != Duty::Payout {
+        if overpays
+            && (duty != Duty::Payout || (mempool.pending.is_none() && bid::may_be_consolidating(view)))
+        {
             // A rival shows only those of its deposits that are asked about.
             let inputs = spend.tx.input.iter().map(|input| input.previous_output);
             let inputs = inputs.chain(history.progress.0.iter().copied());

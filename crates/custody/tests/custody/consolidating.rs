@@ -7,7 +7,7 @@ use chain::{BURIED_DEPTH, Params};
 use policy::tx::proposal::Terms;
 use policy::tx::refusal::Refusal;
 use policy::tx::sweep::SweepTerms;
-use primitives::{FeeRate, Millis, Sats, VBytes};
+use primitives::{Epoch, FeeRate, Millis, Sats, VBytes};
 use vault::{SpendPath, Tier};
 
 use crate::bench::{Bench, COIN, devices};
@@ -106,13 +106,24 @@ fn the_largest_payout_conflicts_with_no_pending_consolidation() {
 }
 
 #[test]
-fn a_withdrawal_that_needs_the_coins_of_stranded_consolidations_is_paid_once_they_are_replaced() {
-    let mut bench = funded();
+fn a_small_payout_that_needs_a_coin_of_a_stranded_consolidation_evicts_it() {
+    // A batch is then larger than the least allowance.
+    let (params, kept, batch) = (Params { max_tx_size: VBytes(70_100), ..params() }, 1_230, 69);
+    let mut bench = Bench::newest(&vec![COIN; 1 + kept + batch], COIN, params);
     bench.run(Millis(600));
-    bench.set_market(7);
-    bench.save(&[(KEPT as u64 - 1) * COIN + COIN / 2]);
-    bench.mine_slowly(3);
-    assert_eq!(bench.paid(), bench.requested);
+    bench.mine(1);
+    bench.run(Millis(600));
+    bench.unsweepable = Some(Epoch(0));
+    bench.set_market(6);
+    for amount in [600 * COIN, (kept as u64 - 600) * COIN] {
+        bench.save(&[amount]);
+        bench.mine_slowly(1);
+    }
+    assert_eq!((bench.paid().len(), bench.mempool_len()), (2, 1));
+
+    bench.save(&[COIN]);
+    bench.mine_slowly(2);
+    assert!(bench.paid() == bench.requested && bench.mempool_len() == 0);
 }
 
 #[test]
