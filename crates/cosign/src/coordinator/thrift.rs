@@ -190,9 +190,7 @@ impl Thrift {
         let ages = Ages::new(view, mempool, deposits.pool, &spend.vault, &waiting);
         let overpays = (!is_backed && !conduct.may_need(view, mempool, terms, spend, &ages))
             || (!needs_this_connector && splits_needlessly(view, mempool, duty, spend, &ages));
-        if overpays
-            && (duty != Duty::Payout || (mempool.pending.is_none() && bid::may_be_consolidating(view)))
-        {
+        if overpays && (duty != Duty::Payout || bid::may_meet_consolidation(view, mempool)) {
             // A rival shows only those of its deposits that are asked about.
             let inputs = spend.tx.input.iter().map(|input| input.previous_output);
             let inputs = inputs.chain(history.progress.0.iter().copied());
