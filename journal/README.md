@@ -121,6 +121,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [replaying-history](replaying-history.md): which signatures a new node may skip, and what else made catching up slow.
 - [joining](joining.md): a snapshot that Basalt vouches for, and a race with the replay in place of a timeout.
 - [attack-joining](attack-joining.md): an independent test of joining by snapshot, after which a healed partition came back.
+- [pruning](pruning.md): keep what a node would hold that joined two weeks ago, and leave the rest out of one merge.
 - [history](history.md): what a long history costs, what only seemed to, and how we wrote a year of it.
 - [audit-in-constant-memory](audit-in-constant-memory.md): an audit on disk, which goes on from the last one.
 - [versions](versions.md): an upgrade must not look like a damaged disk or a forger.

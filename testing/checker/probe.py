@@ -37,7 +37,7 @@ class Probe:
         self.unsaved = {}  # The probe's own requests, by id, until then.
         self.account = self.genesis = None
         self.nonce = self.balance = 0  # The next one, and the least that can be left once all before it are recorded.
-        self.max_fee = MAX_FEE
+        self.max_fee, self.heights = MAX_FEE, {}
         self.height, self.until_height = 0, until_height
 
     def write(self, kind, **fields):
@@ -81,8 +81,20 @@ class Probe:
         with self.lock:
             saved = list(self.saved.values())
             ids = saved[-2:] + random.sample(saved, min(3, len(saved))) + list(self.unsaved)[:3]
-        answers = node.call("/v1/requests/lookup", {"ids": ids})
-        return self.note([answer or {"id": id, "state": "not_found"} for id, answer in zip(ids, answers)])
+        try:
+            answers = zip(ids, node.call("/v1/requests/lookup", {"ids": ids}))
+        except Refused as error:
+            if str(error) != "pruned":
+                raise
+            answers = self.ask_what_is_kept(node, ids)
+        return self.note([answer or {"id": id, "state": "not_found"} for id, answer in answers])
+
+    def ask_what_is_kept(self, node, ids):
+        """A node that prunes is excused only for the requests of the blocks that it says it has given up."""
+        answers = node.call("/v1/requests/lookup", {"ids": ids, "even_if_pruned": True})
+        height = node.call("/v1/status").get("pruned", {"height": 0})["height"]
+        self.write("pruned", node=node.name, height=height)
+        return [(id, answer) for id, answer in zip(ids, answers) if answer or self.heights.get(id, height + 1) > height]
 
     def ask_queue(self, node):
         saved = node.call("/v1/status")["withdrawals"]["saved"]
@@ -91,6 +103,7 @@ class Probe:
     def note(self, answers):
         noted = [summary(answer) for answer in answers]
         with self.lock:
+            self.heights |= {it["id"]: it["height"] for it in answers if it["state"] in ("saved", "pending", "paid")}
             for about in noted:
                 if "seq" in about and about["state"] in ("saved", "pending", "paid"):
                     self.saved[about["seq"]] = about["id"]

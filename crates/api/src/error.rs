@@ -47,6 +47,8 @@ pub enum ErrorCode {
     NotFound,
     /// The call needs the optional index, which this node does not keep.
     NoIndex,
+    /// The answer may lie in old blocks, which this node does not keep. It denies nothing.
+    Pruned,
     /// The body is too large, or names too many things.
     TooLarge,
     /// This client calls too often.
@@ -174,6 +176,7 @@ impl ErrorCode {
             | Self::ReferenceUsed
             | Self::Expiring
             | Self::Expired => 409,
+            Self::Pruned => 410,
             Self::TooLarge => 413,
             Self::RateLimited => 429,
             Self::NotReady | Self::Busy => 503,
@@ -220,6 +223,9 @@ impl ErrorCode {
                 "Check the id. A request that this node does not know may still be recorded, so never sign it again under a new nonce or reference. Send the same signed request again: that is always safe."
             }
             Self::NoIndex => "Ask a node that has `index = true` under `[api]` in its settings.",
+            Self::Pruned => {
+                "Ask a node that keeps all blocks. This does not say that the thing never happened, so neither pay again nor refund."
+            }
             Self::TooLarge => "Split it into smaller calls.",
             Self::RateLimited => "Wait a second and call again, or run a node of your own.",
             Self::NotReady => "Call again in a few seconds, or ask another node.",

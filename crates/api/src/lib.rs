@@ -83,6 +83,6 @@ pub use signers::{
 pub use socket::{OPERATOR_SOCKET, SocketPath};
 pub use spenders::{Appointment, Spender, SpenderQuery};
 pub use status::{
-    Alarm, Bump, BumpCause, CostlyPayout, Counts, HistoryQuery, JoinStage, Joining, Sample, Status,
+    Alarm, Bump, BumpCause, CostlyPayout, Counts, HistoryQuery, JoinStage, Joining, Pruned, Sample, Status,
     StatusQuery, SyncState,
 };

@@ -61,6 +61,9 @@ pub enum Outcome {
 pub struct Lookup {
     /// At most 1,000.
     pub ids: Vec<RequestId>,
+    /// Has a node that prunes give null in place of the error `pruned`. One of its deleted blocks may then record the request.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub even_if_pruned: bool,
 }
 
 /// Names one of an account's requests. Give exactly one of `reference`, `id` and `like`.

@@ -1,7 +1,7 @@
 //! A node's sync state, its progress on both chains, and its alarms.
 
 use bitcoin::Txid;
-use primitives::{BasaltHeight, BlockHash, Epoch, GenesisHash, Key, Millis, Sats, SealNumber};
+use primitives::{BasaltHeight, BlockHash, Epoch, GenesisHash, Height, Key, Millis, Sats, SealNumber};
 use serde::{Deserialize, Serialize};
 use strum::{EnumIter, EnumMessage};
 use utoipa::{IntoParams, ToSchema};
@@ -65,6 +65,9 @@ pub struct Status {
     pub costly_payouts: Vec<CostlyPayout>,
     /// How far the node has come in joining by snapshot, until it has every old block.
     pub joining: Option<Joining>,
+    /// What it no longer keeps, if it prunes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pruned: Option<Pruned>,
     /// What an operator must look at.
     pub alarms: Vec<Alarm>,
     /// How many peers are connected.
@@ -185,6 +188,15 @@ pub struct Joining {
     pub done: u64,
     /// How much there is.
     pub total: u64,
+}
+
+/// The history that a node has given up. A call that needs it gets the error `pruned`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Pruned {
+    /// It has the blocks above this height. A feed's cursor must start above it too.
+    pub height: Height,
+    /// It lists the deposits that have changed above this Basalt height.
+    pub basalt_height: BasaltHeight,
 }
 
 /// A stage of joining by snapshot.

@@ -75,6 +75,11 @@ impl Client {
         Self::of(settings, Network { keys: Keys::Separate, ..Network::of(genesis) }, RETRIES_OF_A_NODE)
     }
 
+    /// Lets the servers prune all but their last `blocks`. Only the first call counts.
+    pub fn need_only(&self, blocks: u32) {
+        _ = self.servers.network.blocks_needed.set(blocks);
+    }
+
     /// A client for a command, once the server has answered. The `url` may lack its scheme.
     pub async fn connect(url: &str) -> Result<Self, Error> {
         Self::connect_trusting(url, None).await

@@ -10,7 +10,7 @@
 //! | The login [may not call `invalidateblock`](super::login) | | A separate signer does not follow the server. |
 //! | `gettxspendingprevout`, and `getrawtransaction` at verbosity 2 | 25 | Any server that has the first has these. |
 //! | It has synced, and loaded its mempool | | The node waits. |
-//! | It keeps all blocks, and has Core's default relay policy | | The node follows it, and reports a [`Flaw`]. |
+//! | It keeps all blocks, or enough if the node prunes, and has Core's default relay policy | | The node follows it, and reports a [`Flaw`]. |
 //! | It has a fee estimate | | The node signs no payout, and says why. |
 //! | Mempool entries name their chunks | 31 | The node works the rate out from ancestors and descendants. |
 //! | REST, the port for peers and `-txindex` | | The node makes slower calls. |
@@ -35,8 +35,14 @@ const DATA_CARRIER_BYTES: u64 = 100_000;
 /// A setting of the server with which the node works for now, and fails when it matters.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum Flaw {
-    #[error("the Basalt server is pruned, and a node must be able to read old blocks again; set `prune=0`")]
+    #[error(
+        "the Basalt server is pruned, and a node must be able to read old blocks again; set `prune=0`, or let the node prune too"
+    )]
     Prunes,
+    #[error(
+        "the Basalt server keeps fewer than the last {0} blocks, which this node needs after a deep reorg; raise its `prune`"
+    )]
+    PrunesTooSoon(u32),
     #[error(
         "the Basalt server relays only {0} bytes of OP_RETURN, so it refuses forwards; remove its `datacarrier` and `datacarriersize`"
     )]
@@ -51,7 +57,11 @@ pub(super) enum Flaw {
 
 #[derive(Deserialize)]
 struct ChainInfo {
+    blocks: u32,
     pruned: bool,
+    /// The first block that it has.
+    #[serde(default)]
+    pruneheight: u32,
 }
 
 #[derive(Deserialize)]
@@ -65,8 +75,8 @@ struct MempoolInfo {
     limitclustersize: Option<VBytes>,
 }
 
-/// Fails if a node must not follow this server, at least for now.
-pub(super) async fn check(rpc: &Rpc, params: &Params) -> Result<Option<Flaw>, Error> {
+/// Fails if a node must not follow this server, at least for now. The node reads only the last `needed` blocks again, or else any.
+pub(super) async fn check(rpc: &Rpc, params: &Params, needed: Option<u32>) -> Result<Option<Flaw>, Error> {
     let (answers, can_wait) = tokio::join!(
         rpc.calls([("getblockchaininfo", json!([])), ("getmempoolinfo", json!([]))]),
         can_wait(rpc)
@@ -79,7 +89,7 @@ pub(super) async fn check(rpc: &Rpc, params: &Params) -> Result<Option<Flaw>, Er
     if !mempool.loaded {
         return Err(Error::WarmingUp("it is loading its mempool".into()));
     }
-    Ok(flaw(&chain, &mempool, params))
+    Ok(flaw(&chain, &mempool, params, needed))
 }
 
 /// Core refuses a whole batch if its whitelist lacks one call, so this one goes alone.
@@ -94,11 +104,12 @@ async fn can_wait(rpc: &Rpc) -> Result<bool, Error> {
     }
 }
 
-fn flaw(chain: &ChainInfo, mempool: &MempoolInfo, expected: &Params) -> Option<Flaw> {
+fn flaw(chain: &ChainInfo, mempool: &MempoolInfo, expected: &Params, needed: Option<u32>) -> Option<Flaw> {
     let memo = mempool.maxdatacarriersize;
     let increment = FeeRate::of(mempool.incrementalrelayfee.into(), VBytes(1000));
     let flaws = [
-        chain.pruned.then_some(Flaw::Prunes),
+        (chain.pruned && needed.is_none()).then_some(Flaw::Prunes),
+        needed.filter(|&it| chain.pruneheight > chain.blocks.saturating_sub(it)).map(Flaw::PrunesTooSoon),
         (memo < DATA_CARRIER_BYTES).then_some(Flaw::SmallMemos(memo)),
         (increment > expected.replacement_rate).then_some(Flaw::DearReplacements(increment)),
         mempool.limitclustersize.filter(|&it| it != expected.max_cluster_size).map(Flaw::OtherClusters),

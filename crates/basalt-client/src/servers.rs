@@ -51,7 +51,7 @@ pub(super) struct Servers {
     is_out: AtomicBool,
     /// The place of the server that gave the last block.
     last_source: Mutex<usize>,
-    network: Network,
+    pub(super) network: Network,
 }
 
 /// What the servers must suit. A command does not know it yet, and has only one server.
@@ -60,6 +60,8 @@ pub(super) struct Network {
     pub(super) params: Params,
     pub(super) start: Option<BasaltStart>,
     pub(super) keys: Keys,
+    /// See [`Client::need_only`](crate::Client::need_only).
+    pub(super) blocks_needed: std::sync::OnceLock<u32>,
 }
 
 /// Whether this process signs on its servers' word.
@@ -73,7 +75,7 @@ pub(super) enum Keys {
 
 impl Network {
     pub(super) fn of(genesis: &Genesis) -> Self {
-        Self { params: genesis.params.clone(), start: Some(genesis.basalt), keys: Keys::None }
+        Self { params: genesis.params.clone(), start: Some(genesis.basalt), ..Self::default() }
     }
 }
 
@@ -407,7 +409,8 @@ impl Server {
     }
 
     async fn check(&self, network: &Network) -> Result<Option<requirements::Flaw>, Error> {
-        let flaw = requirements::check(&self.rpc, &network.params).await?;
+        let flaw =
+            requirements::check(&self.rpc, &network.params, network.blocks_needed.get().copied()).await?;
         if network.keys == Keys::Separate {
             self.login.check_limited(&self.rpc).await?;
         }

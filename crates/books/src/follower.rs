@@ -8,6 +8,7 @@ mod headers;
 mod in_step;
 mod inquiry;
 mod old_coinbases;
+mod pruning;
 mod snapshots;
 
 use std::cell::{Cell, RefCell};
@@ -24,6 +25,7 @@ use vault::Vault;
 use self::doubt::Doubt;
 use self::inquiry::Inquiry;
 use self::old_coinbases::OldCoinbases;
+use self::pruning::Checkpoints;
 pub use self::snapshots::{DigestedBooks, Draft, Logs, NoDraft, load_snapshot};
 use super::ahead::Ahead;
 use super::alarm::Alarm;
@@ -87,6 +89,7 @@ pub struct Follower {
     store: SharedStore,
     books: Option<Books>,
     stored: StoredBooks,
+    checkpoints: Checkpoints,
     /// The books' block at the last [`has_moved`](Self::has_moved).
     noticed_at: Option<bitcoin::BlockHash>,
     proof: Proof,
@@ -154,6 +157,7 @@ impl Follower {
             inquiry: None,
             weighed: None,
             work_to_match: headers::work_to_match(&*store, books.as_ref()),
+            checkpoints: Checkpoints::open(&*store),
             refusal: None,
             was_refused: false,
             genesis,
@@ -438,6 +442,7 @@ impl Follower {
             PAYOUTS.put(store, &payout.first.0, payout);
         }
         self.stored.connected(books);
+        self.take_checkpoint();
         self.keep_header(tip);
         self.note_time(block);
         self.connected = Some((Arc::clone(block), entries));
@@ -469,9 +474,14 @@ impl Follower {
         let lost = self.books().map(Books::baton).copied();
         self.noticed_at = None;
         self.counts.get_mut().clear();
+        self.drop_checkpoints(self.books().map_or(BasaltHeight::ZERO, Books::height));
         self.books = self.books.take().and_then(|mut books| books.disconnect_block().then_some(books));
         self.stored.disconnected(self.books.as_ref());
         self.note_undone(lost);
+        if self.books.is_none() {
+            self.books = self.newest_checkpoint();
+            self.stored.replace(self.books.as_ref());
+        }
     }
 
     /// Notes the payouts that lie between the books and the baton that they have just `lost`.
@@ -495,6 +505,7 @@ impl Follower {
     pub fn start_over(&mut self) {
         let lost = self.books().map(Books::baton).copied();
         (self.books, self.noticed_at, self.doubt, self.inquiry) = (None, None, None, None);
+        self.drop_checkpoints(BasaltHeight::ZERO);
         self.note_undone(lost);
         // The answer to a request that is out would be taken for the first block.
         debug_assert!(self.asked_at.is_none());

@@ -48,10 +48,12 @@ pub fn keep(store: &dyn Store, commitment: &Commitment) {
 
 /// Gives up the snapshots that no new node will ask for, and returns the others. The buried baton relies on the block at `anchored`.
 ///
-/// A new node can prove only a snapshot that is carried at or below that block. The one before stays for those who are still fetching it.
+/// A new node can prove only a snapshot that is carried at or below that block. The one before stays for those who are still fetching it,
+/// unless this node prunes.
 pub fn trim(store: &dyn Store, chain: &Chain, anchored: Height) -> Vec<Commitment> {
     let provable = chain.commitments().filter(|(carrier, _)| carrier.height <= anchored);
-    let oldest = provable.map(|(_, it)| it.block.height).nth(1).unwrap_or_default();
+    let oldest =
+        provable.map(|(_, it)| it.block.height).nth(usize::from(!chain.prunes())).unwrap_or_default();
     let (mut all, mut stay) = (kept(store), Vec::new());
     while let Some(commitment) = all.pop() {
         let is_of_use = chain.snapshot_signers(commitment.block).is_some()

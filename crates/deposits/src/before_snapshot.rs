@@ -62,6 +62,12 @@ impl BeforeSnapshot {
         self.search.is_some()
     }
 
+    /// A node that prunes has read those blocks already. But from now on it knows as little of older ones as a node that has joined.
+    pub(crate) fn skip(&mut self) {
+        let ended = Search { next: BasaltHeight::ZERO, floor: BasaltHeight::ZERO };
+        SEARCH.put(&*self.store, &(), self.search.get_or_insert(ended));
+    }
+
     pub(crate) fn note_failure(&mut self) {
         self.failures += 1;
     }

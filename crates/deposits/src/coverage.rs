@@ -55,6 +55,12 @@ pub(super) fn add(store: &dyn Store, watch: &Watch) {
     COVERED.put(store, &(new.series, new.first), &new);
 }
 
+/// Forgets all the ranges of that watch's epoch, account and fee.
+pub(super) fn remove(store: &dyn Store, watch: &Watch) {
+    let ranges = Vec::from_iter(COVERED.under(store, Range::from(watch).series));
+    ranges.into_iter().for_each(|it| COVERED.remove(store, &(it.series, it.first)));
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

@@ -10,7 +10,7 @@ use chain::{Body, Chain, PaidAddress, Payment};
 use policy::tx::deposit::Deposit;
 use policy::view::announcement::Announcement;
 use primitives::{BasaltHeight, Height, Key, Sats, codec};
-use store::{SharedStore, Store, Table};
+use store::{SharedStore, Sieve, Store, Table};
 
 use crate::pending;
 use crate::records::{OutputKey, Records, output_key};
@@ -80,7 +80,7 @@ impl Credits {
         let (mut work, mut is_news) = (0, self.span.is_none());
         while work < RECORDS_PER_STEP {
             let height = if span.last < sealed { span.last.next() } else { span.unread };
-            if height == Height::ZERO {
+            if height == Height::ZERO || (height <= span.last && Some(height) <= chain.pruned_height()) {
                 break;
             }
             let Some(block) = chain.block_at(height) else {
@@ -161,6 +161,15 @@ impl Credits {
             }
         }
         body.credits.len() + sightings.len()
+    }
+
+    /// Counts the blocks up to `last` as unread, and adds their credits to `sieve`.
+    pub(crate) fn give_up(&mut self, last: Height, sieve: &mut Sieve) {
+        let Some(span) = &mut self.span else { return };
+        span.unread = span.unread.max(last);
+        SPAN.put(&*self.store, &(), span);
+        sieve.by_value(&SAVED, move |saved| saved.height <= last);
+        sieve.by_value(&FIRST, move |(_, height, _)| height <= last);
     }
 
     /// Whether its last step has left blocks that it could read.

@@ -13,6 +13,8 @@ use primitives::Epoch;
 use store::{SharedStore, Table};
 use vault::AddressTerms;
 
+use crate::coverage;
+
 /// The most addresses on a page.
 pub(super) const PAGE_ADDRESSES: u32 = 64;
 
@@ -70,6 +72,7 @@ impl Index {
     pub(super) fn add(&mut self, number: u32, epoch: Epoch, page: &Page) {
         let tags = Vec::from_iter(page.addresses.iter().copied().map(Tag::of));
         self.load(number, epoch, &tags, |bucket, entry| bucket.partition_point(|it| *it < entry));
+        page.watches.iter().for_each(|watch| coverage::add(&*self.store, watch));
         PAGES.put(&*self.store, &number.into(), page);
         TAGS.put(&*self.store, &number.into(), &(number, epoch, tags));
     }
@@ -99,6 +102,8 @@ impl Index {
         let is_gone = |page| Some(&page) <= numbers.last() && numbers.binary_search(&page).is_ok();
         self.buckets.values_mut().for_each(|bucket| bucket.retain(|&(_, page)| !is_gone(page)));
         for &number in &numbers {
+            let watches = PAGES.get(&*self.store, &number.into()).map(|page| page.watches);
+            watches.iter().flatten().for_each(|watch| coverage::remove(&*self.store, watch));
             PAGES.remove(&*self.store, &number.into());
             TAGS.remove(&*self.store, &number.into());
         }
@@ -183,7 +188,8 @@ mod tests {
         let mut index = with_pages(store.clone(), 4);
         index.remove(Epoch(0));
 
-        assert_eq!(store.rows().len(), 4);
+        // Each page that stays has its addresses, its tags and its range.
+        assert_eq!(store.rows().len(), 6);
         for index in [index, Index::open(store)] {
             let is_kept = |page| index.pages_with(Tag::of(address(page * PAGE_ADDRESSES))).eq([page]);
             assert_eq!([0, 1, 2, 3].map(is_kept), [false, true, false, true]);

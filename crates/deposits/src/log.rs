@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use books::basalt::BasaltBlock;
 use books::ledger::Books;
-use chain::{Chain, Extension, Rules, Watch};
+use chain::{Chain, Extension, Header, Rules, Watch};
 use primitives::{BasaltHeight, Epoch, Height, Sender};
-use store::{SharedStore, Table};
+use store::{SharedStore, Sieve, Table};
 
 use crate::coverage;
 use crate::credits::Credits;
@@ -110,6 +110,18 @@ impl DepositLog {
                 self.rereads.judge.take_sealed(&sighting, height, books, tracker);
             }
         }
+    }
+
+    /// Whether it has taken in the watches and the credits of the blocks up to `height`.
+    pub fn has_passed(&self, height: Height) -> bool {
+        self.read.min(self.credits.last()) >= height
+    }
+
+    /// Adds to `sieve` the deposits that the blocks up to `last` have credited. The log of credits is kept from `first_credit` on.
+    pub fn give_up(&mut self, last: &Header, first_credit: u64, tracker: &Tracker, sieve: &mut Sieve) {
+        self.credits.give_up(last.height, sieve);
+        self.rereads.before_snapshot.skip();
+        tracker.records.give_up(last.basalt_height, first_credit, sieve);
     }
 
     /// Whether it has derived the addresses of every sealed watch.

@@ -29,6 +29,10 @@ pub(crate) fn remove(store: &dyn Store, account: Key, deposit: OutPoint) {
     UNCREDITED.remove(store, &(account.0, key_of(deposit)));
 }
 
+pub(crate) fn has(store: &dyn Store, account: Key, deposit: OutPoint) -> bool {
+    UNCREDITED.get(store, &(account.0, key_of(deposit))).is_some()
+}
+
 /// Starting with `from`. After a deep reorg, one of them may have had its credit.
 pub(crate) fn of(store: &dyn Store, account: Key, from: Option<OutPoint>) -> impl Iterator<Item = OutPoint> {
     let from = (account.0, from.map(key_of).unwrap_or_default()).to_key_bytes();

@@ -17,7 +17,7 @@ use chain::{Credit, Memo, Rules};
 use policy::tx::deposit::Deposit;
 use policy::view::announcement::Announcement;
 use primitives::{BasaltHeight, Digest, Height, Key, Sats, codec};
-use store::{SharedStore, Store, Table};
+use store::{SharedStore, Sieve, Store, Table};
 
 use crate::released::arrivals as released;
 use crate::{credits, pending, unread};
@@ -214,6 +214,27 @@ pub struct Records {
 impl Records {
     pub(crate) fn new(store: SharedStore) -> Self {
         Self { store }
+    }
+
+    /// Adds to `sieve` the deposits that had ended by the height `last`, and the credits below the number `first_credit`.
+    ///
+    /// One that still waits for its forward or its credit stays, however old it is.
+    pub(crate) fn give_up(&self, last: BasaltHeight, first_credit: u64, sieve: &mut Sieve) {
+        let rows = self.store.snapshot();
+        sieve.by_value(
+            &PAYMENTS,
+            move |Payment { announcement: Announcement { deposit, .. }, spent, .. }| {
+                spent.is_some_and(|it| it.mined.height <= last)
+                    && !pending::has(&*rows, deposit.account, deposit.outpoint)
+            },
+        );
+        let rows = self.store.snapshot();
+        sieve.by_value(&ARRIVALS, move |Arrival { deposit, account, mined, .. }| {
+            mined.height <= last && account.is_none_or(|it| !pending::has(&*rows, it, deposit))
+        });
+        sieve.by_value(&BY_ACCOUNT, move |(_, (position, _))| position >> ORDER_BITS <= last.0.into());
+        sieve.by_value(&CREDIT_NUMBERS, move |number| number < first_credit);
+        sieve.below(&CHANGED, &last.0.into());
     }
 
     /// The block at `height` on the best chain.

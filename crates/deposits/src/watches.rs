@@ -135,7 +135,6 @@ impl SealedWatches {
         for page in pages {
             self.index.add(self.progress.pages, epoch, page);
             self.progress.pages = self.progress.pages.saturating_add(1);
-            page.watches.iter().for_each(|watch| coverage::add(store, watch));
         }
         for (place, rest) in rests {
             match rest {

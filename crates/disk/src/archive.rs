@@ -1,4 +1,5 @@
 //! The work that the store does on threads of its own: checkpoints, which turn frozen writes into a segment, and merges.
+//! It prunes by merging all segments and leaving the old rows out.
 //!
 //! The *manifest* lists the segments, and the place in the log up to which they hold its writes. Each piece of work writes a new
 //! segment and then replaces the manifest, so a crash leaves all of it or none.
@@ -11,7 +12,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use store::StoreError;
+use store::{Sieve, StoreError};
 
 use super::file::EXTENSION;
 use super::folder::{Failure, Folder, checked, disk, failed_read, with_checksum};
@@ -20,6 +21,7 @@ use super::log::Place;
 use super::page::Cache;
 use super::runs::Runs;
 use super::segment::{self, Listing, Segment, Tables};
+use super::sifting::sifted;
 
 pub(super) const MANIFEST: &str = "manifest";
 
@@ -56,7 +58,16 @@ struct State {
     last_backlog: Option<Instant>,
     /// The newest segment of each merge that is under way.
     merging: BTreeSet<u64>,
+    /// What to leave out of a merge of all segments, once those reach this place.
+    sieve: Option<(Place, Sieve)>,
     threads: usize,
+}
+
+enum Work {
+    /// Its writes reach this far in the log.
+    Checkpoint(Place),
+    Merge,
+    Prune(Sieve),
 }
 
 impl Archive {
@@ -150,6 +161,13 @@ impl Archive {
         self.start_work(&mut self.state())
     }
 
+    /// Prunes as soon as the segments hold the writes up to `place`, which must be frozen.
+    pub(super) fn prune(self: &Arc<Self>, sieve: Sieve, place: Place) -> Result<(), StoreError> {
+        let mut state = self.state();
+        state.sieve = Some((place, sieve));
+        self.start_work(&mut state)
+    }
+
     /// Fills an empty store with `rows`, durably.
     pub(super) fn import(&self, rows: Tables<'_>) -> Result<(), StoreError> {
         self.replace(&Layers::default(), rows, None)
@@ -170,7 +188,20 @@ impl Archive {
         let Layers { segments, frozen, .. } = &*state.layers.clone();
         if !state.has_checkpoint && !frozen.is_empty() {
             state.has_checkpoint = true;
-            self.spawn(Layers::of(&[], frozen), Layers::of(segments, &[]), Some(state.frozen), state)?;
+            self.spawn(
+                Layers::of(&[], frozen),
+                Layers::of(segments, &[]),
+                Work::Checkpoint(state.frozen),
+                state,
+            )?;
+        }
+        // A row that is left out of only some segments could uncover an older value.
+        let (saved, is_alone) = (state.saved, state.merging.is_empty());
+        if let Some((_, sieve)) = state.sieve.take_if(|(place, _)| is_alone && *place <= saved)
+            && let Some(newest) = segments.last()
+        {
+            state.merging.insert(newest.listing.id);
+            return self.spawn(Layers::of(segments, &[]), Layers::default(), Work::Prune(sieve), state);
         }
         let free = segments.rsplit(|it| state.merging.contains(&it.listing.id)).next().unwrap_or_default();
         let had_backlog = state.last_backlog.is_some_and(|at| at.elapsed() < AFTER_A_BACKLOG);
@@ -180,7 +211,7 @@ impl Archive {
         {
             let (older, inputs) = segments.split_at(segments.len() - count);
             state.merging.extend(inputs.last().map(|it| it.listing.id));
-            self.spawn(Layers::of(inputs, &[]), Layers::of(older, &[]), None, state)?;
+            self.spawn(Layers::of(inputs, &[]), Layers::of(older, &[]), Work::Merge, state)?;
         }
         Ok(())
     }
@@ -189,16 +220,20 @@ impl Archive {
         self: &Arc<Self>,
         inputs: Layers,
         older: Layers,
-        reach: Option<Place>,
+        work: Work,
         state: &mut State,
     ) -> Result<(), StoreError> {
         let archive = self.clone();
         let work = move || {
-            let replace = AssertUnwindSafe(|| archive.replace(&inputs, inputs.flattened(&older), reach));
+            let replace = AssertUnwindSafe(|| match &work {
+                Work::Checkpoint(reach) => archive.replace(&inputs, inputs.flattened(&older), Some(*reach)),
+                Work::Merge => archive.replace(&inputs, inputs.flattened(&older), None),
+                Work::Prune(sieve) => archive.sift(&inputs, sieve),
+            });
             let crashed = |_| Err(StoreError::Unreadable("a thread of the store crashed".into()));
             _ = archive.failure.attempt(|| catch_unwind(replace).unwrap_or_else(crashed));
             // Closing a removed file can take long.
-            drop((inputs, older));
+            drop((inputs, older, work));
             let mut state = archive.state();
             _ = archive.failure.attempt(|| archive.start_work(&mut state));
             state.threads -= 1;
@@ -211,7 +246,37 @@ impl Archive {
 
     /// Puts one segment of `rows` in the place of `inputs`. For a checkpoint, `reach` is how far those go in the log.
     fn replace(&self, inputs: &Layers, rows: Tables<'_>, reach: Option<Place>) -> Result<(), StoreError> {
-        let output = segment::write(&self.folder, rows, &self.failure)?;
+        self.install(inputs, segment::write(&self.folder, rows, &self.failure)?, reach)
+    }
+
+    /// The same for all segments, without the old rows. Nobody knows beforehand how much room the others take, so a disk that fills up ends only this work.
+    fn sift(&self, inputs: &Layers, sieve: &Sieve) -> Result<(), StoreError> {
+        let (began, least_room) = (Instant::now(), self.folder.room().map(|it| it / 4));
+        let is_cramped = || self.folder.room() < least_room;
+        let none_older = Layers::default();
+        let rows = sifted(inputs.flattened(&none_older), sieve, &is_cramped);
+        match segment::write(&self.folder, rows, &self.failure) {
+            Err(StoreError::Disk(why)) if self.failure.check().is_ok() => {
+                tracing::warn!("cannot delete the old blocks for now: {why}");
+                self.state().merging.retain(|&id| inputs.segments.iter().all(|it| it.listing.id != id));
+            }
+            output => {
+                let output = output?;
+                self.install(inputs, output, None)?;
+                let bytes_before: u64 = inputs.segments.iter().map(|it| it.listing.bytes()).sum();
+                let (bytes, seconds) = (output.map_or(0, Listing::bytes), began.elapsed().as_secs_f32());
+                tracing::info!(bytes_before, bytes, seconds, "deleted the old blocks");
+            }
+        }
+        Ok(())
+    }
+
+    fn install(
+        &self,
+        inputs: &Layers,
+        output: Option<Listing>,
+        reach: Option<Place>,
+    ) -> Result<(), StoreError> {
         let output = output.map(|listing| Segment::open(&self.folder, listing, &self.cache)).transpose()?;
 
         let turn = self.manifest_turn.lock();

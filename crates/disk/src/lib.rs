@@ -20,6 +20,7 @@ mod segment;
 #[cfg(feature = "faults")]
 mod shared;
 mod shelf;
+mod sifting;
 pub mod sync;
 mod timeouts;
 mod tree;

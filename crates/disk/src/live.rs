@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use store::{PendingSync, RUN_COUNT, RUN_ENTRIES, RunEntry, SharedShelf, SharedStore, Store, StoreError};
+use store::{
+    PendingSync, RUN_COUNT, RUN_ENTRIES, RunEntry, SharedShelf, SharedStore, Sieve, Store, StoreError,
+};
 
 use super::archive::{Archive, BACKLOG_BYTES};
 use super::folder::{Folder, disk};
@@ -181,6 +183,10 @@ impl Store for DiskStore {
 
     fn find_in_runs(&self, key: [u8; 16], runs: Range<u64>) -> Vec<[u8; 16]> {
         self.archive.runs.find(key, runs)
+    }
+
+    fn prune(&self, sieve: Sieve) {
+        _ = self.archive.failure.attempt(|| self.archive.prune(sieve, self.append_and_freeze_from(0)?));
     }
 
     fn sync(&self) -> Result<(), StoreError> {

@@ -854,3 +854,63 @@ fn the_shelf_outlasts_a_kill_without_a_sync_and_a_closed_store_leaves_it_alone()
     let store = DiskStore::open(copy.path()).unwrap();
     assert_eq!((store.shelf().names(), store.shelf().get(kept)), (vec![kept], Some(b"kept".to_vec())));
 }
+
+mod pruning {
+    use super::*;
+
+    const OLD: store::Table<u64, [u8; 32]> = store::Table::history("old");
+    const MARK: store::Table<(), u64> = store::Table::state("mark");
+
+    /// Rows that do not compress, in several segments, of which the newest has written some again.
+    fn with_old_rows(directory: &TempDir) -> DiskStore {
+        let (store, mut rng) = (DiskStore::open(directory.path()).unwrap(), StdRng::seed_from_u64(1));
+        for keys in [0..20_000, 20_000..30_000, 5_000..6_000] {
+            keys.for_each(|key| OLD.put(&store, &key, &rng.random()));
+            checkpoint(&store);
+        }
+        store
+    }
+
+    fn prune_below(store: &DiskStore, first_kept: u64) {
+        let mut sieve = store::Sieve::default();
+        sieve.below(&OLD, &first_kept);
+        MARK.put(store, &(), &first_kept);
+        store.prune(sieve);
+    }
+
+    #[test]
+    fn pruning_frees_the_room_of_old_rows_and_uncovers_no_older_value() {
+        let directory = TempDir::new().unwrap();
+        let bytes = || segments(&directory).iter().map(|it| it.metadata().unwrap().len()).sum::<u64>();
+        let store = with_old_rows(&directory);
+        let (before, snapshot, kept) = (bytes(), store.snapshot(), OLD.scan(&store, &27_000, usize::MAX));
+
+        prune_below(&store, 27_000);
+        store.archive.wait_until_idle();
+
+        assert!(bytes() < before / 8, "{} bytes of {before} are left", bytes());
+        assert_eq!(OLD.scan(&store, &0, usize::MAX), kept);
+        assert_eq!(OLD.scan(&*snapshot, &0, usize::MAX).len(), 30_000);
+    }
+
+    #[test]
+    fn no_crash_finds_some_old_rows_gone_or_the_write_that_announced_it_lost() {
+        for delay in 0..20 {
+            let directory = TempDir::new().unwrap();
+            let store = with_old_rows(&directory);
+            prune_below(&store, 27_000);
+            std::thread::sleep(std::time::Duration::from_millis(delay * delay));
+            if delay == 19 {
+                store.archive.wait_until_idle();
+            }
+            // It has not been synced, and its threads give up wherever they are.
+            drop(store);
+
+            let store = DiskStore::open(directory.path()).unwrap();
+            match OLD.scan(&store, &0, usize::MAX).len() {
+                30_000 => assert_ne!(delay, 19),
+                rows => assert_eq!((rows, MARK.get(&store, &())), (3_000, Some(27_000))),
+            }
+        }
+    }
+}

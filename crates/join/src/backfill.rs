@@ -17,7 +17,7 @@ const PAGE_BLOCKS: usize = 256;
 
 pub(crate) struct Backfill {
     store: SharedStore,
-    /// `None` once the node has every block.
+    /// `None` once the node has every block, or if it prunes.
     pub(crate) wanted: Option<BlockId>,
     /// It asks for nothing while a page is being stored.
     pub(crate) is_busy: bool,

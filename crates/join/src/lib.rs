@@ -149,6 +149,11 @@ impl Join {
         self.backfill.is_busy = true;
     }
 
+    /// A node that prunes goes without the blocks below its snapshot.
+    pub fn forgo_old_blocks(&mut self) {
+        self.backfill.wanted = None;
+    }
+
     /// Whether the replay should leave the link and the processors to the join for now.
     pub fn holds_replay(&self, now: Millis) -> bool {
         self.joiner.as_ref().is_some_and(|it| it.holds_replay(now))
@@ -162,9 +167,9 @@ impl Join {
         }
     }
 
-    /// Whether the node has every block since genesis.
-    pub fn has_history(&self) -> bool {
-        self.backfill.wanted.is_none()
+    /// Whether it has old blocks left to fetch.
+    pub fn is_backfilling(&self) -> bool {
+        self.backfill.wanted.is_some()
     }
 
     /// A peer has connected. It may be this node's own signer, which is its only peer.

@@ -31,6 +31,11 @@ pub struct Config {
     // server. Turn it on for a node that is to check the whole history itself. See journal/joining.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub replay_from_genesis: bool,
+    /// Whether the node deletes the blocks that are over two weeks old. Its Basalt server may then prune too.
+    // It keeps the disk at the size of the state and about 17 days of history. It is off because the node then answers `pruned` about
+    // older payments, and because some nodes must keep every block. Turn it on for a signer that serves no clients. See journal/pruning.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub prune: bool,
     /// The keys of devices whose proposals this node will not sign. The status names those that ask for costly payouts.
     // Listing a device stops it from wasting the reserve with this node's signature; the saving was not measured. The list is
     // empty because each entry leaves one coordinator fewer. Add a device that keeps overpaying, as docs/runbook.md says. See
@@ -175,6 +180,9 @@ pub struct Faults {
     /// Whether it goes without the blocks below the snapshot from which it has started.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub fetches_no_old_blocks: bool,
+    /// How many Basalt blocks a node that prunes takes for two weeks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prune_depth: Option<u32>,
     /// How much longer it takes to derive each address but that of genesis.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub derive_seconds: Option<u64>,
@@ -214,6 +222,11 @@ pub enum ConfigProblem {
     /// It says both that the node holds the keys and that its signer does.
     #[error("`keys.in_this_process = true` contradicts the section `signer`; remove one of the two")]
     KeysInBothProcesses,
+    /// The index lists every block's entries.
+    #[error(
+        "`prune = true` contradicts `api.index = true`, since the index needs every block; remove one of the two"
+    )]
+    PrunedIndex,
     /// It asks for faults on a node that is not for tests.
     #[cfg(feature = "faults")]
     #[error("[faults] needs `testing = true`")]
@@ -239,6 +252,14 @@ impl Config {
 
     pub(crate) fn keeps_index(&self) -> bool {
         self.api.as_ref().is_some_and(|it| it.index)
+    }
+
+    /// How deep in Basalt a snapshot must be before the node deletes what lies below it, if it prunes.
+    pub(crate) fn prune_depth(&self) -> Option<u32> {
+        let depth = self.prune.then_some(chain::PRUNE_DEPTH);
+        #[cfg(feature = "faults")]
+        let depth = depth.and(self.faults.prune_depth).or(depth);
+        depth
     }
 
     /// What is left for a node whose signer is separate: no secret but its identity and its sponsor's key.
@@ -272,6 +293,9 @@ impl Config {
         }
         if config.signer.is_some() && config.keys.in_this_process {
             return Err(ConfigProblem::KeysInBothProcesses);
+        }
+        if config.prune && config.keeps_index() {
+            return Err(ConfigProblem::PrunedIndex);
         }
         #[cfg(feature = "faults")]
         config.faults.machine_memory.iter_mut().for_each(|path| *path = directory.join(&*path));
@@ -393,6 +417,14 @@ mod tests {
 
         assert_eq!(config.keys.identity, Path::new("/etc/larkspur/identity.key"));
         assert_eq!(config.data_dir, Path::new("/var/lib/larkspur"));
+    }
+
+    #[test]
+    fn a_node_prunes_only_if_it_is_told_to_and_keeps_no_index() {
+        assert_eq!(parse("").unwrap().prune_depth(), None);
+        let parse = |first: &str| Config::parse(&format!("{first}\n{SMALLEST}"), Path::new(""));
+        assert_eq!(parse("prune = true").unwrap().prune_depth(), Some(2_016));
+        assert!(matches!(parse("prune = true\napi.index = true"), Err(ConfigProblem::PrunedIndex)));
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! [`Standing::check`].
 
 use chain::{Request, RequestError};
+use primitives::Height;
 
 /// What an answer rests on. Start from a constant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +78,9 @@ pub enum Unready {
         "this node has joined by snapshot, and is still fetching old blocks; ask again later, or ask another node"
     )]
     FetchingHistory,
+    /// It prunes, and will never have the blocks up to this one. Unlike the others, this reason does not pass.
+    #[error("this node keeps only the blocks above {}, and an older one may hold the answer", .0.0)]
+    Pruned(Height),
 }
 
 /// What a node could show at one instant. [`Replica::standing`](crate::Replica::standing) gives one with no roll call behind it, and a
@@ -91,7 +95,8 @@ pub struct Standing {
     pub(crate) is_seating_undecided: bool,
     pub(crate) may_have_missed_an_office: bool,
     pub(crate) has_read_deposits: bool,
-    pub(crate) has_history: bool,
+    pub(crate) is_backfilling: bool,
+    pub(crate) pruned: Option<Height>,
     pub(crate) knows_its_loss: bool,
     pub(crate) is_emergency: bool,
     /// The kind of roll call that was held for the client, and how much it has covered.
@@ -186,8 +191,11 @@ impl Standing {
         if needs.deposits && !self.has_read_deposits {
             return Err(Unready::ReadingDeposits);
         }
-        if needs.history && !self.has_history {
+        if needs.history && self.is_backfilling {
             return Err(Unready::FetchingHistory);
+        }
+        if let Some(height) = self.pruned.filter(|_| needs.history) {
+            return Err(Unready::Pruned(height));
         }
         Ok(())
     }

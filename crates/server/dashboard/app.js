@@ -81,6 +81,7 @@ async function load() {
     return { status, content: await draw({ get, history, status, genesis }, ...parts) };
   } catch (error) {
     if (error === NO_ANSWER) return { status: { ...status, sync_state: "unreachable", reason: error.message } };
+    if (error.code === "pruned") return { status, content: verdict("Old blocks", "This node cannot say", `${error.message}. ${error.what_to_do}`) };
     if (!error.what_to_do) return { status: { ...status, sync_state: "broken", reason: `this page could not be drawn: ${error.message}` } };
     return { status: { ...status, sync_state: error.code === "not_ready" ? "catching_up" : "busy", reason: error.message } };
   }

@@ -33,6 +33,7 @@ export async function deposit({ get }, txid, vout) {
     return [back(), notFound("That output is not a deposit.")];
   } catch (error) {
     if (error.retryable !== false) throw error;
+    if (error.code === "pruned") return [back(), verdict("Deposit", "This node cannot say", prose(error.what_to_do))];
     return [back(), notFound(error.code === "not_found" ? error.what_to_do : "A transaction id is 64 hex digits.")];
   }
 }

@@ -43,6 +43,8 @@ export async function overview({ get, history, status, genesis }) {
   ];
 }
 
+const noneIfPruned = (error) => (error.code === "pruned" ? { items: [] } : Promise.reject(error));
+
 // Under load the end of the queue is all at depth 1, which shows nothing of how withdrawals move.
 async function newestByState(get, { withdrawals: { recorded, saved, accepted, paid } }) {
   const newest = [1, 2].flatMap((back) => [recorded, saved, accepted, paid].map((end) => end - back));
@@ -50,7 +52,7 @@ async function newestByState(get, { withdrawals: { recorded, saved, accepted, pa
   for (let seq = recorded - 1; wanted.size < LATEST; seq--) wanted.add(seq);
   const numbers = [...wanted].filter((seq) => seq >= 0).sort((a, b) => b - a);
   const starts = numbers.filter((seq) => !numbers.includes(seq - 1));
-  const pages = await Promise.all(starts.map((from) => get(`withdrawals?from=${from}&limit=${LATEST}`)));
+  const pages = await Promise.all(starts.map((from) => get(`withdrawals?from=${from}&limit=${LATEST}`).catch(noneIfPruned)));
   const bySeq = new Map(pages.flatMap((page) => page.items).map((request) => [request.withdrawal.seq, request]));
   return numbers.map((seq) => bySeq.get(seq)).filter(Boolean);
 }

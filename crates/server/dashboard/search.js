@@ -10,11 +10,12 @@ const HASH = /^(?:0x)?([0-9a-f]{64})(?::(\d{1,9}))?$/i;
 const ADDRESS = /^(bcrt1|bc1|tb1)\w+$|^[123mn][1-9a-z]{25,34}$/i;
 
 export async function results(context, text, from) {
-  let lacksIndex, typo;
+  let lacksIndex, isPruned, typo;
   const find = (path, onMalformed) =>
     context.get(path).catch((error) => {
       if (error.retryable !== false) throw error;
       lacksIndex ||= error.code === "no_index";
+      isPruned ||= error.code === "pruned";
       if (error.code === "malformed" || error.code === "non_standard_recipient") typo ??= onMalformed?.(error.message);
       if (error.final) return { id: hash };
     });
@@ -54,7 +55,7 @@ export async function results(context, text, from) {
     request && !from && (await withdrawal(context, request.id)).slice(1),
   ];
   const found = cards.flat().filter(Boolean);
-  return [back(), ...(found.length ? found : [nothing(text, { typo: typo ?? slip(text), lacksIndex, hash })])];
+  return [back(), ...(found.length ? found : [nothing(text, { typo: typo ?? slip(text), lacksIndex, isPruned, hash })])];
 }
 
 /** The withdrawal that an output of a payout pays. Its outputs are in the order of the queue, so any one gives the others. */
@@ -74,9 +75,10 @@ function slip(text) {
   if (odd.length <= 2) return `An id has 64 hex digits, and this has ${odd ? `a “${odd[0]}”` : digits.length}.`;
 }
 
-function nothing(text, { typo, lacksIndex, hash }) {
+function nothing(text, { typo, lacksIndex, isPruned, hash }) {
   const searched = h("div", h("code", text));
   if (typo) return verdict("Search", "That looks mistyped", searched, typo);
+  if (isPruned) return verdict("Search", "This node cannot say", searched, "It keeps only recent blocks. Ask a node that keeps them all.");
   const advice = lacksIndex
     ? "This node keeps no index, so it finds a request only by its id or its number."
     : "Until it is saved, a request can be found only by its id, its number or its account. One that is not found may still be paid.";

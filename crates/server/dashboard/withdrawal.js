@@ -22,6 +22,7 @@ export async function withdrawal({ get, status }, id, account) {
     if (error.retryable !== false) throw error;
     if (error.cancelled) return [back(), verdict("Request", "Cancelled", sentence(error.message))];
     if (error.final) return [back(), verdict("Request", "It will never be paid", sentence(error.message))];
+    if (error.code === "pruned") return [back(), verdict("Withdrawal", "This node cannot say", `${sentence(error.message)} ${error.what_to_do}`)];
     const advice =
       error.code === "not_found" ? error.what_to_do : "An id is 64 hex digits; a number is a place in the queue.";
     return [back(), verdict("Withdrawal", "Not found", advice)];

@@ -15,7 +15,7 @@ const DEPOSIT_BYTES: usize = (2 * size_of::<OutPoint>() + size_of::<Reported>())
 pub(crate) struct DepositFeed {
     pub(crate) account: Key,
     /// The Basalt height below which the reader wants no changes.
-    first: BasaltHeight,
+    pub(crate) first: BasaltHeight,
     /// The deposits that a reorg can still change, and those that a later round may meet again.
     reported: BTreeMap<OutPoint, Reported>,
     /// The changes below this block have been read, unless a reorg has replaced it.

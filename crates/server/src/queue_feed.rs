@@ -54,8 +54,7 @@ pub(crate) fn page(
         reached
     };
     let cursor = position.id().cursor;
-    let oldest = [cursor.saved, cursor.paid].into_iter().chain(cursor.confirmed).min().unwrap_or(0);
-    view.check_queue_from(Seq(if account.is_some() { Owners::first_read_for(oldest) } else { oldest }))?;
+    check_cursor(view, cursor, account)?;
     let saved = read(cursor.saved..end.saved, Event::Saved);
     let paid = read(cursor.paid..end.paid.min(saved), Event::Paid);
     let confirmed =
@@ -66,4 +65,12 @@ pub(crate) fn page(
         end: Cursor { saved, paid, confirmed },
         has_more,
     })
+}
+
+/// Fails if the node lacks a withdrawal that a stream reads from `cursor` on.
+pub(crate) fn check_cursor(view: &Snapshot, cursor: Cursor, account: Option<Key>) -> Result<()> {
+    let oldest = [cursor.saved, cursor.paid].into_iter().chain(cursor.confirmed).min().unwrap_or(0);
+    // The owners are read once, so a node must wait for those that it is still fetching.
+    let reads_earlier = account.is_some() && !view.prunes();
+    view.check_queue_from(Seq(if reads_earlier { Owners::first_read_for(oldest) } else { oldest }))
 }

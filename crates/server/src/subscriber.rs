@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use api::{Cursor, Event, EventId, SEEN_HEADER, Status, SyncState};
+use api::{Cursor, ErrorCode, Event, EventId, SEEN_HEADER, Status, SyncState};
 use p2p::connection_limiter::Charge;
 use primitives::{Height, Key};
 use tokio::sync::watch;
 
 use super::app::App;
 use super::deposit_feed::{self, DepositFeed};
-use super::error::Result;
+use super::error::{HttpError, Result};
 use super::limits::ClientQuota;
 use super::monitor::StatusEvent;
 use super::queue_feed;
@@ -63,9 +63,18 @@ impl Subscriber {
             // A reader that begins now has heard of no undone payout.
             let (id, has_past) = after.map_or((now.into(), false), |id| (id, true));
             let undone = || if has_past { view.undone_payouts() } else { Vec::new() };
-            (StreamPosition::resume(id, now, |seq| queue.mined_payout(seq), undone), view.sealed())
+            let position = StreamPosition::resume(id, now, |seq| queue.mined_payout(seq), undone);
+            if view.prunes() {
+                queue_feed::check_cursor(&view, position.id().cursor, topics.account)?;
+                topics.deposits.iter().try_for_each(|it| view.check_deposits_since(it.first))?;
+            }
+            Ok::<_, HttpError>((position, view.sealed()))
         });
-        let (position, sealed) = present.await?;
+        let (position, sealed) = present.await??;
+        if let Some(&DepositFeed { account, .. }) = topics.deposits.as_ref() {
+            let doubt = app.read(BOTH_CHAINS, move |view| view.deposits_of(account).err()).await?;
+            doubt.filter(|it| it.0.code == ErrorCode::Pruned).map_or(Ok(()), Err)?;
+        }
         let mut statuses = app.monitor.subscribe();
         statuses.mark_changed();
         let (unsent, page_end, unsent_status) = Default::default();
@@ -154,7 +163,7 @@ impl Subscriber {
         let page = match page {
             Ok(page) => page,
             Err(refusal) => {
-                Box::pin(self.report_refusal(refusal.0.message)).await?;
+                Box::pin(self.report_refusal(refusal.0)).await?;
                 self.must_read = false;
                 return Some(());
             }
@@ -180,7 +189,7 @@ impl Subscriber {
         });
         let (answer, permit) = match page.await {
             Ok(page) => page,
-            Err(refusal) => return self.report_refusal(refusal.0.message).await,
+            Err(refusal) => return self.report_refusal(refusal.0).await,
         };
         let read = answer.deposits.len();
         self.unsent = feed.update(query, answer).into_iter().map(Event::Deposit).collect();
@@ -192,7 +201,12 @@ impl Subscriber {
     }
 
     /// Tells the reader why its events wait. A ready node can lack old blocks or be unsure of one account's deposits, and that stream must not pass for complete.
-    async fn report_refusal(&mut self, reason: String) -> Option<()> {
+    ///
+    /// If the node has pruned what the stream needs next, that ends. Its reader gets the error when it resumes.
+    async fn report_refusal(&mut self, api::Error { code, message: reason, .. }: api::Error) -> Option<()> {
+        if code == ErrorCode::Pruned {
+            return None;
+        }
         tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
         self.statuses.mark_changed();
         self.await_status().await?;

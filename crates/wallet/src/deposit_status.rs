@@ -1,6 +1,8 @@
 //! Shows where deposits are.
 
-use api::{AnnounceDeposit, ClientError, Deposit, DepositState, DepositsQuery, MAX_PAGE, PageQuery};
+use api::{
+    AnnounceDeposit, ClientError, Deposit, DepositState, DepositsQuery, ErrorCode, MAX_PAGE, PageQuery,
+};
 use bitcoin::Txid;
 use chain::BURIED_DEPTH;
 use primitives::{Bech32Key, Key};
@@ -52,6 +54,12 @@ impl Wallet {
                 let query = DepositsQuery { customer, address, ..DepositsQuery::default() };
                 let deposits = self.node.listed_deposits(account, query, LISTED).await?;
                 let none = "This node knows no mined deposit of yours. If it did not give you the address, use `larkspur wallet announce TXID`.";
+                if let Some(pruned) = self.first_status().await?.pruned.filter(|_| deposits.len() < LISTED) {
+                    eprintln!(
+                        "warning: this node prunes, and lists no deposit from {} or before",
+                        pruned.basalt_height
+                    );
+                }
                 let rows = if deposits.is_empty() { vec![("", none.into())] } else { rows(&deposits) };
                 self.output.show(&deposits, &rows)
             }
@@ -89,7 +97,13 @@ impl Wallet {
         let (mut deposits, mut pages) = (Vec::new(), Pages::of_deposits());
         let read = async |from: Option<u64>| {
             let limit = Some(if from.is_some() { MAX_PAGE } else { LISTED });
-            self.node.deposits_page(account, PageQuery { from, limit }).await
+            match self.node.deposits_page(account, PageQuery { from, limit }).await {
+                // It has listed all that it keeps.
+                Err(error) if from.is_some() && error.code() == Some(ErrorCode::Pruned) => {
+                    Ok(api::Page { items: Vec::new(), next: None })
+                }
+                page => page,
+            }
         };
         while let Some(page) = pages.next(&read).await? {
             let is_last = page.iter().any(&is_old);

@@ -46,6 +46,9 @@ impl Wallet {
                         return self.report_stopped(txid, deposits).await;
                     }
                 },
+                Err(error) if is_unknown(&error) => {
+                    progress.show(None, "not in the node's mempool yet, unless it was replaced".into())
+                }
                 Err(error) => progress.show(None, still_trying(error)?),
             }
             tokio::time::sleep(POLL).await;
@@ -107,7 +110,7 @@ impl Wallet {
         // The latest is read first, or a seal between two reads would show it as saved before an earlier one.
         for &txid in txids.iter().rev() {
             let deposits = match self.node.deposits(txid).await {
-                Err(error) if error.code() == Some(ErrorCode::NotFound) => continue,
+                Err(error) if is_unknown(&error) => continue,
                 deposits => deposits?,
             };
             let is_wanted = |it: &Deposit| it.account.is_some_and(|it| it.0 == account) && size(it) >= least;
@@ -223,11 +226,13 @@ fn stage(deposit: &Deposit) -> (DepositState, Option<api::DepositCause>) {
     (deposit.state, deposit.problem.as_ref().map(|it| it.cause))
 }
 
-/// A transaction takes a moment to reach the node's mempool, and a reorg can take it out of sight.
+/// A transaction takes a moment to reach the node's mempool, and a reorg can take it out of sight. A node that prunes cannot tell
+/// such a one from an old one, but those that are waited for are new.
+fn is_unknown(error: &ClientError) -> bool {
+    matches!(error.code(), Some(ErrorCode::NotFound | ErrorCode::Pruned))
+}
+
 fn still_trying(error: ClientError) -> Result<String, ClientError> {
-    if error.code() == Some(ErrorCode::NotFound) {
-        return Ok("not in the node's mempool yet, unless it was replaced".into());
-    }
     if !error.is_retryable() {
         return Err(error);
     }

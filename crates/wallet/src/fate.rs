@@ -24,6 +24,8 @@ pub(crate) enum Fate {
     Cancelled,
     /// A sealed block has given its nonce to another request.
     Replaced,
+    /// A sealed block has used its nonce or its reference, and the node has pruned that block. It may well have been carried out.
+    Pruned,
 }
 
 /// What has become of one of the account's references.
@@ -43,7 +45,7 @@ impl Fate {
         match self {
             Self::Known(status) => status.is_saved(),
             Self::Lost => false,
-            Self::Expired | Self::Cancelled | Self::Replaced => true,
+            Self::Expired | Self::Cancelled | Self::Replaced | Self::Pruned => true,
         }
     }
 
@@ -51,12 +53,16 @@ impl Fate {
         matches!(self, Self::Known(status) if status.state > State::Submitted)
     }
 
-    /// The error for `request`, if no block will ever record it.
+    /// The error for `request`, if no later block will record it. That of a pruned one is not final.
     pub(crate) fn death_of(&self, request: &Request) -> Option<api::Error> {
         match self {
             Self::Cancelled if request.nonce().is_some() => Some(api::Error::cancelled()),
             Self::Cancelled => Some(api::Error::reference_cancelled()),
             Self::Replaced => Some(api::Error::new(ErrorCode::NonceUsed, chain::RequestError::NonceUsed)),
+            Self::Pruned => {
+                let message = "an old block has used this request's nonce or reference, and this node no longer has that block";
+                Some(api::Error::new(ErrorCode::Pruned, message))
+            }
             Self::Known(_) | Self::Lost | Self::Expired => None,
         }
     }
@@ -70,9 +76,9 @@ impl Wallet {
     /// The fates of some of the account's requests, in their order. The records were read first, so one that is saved meanwhile does
     /// not seem dead.
     pub(crate) async fn fates(&self, records: &Records, requests: &[&Request]) -> anyhow::Result<Vec<Fate>> {
-        let statuses = self.statuses(requests.iter().map(|it| it.id())).await?;
+        let (statuses, prunes) = self.statuses(requests.iter().map(|it| it.id())).await?;
         let absent = requests.iter().zip(&statuses).filter(|(_, status)| status.is_none());
-        let cancellations = self.statuses(absent.flat_map(|(it, _)| cancellations_of(it))).await?;
+        let (cancellations, _) = self.statuses(absent.flat_map(|(it, _)| cancellations_of(it))).await?;
         let mut cancellations =
             cancellations.iter().map(|it| it.as_ref().is_some_and(RequestStatus::is_saved));
         let fate = |(request, status): (&&Request, Option<RequestStatus>)| {
@@ -82,27 +88,62 @@ impl Wallet {
             if cancellations.by_ref().take(cancellations_of(request).len()).filter(|it| *it).count() > 0 {
                 Fate::Cancelled
             } else if request.nonce().is_some_and(|nonce| nonce < records.account.saved.nonce) {
-                Fate::Replaced
+                if prunes { Fate::Pruned } else { Fate::Replaced }
             } else if request.ends_by(records.sealed) {
                 Fate::Expired
             } else {
                 Fate::Lost
             }
         };
-        Ok(requests.iter().zip(statuses).map(fate).collect())
+        let mut fates = Vec::from_iter(requests.iter().zip(statuses).map(fate));
+        if prunes {
+            self.look_below_the_blocks(records.account.key, requests, &mut fates).await?;
+        }
+        Ok(fates)
     }
 
+    /// Corrects the fates of the requests whose references the node's deleted blocks have used.
+    async fn look_below_the_blocks(
+        &self,
+        account: Key,
+        requests: &[&Request],
+        fates: &mut [Fate],
+    ) -> anyhow::Result<()> {
+        let absent = requests.iter().zip(fates).filter(|(_, it)| matches!(it, Fate::Lost | Fate::Expired));
+        for batch in Vec::from_iter(absent.filter(|(it, _)| !it.reference.is_empty())).chunks_mut(MAX_PAGE) {
+            let references = Vec::from_iter(batch.iter().map(|(it, _)| it.reference.clone()));
+            let used = with_retries(async || self.node.used_references(account, references.clone()).await);
+            for ((request, fate), _) in batch.iter_mut().zip(used.await?).filter(|(_, is_used)| *is_used) {
+                let Err(error) = self.request_with(account, &request.reference).await else { continue };
+                match old_use(&error).ok_or(error)? {
+                    // It still has a nonce to use up.
+                    _ if request.nonce().is_some() => {}
+                    old if old.cancelled => **fate = Fate::Cancelled,
+                    _ => **fate = Fate::Pruned,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Also says whether the node prunes, in which case a deleted block may record a request that it does not know.
     pub(crate) async fn statuses(
         &self,
         ids: impl Iterator<Item = RequestId>,
-    ) -> anyhow::Result<Vec<Option<RequestStatus>>> {
-        let mut statuses = Vec::new();
+    ) -> anyhow::Result<(Vec<Option<RequestStatus>>, bool)> {
+        let (mut statuses, mut prunes) = (Vec::new(), false);
         for batch in Vec::from_iter(ids).chunks(MAX_PAGE) {
-            let answers = with_retries(async || self.node.requests(batch.to_vec()).await).await?;
+            let answers = match with_retries(async || self.node.requests(batch.to_vec()).await).await {
+                Err(error) if error.code() == Some(ErrorCode::Pruned) => {
+                    prunes = true;
+                    with_retries(async || self.node.recent_requests(batch.to_vec()).await).await?
+                }
+                answers => answers?,
+            };
             anyhow::ensure!(answers.len() == batch.len(), "the node has answered for other requests");
             statuses.extend(answers);
         }
-        Ok(statuses)
+        Ok((statuses, prunes))
     }
 
     pub(crate) async fn use_of(&self, records: &Records, reference: &Reference) -> anyhow::Result<Use> {
@@ -111,7 +152,11 @@ impl Wallet {
         let (kept, have_ended): (Vec<_>, Vec<_>) = kept.map(|it| (&it.request, it.has_ended)).unzip();
         let fates = self.fates(records, &kept).await?;
         // The node is asked last, so that it also shows a request which was made after a cancellation of a nonce.
-        match self.request_with(records.account.key, reference).await? {
+        let found = self.request_with(records.account.key, reference).await;
+        if let Some(old) = found.as_ref().err().and_then(old_use).filter(|it| it.cancelled) {
+            return Ok(Use::Cancelled(old));
+        }
+        match found? {
             Some(it) if it.action == Action::Cancel && self.fate(records, &it).await?.has_ended() => {
                 return Ok(Use::Cancelled(cancelled(reference, true)));
             }
@@ -278,6 +323,11 @@ impl Wallet {
         }
         Ok(Some(request))
     }
+}
+
+/// The node's word that a block which it lacks has used a reference, if `error` is that.
+pub(crate) fn old_use(error: &anyhow::Error) -> Option<api::Error> {
+    Some(explain(error)).filter(|it| it.code == ErrorCode::ReferenceUsed)
 }
 
 /// What tells one payment from another. That leaves out the amount of `withdraw all` and the price of a watch, which differ between runs.

@@ -139,7 +139,10 @@ impl Wallet {
             Name::Seq(seq) => self.node.withdrawal(seq).await,
         };
         // A node that holds an older version with a lower maximum fee takes ours only once ours can be recorded.
-        let found = find().await?;
+        let (found, absence) = match find().await {
+            Err(ClientError::Api(error)) if error.code == ErrorCode::Pruned => (None, error),
+            found => (found?, unknown()),
+        };
         let is_absent = found.is_none();
         if let Some(status) = found.filter(|status| status.waiting.is_none() || signed.is_none()) {
             return own_if_numbered(status, name, self.account()?);
@@ -159,7 +162,7 @@ impl Wallet {
                 self.rule_out_rivals(&records, request).await?;
             }
         }
-        let request = signed.ok_or_else(unknown)?;
+        let request = signed.ok_or(absence)?;
         // A rival can displace it between the two calls. The node then says so when it is offered the request again.
         for _ in 0..OFFERS {
             self.node.relay(request).await?;

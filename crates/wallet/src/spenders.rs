@@ -79,7 +79,7 @@ impl Wallet {
         let (amount, to) =
             (Amount(other.action.amount()), Payee::of(&other.action).name().unwrap_or_default());
         let problem = format!("the revoked spender {key} has used its reference to pay {amount} to {to}");
-        let status = self.statuses([other.id()].into_iter()).await?.pop().flatten();
+        let status = self.statuses([other.id()].into_iter()).await?.0.pop().flatten();
         let (code, advice) = match status.is_some_and(|it| it.is_saved()) {
             true => (
                 ErrorCode::ReferenceUsed,

@@ -130,6 +130,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         data_dir: home.join("data"),
         testing: false,
         replay_from_genesis: false,
+        prune: false,
         refuse_coordinators: Vec::new(),
         device_names: Default::default(),
         keys: Keys {

@@ -43,7 +43,7 @@ impl Client {
         self.listed_deposits(key, DepositsQuery::default(), limit).await
     }
 
-    /// The same for the customer or the address that `query` names.
+    /// The same for the customer or the address that `query` names. A node that prunes gives only those that it keeps.
     pub async fn listed_deposits(
         &self,
         key: Key,
@@ -55,7 +55,10 @@ impl Client {
         while deposits.len() < limit {
             let call =
                 || self.deposits_page(key, DepositsQuery { from, limit: Some(limit), ..query.clone() });
-            let page = next_page(from.is_none(), call).await?;
+            let page = match next_page(from.is_none(), call).await {
+                Err(error) if from.is_some() && error.code() == Some(crate::ErrorCode::Pruned) => break,
+                page => page?,
+            };
             Deposit::add_page(&mut deposits, page.items);
             let Some(next) = page.next else { break };
             if !followed.insert(next) {

@@ -36,7 +36,12 @@ impl Client {
 
     /// Where up to [`MAX_PAGE`](crate::MAX_PAGE) requests are, in the order asked.
     pub async fn requests(&self, ids: Vec<RequestId>) -> Result<Vec<Option<RequestStatus>>> {
-        self.json(self.post("requests/lookup").json(&Lookup { ids })).await
+        self.json(self.post("requests/lookup").json(&Lookup { ids, even_if_pruned: false })).await
+    }
+
+    /// The same from a node that may prune. A request that it does not know may have been saved in a block that it has deleted.
+    pub async fn recent_requests(&self, ids: Vec<RequestId>) -> Result<Vec<Option<RequestStatus>>> {
+        self.json(self.post("requests/lookup").json(&Lookup { ids, even_if_pruned: true })).await
     }
 
     /// One of an account's requests as it was signed, if it is recorded or waits in this node's mempool.

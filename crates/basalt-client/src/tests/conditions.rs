@@ -57,6 +57,26 @@ async fn a_queue_that_is_full_for_a_moment_hides_no_deposit() {
 }
 
 #[tokio::test]
+async fn a_node_that_prunes_minds_a_pruned_server_only_if_that_keeps_too_few_blocks() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = Config { data_dir: directory.path().into(), credential: "test".into(), ..Config::default() };
+    let server = Server::bind(config).await.unwrap();
+    let (address, control) =
+        (server.address(), basalt::control::Client::new(server.address(), "test").unwrap());
+    tokio::spawn(server.serve());
+    control.mine(10).await.unwrap();
+    control.play(Condition::PrunedBelow(4)).await.unwrap();
+
+    for (needed, is_enough) in [(6, true), (7, false)] {
+        let client =
+            Client::of(&Settings::one(format!("http://{address}"), None), Network::default(), 0).unwrap();
+        client.need_only(needed);
+        block(&client, 10, None).await;
+        assert_eq!(client.trouble(Need::Settings).is_none(), is_enough);
+    }
+}
+
+#[tokio::test]
 async fn a_server_whose_settings_will_fail_later_is_followed_and_the_setting_is_named() {
     let usual = Rules::default;
     for (rules, condition, setting) in [

@@ -120,7 +120,9 @@ impl Follower {
         if self.books().is_some_and(|books| !branch.includes(books)) {
             self.note_winner(branch, true);
         }
-        while self.books().is_some_and(|books| !branch.includes(books)) {
+        // A checkpoint can lie below the fork.
+        let fork = branch.tips.first().map(Tip::height);
+        while self.books().is_some_and(|books| !branch.includes(books) && Some(books.height()) >= fork) {
             self.step_back();
         }
         self.weighed = None;

@@ -1,7 +1,6 @@
 //! A whole snapshot: the chain at the close of an election, and the books at the Basalt height in that block's header.
 //!
-//! Books that are loaded cannot undo their first block. After a reorg below it they are read again from the vault's first, like any books
-//! after one that is too deep.
+//! Books that are loaded cannot undo their first block. After a reorg below it they are read again from the vault's first.
 
 use basalt_headers::Tip;
 use borsh::{BorshDeserialize, BorshSerialize};

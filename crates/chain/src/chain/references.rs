@@ -57,7 +57,8 @@ impl Chain {
     fn uses_without_block(&self, key: Option<ReferenceKey>) -> Vec<Half> {
         let Some(key) = key else { return Vec::new() };
         let uses = self.references.up_to(self.sealed().height).shared_uses(key);
-        if !uses.is_empty() && REFERENCES.get(&*self.store, &key).is_some() { Vec::new() } else { uses }
+        let has_block = || REFERENCES.get(&*self.store, &key).is_some_and(|it| it.0 > self.first_height());
+        if !uses.is_empty() && has_block() { Vec::new() } else { uses }
     }
 
     /// Whether this very request is sealed in a block that this node does not have. Only a revocation, or one with a reference, leaves a trace.

@@ -120,7 +120,7 @@ impl Chain {
         COMMITMENTS.get(&*self.store, &height).map(|(_, commitment)| commitment)
     }
 
-    /// It holds every block above this height. That is zero unless it has started from a snapshot.
+    /// It holds every block above this height. That is zero unless it has started from a snapshot, or has pruned.
     ///
     /// **While it is not zero, a request, a credit or a withdrawal that this node cannot find may still be recorded.**
     pub fn first_height(&self) -> Height {

@@ -14,7 +14,7 @@ use super::advances::{REPAID, UNDONE};
 use super::reference_list;
 use super::snapshot::State;
 use super::tables::{BEST, BLOCKS, FIRST_EXTENDED, WATCHES, WATCHES_AND_SIGHTINGS, WITHDRAWALS};
-use crate::types::{Credit, Genesis, Header, MAX_EPOCHS_AHEAD, Office, Watch};
+use crate::types::{Credit, Genesis, Header, MAX_EPOCHS_AHEAD, Office, Params, Turnout, Watch};
 
 /// The chain as it stood when the last block of an election was sealed. Any thread can read it, and later seals do not change it.
 pub struct Cut {
@@ -76,7 +76,11 @@ impl Cut {
         let (references, newest) =
             reference_list::part(store, self.header.height).ok_or_else(|| lacks("a reference"))?;
         writer.add(references, &newest);
-        self.write_queue(writer, self.last_block_left_out(paid, relies_on)?)?;
+        let turnouts = Vec::from_iter(&self.state.turnouts);
+        self.write_queue(
+            writer,
+            last_block_left_out(store, &self.header, &turnouts, paid, relies_on.height)?,
+        )?;
         self.write_watches(writer, self.state.elections.get(retired).map_or(Epoch::ZERO, |set| set.epoch()))?;
         Ok(store.health()?)
     }
@@ -121,24 +125,6 @@ impl Cut {
         writer.rows("first-extended", FIRST_EXTENDED.get(&*self.store, &()))
     }
 
-    /// The newest block whose withdrawals the snapshot leaves out. It has the headers from this one on.
-    ///
-    /// It reaches back an epoch further than payouts read, so that a node can still sign after a reorg has undone some of those.
-    fn last_block_left_out(&self, paid: Seq, relies_on: BlockId) -> Result<Header, SnapshotError> {
-        let store = &*self.store;
-        // Members count their blocks in all the elections that have been void.
-        let void = self.state.turnouts.iter().rev().take_while(|it| it.is_void()).count();
-        let earlier = self.state.turnouts.iter().rev().nth(void.max(1));
-        let (closed, paid_then) =
-            earlier.map_or((Height::ZERO, Seq::ZERO), |it| (it.closing.height, it.paid));
-        let (first, mut height) = (paid.min(paid_then), closed.min(relies_on.height));
-        if first < self.header.withdrawals {
-            height = height
-                .min(WITHDRAWALS.get(store, &first).ok_or_else(|| lacks("a withdrawal"))?.height.minus(1));
-        }
-        BEST.get(store, &height).ok_or_else(|| lacks("a header"))
-    }
-
     fn write_queue(&self, writer: &mut Writer, before: Header) -> Result<(), SnapshotError> {
         let store = &*self.store;
         // See `Chain::buried_before_the_upgrade`.
@@ -153,7 +139,7 @@ impl Cut {
     /// The watches of the sets from `oldest` on, by the blocks that record them.
     fn write_watches(&self, writer: &mut Writer, oldest: Epoch) -> Result<(), SnapshotError> {
         let store = &*self.store;
-        let first = self.genesis.params.closing_height(Epoch(oldest.0.saturating_sub(MAX_EPOCHS_AHEAD + 1)));
+        let first = first_watched(&self.genesis.params, oldest);
         let heights = WATCHES_AND_SIGHTINGS.from(store, &first).take_while(|&it| it <= self.header.height);
         let mut is_whole = true;
         let rows = heights.filter_map(|height| {
@@ -166,6 +152,33 @@ impl Cut {
         writer.rows("watches", rows)?;
         if is_whole { Ok(()) } else { Err(lacks("a watch")) }
     }
+}
+
+/// The newest block whose withdrawals a snapshot at `closing` leaves out. It has the headers from this one on.
+///
+/// It reaches back an epoch further than payouts read, so that a node can still sign after a reorg has undone some of those.
+pub(crate) fn last_block_left_out(
+    store: &dyn Store,
+    closing: &Header,
+    turnouts: &[&Turnout],
+    paid: Seq,
+    relied_on: Height,
+) -> Result<Header, SnapshotError> {
+    // Members count their blocks in all the elections that have been void.
+    let void = turnouts.iter().rev().take_while(|it| it.is_void()).count();
+    let earlier = turnouts.iter().rev().nth(void.max(1));
+    let (closed, paid_then) = earlier.map_or((Height::ZERO, Seq::ZERO), |it| (it.closing.height, it.paid));
+    let (first, mut height) = (paid.min(paid_then), closed.min(relied_on));
+    if first < closing.withdrawals {
+        height =
+            height.min(WITHDRAWALS.get(store, &first).ok_or_else(|| lacks("a withdrawal"))?.height.minus(1));
+    }
+    BEST.get(store, &height).ok_or_else(|| lacks("a header"))
+}
+
+/// No earlier block holds a watch for the set of `epoch`, or for a later one.
+pub(crate) fn first_watched(params: &Params, epoch: Epoch) -> Height {
+    params.closing_height(Epoch(epoch.0.saturating_sub(MAX_EPOCHS_AHEAD + 1)))
 }
 
 fn watches_at(store: &dyn Store, height: Height) -> Option<(BasaltHeight, Vec<Watch>)> {

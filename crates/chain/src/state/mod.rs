@@ -15,6 +15,7 @@ pub use accounts::Account;
 pub(crate) use accounts::Accounts;
 pub use advances::UndoneCredit;
 pub use cut::Cut;
+pub(crate) use cut::{first_watched, last_block_left_out};
 pub use loader::Loader;
 pub(crate) use references::{BestReferences, Searched, UsedReferences};
 pub(crate) use seal_log::SealLog;

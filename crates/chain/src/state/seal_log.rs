@@ -1,4 +1,4 @@
-//! The seals that a node has accepted, and the signer sets that took office in them. All are kept for ever.
+//! The seals that a node has accepted, and the signer sets that took office in them. Even a node that prunes keeps the latter.
 //!
 //! Seals are ordered by the epoch in office after them, and only then by number. With honest devices the numbers alone give that order.
 
@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use primitives::{Epoch, Height, SealNumber};
-use store::{Store, Table};
+use store::{Sieve, Store, Table};
 use vault::SignerSet;
 
 use crate::types::{Conflict, Office, OfficeSummary, Seal, SealsHeld, Statement};
@@ -121,6 +121,15 @@ impl SealLog {
     /// The same for one that is older than the last seal.
     pub(crate) fn put_old(store: &dyn Store, seal: &Seal) {
         SEALS.put(store, &key_of(seal), seal);
+    }
+
+    /// Adds the seals of the blocks below `height` to `sieve`, but for the seatings and the last.
+    pub(crate) fn give_up(&self, height: Height, sieve: &mut Sieve) {
+        let height = height.min(self.last().map_or(Height::ZERO, |seal| seal.block().height));
+        sieve.by_value(&SEALS, move |seal| {
+            seal.block().height < height && seal.statement.incoming().is_none()
+        });
+        sieve.below(&SEAL_AT_HEIGHT, &height);
     }
 
     pub(crate) fn record_conflict(&mut self, store: &dyn Store, conflict: Conflict) {

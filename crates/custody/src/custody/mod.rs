@@ -17,6 +17,7 @@ mod forward_waits;
 mod found_payments;
 mod losses;
 mod payouts;
+mod pruning;
 mod recovery;
 mod reserve;
 mod settlements;

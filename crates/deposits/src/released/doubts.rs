@@ -34,16 +34,19 @@ const UNDONE: Doubt = Doubt {
     what_to_do: Some(
         "Try again, or ask a node that has kept its disk since that reorg, or whose Basalt server has. Balances are right at every node.",
     ),
+    is_for_good: false,
 };
 const SNAPSHOT: Doubt = Doubt {
-    message: "this node has started from a snapshot, so it cannot tell what signer sets from before version 3 of the rules were paid",
-    what_to_do: Some("Ask a node that has read both chains from genesis."),
+    message: "this node has started from a snapshot or has pruned, so it cannot tell what signer sets from before version 3 of the rules were paid",
+    what_to_do: Some("Ask a node that has read both chains from genesis, and keeps all blocks."),
+    is_for_good: true,
 };
 
 impl Reader<'_> {
     pub(crate) fn check_released_account(&self, account: Key) -> Result<(), Doubt> {
         let is_concerned = !self.chain.rules_at(self.chain.sealed().height).names_payments()
-            || self.log.credits.released_until(self.chain, Some(account)) > Height::ZERO;
+            || self.log.credits.released_until(self.chain, Some(account))
+                > self.chain.pruned_height().unwrap_or_default();
         if is_concerned { self.check_all_released_of(account) } else { Ok(()) }
     }
 

@@ -7,7 +7,8 @@ use primitives::{BasaltHeight, Digest, Key};
 
 use super::deposits::{DepositPage, DepositState, DepositStatus, Reader};
 use super::deposits_cursor::{Cursors, candidates};
-use crate::records::List;
+use super::doubt::Doubt;
+use crate::records::{List, ORDER_BITS};
 use crate::watchlist::Watched;
 
 /// Whose deposits are listed.
@@ -50,14 +51,27 @@ impl Payee {
 }
 
 impl Reader<'_> {
+    /// At a node that has pruned, the list never ends. Its last page leads to one that [it refuses](Self::check_page).
     pub fn list(&self, payee: Payee, from: Option<u64>, limit: usize) -> DepositPage {
-        let position = from.and_then(|cursor| self.position_of(payee.list(), cursor)).unwrap_or(u64::MAX);
+        let (position, pruned) = (self.start_of(payee, from), self.chain.pruned_basalt_height());
         let counts = |it: &DepositStatus, height| {
             payee.has(it.announcement) && self.listed_at(payee, it) == Some(height)
         };
-        let (page, next) =
-            self.page(payee.account(), self.tracker.records.rows(payee.list(), position), limit, counts);
-        (page, next.map(|next| self.cursors().at(next)))
+        let rows =
+            self.tracker.records.rows(payee.list(), position).take_while(|it| Some(it.height()) > pruned);
+        let (page, next) = self.page(payee.account(), rows, limit, counts);
+        let older = pruned.map(|height| (u64::from(height.plus(1).0) << ORDER_BITS) - 1);
+        (page, next.map(|next| self.cursors().at(next)).or(older))
+    }
+
+    /// Whether it keeps the deposits at which that page starts.
+    pub fn check_page(&self, payee: Payee, from: Option<u64>) -> Result<(), Doubt> {
+        let height = u32::try_from(self.start_of(payee, from) >> ORDER_BITS);
+        self.check_since(BasaltHeight(height.unwrap_or(u32::MAX)))
+    }
+
+    fn start_of(&self, payee: Payee, from: Option<u64>) -> u64 {
+        from.and_then(|cursor| self.position_of(payee.list(), cursor)).unwrap_or(u64::MAX)
     }
 
     /// A page of those that were paid, announced or spent at the height `since` or later. One that is unspent or stolen may come twice.

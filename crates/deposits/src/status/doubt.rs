@@ -3,7 +3,7 @@
 //! Its own view is never a reason. So unless a [released](crate::released) deposit may be concerned, it needs only the sealed blocks.
 
 use bitcoin::Txid;
-use primitives::{Height, Key};
+use primitives::{BasaltHeight, Height, Key};
 
 use super::deposits::{DepositStatus, Reader};
 
@@ -13,11 +13,13 @@ pub struct Doubt {
     pub message: &'static str,
     /// What to do, if waiting may not help.
     pub what_to_do: Option<&'static str>,
+    /// Whether this node will never be able to tell.
+    pub is_for_good: bool,
 }
 
 impl Doubt {
     pub(crate) const fn passing(message: &'static str) -> Self {
-        Self { message, what_to_do: None }
+        Self { message, what_to_do: None, is_for_good: false }
     }
 }
 
@@ -26,21 +28,40 @@ const NEW_BLOCKS: Doubt = Doubt::passing("this node has yet to read the credits 
 pub const OLD_BLOCKS: Doubt = Doubt {
     message: "this node has started from a snapshot, and has yet to read the credits of the blocks before it",
     what_to_do: Some("Try again later, or ask a node that has all blocks."),
+    is_for_good: false,
+};
+/// Only a node that prunes has this one.
+pub const PRUNED: Doubt = Doubt {
+    message: "this node keeps only recent blocks, and older ones may have credited deposits that belong in this answer",
+    what_to_do: Some(
+        "Ask a node that keeps all blocks. If the account can have had no earlier deposit, start above the `pruned` heights in /v1/status.",
+    ),
+    is_for_good: true,
 };
 
 impl Reader<'_> {
-    /// Whether it may list the deposits of `account`.
+    /// Whether it may list the deposits of `account`, [as far back as it keeps them](Self::check_since).
     pub fn check_account(&self, account: Key) -> Result<(), Doubt> {
-        if self.log.credits.unread(self.chain).is_some() {
+        if self.log.credits.unread(self.chain) > self.chain.pruned_height() {
             return Err(OLD_BLOCKS);
         }
         self.check_released_account(account)
     }
 
+    /// Whether it keeps the deposits that have changed at this height.
+    pub fn check_since(&self, height: BasaltHeight) -> Result<(), Doubt> {
+        if Some(height) <= self.chain.pruned_basalt_height() { Err(PRUNED) } else { Ok(()) }
+    }
+
+    /// The doubt of an answer that needs the unread block at `height`.
+    fn lack_of(&self, height: Height) -> Doubt {
+        if Some(height) <= self.chain.pruned_height() { PRUNED } else { OLD_BLOCKS }
+    }
+
     /// Whether it may give the feed of `account` from the block `from` on.
     pub fn check_feed(&self, account: Key, from: Height) -> Result<(), Doubt> {
         if self.log.credits.unread(self.chain).is_some_and(|unread| from <= unread) {
-            return Err(OLD_BLOCKS);
+            return Err(self.lack_of(from));
         }
         self.check_released_feed(account, from)
     }
@@ -62,10 +83,12 @@ impl Reader<'_> {
                 .header_at(unread)
                 .or_else(|| self.chain.header_at(unread.next()))
                 .map(|it| it.basalt_height);
-            let mined = self.tracker.records.payments_of(txid).map(|it| it.mined.height).min();
+            let records = &self.tracker.records;
+            let direct = records.arrivals_of(txid).filter(|it| it.deposit == it.output).map(|it| it.mined);
+            let mined = records.payments_of(txid).map(|it| it.mined).chain(direct).map(|it| it.height).min();
             let unconfirmed = deposits.iter().find(|it| it.is_unconfirmed()).map(|it| it.changed_at);
             if mined.or(unconfirmed).zip(buried).is_none_or(|(mined, buried)| mined <= buried) {
-                return Err(OLD_BLOCKS);
+                return Err(self.lack_of(unread));
             }
         }
         self.check_entries(deposits)?;

@@ -120,6 +120,12 @@ impl Reader<'_> {
     ) -> (Vec<DepositStatus>, Option<OutPoint>) {
         let may_enter = |it: &DepositStatus| match it.state {
             DepositState::Saved { .. } | DepositState::Kept { .. } => false,
+            // After a deep reorg the books may have read a deposit again whose credit lies in a deleted block.
+            DepositState::Arrived { credit: Some(ref credit), .. }
+                if self.check_since(credit.basalt_height).is_err() =>
+            {
+                self.chain.last_sealed_credit().is_none_or(|last| last.number < credit.number)
+            }
             DepositState::Reclaimed { .. } | DepositState::Stolen { .. } | DepositState::Uncredited(_) => {
                 self.books.confirmations(it.changed_at) < BURIED_DEPTH
             }

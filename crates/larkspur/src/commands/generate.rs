@@ -203,6 +203,7 @@ impl Size {
             device_operation_ms: self.device_operation_ms,
             separate_signers: self.separate_signers,
             signers_answer_clients: self.signers_answer_clients,
+            prune_depth: None,
             proxy_delay_ms: self.proxy_delay_ms,
             regions: regions.or(generated.scenario.machines.regions),
         };

@@ -65,6 +65,13 @@ async fn a_wiped_signer_and_its_node_join_by_snapshot_and_deny_nothing_of_the_pa
     assert!(network.log(WIPED).contains("fetching a snapshot"));
     let metrics = network.cluster.operator_port(WIPED).unwrap().metrics().await.unwrap();
     assert!(metrics.contains(&format!("larkspur_missing_old_blocks {}", joining.total)));
+    // An operator who wipes one node after another waits for this.
+    network.cluster.basalt().play(Condition::Healthy).await.unwrap();
+    let port = network.cluster.operator_port(WIPED).unwrap().url().to_owned();
+    let readiness = async || reqwest::get(format!("{port}/readyz")).await.ok()?.text().await.ok();
+    let names_the_lack =
+        async || readiness().await.filter(|it| it.contains("still fetching old blocks") || it == "ready\n");
+    assert_ne!(eventually("only the old blocks are missing", names_the_lack).await, "ready\n");
     is_not_denied(async || Ok(client.request(old.id()).await?.is_some())).await;
     is_not_denied(async || Ok(client.requests(vec![old.id()]).await?[0].is_some())).await;
     is_not_denied(async || Ok(client.submit(&old).await?.id == old.id())).await;
@@ -86,6 +93,7 @@ async fn a_wiped_signer_and_its_node_join_by_snapshot_and_deny_nothing_of_the_pa
 
     restart(&mut network, false);
     until_ready(&network, |it| it.joining.is_none()).await;
+    eventually("it passes /readyz", async || readiness().await.filter(|it| it == "ready\n")).await;
     let status = eventually("the node knows the request", async || client.request(old.id()).await.ok()).await;
     assert!(status.is_some_and(|it| it.state >= State::Paid));
 

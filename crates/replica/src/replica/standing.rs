@@ -46,7 +46,8 @@ impl Replica {
             is_seating_undecided: roll_calls.doubted_office() == Some(cx.chain.office().epoch()),
             may_have_missed_an_office: self.may_have_missed_an_office(now),
             has_read_deposits: self.has_read_deposits,
-            has_history: self.joining.join.has_history(),
+            is_backfilling: self.joining.join.is_backfilling(),
+            pruned: cx.chain.pruned_height(),
             knows_its_loss: self.tracker.is_caught_up()
                 && !self.was_paused(now)
                 && cx.custody.reserve().knows_its_loss(&cx.chain, now),

@@ -127,6 +127,7 @@ impl Replica {
         if is_tick {
             self.relay_deposits(now);
             self.snapshots.step(&mut self.cx, self.tracker.is_caught_up(), now);
+            self.step_pruning();
             self.tick_at = now.steady + TICK;
         }
         if self.is_unsettled(now) {

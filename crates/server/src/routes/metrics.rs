@@ -119,6 +119,13 @@ impl Metrics {
 
     fn node(&mut self, status: &Status, is_ready: bool) {
         self.ready(is_ready);
+        if let Some(pruned) = status.pruned {
+            self.gauge(
+                "pruned_height",
+                "The newest block that this node does not keep",
+                pruned.height.0 as f64,
+            );
+        }
         self.gauge("peers", "Connected peers", status.peers as f64);
         self.joining(status.joining);
         self.gauge("tip_height", "The height of the best chain", status.tip.height.0 as f64);

@@ -215,7 +215,7 @@ pub(super) async fn request(
 pub(super) async fn lookup(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
-    Json(Lookup { ids }): Json<Lookup>,
+    Json(Lookup { ids, even_if_pruned }): Json<Lookup>,
 ) -> Result<Json<Vec<Option<RequestStatus>>>> {
     quota.spend_on(ids.len())?;
     let statuses = app.look_or_final(
@@ -223,10 +223,11 @@ pub(super) async fn lookup(
         |view| {
             let queue = view.queue();
             let statuses = Vec::from_iter(ids.iter().map(|&id| queue.request(id)));
-            if statuses.iter().any(Option::is_none) {
-                view.check_history()?;
+            match view.check_history() {
+                Err(lack) if even_if_pruned && lack.0.code == ErrorCode::Pruned => Ok(statuses),
+                Err(lack) if statuses.iter().any(Option::is_none) => Err(lack),
+                _ => Ok(statuses),
             }
-            Ok(statuses)
         },
         |view| view.requests(&ids).map(Ok),
     );

@@ -73,9 +73,11 @@ pub(super) async fn why_not_ready(app: &App, status: &Status) -> Result<Option<S
         return Ok(Some(reason.into()));
     }
     // An operator who restarts or wipes one node after another must not go on while this one cannot vouch for the next, or lacks its addresses.
+    // Nor while it lacks old blocks that it is meant to keep, since the next may hold the last copy.
     let own = app.node.call(|replica, now| match replica.signers().absence() {
         Some(why) => Err(Unready::Absent(why.to_string())),
-        None => replica.standing(now).check(Needs::NOTHING.and_deposits()),
+        None if replica.chain().prunes() => replica.standing(now).check(Needs::NOTHING.and_deposits()),
+        None => replica.standing(now).check(Needs::NOTHING.and_deposits().and_history()),
     });
     let own = own.await?.err().map(|it| it.to_string());
     Ok(app.node.gateway.as_ref().and_then(|it| it.bulletin()?.absence.clone()).or(own))

@@ -19,7 +19,7 @@ impl Snapshot {
     pub(crate) fn blocks(&self, page: PageQuery) -> Result<Page<Block>> {
         let (start, mut blocks, mut entries) = (page.start().max(1), Vec::new(), 0);
         if Height(start) <= self.chain.first_height() {
-            return Err(Unready::FetchingHistory.into());
+            return Err(self.chain.pruned_height().map_or(Unready::FetchingHistory, Unready::Pruned).into());
         }
         for block in self.chain.blocks_from(Height(start)).take(page.length()) {
             entries += block.body.requests.len() + block.body.credits.len() + block.body.orphans.len();
@@ -33,9 +33,13 @@ impl Snapshot {
 
     /// The seals between these are not needed to check the newest, and a node may never have had them.
     pub(crate) fn seals(&self, page: PageQuery) -> Result<Page<Seal>> {
-        self.check_history()?;
         let Page { items, next } = Page::cut(self.chain.seals_for_audit().into_iter(), page);
-        let seals = items.into_iter().filter_map(|(office, number)| self.chain.seal_of(office, number));
-        Ok(Page { items: seals.collect(), next })
+        let seals =
+            Vec::from_iter(items.iter().filter_map(|&(office, number)| self.chain.seal_of(office, number)));
+        // A node that prunes keeps the seatings, unless it has joined after them.
+        if !self.chain.prunes() || seals.len() < items.len() {
+            self.check_history()?;
+        }
+        Ok(Page { items: seals, next })
     }
 }

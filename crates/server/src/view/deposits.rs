@@ -35,10 +35,11 @@ pub(crate) struct Deposits<'a> {
 }
 
 impl From<Doubt> for HttpError {
-    fn from(Doubt { message, what_to_do }: Doubt) -> Self {
+    fn from(Doubt { message, what_to_do, is_for_good }: Doubt) -> Self {
+        let code = if is_for_good { ErrorCode::Pruned } else { ErrorCode::NotReady };
         match what_to_do {
-            Some(what_to_do) => Self::advise(ErrorCode::NotReady, message, what_to_do),
-            None => Self::new(ErrorCode::NotReady, message),
+            Some(what_to_do) => Self::advise(code, message, what_to_do),
+            None => Self::new(code, message),
         }
     }
 }
@@ -102,9 +103,10 @@ impl Deposits<'_> {
 
     /// The mined and the saved ones, newest first.
     pub(crate) fn of_account(&self, account: Key, query: &DepositsQuery) -> Result<Page<Deposit>> {
-        let (items, next) =
-            self.view.deposit_reader()?.list(self.payee(account, query)?, query.from, query.length());
-        self.view.deposit_reader()?.check_entries(&items)?;
+        let (reader, payee) = (self.view.deposit_reader()?, self.payee(account, query)?);
+        reader.check_page(payee, query.from)?;
+        let (items, next) = reader.list(payee, query.from, query.length());
+        reader.check_entries(&items)?;
         Ok(Page { items, next }.map(|it| self.describe(&it)))
     }
 
@@ -134,6 +136,7 @@ impl Deposits<'_> {
         let (found, next) = match query {
             Query::Changes { first, mark, from } => {
                 let since = mark.filter(|_| has_mark).map_or(first, |mark| mark.height.max(first));
+                reader.check_since(since)?;
                 reader.changed(account, since, from, MAX_PAGE)
             }
             Query::Outputs(outputs) => {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use api::{Alarm, RoleKind, Status, SyncState};
 use books::undone::UndonePayouts;
 use chain::Ending;
-use primitives::{Key, RequestId, Seq};
+use primitives::{BasaltHeight, Key, RequestId, Seq};
 use replica::{Needs, Unready};
 
 use super::queue::Queue;
@@ -72,8 +72,8 @@ impl Snapshot {
     pub(crate) fn check_queue_from(&self, seq: Seq) -> Result<()> {
         let is_recorded = seq < self.chain.tip_header().withdrawals;
         // Those of a block that is being stored may have gaps.
-        let is_held =
-            || self.chain.withdrawals(seq, 1).pop().is_some_and(|it| it.height > self.chain.first_height());
+        let is_whole = |height| self.chain.prunes() || height > self.chain.first_height();
+        let is_held = || self.chain.withdrawals(seq, 1).pop().is_some_and(|it| is_whole(it.height));
         match self.check_history() {
             Err(lack) if is_recorded && !is_held() => Err(lack),
             _ => Ok(()),
@@ -84,8 +84,22 @@ impl Snapshot {
         Queue::new(&self.chain, Cow::Borrowed(&self.progress))
     }
 
+    pub(crate) fn prunes(&self) -> bool {
+        self.chain.prunes()
+    }
+
+    /// One that has been pruned counts as nobody's.
     pub(crate) fn accounts_of(&self, seqs: Range<u64>) -> impl Iterator<Item = Key> {
-        self.chain.withdrawals(Seq(seqs.start), seqs.count()).into_iter().map(|it| it.account)
+        let is_pruned = |&seq: &u64| self.prunes() && self.chain.withdrawals(Seq(seq), 1).is_empty();
+        let pruned = seqs.clone().take_while(is_pruned).count();
+        let kept = self.chain.withdrawals(Seq(seqs.start + pruned as u64), seqs.count() - pruned);
+        std::iter::repeat_n(Key([0; 32]), pruned).chain(kept.into_iter().map(|it| it.account))
+    }
+
+    /// Fails if it has pruned the deposits that have changed at this height.
+    pub(crate) fn check_deposits_since(&self, height: BasaltHeight) -> Result<()> {
+        let is_pruned = Some(height) <= self.chain.pruned_basalt_height();
+        if is_pruned { Err(deposits::status::doubt::PRUNED.into()) } else { Ok(()) }
     }
 
     /// Whether it is sure that no deposit of `account` has changed since `mark`.

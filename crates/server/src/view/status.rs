@@ -16,7 +16,10 @@ use basalt_client::Need;
 
 impl From<Unready> for HttpError {
     fn from(unready: Unready) -> Self {
-        Self::new(ErrorCode::NotReady, unready)
+        Self::new(
+            if let Unready::Pruned(_) = unready { ErrorCode::Pruned } else { ErrorCode::NotReady },
+            unready,
+        )
     }
 }
 
@@ -92,6 +95,8 @@ impl View<'_> {
             bump: self.custody.payouts().bump().map(describe),
             costly_payouts: self.custody.payouts().costly().map(costly).collect(),
             joining: self.replica.join_progress().map(joining),
+            pruned: (self.chain.pruned_height().zip(self.chain.pruned_basalt_height()))
+                .map(|(height, basalt_height)| api::Pruned { height, basalt_height }),
             peers: self.replica.peers().count(),
             independent_peers: 0,
             configured_peers: 0,
@@ -310,6 +315,7 @@ fn sync_state(unready: &Unready) -> SyncState {
         | Unready::Absent(_)
         | Unready::CatchingUp
         | Unready::ReadingDeposits
+        | Unready::Pruned(_)
         | Unready::FetchingHistory => SyncState::CatchingUp,
     }
 }

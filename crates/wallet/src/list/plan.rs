@@ -139,7 +139,7 @@ impl Wallet {
     async fn note_cancelled(&self, records: &Records, mut payments: Vec<&mut Payment>) -> anyhow::Result<()> {
         payments.retain(|it| it.action != Action::Cancel);
         let ids = payments.iter().map(|it| Action::Cancel.named_id(records.account.key, &it.reference));
-        for (status, payment) in self.statuses(ids).await?.into_iter().zip(payments) {
+        for (status, payment) in self.statuses(ids).await?.0.into_iter().zip(payments) {
             if status.is_some_and(|it| it.is_saved()) {
                 payment.refusal = Some(cancelled(&payment.reference, true));
             }
@@ -157,7 +157,11 @@ impl Wallet {
         if payment.action == Action::Cancel {
             return Ok(None);
         }
-        match self.use_of(records, &payment.reference).await? {
+        let used = self.use_of(records, &payment.reference).await;
+        if let Some(old) = used.as_ref().err().and_then(crate::fate::old_use) {
+            return Ok(Some(old));
+        }
+        match used? {
             Use::Open(same) if same.id() == payment.id => {}
             Use::Made(same) | Use::Open(same) if asks_for(&same, &payment.action) => {
                 (payment.id, payment.signed, payment.refusal) = (same.id(), Some(same), None);
@@ -180,8 +184,8 @@ impl Wallet {
 
     pub(super) async fn look_up(&self, mut payments: Vec<&mut Payment>) -> anyhow::Result<()> {
         for batch in payments.chunks_mut(MAX_PAGE) {
-            let ids = Vec::from_iter(batch.iter().map(|it| it.id));
-            let statuses = with_retries(async || self.node.requests(ids.clone()).await).await?;
+            // If the node has pruned a row's block, that row's reference shows it.
+            let (statuses, _) = self.statuses(batch.iter().map(|it| it.id)).await?;
             for (payment, status) in batch.iter_mut().zip(statuses) {
                 payment.note(status);
             }

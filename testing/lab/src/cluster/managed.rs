@@ -114,6 +114,7 @@ impl ManagedNode {
             signer,
             testing: wiring.testing,
             replay_from_genesis: false,
+            prune: wiring.faults.prune_depth.is_some(),
             refuse_coordinators: Vec::new(),
             device_names: wiring.device_names,
             keys,

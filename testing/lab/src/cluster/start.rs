@@ -399,6 +399,11 @@ fn wire(
             .filter(|&millis| millis > 0 && matches!(id, NodeId::Device(_)));
         // The dashboard that people are sent to needs the index for its search.
         let has_dashboard = place == 0 && options.api_address.is_some();
+        let (NodeId::Device(number)
+        | NodeId::Producer(number)
+        | NodeId::Twin(number)
+        | NodeId::Follower(number)) = id;
+        let prune_depth = scenario.machines.prune_depth.filter(|_| number % 2 == 1);
         let bootstrap = managed::bootstrap(place, &founders, &producers);
         let proxy = proxy.filter(|_| matches!(id, NodeId::Producer(_))).map(|it| it.address);
         let p2p =
@@ -424,7 +429,12 @@ fn wire(
                 has_separate_signer: scenario.machines.separate_signers && !matches!(id, NodeId::Follower(_)),
                 is_relay: has_servers && !matches!(id, NodeId::Follower(_)) && !has_dashboard,
                 is_on_release: starts_on_release(scenario, id),
-                faults: Faults { region: regions.get(&id).cloned(), device_operation_ms, ..faults.clone() },
+                faults: Faults {
+                    region: regions.get(&id).cloned(),
+                    device_operation_ms,
+                    prune_depth,
+                    ..faults.clone()
+                },
             },
         )
     };

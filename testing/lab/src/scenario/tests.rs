@@ -215,6 +215,7 @@ fn slow_disks_and_regions_survive_being_written() {
             disk_sync_ms: 100,
             device_operation_ms: 70,
             separate_signers: true,
+            prune_depth: None,
             signers_answer_clients: true,
             proxy_delay_ms: Some(500),
             regions

@@ -96,6 +96,9 @@ pub struct Machines {
     /// If there is one, every producer reaches its peers through a SOCKS5 proxy that adds this many real milliseconds each way.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub proxy_delay_ms: Option<u32>,
+    /// If there is one, every device, producer process and follower with an odd number prunes what is so many Basalt blocks deep.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prune_depth: Option<u32>,
     /// Where the machines are, if not all in one place.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub regions: Option<Regions>,
@@ -117,6 +120,7 @@ impl Machines {
             .then_some("disk_sync_ms")
             .or((self.device_operation_ms > 0).then_some("device_operation_ms"))
             .or(self.regions.map(|_| "regions"))
+            .or(self.prune_depth.map(|_| "prune_depth"))
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::OutPoint;
 use chain::Chain;
 use deposits::status::deposits::{DepositState, DepositStatus, Reader};
-use deposits::status::doubt::OLD_BLOCKS;
+use deposits::status::doubt::{OLD_BLOCKS, PRUNED};
 use deposits::status::feed::{FeedItem, FeedPlace};
 use primitives::{Height, Key};
 
@@ -36,6 +36,7 @@ impl Feeds {
         for account in accounts(users) {
             match reader.check_feed(account, Height::ZERO) {
                 Ok(()) => self.check_feed(&reader, users, host, account)?,
+                Err(PRUNED) if cluster.prunes(host) => self.check_kept_feed(&reader, host, account)?,
                 Err(doubt) if was_born_amended && doubt != OLD_BLOCKS => {
                     return Err(Violation::NeedlessDoubt(host, doubt.message));
                 }
@@ -45,6 +46,26 @@ impl Feeds {
         Ok(())
     }
 
+    /// What a host that prunes gives of a feed is that part of every other's.
+    fn check_kept_feed(&self, reader: &Reader, host: HostId, account: Key) -> Result<(), Violation> {
+        let from = FeedPlace { height: reader.chain.first_height().next(), ..FeedPlace::default() };
+        match reader.check_feed(account, from.height) {
+            Err(PRUNED) => return Err(Violation::NeedlessDoubt(host, PRUNED.message)),
+            Err(_) => return Ok(()),
+            Ok(()) => {}
+        }
+        let (mut items, end) = read(reader, account, from);
+        let end = end.min(self.reached.get(&account).copied().unwrap_or_default());
+        items.retain(|it| it.next <= end);
+        let told =
+            self.longest.get(&account).into_iter().flatten().filter(|it| from < it.next && it.next <= end);
+        let told = Vec::from_iter(told.copied());
+        match items.iter().chain(&told).find(|it| !items.contains(it) || !told.contains(it)) {
+            Some(odd) => Err(Violation::WrongFeed(host, odd.outpoint)),
+            None => Ok(()),
+        }
+    }
+
     fn check_feed(
         &mut self,
         reader: &Reader,
@@ -52,7 +73,7 @@ impl Feeds {
         host: HostId,
         account: Key,
     ) -> Result<(), Violation> {
-        let (items, end) = read(reader, account);
+        let (items, end) = read(reader, account, FeedPlace::default());
         let reached = self.reached.entry(account).or_default();
         *reached = end.max(*reached);
         let (longest, mut named) = (self.longest.entry(account).or_default(), BTreeSet::new());
@@ -133,8 +154,8 @@ fn accounts(users: &Users) -> BTreeSet<Key> {
 }
 
 /// As much of a feed as the node gives now, and the cursor after that.
-fn read(reader: &Reader, account: Key) -> (Vec<FeedItem>, FeedPlace) {
-    let (mut items, mut from) = (Vec::new(), FeedPlace::default());
+fn read(reader: &Reader, account: Key, mut from: FeedPlace) -> (Vec<FeedItem>, FeedPlace) {
+    let mut items = Vec::new();
     loop {
         let part = reader.feed(account, from, PAGE);
         items.extend(part.items);

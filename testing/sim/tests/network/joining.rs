@@ -14,12 +14,12 @@ const DEVICE: HostId = HostId(0);
 const WITNESS: HostId = HostId(1);
 
 /// Under the newest rules.
-fn topology() -> Topology {
+pub(crate) fn topology() -> Topology {
     Topology { signs_blocks: true, ..Topology::default() }
 }
 
 /// Works until a buried payout vouches for the third snapshot or a later one.
-fn age(mut trial: Trial) -> Trial {
+pub(crate) fn age(mut trial: Trial) -> Trial {
     let is_old = |cluster: &Cluster| {
         let replica = cluster.replica(WITNESS).unwrap();
         let anchor = replica.custody().basalt().buried_baton().map(|(_, baton)| baton.relies_on.height);
@@ -32,7 +32,7 @@ fn age(mut trial: Trial) -> Trial {
     trial
 }
 
-fn old_network() -> Trial {
+pub(crate) fn old_network() -> Trial {
     age(busy_network(topology()))
 }
 
@@ -43,14 +43,14 @@ fn network_for_pruning() -> (Trial, BasaltHeight) {
     (trial, BasaltHeight(6))
 }
 
-fn wipe(cluster: &mut Cluster, host: HostId) {
+pub(crate) fn wipe(cluster: &mut Cluster, host: HostId) {
     cluster.swap_disk(host, &MemoryStore::default());
     cluster.start(host);
 }
 
 /// Wipes `host`, and keeps its replay from winning the race.
 #[track_caller]
-fn join(cluster: &mut Cluster, host: HostId) {
+pub(crate) fn join(cluster: &mut Cluster, host: HostId) {
     let joins = cluster.joins(host);
     cluster.hold_back_batches(Some(host));
     wipe(cluster, host);
@@ -58,7 +58,7 @@ fn join(cluster: &mut Cluster, host: HostId) {
     cluster.hold_back_batches(None);
 }
 
-fn follower(cluster: &Cluster) -> HostId {
+pub(crate) fn follower(cluster: &Cluster) -> HostId {
     cluster.followers().next().unwrap()
 }
 
@@ -72,7 +72,7 @@ fn has_every_block(cluster: &Cluster, host: HostId) -> bool {
 
 /// Waits for the old blocks, and holds all that clients can ask about the past against a node that has seen it happen.
 #[track_caller]
-fn expect_whole_history(cluster: &mut Cluster, host: HostId) {
+pub(crate) fn expect_whole_history(cluster: &mut Cluster, host: HostId) {
     run_until(cluster, |it| has_every_block(it, host));
     let (own, other) = (chain(cluster, host), chain(cluster, WITNESS));
     let sealed = own.sealed().min(other.sealed());

@@ -213,6 +213,52 @@ fn upgraded_and_loaded_nodes_make_the_same_snapshots_across_amendments() {
     trial.finish().unwrap();
 }
 
+/// A network of the first rules that has taken deposits, and then the newest rules.
+fn amended_network() -> Trial {
+    let mut trial = forwarding_network(Topology::default());
+    trial.work_for(seconds(10)).unwrap();
+    let change = Amended::Rules(Rules::NEWEST.version());
+    let amendment = Amendment { number: 1, last_height: Height::MAX, devices: 3, weight_percent: 50, change };
+    let signers = Vec::from_iter(trial.cluster.devices().chain(trial.cluster.producers()));
+    approve(&mut trial.cluster, amendment, signers);
+    trial
+}
+
+#[test]
+fn a_node_that_has_joined_says_for_good_that_it_cannot_list_an_older_sets_deposits() {
+    let (mut trial, host) = (crate::joining::age(amended_network()), HostId(0));
+    crate::joining::join(&mut trial.cluster, host);
+
+    let mut credits =
+        chain(&trial.cluster, archive(&trial.cluster)).blocks_from(Height(1)).flat_map(|it| it.body.credits);
+    let account = credits.find(|it| it.payment.is_none()).unwrap().account;
+    drop(credits);
+    work_until(&mut trial, |cluster| {
+        let replica = cluster.replica(host).unwrap();
+        let reader = replica.custody().deposits().reader(replica.chain()).unwrap();
+        let doubts = [reader.check_account(account), reader.check_feed(account, Height::ZERO)];
+        replica.chain().first_height() == Height::ZERO
+            && doubts.iter().all(|it| it.is_err_and(|it| it.is_for_good))
+    });
+    trial.finish().unwrap();
+}
+
+#[test]
+fn an_upgraded_node_that_prunes_keeps_the_watches_that_lie_only_in_its_blocks() {
+    let (mut trial, host) = (amended_network(), HostId(0));
+    trial.cluster.call(host, |replica, _| {
+        store::rewrite_table(replica.chain().store(), "chain/watches", |_, _| None);
+        replica.sync().unwrap();
+    });
+    trial.cluster.prune(host, Some(6));
+    await_snapshot(&mut trial, Height(10 * 40));
+
+    let last = await_next_snapshot(&mut trial);
+
+    assert_all_made(&trial.cluster, &last);
+    trial.finish().unwrap();
+}
+
 type Task = Box<dyn FnOnce() + Send>;
 
 /// From now on the first so many `devices` leave their work on a snapshot here.

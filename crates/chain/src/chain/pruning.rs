@@ -1,0 +1,105 @@
+//! Which blocks a node that prunes may delete, and with them which rows.
+//!
+//! It keeps all that a node would hold which had joined by the newest snapshot that is deep in Basalt. No lesser reorg can then make it
+//! need an older withdrawal, header or credit.
+
+use primitives::{BasaltHeight, BlockHash, BlockId, Epoch, Height};
+use store::Sieve;
+
+use super::Chain;
+use crate::state::tables::{
+    BEST, BLOCKS, CANCELLED, FIRST_EXTENDED, HISTORY_AFTER, LATER_PAYMENTS, REFERENCES, REQUESTS, TERMS,
+    WATCHES, WATCHES_AND_SIGHTINGS, WITHDRAWALS,
+};
+use crate::state::{first_watched, last_block_left_out};
+use crate::types::Header;
+
+/// A pruning node keeps everything since the newest snapshot with this many Basalt blocks on top, which is two weeks.
+pub const PRUNE_DEPTH: u32 = 2_016;
+
+/// What may go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Horizon {
+    /// That of the newest block to delete. The header itself stays, so that the blocks can be fetched again.
+    pub header: Header,
+    /// The watches of the blocks from this one on stay too, since snapshots hold them.
+    first_watched: Height,
+}
+
+impl Chain {
+    /// From now on the node fetches no old block, and says so for good.
+    pub fn allow_pruning(&mut self) {
+        self.prunes = true;
+    }
+
+    /// Whether its operator has [allowed](Self::allow_pruning) that.
+    pub fn prunes(&self) -> bool {
+        self.prunes
+    }
+
+    /// The newest block that it lacks and will not fetch, if there is one.
+    pub fn pruned_height(&self) -> Option<Height> {
+        self.prunes.then(|| self.first_height()).filter(|&it| it > Height::ZERO)
+    }
+
+    /// The Basalt height of that block. No deleted block has credited what reached the vault above it.
+    pub fn pruned_basalt_height(&self) -> Option<BasaltHeight> {
+        let height = self.pruned_height()?;
+        Some(self.header_at(height).unwrap_or_else(|| self.tip_header()).basalt_height)
+    }
+
+    /// What may go if no reorg undoes the Basalt block at `deep`. `None` if that is no block which the node still has.
+    ///
+    /// No later snapshot holds watches for the oldest so many `retired` sets.
+    pub fn horizon(&self, deep: BasaltHeight, retired: impl FnOnce() -> Option<usize>) -> Option<Horizon> {
+        let (store, params) = (&*self.store, &self.genesis.params);
+        let oldest = self.oldest_block()?;
+        let commitments = self.commitments().map(|(_, it)| it).take_while(|it| it.block.height > oldest);
+        let base = self.header(commitments.into_iter().find(|it| it.basalt_height <= deep)?.block)?;
+        // No payout to a set relies on a block from before its election.
+        let relied_on = params.closing_height(base.holder);
+        let turnouts = self.sealed_state.turnouts.iter().take_while(|it| it.closing.height <= base.height);
+        let left_out =
+            last_block_left_out(store, &base, &Vec::from_iter(turnouts), base.paid, relied_on).ok()?;
+        if left_out.height < oldest {
+            return None;
+        }
+
+        let guarded = self.sealed_state.elections.get(retired()?).map_or(Epoch::ZERO, |set| set.epoch());
+        let first_watched = first_watched(params, guarded).min(left_out.height);
+        // The watches that release 0.3.0 has stored lie only in their blocks.
+        let next = WATCHES_AND_SIGHTINGS.scan(store, &first_watched, 1).pop();
+        let height = match next.filter(|it| WATCHES.get(store, it).is_none()) {
+            Some(needed) => left_out.height.min(needed.minus(1)),
+            None => left_out.height,
+        };
+        Some(Horizon { header: self.header_at(height).filter(|_| height >= oldest)?, first_watched })
+    }
+
+    fn oldest_block(&self) -> Option<Height> {
+        let first = BlockId { height: Height::ZERO, hash: BlockHash([0; 32]) };
+        Some(BLOCKS.scan(&*self.store, &first, 1).pop()?.header.height)
+    }
+
+    /// Denies nothing about the blocks up to `horizon` from now on, and adds their rows to `sieve`.
+    pub fn give_up(&self, horizon: Horizon, sieve: &mut Sieve) {
+        let (store, last) = (&*self.store, horizon.header.height);
+        HISTORY_AFTER.put(store, &(), &last.max(self.first_height()));
+
+        sieve.below(&BLOCKS, &BlockId { height: last.next(), hash: BlockHash([0; 32]) });
+        // See `buried_before_the_upgrade`.
+        let unextended = FIRST_EXTENDED.get(store, &()).map(|it| it.height.minus(1));
+        let is_needed = move |height| height == Height::ZERO || height >= last || Some(height) == unextended;
+        sieve.by_value(&BEST, move |header| !is_needed(header.height));
+        sieve.below(&WITHDRAWALS, &horizon.header.withdrawals);
+        sieve.by_value(&REQUESTS, move |(height, _)| height <= last);
+        sieve.by_value(&REFERENCES, move |(height, _)| height <= last);
+        sieve.by_value(&LATER_PAYMENTS, move |height| height <= last);
+        sieve.by_value(&TERMS, move |(height, _)| height <= last);
+        let rows = store.snapshot();
+        sieve.by_value(&CANCELLED, move |(by, _)| REQUESTS.get(&*rows, &by).is_some_and(|it| it.0 <= last));
+        sieve.below(&WATCHES, &horizon.first_watched);
+        sieve.below(&WATCHES_AND_SIGHTINGS, &horizon.first_watched);
+        self.seals.give_up(last, sieve);
+    }
+}

@@ -1,0 +1,179 @@
+//! A node that prunes holds only recent blocks, and in all else is like one that holds them all.
+
+use std::collections::BTreeMap;
+
+use chain::Chain;
+use primitives::{BasaltHeight, Height, Seq};
+use sim::{Cluster, HostId, Operators, Trial};
+
+use crate::joining::{age, expect_whole_history, follower, join, old_network, topology, wipe};
+use crate::{busy, chain, run_until, seconds};
+
+const DEVICE: HostId = HostId(0);
+const ARCHIVE: HostId = HostId(1);
+const DEPTH: u32 = 12;
+
+/// With references and deposits by address.
+fn full_network() -> Trial {
+    let mut trial = Trial::new(topology(), 0);
+    trial.takes_address_deposits = true;
+    trial.use_references(0);
+    age(busy(trial))
+}
+
+#[track_caller]
+fn work_until(trial: &mut Trial, holds: impl Fn(&Cluster) -> bool) {
+    let limit = trial.cluster.now() + seconds(300);
+    while !holds(&trial.cluster) {
+        assert!(trial.cluster.now() < limit, "it has not happened");
+        trial.work_for(seconds(1)).unwrap();
+    }
+}
+
+fn has_pruned(cluster: &Cluster, host: HostId, epochs: u64) -> bool {
+    chain(cluster, host).pruned_height() >= Some(Height(epochs * cluster.topology().epoch_blocks))
+}
+
+fn rows(chain: &Chain) -> BTreeMap<&'static str, usize> {
+    let tables = [
+        "chain/best",
+        "chain/blocks",
+        "chain/requests",
+        "chain/seal-at-height",
+        "chain/seals",
+        "chain/withdrawals",
+        "credits",
+        "deposits/arrivals",
+        "deposits/by-account",
+        "deposits/changed",
+        "deposits/credit-numbers",
+        "deposits/first-credits",
+        "deposits/payments",
+        "deposits/saved",
+    ];
+    tables.map(|table| (table, chain.store().scan(table, &[], usize::MAX).len())).into()
+}
+
+#[test]
+fn a_device_that_prunes_holds_a_fraction_of_the_rows_and_signs_the_same_snapshots_and_payouts() {
+    let mut trial = full_network();
+    trial.cluster.prune(DEVICE, Some(DEPTH));
+    work_until(&mut trial, |it| has_pruned(it, DEVICE, 8));
+
+    let (own, all) = (chain(&trial.cluster, DEVICE), chain(&trial.cluster, ARCHIVE));
+    for ((table, kept), all) in rows(own).into_iter().zip(rows(all).into_values()) {
+        assert!(3 * kept < 2 * all, "{table} has {kept} of {all} rows");
+    }
+    let deep = BasaltHeight(trial.cluster.ledger().height() - DEPTH);
+    let (_, base) = all.commitments().find(|(_, it)| it.basalt_height <= deep).unwrap();
+    let first = own.first_height().next();
+    assert!(first <= base.block.height && own.block_at(first.minus(1)).is_none());
+    assert_eq!(own.blocks_from(first).count() as u64, own.tip().height.next().since(first));
+    assert_eq!(own.seatings_at(Height(1)..=first).len(), all.seatings_at(Height(1)..=first).len());
+
+    // Every seal, payout and snapshot now needs it.
+    trial.cluster.crash(HostId(2));
+    let committed = chain(&trial.cluster, DEVICE).commitments().count();
+    work_until(&mut trial, |it| chain(it, DEVICE).commitments().count() >= committed + 2);
+    trial.finish().unwrap();
+}
+
+#[test]
+fn it_answers_an_old_request_with_a_reference_as_an_archive_does() {
+    let mut trial = full_network();
+    let host = follower(&trial.cluster);
+    trial.cluster.prune(host, Some(DEPTH));
+    work_until(&mut trial, |it| has_pruned(it, host, 2));
+
+    let (own, all) = (chain(&trial.cluster, host), chain(&trial.cluster, ARCHIVE));
+    let old = all.blocks_from(Height(1)).take(own.first_height().0 as usize).flat_map(|it| it.body.requests);
+    let old = Vec::from_iter(old.filter(|it| it.action.is_payment() && !it.reference.is_empty()));
+    assert!(!old.is_empty() && own.withdrawals(Seq::ZERO, 1).is_empty());
+    for request in old {
+        let rival = chain::Request { action: chain::Action::Cancel, ..request.clone() };
+        assert!(own.request_status(request.id()).is_none());
+        assert_eq!(own.sealed_refusal(&request), None);
+        assert!(
+            own.sealed_refusal(&rival).is_some() && own.sealed_refusal(&rival) == all.sealed_refusal(&rival)
+        );
+        assert!(own.use_without_block(request.account, &request.reference).is_some());
+    }
+}
+
+#[test]
+fn devices_that_prune_follow_a_reorg_that_their_books_cannot_undo_although_their_servers_prune_too() {
+    const REORG: u32 = 30;
+    let mut trial = old_network();
+    (trial.takes_deposits, trial.operators) = (false, Some(Operators::default()));
+    let pruners = [DEVICE, HostId(2)];
+    pruners.into_iter().for_each(|host| trial.cluster.prune(host, Some(REORG + 5)));
+    let first_kept = trial.cluster.ledger().height();
+    work_until(&mut trial, |it| it.ledger().height() > first_kept + 3 * REORG && has_pruned(it, DEVICE, 2));
+    pruners.into_iter().for_each(|host| trial.cluster.prune_server(host, BasaltHeight(first_kept)));
+
+    trial.cluster.reorg_basalt(REORG);
+
+    let has_followed =
+        |it: &Cluster, host| it.replica(host).unwrap().custody().basalt().block() == Some(it.ledger().tip());
+    run_until(&mut trial.cluster, |it| pruners.into_iter().all(|host| has_followed(it, host)));
+    // One of the two must sign each payout that makes up for the undone ones.
+    trial.work_for(seconds(10)).unwrap();
+    trial.finish().unwrap();
+}
+
+#[test]
+fn a_node_that_is_killed_whenever_it_has_just_pruned_goes_on() {
+    let mut trial = full_network();
+    trial.cluster.prune(DEVICE, Some(DEPTH));
+    for epochs in 1..=4 {
+        work_until(&mut trial, |it| has_pruned(it, DEVICE, epochs - 1));
+        let pruned = chain(&trial.cluster, DEVICE).first_height();
+        run_until(&mut trial.cluster, |it| chain(it, DEVICE).first_height() > pruned);
+        trial.cluster.crash(DEVICE);
+        trial.cluster.start(DEVICE);
+    }
+    trial.finish().unwrap();
+}
+
+#[test]
+fn a_node_that_joins_to_prune_fetches_no_old_block_until_its_operator_changes_that() {
+    let mut trial = old_network();
+    trial.cluster.prune(DEVICE, Some(DEPTH));
+    join(&mut trial.cluster, DEVICE);
+    let snapshot = chain(&trial.cluster, DEVICE).first_height();
+
+    work_until(&mut trial, |it| {
+        assert!(chain(it, DEVICE).first_height() >= snapshot);
+        chain(it, DEVICE).first_height() > snapshot
+    });
+
+    assert_eq!(trial.cluster.replica(DEVICE).unwrap().join_progress(), None);
+    trial.cluster.prune(DEVICE, None);
+    expect_whole_history(&mut trial.cluster, DEVICE);
+    trial.finish().unwrap();
+}
+
+#[test]
+fn one_archive_among_peers_that_prune_serves_a_replay_and_a_join() {
+    let mut trial = old_network();
+    let host = follower(&trial.cluster);
+    // The other archive is no peer of the host.
+    let neighbour = HostId(host.0 - 1);
+    let pruners = Vec::from_iter(trial.cluster.hosts().filter(|it| ![host, neighbour, ARCHIVE].contains(it)));
+    for &peer in &pruners {
+        trial.cluster.prune(peer, Some(DEPTH));
+        run_until(&mut trial.cluster, |it| it.is_ready(peer));
+    }
+    work_until(&mut trial, |it| pruners.iter().all(|&peer| has_pruned(it, peer, 1)));
+
+    wipe(&mut trial.cluster, host);
+    trial.cluster.crash(host);
+    trial.cluster.forbid_joining(host);
+    trial.cluster.start(host);
+    expect_whole_history(&mut trial.cluster, host);
+    assert_eq!(trial.cluster.joins(host), 0);
+
+    join(&mut trial.cluster, host);
+    expect_whole_history(&mut trial.cluster, host);
+    trial.finish().unwrap();
+}
