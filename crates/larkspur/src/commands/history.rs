@@ -38,6 +38,9 @@ enum Command {
         /// Begin with the references and the accounts of this many busy days, written directly. Five years are 1826, and take 8 GB.
         #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=36_500))]
         aged_days: u32,
+        /// Prune the node's store as a node would, and report what that costs.
+        #[arg(long, conflicts_with = "released_rules")]
+        prune: bool,
     },
     /// Start 15 devices and 6 producers on a history, and measure payouts, memory, restarts, a node that starts empty and the audit.
     Measure {
@@ -62,11 +65,11 @@ enum Command {
 
 pub(crate) fn run(Args { command }: Args) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Write { dir, epochs, epoch_blocks, accounts, busy, released_rules, aged_days } => {
+        Command::Write { dir, epochs, epoch_blocks, accounts, busy, released_rules, aged_days, prune } => {
             let began = Instant::now();
             history::write(
                 &dir,
-                Size { epochs, epoch_blocks, accounts, busy, released_rules, aged_days },
+                Size { epochs, epoch_blocks, accounts, busy, released_rules, aged_days, prune },
                 |it| print_progress(it, began),
             )?;
         }
@@ -83,14 +86,21 @@ pub(crate) fn run(Args { command }: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn print_progress(
-    Written { blocks, offices, withdrawals, deposits, basalt_blocks }: Written,
+    Written { blocks, offices, withdrawals, deposits, basalt_blocks, store_bytes, pruning }: Written,
     began: Instant,
 ) {
     println!(
         "{} s: {blocks} blocks, {offices} new signer sets, {withdrawals} withdrawals paid, {deposits} deposits credited, \
-         {basalt_blocks} Basalt blocks",
-        began.elapsed().as_secs()
+         {basalt_blocks} Basalt blocks, a store of {} MB",
+        began.elapsed().as_secs(),
+        store_bytes / 1_000_000
     );
+    if let Some(history::Pruning { height, time, delay, peak_bytes }) = pruning {
+        let peak = peak_bytes / 1_000_000;
+        println!(
+            "  pruned up to block {height} in {time:.1?}, with a delay of {delay:.1?} and a peak of {peak} MB"
+        );
+    }
 }
 
 /// One `name value` to a line.

@@ -284,7 +284,7 @@ fn usage_of(cluster: &mut Cluster, is_counted: impl Fn(NodeId) -> bool) -> Usage
 }
 
 /// What the files of a node's store take on the disk. The database's is longer than that, since it grows in large steps.
-fn bytes_in(data_dir: &Path) -> anyhow::Result<u64> {
+pub(super) fn bytes_in(data_dir: &Path) -> anyhow::Result<u64> {
     use std::os::unix::fs::MetadataExt;
     let bytes = |file: std::io::Result<std::fs::DirEntry>| match file?.metadata() {
         // A merge has just replaced it.

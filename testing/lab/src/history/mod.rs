@@ -10,11 +10,13 @@ mod basalt;
 mod larkspur;
 mod measure;
 mod plan;
+mod pruning;
 mod size;
 pub(crate) mod traffic;
 mod write;
 
 pub use audit::Audit;
 pub use measure::{Costs, Payouts, Restart, Sync, Trial, measure};
+pub use pruning::Pruning;
 pub use size::Size;
 pub use write::{Written, write};

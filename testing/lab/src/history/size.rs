@@ -37,6 +37,9 @@ pub struct Size {
     /// The state begins with the references and the accounts of so many busy days, which no block has made.
     #[serde(default)]
     pub aged_days: u32,
+    /// Whether the node's store is pruned as the history is written.
+    #[serde(default)]
+    pub prune: bool,
 }
 
 impl Size {

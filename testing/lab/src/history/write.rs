@@ -1,6 +1,6 @@
 //! Writing a history: founding the network in the past, and taking both chains through each epoch.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::{fs, thread};
 
@@ -17,6 +17,7 @@ use super::addresses::Addresses;
 use super::basalt::Basalt;
 use super::larkspur::Signers;
 use super::plan::{PlannedBlock, Planner, basalt_height_at};
+use super::pruning::{self, Pruning};
 use super::traffic::Users;
 use crate::cluster::Past;
 use crate::cluster::founding::Founding;
@@ -38,6 +39,10 @@ pub struct Written {
     pub deposits: u64,
     /// Basalt's blocks.
     pub basalt_blocks: u32,
+    /// What the node's store takes on the disk.
+    pub store_bytes: u64,
+    /// `None` until old blocks have been deleted.
+    pub pruning: Option<Pruning>,
 }
 
 /// Writes a history into `dir`, which must be new or empty, and calls `progress` after each epoch.
@@ -56,8 +61,12 @@ pub fn write(dir: &Path, size: Size, mut progress: impl FnMut(Written)) -> anyho
         disk::share(&past.aged_dir(), &past.node_dir())?;
     }
     let store: SharedStore = Arc::new(DataDir::lock(&past.node_dir())?.open(genesis.hash())?);
-    let chain = Chain::open(genesis.clone(), store.clone())?;
-    let custody = Custody::open(genesis.clone(), store.clone(), Vec::new());
+    let mut chain = Chain::open(genesis.clone(), store.clone())?;
+    let mut custody = Custody::open(genesis.clone(), store.clone(), Vec::new());
+    if size.prune {
+        chain.allow_pruning();
+        custody.keep_checkpoints(chain::PRUNE_DEPTH);
+    }
     let basalt = Basalt::found(
         &past.basalt_dir(),
         basalt_outputs,
@@ -65,7 +74,15 @@ pub fn write(dir: &Path, size: Size, mut progress: impl FnMut(Written)) -> anyho
         &chain,
         size.busy.then(Addresses::default),
     )?;
-    let mut writer = Writer { signers: Signers::new(&genesis), users: &users, chain, basalt, store };
+    let mut writer = Writer {
+        signers: Signers::new(&genesis),
+        users: &users,
+        chain,
+        basalt,
+        store,
+        data_dir: past.node_dir(),
+        pruning: None,
+    };
 
     let threads = rayon::ThreadPoolBuilder::new().num_threads(PLANNER_THREADS).build()?;
     let (send, plans) = mpsc::sync_channel(1);
@@ -97,17 +114,22 @@ struct Writer<'a> {
     chain: Chain,
     basalt: Basalt,
     store: SharedStore,
+    data_dir: PathBuf,
+    pruning: Option<Pruning>,
 }
 
 impl Writer<'_> {
     fn epoch(&mut self, blocks: Vec<PlannedBlock>) -> anyhow::Result<()> {
-        let Self { signers, users, chain, basalt, store } = self;
+        let Self { signers, users, chain, basalt, store, data_dir, pruning } = self;
         for block in blocks {
             while basalt.height() < basalt_height_at(chain.genesis(), block.ticket.slot) {
                 signers.seal(chain, BasaltHeight(basalt.height()))?;
                 signers.sign_snapshot(chain, &basalt.custody)?;
                 let deposits = users.deposits(basalt.height());
                 basalt.mine(chain, signers, &deposits).with_context(|| format!("after {}", chain.tip()))?;
+                if chain.prunes() {
+                    *pruning = pruning::prune(chain, &mut basalt.custody, data_dir)?.or(*pruning);
+                }
             }
             signers.mine(chain, block, basalt.custody.peg(), basalt.addresses.as_mut())?;
             if store.has_backlog() {
@@ -126,6 +148,8 @@ impl Writer<'_> {
             withdrawals: self.basalt.custody.basalt().baton().map_or(0, |baton| baton.paid.0),
             deposits: self.chain.last_credit().map_or(0, |credit| credit.number + 1),
             basalt_blocks: self.basalt.height(),
+            store_bytes: super::measure::bytes_in(&self.data_dir).unwrap_or(0),
+            pruning: self.pruning,
         }
     }
 }
