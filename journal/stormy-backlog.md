@@ -12,6 +12,30 @@ Custody's bench plays the same storm without sweeps or reorgs, and the machine's
 
     PER_HOUR=25000 SEEDS=11,12 cargo test --test custody measure_a_stormy_backlog -- --ignored --nocapture
 
+## The figures
+
+On the bench, a cell has the blocks lost for each withdrawal and the fees over the market. Seeds 1 and 2 guided the changes, and were played with a first version. The others had every change below but the last, which is about saboteurs.
+
+| Load, seed | Before | After |
+|---|---|---|
+| 25,000 an hour, 1 | 0.093, 1.342 | 0.022, 1.201 |
+| 25,000 an hour, 11 | 0.000, 1.359 | 0.000, 1.249 |
+| 25,000 an hour, 12 | 0.063, 1.353 | 0.013, 1.255 |
+| 10,000 an hour, 2 | 0.118, 1.309 | 0.044, 1.219 |
+| 10,000 an hour, 13 | 0.486, 1.300 | 0.017, 1.236 |
+| 10,000 an hour, 14 | 0.149, 1.297 | 0.090, 1.245 |
+
+We did not measure the changes one by one. On real processes we had only an overloaded machine, and played both workloads at once, on seed 7102. Seals came late there, which the payer cannot make up for.
+
+| | Blocks over the reachable wait | Of those: late seals, children and pins, the rest | Fees over the market |
+|---|---|---|---|
+| `flood` | 0.32 | 0.24, 0.05, 0.04 | 1.22 |
+| `hours`, with 12,000 UTXOs | 0.46 | 0.23, 0.12, 0.12 | 1.16 |
+
+Every promise held in the first. The second paid every withdrawal but did not finish, since each recycle ran into the next, so the script now has 4,000 UTXOs. Our two runs before the changes were starved far worse and had shorter epochs, so they showed causes and give no comparison.
+
+All of that came before sweeps began to bid ahead of a rising market. While such sweeps fill the blocks, the estimate is their bid, and by arithmetic a payout pays 1.29 times the market before any child. Bidding nearer the median then would save about 4%, and is not built.
+
 ## The causes
 
 We read every payout that Basalt accepted, on the bench and with [`payout_timeline.py`](prototypes/payout_timeline.py).
@@ -60,3 +84,6 @@ A node that does not sign polled the mempool every 2 s, and once at each block, 
 | **Poll every 150 ms while a saved withdrawal could have a payout and has none** | A payout can be held up for days, so those polls are rationed. A node earns one every 2 s and three for each client's read, and can save 24. |
 
 The false blame had a cause of its own. The status counted the withdrawal's whole wait against the signers, although they could sign nothing before the last payout was mined. It now counts from that block, and only up to the last poll.
+
+With five devices at 20 times real speed, and a client that asked every 20 ms, a follower of 0.3.0 showed eight payouts 1,973 to 2,020 ms after Basalt had accepted them, and gave `awaiting_signatures` in all 524 answers meanwhile.
+It now takes 127 to 154 ms, and gives `awaiting_basalt`. The first read of a node that nobody has asked can still be 2 s old, once a sped-up network or a long delay has used up its polls.

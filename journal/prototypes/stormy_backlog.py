@@ -14,7 +14,7 @@ from typing import Any
 
 NODES = ["--nodes", "8"]
 COMMON = ["--keys", "200", "--epoch-blocks", "160", "--estimate-spread", "0.1", "--eager-recipients", "0.05", "--mempool-lag", "5"]
-PRESETS = {"flood": ["worst-hour"], "hours": ["hard-hours", "--hours", "1.5", "--outputs", "12000"]}
+PRESETS = {"flood": ["worst-hour"], "hours": ["hard-hours", "--hours", "1.5", "--outputs", "4000"]}
 
 
 def add_storm(kind: str, events: list[dict[str, Any]]) -> None:
