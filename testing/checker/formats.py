@@ -1,6 +1,8 @@
 """The rules of docs/formats.md for an election and for a deposit."""
 
 from collections import Counter
+from collections.abc import Iterator
+from typing import Any
 
 from reader.addresses import SignerSet
 from reader.encoding import account_name
@@ -20,17 +22,27 @@ def elect(genesis, blocks):
 
     first = {member["key"]: member["weight"] for member in genesis["committee"]}
     sets = [SignerSet(0, federation, ranked(first), genesis["basalt"]["height"] + delay)]
-    successors = {}
+    for epoch, (tally, unenrolled) in enumerate(tallies(length, blocks), 1):
+        enrolled = {key: weight for key, weight in tally.items() if key not in unenrolled}
+        sets.append(SignerSet(epoch, federation, ranked(enrolled), blocks[epoch * length - 1]["basalt_height"] + delay))
+    return sets
 
-    def heir(key):
+
+def tallies(length: int, blocks: list[dict[str, Any]]) -> Iterator[tuple[Counter[str], set[str]]]:
+    """Each closed election's weights, and those of its keys that cannot win because they have not enrolled."""
+    successors: dict[str, str] = {}
+
+    def heir(key: str) -> str:
         return heir(successors[key]) if key in successors else key
 
     for epoch in range(1, len(blocks) // length + 1):
         counted = blocks[(epoch - 1) * length : epoch * length]
         successors.update((each["old"], each["new"]) for block in counted for each in block.get("replaced", []))
         tally = Counter(heir(key) for block in counted for key in [block["producer"], *block.get("orphans", [])])
-        sets.append(SignerSet(epoch, federation, ranked(tally), counted[-1]["basalt_height"] + delay))
-    return sets
+        if counted[0].get("enrolled") is None:
+            yield tally, set()
+        else:
+            yield tally, set(tally) - {key for block in counted for key in block["enrolled"]}
 
 
 def memo_entries(script):

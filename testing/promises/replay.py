@@ -125,11 +125,15 @@ class Elections:
     def close(self, block):
         params, length = self.params, self.params.epoch_blocks
         epoch, span = block.height // length, self.blocks[block.height - length : block.height]
-        winners = heaviest(Counter(header.producer for each in span for header in [each, *each.orphans]).items())
+        tally = Counter(header.producer for each in span for header in [each, *each.orphans])
+        unenrolled = set(tally) - {key.hex() for each in span for key in each.annex.enrolled()} if span[0].annex else set()
+        winners = heaviest((key, weight) for key, weight in tally.items() if key not in unenrolled)
         rate = weight_of(winners) * 86400 // max(1, block.slot - span[0].slot)
         self.drop_rates(block)
         percent = min(params.min_rate_percent, 100 - math.isqrt(250_000 // length))
-        is_void = 100 * rate < percent * max(self.rates.values())
+        is_void = 100 * rate < percent * max(self.rates.values()) or not winners
+        is_fast = 100 * (tally.total() * 86400 // max(1, block.slot - span[0].slot)) >= percent * max(self.rates.values())
+        signing = weight_of(member for member in self.voters.members if member[0] not in unenrolled)
         self.turnouts[epoch] = rate, max(self.rates.values())
         self.rates[epoch] = rate
         signers = SimpleNamespace(
@@ -137,7 +141,7 @@ class Elections:
         )
         if is_void:
             self.void.add(epoch)
-            return self.renew(signers, block)
+            return self.renew(signers, block, is_fast and signing < needed(self.voters)[1])
         if self.complete and block.slot >= self.complete[0] + params.device_change_delay_seconds:
             _, seat, key = self.complete[1]
             signers.devices[seat], self.complete = key, None
@@ -153,7 +157,7 @@ class Elections:
             ):
                 self.rates = {epoch: rate for epoch, rate in self.rates.items() if epoch >= keep}
 
-    def renew(self, signers, block):
+    def renew(self, signers, block, voters_lack_signers):
         # `holders_follow_the_baton` checks the header's word against Basalt.
         if block.holder not in self.sets:
             return
@@ -164,7 +168,7 @@ class Elections:
         are_voters = holders.members == self.voters.members
         late = [closer for closer in self.closers if holders.deadline <= closer.basalt_height]
         voters_lapsed = bool(late) and late[0].withdrawals <= self.closers[-1].paid
-        if not overdue and (are_voters or voters_lapsed):
+        if not overdue and (are_voters or voters_lapsed or voters_lack_signers):
             signers.members = holders.members
             self.sets[signers.epoch] = signers
             if not are_voters:

@@ -42,7 +42,7 @@ def approval(key, limit):
 def record_of(payouts, limit=2 * LIMIT, approvers=None):
     """Each payout is (the block on which it relies, its fee, the limit that it posts). `approvers` are by the height that records them."""
     approvers = {2: BOTH_LAYERS} if approvers is None else approvers
-    blocks = [SimpleNamespace(height=at, slot=10 * at, producer=MEMBER, orphans=[], basalt_height=0) for at in range(1, 36)]
+    blocks = [SimpleNamespace(height=at, slot=10 * at, producer=MEMBER, orphans=[], annex=None, basalt_height=0) for at in range(1, 36)]
     for block in blocks:
         block.withdrawals = block.fees_due = 0
         block.requests = [approval(key, limit) for key in approvers.get(block.height, [])]

@@ -15,6 +15,7 @@ STARTS_EXTENDED = {3: False, 4: True, 5: True, 6: True}
 FIRST_RULES = {3: 1, 4: 1, 5: 2, 6: 3}
 # The flags in the byte after a body's orphans.
 HAS_REWIND, HAS_EXTENSION, HAS_ANNEX = 1, 2, 4
+ENROLMENTS_TAG, MAX_ENROLMENTS = 2, 33
 
 
 @dataclass
@@ -124,8 +125,16 @@ class Annex:
         except ValueError:
             return None
 
+    def enrolled(self) -> list[bytes]:
+        """The keys that it enrols, if it has that field and that is well formed."""
+        value = dict(self.fields).get(ENROLMENTS_TAG, b"")
+        count = int.from_bytes(value[:4], "little")
+        keys = [value[start : start + 32] for start in range(4, len(value), 96)]
+        return keys if len(value) == 4 + 96 * count and count <= MAX_ENROLMENTS and keys == sorted(set(keys)) else []
+
     def is_under(self, rules: int) -> bool:
-        return self.rules == rules >= 3 and len(self.fields) == (1 if self.snapshot() else 0)
+        tags = [FIELD_TAG] * bool(self.snapshot()) + [ENROLMENTS_TAG] * bool(self.enrolled())
+        return self.rules == rules >= 3 and [tag for tag, _ in self.fields] == tags
 
 
 @dataclass

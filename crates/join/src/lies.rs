@@ -54,7 +54,7 @@ impl Lie {
             (Self::FalseRoot, Answer::Snapshot(mut proof)) => {
                 let mut signed = proof.body.annex.as_ref()?.signed_snapshot()?;
                 signed.commitment.root.0[0] ^= 1;
-                proof.body.annex = chain::Annex::with(chain::Rules::NEWEST, Some(&signed));
+                proof.body.annex = chain::Annex::with(chain::Rules::NEWEST, Some(&signed), &[]);
                 Answer::Snapshot(proof)
             }
             (Self::FalseChunks, Answer::Chunk(bytes)) => Answer::Chunk(flip(bytes, 0)?),

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use chain::{Amendment, Attestation, Chain, DeviceProposal, Request, SnapshotSignature, Statement};
+use chain::{
+    Amendment, Attestation, Ballot, Chain, DeviceProposal, Enrolment, Request, SnapshotSignature, Statement,
+};
 use primitives::{BlockId, Digest, Epoch, GenesisHash, Key, SealNumber, SecretKey, Signature};
 use snapshot::Commitment;
 
@@ -54,6 +56,12 @@ impl Signer {
             Some(SnapshotSignature { commitment, seat, signature })
         };
         self.keys.0.iter().filter_map(sign).collect()
+    }
+
+    /// The enrolment of a producer's `key`. It moves no money, so a [pause](Self::pause) does not cost the key its seat.
+    pub fn enrol(&self, network: GenesisHash, key: Key, ballot: Ballot) -> Option<Enrolment> {
+        let secret = self.keys.get(key)?;
+        Some(self.meter.operate(Purpose::Request, || ballot.sign(network, secret)))
     }
 
     /// The request that lets blocks earn weight for `key`.

@@ -16,7 +16,7 @@ use crate::types::{Block, InvalidBlock, SignedSnapshot, SnapshotSignature};
 #[derive(Default)]
 pub(super) struct SignaturePool(BTreeMap<(BlockId, Seat), SnapshotSignature>);
 
-/// What became of a [`SnapshotSignature`].
+/// What became of a [`SnapshotSignature`] or an [`Enrolment`](crate::Enrolment).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pooled {
     /// It is kept.

@@ -92,7 +92,19 @@ impl Lottery {
         producer: Key,
         owner: &SecretKey,
     ) -> Block {
-        let body = Body { annex: Annex::under(rules), ..Body::default() };
+        self.mine_with(Annex::under(rules), parent, ticket, producer, owner)
+    }
+
+    /// The same with this `annex`.
+    pub fn mine_with(
+        &self,
+        annex: Option<Box<Annex>>,
+        parent: &Header,
+        ticket: Ticket,
+        producer: Key,
+        owner: &SecretKey,
+    ) -> Block {
+        let body = Body { annex, ..Body::default() };
         Block::sign(self.network, parent.child(ticket, producer, parent.basalt_height, &body), body, owner)
     }
 

@@ -8,6 +8,7 @@ use primitives::codec;
 use serde::{Deserialize, Serialize};
 use snapshot::Commitment;
 
+use super::enrolment::{Enrolment, MAX_BLOCK_ENROLMENTS};
 use super::rules::Rules;
 use super::signed_snapshot::SignedSnapshot;
 
@@ -19,6 +20,9 @@ pub const MAX_FIELD_BYTES: usize = 8_192;
 
 /// The tag of a [`SignedSnapshot`].
 const SNAPSHOT: u16 = 1;
+
+/// The tag of a list of [`Enrolment`]s.
+const ENROLMENTS: u16 = 2;
 
 /// Every block has one if its rules [require it](Rules::requires_annex), and no other block does.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -46,20 +50,39 @@ impl Annex {
         rules.requires_annex().then(|| Box::new(Self { version: rules.version(), fields: Vec::new() }))
     }
 
-    /// The same, with `snapshot` if there is one and `rules` allow it.
-    pub fn with(rules: Rules, snapshot: Option<&SignedSnapshot>) -> Option<Box<Self>> {
+    /// The same, with `snapshot` and the first of `enrolments`, as far as `rules` allow them.
+    pub fn with(
+        rules: Rules,
+        snapshot: Option<&SignedSnapshot>,
+        enrolments: &[Enrolment],
+    ) -> Option<Box<Self>> {
         let mut annex = Self::under(rules)?;
         if let Some(snapshot) = snapshot
             && rules.commits_to_snapshots()
         {
             annex.fields.push(Field { tag: SNAPSHOT, value: borsh::to_vec(snapshot).ok()? });
         }
+        if !enrolments.is_empty() && rules.seats_only_enrolled_keys() {
+            let mut enrolments = Vec::from_iter(enrolments.iter().take(MAX_BLOCK_ENROLMENTS));
+            enrolments.sort_by_key(|it| it.key);
+            enrolments.dedup_by_key(|it| it.key);
+            annex.fields.push(Field { tag: ENROLMENTS, value: borsh::to_vec(&enrolments).ok()? });
+        }
         Some(annex)
+    }
+
+    fn field<T: BorshDeserialize>(&self, tag: u16) -> Option<T> {
+        borsh::from_slice(&self.fields.iter().find(|field| field.tag == tag)?.value).ok()
+    }
+
+    /// The enrolments that it carries. They are good if the block is valid.
+    pub fn enrolments(&self) -> Vec<Enrolment> {
+        self.field(ENROLMENTS).unwrap_or_default()
     }
 
     /// The snapshot that it carries, with its signatures. They are good if the block is valid.
     pub fn signed_snapshot(&self) -> Option<SignedSnapshot> {
-        borsh::from_slice(&self.fields.iter().find(|field| field.tag == SNAPSHOT)?.value).ok()
+        self.field(SNAPSHOT)
     }
 
     /// The same without them.

@@ -28,6 +28,9 @@ pub enum InvalidBlock {
     /// A new node would start from a state that one layer, or one miner, has made up.
     #[error("it commits to a snapshot that is not a recent one which both layers have signed")]
     UnsignedSnapshot,
+    /// A key without a signer could win a seat.
+    #[error("it enrols {0}, which is not advertised or has not signed for this election")]
+    FalseEnrolment(Key),
     /// They cost their producer nothing, so the work that they cause must be bounded.
     #[error("it holds a free watch or a sighting that it has no right to")]
     OverQuota,

@@ -6,6 +6,7 @@ mod annex;
 mod block;
 mod credit;
 mod device_change;
+mod enrolment;
 mod extension;
 mod forward_memo;
 mod genesis;
@@ -37,6 +38,7 @@ pub use block::{
 };
 pub use credit::{Arrival, Credit, MAX_UNDONE_CREDITS, PaidAddress, Payment, Peg, Rewind};
 pub use device_change::{ApprovedChange, DeviceChange, DeviceProposal};
+pub use enrolment::{Ballot, Enrolment, MAX_BLOCK_ENROLMENTS};
 pub use extension::{Extension, MAX_BLOCK_SIGHTINGS, MAX_BLOCK_WATCHES, MAX_BURIED_HEIGHTS};
 pub use forward_memo::{ForwardMemo, forward_entries};
 pub use genesis::{BasaltStart, CHAIN_VERSION, Genesis, GenesisError, OLDEST_CHAIN_VERSION, first_vault};

@@ -103,6 +103,11 @@ impl Rules {
         self.includes(Self::THIRD)
     }
 
+    /// Whether blocks record [enrolments](super::Enrolment), and an election that opens under them seats no key without one.
+    pub fn seats_only_enrolled_keys(self) -> bool {
+        self.includes(Self::THIRD)
+    }
+
     /// Whether a set gets several connectors with the baton, and none on request.
     pub fn gives_lasting_connectors(self) -> bool {
         self.includes(Self::THIRD)

@@ -5,8 +5,10 @@
 //! for them. If the accomplices are a quorum of devices they seal nothing else, wait for the branch to win an
 //! election, and show everyone a seal that puts their producers in office.
 
-use chain::{Header, Seal};
-use primitives::{BlockId, Millis, Slot};
+use std::collections::BTreeMap;
+
+use chain::{Annex, Ballot, Header, Seal};
+use primitives::{BlockHash, BlockId, Height, Millis, Slot};
 use vault::{SignerSet, Tier};
 
 use super::context::AttackContext;
@@ -34,6 +36,20 @@ struct Branch {
     base: BlockId,
     end: Header,
     drawn: Slot,
+    hashes: BTreeMap<Height, BlockHash>,
+}
+
+impl Branch {
+    /// What the producer of its next block signs, in order to win on it.
+    fn ballot(&self, chain: &chain::Chain) -> Ballot {
+        let params = &chain.genesis().params;
+        let epoch = params.epoch_closed_by(self.end.height).next();
+        let hash_at = |height| self.hashes.get(&height).copied().or_else(|| Some(chain.id_at(height)?.hash));
+        Ballot {
+            epoch,
+            closing: Ballot::looks_back_to(epoch).and_then(|it| hash_at(params.closing_height(it))),
+        }
+    }
 }
 
 impl Forks {
@@ -67,7 +83,12 @@ impl Forks {
         let (node, base) = (cx.node, cx.node.chain.sealed());
         self.branch.take_if(|branch| branch.base != base);
         let start = node.chain.header(base)?;
-        let branch = self.branch.get_or_insert(Branch { base, end: start, drawn: start.slot });
+        let branch = self.branch.get_or_insert(Branch {
+            base,
+            end: start,
+            drawn: start.slot,
+            hashes: BTreeMap::new(),
+        });
         let last = node.chain.tip_header().slot.min(branch.drawn.plus(MAX_SLOTS));
         let mut wins = Vec::new();
         for rig in rigs {
@@ -83,8 +104,12 @@ impl Forks {
             // A branch that outgrew the public chain would be an ordinary reorg.
             if ticket.slot > branch.end.slot && branch.end.height.next() < node.chain.tip().height {
                 let rules = node.chain.rules_at(branch.end.height);
+                let own =
+                    node.keys.signer.enrol(node.chain.network(), rig.target, branch.ballot(&node.chain));
+                let annex = Annex::with(rules, None, own.as_slice());
                 let block =
-                    node.chain.lottery().mine_under(rules, &branch.end, ticket, rig.target, &rig.owner);
+                    node.chain.lottery().mine_with(annex, &branch.end, ticket, rig.target, &rig.owner);
+                branch.hashes.insert(block.header.height, block.hash());
                 branch.end = block.header;
                 cx.outbox.send(node.peers.devices(), &Direct::Block(block));
             }

@@ -1,14 +1,14 @@
 //! Selfish mining: a pool keeps its blocks to itself, and shows each only when that pushes an honest one off the chain.
 //!
-//! Its block has the earlier slot, so it wins the tie. Its blocks record requests as usual, and name no orphans.
+//! Its block has the earlier slot, so it wins the tie. Its blocks record requests as usual, but name no orphans and enrol no rival.
 
 use std::collections::VecDeque;
 
-use chain::{Block, Body, Header, SAVED_DEPTH, Ticket};
+use chain::{Annex, Block, Body, Header, SAVED_DEPTH, Ticket};
 use primitives::Now;
 
 use crate::context::Context;
-use crate::mining::Miner;
+use crate::mining::{Miner, enrol};
 
 /// What a pool has won and not shown. A ticket is good on any parent, so only the next block is made in advance.
 #[derive(Default)]
@@ -41,7 +41,7 @@ impl SelfishMiner {
     }
 }
 
-fn block_without_orphans(cx: &Context, miner: &Miner, parent: &Header, ticket: Ticket) -> Option<Block> {
+fn block_without_orphans(cx: &mut Context, miner: &Miner, parent: &Header, ticket: Ticket) -> Option<Block> {
     let rig = miner.rig(ticket.rig).filter(|_| ticket.slot > parent.slot)?;
     if parent.id() != cx.chain.tip() {
         return Some(cx.chain.lottery().mine_under(
@@ -53,6 +53,9 @@ fn block_without_orphans(cx: &Context, miner: &Miner, parent: &Header, ticket: T
         ));
     }
     let honest = cx.chain.build_block(ticket, rig.target, &rig.owner, cx.custody.peg()).ok()?;
-    let body = Body { orphans: Vec::new(), ..honest.body };
+    let own = Vec::from_iter(enrol(cx, rig.target));
+    let snapshot = honest.body.annex.as_ref().and_then(|annex| annex.signed_snapshot());
+    let annex = Annex::with(cx.chain.rules(), snapshot.as_ref(), &own);
+    let body = Body { orphans: Vec::new(), annex, ..honest.body };
     Some(Block::sign(cx.chain.network(), Header { body: body.digest(), ..honest.header }, body, &rig.owner))
 }

@@ -73,6 +73,7 @@ impl Miner {
             // An advertisement needs a block. If every rig waited for its new key's, there would never be one.
             let keys = || [rig.target].into_iter().chain(cx.keys.signer.keys());
             let Some(producer) = keys().find(|&key| cx.chain.can_produce_for(key)) else { continue };
+            super::enrol(cx, producer);
             // A ticket is lost if its slot is taken.
             if let Ok(block) = cx.chain.build_block(ticket, producer, &rig.owner, cx.custody.peg()) {
                 let offer = cx.custody.offer(&cx.chain);

@@ -91,6 +91,7 @@ impl Replica {
                 relay.requests.handle_gossip(cx, presence, from, requests, is_as_ours, now)
             }
             Gossip::SnapshotSignature { signature, .. } => self.snapshots.handle(cx, signature),
+            Gossip::Enrolment { enrolment, .. } => Ok(self.enrolling.handle(cx, enrolment)),
             Gossip::Deposits { announcements, .. } => {
                 self.tell_custody(custody::Event::Announced(Sender(from.0), announcements), now);
                 Ok(Verdict::Ignore)

@@ -73,6 +73,9 @@ impl Replica {
         self.tracker.is_absent = self.rejoining.standing.is_absent;
 
         self.mine(self.clock.for_mining(now));
+        if self.cx.chain.tip() != self.last_step.tip {
+            self.enrolling.step(&mut self.cx, now);
+        }
         self.sealing.attest(&mut self.cx, &self.presence, &self.tracker, now);
         self.vouching.step(&mut self.cx, self.presence.is_signer(), now);
         if let Some(seal) = self.flooring.step(&mut self.cx, &self.sealing, &self.tracker, now) {

@@ -65,7 +65,7 @@ fn made_after(
         (0..3).map(|it| (Seat::Device(it), device(it.into()))).chain([(Seat::Member(0), producer(0))]);
     let signatures = signers.map(|(seat, key)| (seat, key.sign(&commitment.digest(net.id())))).collect();
     let signed = SignedSnapshot { commitment, signatures };
-    let body = Body { annex: Annex::with(Rules::THIRD, Some(&signed)), ..Body::default() };
+    let body = Body { annex: Annex::with(Rules::THIRD, Some(&signed), &[]), ..Body::default() };
     let carrier = net.block(&chain.tip_header(), 0, body);
     net.feed(&mut chain, [&carrier]);
     ((net, store, signed), basalt)

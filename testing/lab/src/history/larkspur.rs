@@ -54,8 +54,11 @@ impl Signers {
     ) -> anyhow::Result<()> {
         planned.requests.into_iter().try_for_each(|request| chain.submit_new(request).map(drop))?;
         let rig = planned.ticket.rig.0 as usize;
-        let mut block =
-            chain.build_block(planned.ticket, chain.genesis().advertised[rig], &self.owners[rig], peg)?;
+        let producer = chain.genesis().advertised[rig];
+        if chain.lacks_enrolment(producer) {
+            chain.add_enrolment(chain.ballot().sign(self.network, &self.by_key[&producer]));
+        }
+        let mut block = chain.build_block(planned.ticket, producer, &self.owners[rig], peg)?;
         if let Some(Addresses { watches, sightings, .. }) = addresses {
             let (offered, sighted) = (watches.iter().copied(), sightings.iter().copied());
             block = chain.with_address_records(block, &self.owners[rig], offered, sighted);

@@ -99,6 +99,11 @@ impl Work {
         let mut miner = ForkMiner::new(&self.network, seed);
         while let Some((event, shares)) = queue.recv().await {
             if let Some(&Action::Reorg { depth, .. }) = self.action(event) {
+                let earlier = self.scenario.events.iter().take(event);
+                miner.without_signer.extend(earlier.filter_map(|it| match it.action {
+                    Action::NoSigner { producer } => Some(producer),
+                    _ => None,
+                }));
                 self.done(event, &miner.reorg(&self.network, depth.into(), &shares).await);
             }
         }
