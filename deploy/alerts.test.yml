@@ -41,6 +41,9 @@ tests:
       - { series: 'larkspur_election_blocks{instance="a",election="open"}', values: 100x20 }
       - { series: 'larkspur_hashrate_of_majority{instance="a"}', values: 0.48x20 }
       - { series: 'larkspur_configured_peers{instance="c",role="producer"}', values: 1x20 }
+      - { series: 'larkspur_pool_signatures_arrive{instance="c"}', values: 1x4 0x3 1x11 }
+      - { series: 'larkspur_pool_eligible{instance="c",key="small"}', values: 0x20 }
+      - { series: 'larkspur_pool_weight{instance="c",key="small"}', values: 0x20 }
       - { series: 'larkspur_configured_peers{instance="a"}', values: 0x20 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 15m, exp_samples: [] }
@@ -81,6 +84,10 @@ tests:
       - { series: 'larkspur_incoming_amendment{instance="a"}', values: 1x20 }
       - { series: 'larkspur_incoming_device{instance="a"}', values: 1x20 }
       - { series: 'larkspur_configured_peers{instance="c",role="producer"}', values: 0x20 }
+      - { series: 'larkspur_pool_signatures_arrive{instance="c"}', values: 0x20 }
+      - { series: 'larkspur_pool_key_runs_twice{instance="c"}', values: 1x20 }
+      - { series: 'larkspur_pool_eligible{instance="c",key="silent"}', values: 0x20 }
+      - { series: 'larkspur_pool_weight{instance="c",key="silent"}', values: 7x20 }
       - { series: 'larkspur_configured_peers{instance="a"}', values: 0x20 }
     promql_expr_test:
       - expr: count by (alertname, layer) (ALERTS{alertstate="firing"})
@@ -100,6 +107,9 @@ tests:
           - { labels: '{alertname="LarkspurDeviceChangeApproved"}', value: 1 }
           - { labels: '{alertname="LarkspurAmendmentApproved"}', value: 1 }
           - { labels: '{alertname="LarkspurProducerAlone"}', value: 1 }
+          - { labels: '{alertname="LarkspurSignaturesLost"}', value: 1 }
+          - { labels: '{alertname="LarkspurPoolNotEligible"}', value: 1 }
+          - { labels: '{alertname="LarkspurPoolKeyRunsTwice"}', value: 1 }
           - { labels: '{alertname="LarkspurVaultShort"}', value: 1 }
           - { labels: '{alertname="LarkspurOutflowHigh"}', value: 1 }
           - { labels: '{alertname="LarkspurReserveLow"}', value: 1 }

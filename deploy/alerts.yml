@@ -112,6 +112,24 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "{{ $labels.instance }} has no link to another producer that it knows, so it could be surrounded" }
 
+      - alert: LarkspurSignaturesLost
+        expr: larkspur_pool_signatures_arrive == 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has a seat, but its signatures do not reach the devices; role.pool in its status says why" }
+
+      - alert: LarkspurPoolNotEligible
+        expr: larkspur_pool_eligible == 0 and larkspur_pool_weight > 0
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.key }} mines, but cannot win a seat, because its signer has not enrolled it" }
+
+      - alert: LarkspurPoolKeyRunsTwice
+        expr: larkspur_pool_key_runs_twice == 1
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Another process holds the member's key of {{ $labels.instance }}; stop one of the two" }
+
       # A node that has lost Basalt serves its last books, so the rules on the vault leave out any node that lags behind the ready ones,
       # or behind the median if none is ready. The greatest height would not do, since that may be a false branch's.
       - record: instance:behind_basalt

@@ -24,6 +24,7 @@ mod meanings;
 mod money;
 mod paging;
 mod pause;
+mod pool;
 mod recovery;
 mod rejoining;
 mod requests;
@@ -68,6 +69,7 @@ pub use money::{
 };
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use pause::{Pause, SetPause};
+pub use pool::{Pool, PoolKey, PoolSignatures};
 pub use recovery::{AcceptLoss, Advance, Awaits, Recovery};
 pub use rejoining::{ConfirmDisk, Rejoining, Vouch};
 pub use requests::{

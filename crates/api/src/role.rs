@@ -29,6 +29,9 @@ pub struct Role {
     pub seats: Vec<HeldSeat>,
     /// Why it should hold a seat that it does not, for people. While this is set, `/readyz` fails.
     pub missing_seat: Option<String>,
+    /// How it stands in the open election and as a member. It is null without a producer's key or a rig, and on the public port.
+    #[serde(default)]
+    pub pool: Option<crate::Pool>,
 }
 
 /// A node's role.

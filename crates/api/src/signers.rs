@@ -59,6 +59,9 @@ pub struct Election {
     pub seats: usize,
     /// The leading keys, heaviest first: those that would win, and the next few.
     pub leaders: Vec<Candidate>,
+    /// The heaviest keys that have blocks and cannot win, because their signers have not enrolled. Their blocks do not count in the rate.
+    #[serde(default)]
+    pub unenrolled: Vec<Candidate>,
     /// Its rate so far, and that of the election before it.
     pub election_rates: ElectionRates,
     /// Null unless the election before it was void.

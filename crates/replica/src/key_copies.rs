@@ -1,7 +1,7 @@
 //! Noticing that two processes run with one device's key. Between them they can sign anything twice, so that device counts as a liar.
 //!
 //! Nobody is evicted and no warm device stops, because a thief could then silence a device that is needed. But a witness helps no
-//! such key to become warm.
+//! such key to become warm. Devices notice the same of a member in office, which then stops vouching.
 //!
 //! A refused dial shows a second process only if the connection that stood in its way is still alive. A device that has lost its
 //! connection dials too, and is refused until this node has noticed the loss.

@@ -65,6 +65,7 @@ pub fn void_election_warning(chain: &Chain) -> Option<String> {
         "the election of {epoch} is void: its winners made {rate} blocks a day, where {usual_rate} are usual and \
          {min_rate} are needed. Payments go on under the signers of {office}, whose deadline is at Basalt height \
          {deadline}. Elections resume when the hashrate returns, or when the members have voted for the lower rate. \
-         /v1/election shows who stopped mining: find out whether they have quit or are being kept off the network"
+         /v1/election shows who stopped mining, and who mines without a signer: find out whether they have quit or are \
+         being kept off the network"
     ))
 }

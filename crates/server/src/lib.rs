@@ -19,6 +19,7 @@ mod monitor;
 mod monotonic_reads;
 mod owners;
 mod parameters;
+mod pool;
 mod queue_feed;
 mod relay;
 mod role;

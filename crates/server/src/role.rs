@@ -37,7 +37,8 @@ impl Roles {
                 "no key in this node's `keys.signing` is a device's, or has been advertised as a producer's".into()
             })
         };
-        Role { kind, seats, missing_seat }
+        let pool = crate::pool::of(replica).filter(|_| !is_device);
+        Role { kind, seats, missing_seat, pool }
     }
 
     /// Members get no names, even if the settings list their keys.

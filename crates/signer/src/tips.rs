@@ -66,7 +66,7 @@ impl Tips {
 pub(crate) struct Attested {
     tips: Tips,
     pub(crate) doubt: Option<Doubt>,
-    /// How often its tips have overflowed.
+    /// How often it has forgotten its tips.
     pub(crate) overflows: u64,
     /// Whether this process has attested anything.
     pub(crate) has_attested: bool,
@@ -114,9 +114,14 @@ impl Attested {
         self.follow(chain);
         self.reach(chain.header(block).map_or(BasaltHeight::ZERO, |header| header.basalt_height));
         if !self.tips.add(chain, block) {
-            self.tips.blocks.clear();
-            (self.doubt, self.overflows) = (Some(Doubt::default()), self.overflows + 1);
+            self.forget();
         }
+    }
+
+    /// Begins a new doubt.
+    pub(crate) fn forget(&mut self) {
+        self.tips.blocks.clear();
+        (self.doubt, self.overflows) = (Some(Doubt::default()), self.overflows + 1);
     }
 
     pub(crate) fn reach(&mut self, basalt: BasaltHeight) {

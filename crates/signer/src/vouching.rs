@@ -56,6 +56,11 @@ impl Signer {
         self.lock().attested.doubt.is_some()
     }
 
+    /// Puts it in doubt, because another process may have attested with its key.
+    pub fn doubt_tips(&self) {
+        self.lock().change_tips(Attested::forget);
+    }
+
     /// A key that nobody can have known before this signer came to be in doubt, if its next block should record one.
     ///
     /// A restored machine whose clock is slow could otherwise mine an old block again, and take it for a young one.

@@ -34,9 +34,14 @@ impl Chain {
         self.tip_state.tally.contains_key(&key) && self.lacks_enrolment(key)
     }
 
-    /// The keys that would get the seats if that election closed at the tip, by rank.
-    pub fn winners(&self) -> Vec<Member> {
-        election::winners(&self.genesis.params, &self.tip_state)
+    /// The [`tally`](Self::tally) without the keys that lack an enrolment. Its first would get the seats if the election closed at the tip.
+    pub fn eligible_tally(&self) -> Vec<Member> {
+        self.tally().into_iter().filter(|member| !self.lacks_enrolment(member.key)).collect()
+    }
+
+    /// The key that blocks for `key` count for: itself, or the one that has replaced it. `None` unless it has been advertised.
+    pub fn current_key(&self, key: Key) -> Option<Key> {
+        self.tip_state.current_key(key)
     }
 
     /// The enrolment of `key` in that election, if this node has it.

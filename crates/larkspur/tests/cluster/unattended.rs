@@ -216,6 +216,26 @@ fn a_key_without_a_signer_goes_on_mining_and_the_other_key_of_its_process_goes_o
     assert!(later.into_iter().any(|block| block["producer"] == json!(keys[3])));
 }
 
+#[test]
+fn keys_without_signers_mine_most_of_an_election_and_the_vault_still_moves_and_pays() {
+    let dir = TempDir::new().unwrap();
+    let shares = [0.08, 0.07, 0.05, 0.8].into_iter().enumerate();
+    let mut events = vec![json!({"at": 0, "do": "no_signer", "producer": 3})];
+    events.extend(
+        shares.map(|(key, share)| json!({"at": 0, "do": "hashrate", "producer": key, "share": share})),
+    );
+    events.push(withdraw(6_900, "p2tr", 70_000));
+    let fields = json!({"producers": [0.3, 0.3, 0.2, 0.2], "operators": false, "events": events});
+
+    let figures = passes(&dir, fields, &[]);
+
+    assert_eq!((&figures["withdrawals_measured"], &figures["operator_actions"]), (&json!(1), &json!(0)));
+    let committees = lines(&dir, "committees.jsonl");
+    let of = |epoch: u64| committees.iter().find(|it| it["epoch"] == epoch).unwrap();
+    assert_eq!(of(2)["members"], of(0)["members"]);
+    assert!(of(2)["deadline"].as_u64() > of(0)["deadline"].as_u64());
+}
+
 fn deposit(at: u32, account: u32, via: &str, is_coinbase: bool) -> Value {
     json!({"at": at, "do": "deposit", "account": account, "sats": 3_000_000, "via": via, "coinbase": is_coinbase})
 }

@@ -84,7 +84,8 @@ async fn devices_whose_basalt_server_has_stalled_or_died_are_named() {
 #[tokio::test]
 async fn winners_that_run_no_signer_raise_an_alarm_and_the_audit_warns_of_them() {
     let pace = Pace { epoch_blocks: 40, emergency_delay: 4_032, basalt_block_ms: 500 };
-    let mut network = Network::founded_at(pace).await;
+    // Under the newest rules, such a key wins only if its signer stops after it has enrolled.
+    let mut network = Network::founded_at(pace).await.under_released_rules();
     network.run(&["keygen", "absent.key"]).await.unwrap();
     let absent = network.key("absent");
     // The sitting members go on signing, while their rigs mine for a key that no node holds.

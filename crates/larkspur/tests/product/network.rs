@@ -55,6 +55,12 @@ impl Process {
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
     }
 
+    /// Waits for a process that ends when its input does.
+    pub(crate) async fn close_input(mut self) {
+        self.0.stdin.take();
+        self.succeeds().await;
+    }
+
     pub(crate) fn has_ended(&mut self) -> bool {
         self.0.try_wait().unwrap().is_some()
     }
@@ -104,11 +110,15 @@ impl Network {
 
     /// The files of a network as release 0.3.0 founded it, whose sets need sightings.
     pub(crate) async fn released() -> Self {
-        let network = Self::founded().await;
-        let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+        Self::founded().await.under_released_rules()
+    }
+
+    /// The same network under that release's rules.
+    pub(crate) fn under_released_rules(self) -> Self {
+        let genesis: chain::Genesis = serde_json::from_str(&self.read("genesis.json")).unwrap();
         let genesis = chain::Genesis { version: 5, extensions: Default::default(), ..genesis };
-        network.write("genesis.json", &serde_json::to_string(&genesis).unwrap());
-        network
+        self.write("genesis.json", &serde_json::to_string(&genesis).unwrap());
+        self
     }
 
     /// The files of a network, with only its Basalt running.

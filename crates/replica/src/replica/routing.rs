@@ -167,7 +167,8 @@ impl Replica {
             }
             Direct::Abstain(awaited) => Rejoining::abstain(cx, from, awaited, now),
             Direct::Recall(message) => rejoining.handle(cx, sealing, key_copies, from, message, now),
-            Direct::RunsTwice => Rejoining::hear_of_a_copy(cx, from, now),
+            Direct::RunsTwice if cx.keys.is_device() => Rejoining::hear_of_a_copy(cx, from, now),
+            Direct::RunsTwice => self.vouching.hear_of_a_copy(cx, from, now),
             Direct::AskMembers { challenge, block } => {
                 Vouching::answer(cx, tracker, from, challenge, block, now)
             }
@@ -204,6 +205,9 @@ impl Replica {
                 .chain([status.timestamp.run])
                 .for_each(|run| self.key_copies.note_status(device, run, now.steady));
         }
+        if self.cx.keys.is_device() {
+            self.warn_member_of_a_copy(from, status.timestamp.run, now);
+        }
         if !status.knows_keys {
             self.presence.prove_keys(&mut self.cx, from);
         }
@@ -214,6 +218,19 @@ impl Replica {
             local.send(&mut self.cx, from, false, now);
         }
         Ok(())
+    }
+
+    /// Notes that the `run` behind `peer` is alive, and tells it if another process has held a seat's key beside it.
+    fn warn_member_of_a_copy(&mut self, peer: PeerId, run: u64, now: Now) {
+        let Some(holder) = self.cx.peers.get(&peer) else { return };
+        let mut has_a_copy = false;
+        for member in self.cx.chain.office().signers.members().iter().filter(|it| holder.holds(&it.key)) {
+            self.key_copies.note_status(member.key, run, now.steady);
+            has_a_copy |= self.key_copies.ran_twice(member.key, now.steady);
+        }
+        if has_a_copy {
+            self.cx.outbox.send([peer], &Direct::RunsTwice);
+        }
     }
 
     /// Nothing is decoded for a peer that is over its rate limit, or whose connection has closed.

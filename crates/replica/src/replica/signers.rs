@@ -10,7 +10,7 @@ use vault::SignerSet;
 use super::Replica;
 use crate::readiness::{self, SetReadiness};
 use crate::signing::overriding;
-use crate::{Hindrance, Override};
+use crate::{Hindrance, Override, Pool};
 
 /// How this node's signers stand.
 #[derive(Clone, Copy)]
@@ -66,6 +66,17 @@ impl<'a> Signers<'a> {
     pub fn is_in_doubt(self) -> bool {
         let keys = &self.replica.cx.keys;
         !keys.is_device() && !keys.public().is_empty() && keys.signer.is_in_doubt()
+    }
+
+    /// Whether the devices say that another process holds one of this member's keys.
+    pub fn runs_twice(self) -> bool {
+        self.replica.vouching.runs_twice(&self.replica.cx, self.replica.stepped_at)
+    }
+
+    /// How this node stands as a pool, if it is one.
+    pub fn pool(self) -> Option<Pool> {
+        let Replica { cx, miner, missed_blocks, stepped_at, .. } = self.replica;
+        Pool::of(cx, miner.rigs(), self.replica.hindrance(*stepped_at), missed_blocks, stepped_at.steady)
     }
 
     /// How the operator's last override stands.

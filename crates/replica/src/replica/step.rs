@@ -76,7 +76,8 @@ impl Replica {
         if self.cx.chain.tip() != self.last_step.tip {
             self.enrolling.step(&mut self.cx, now);
         }
-        self.sealing.attest(&mut self.cx, &self.presence, &self.tracker, now);
+        let has_attested = self.sealing.attest(&mut self.cx, &self.presence, &self.tracker, now);
+        self.missed_blocks.step(&self.cx, has_attested, now.steady);
         self.vouching.step(&mut self.cx, self.presence.is_signer(), now);
         if let Some(seal) = self.flooring.step(&mut self.cx, &self.sealing, &self.tracker, now) {
             self.relay.seals.handle_decision(&mut self.cx, &self.presence, seal, now);

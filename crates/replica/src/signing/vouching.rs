@@ -1,14 +1,16 @@
 //! Carrying a cold device's question to the members, and their answers back. The [`signer`] decides what follows from them.
 
+use std::collections::BTreeMap;
+
 use chain::{SAVED_DEPTH, Watch};
-use primitives::{BlockId, Digest, Height, Millis, Now, Sats};
+use primitives::{BlockId, Digest, Height, Key, Millis, Now, Sats};
 use signer::{Objection, Question, Vouch};
 
 use super::rejoining::read_basalt;
 use crate::PeerId;
 use crate::context::Context;
 use crate::sync::SyncTracker;
-use crate::timeouts::RECALL_INTERVAL;
+use crate::timeouts::{RECALL_INTERVAL, STATUS_MAX_AGE};
 use crate::wire::Direct;
 
 /// A member in doubt waits for this many blocks to mine one of its own, before it asks other producers to record its proof of youth.
@@ -32,6 +34,8 @@ pub(crate) struct Vouching {
     unproved_since: Option<Height>,
     /// That proof, while other producers are asked to record it.
     pub(crate) offered: Option<Watch>,
+    /// When each device last said that another process holds this member's key.
+    told_of_a_copy: BTreeMap<Key, Millis>,
 }
 
 impl Vouching {
@@ -66,6 +70,21 @@ impl Vouching {
         if let Some(keys) = cx.peers.get(&from).and_then(|peer| peer.keys.as_ref()) {
             cx.keys.signer.hear_objection(&cx.chain, keys, Objection::of_code(code));
         }
+    }
+
+    /// Neither of two processes with one key knows what the other has attested, so both stop vouching. One device's word is not enough,
+    /// since it could then keep a network from recovering by itself.
+    pub(crate) fn hear_of_a_copy(&mut self, cx: &Context, from: PeerId, now: Now) {
+        self.told_of_a_copy.extend(cx.device_key_of(from).map(|device| (device, now.steady)));
+        if self.runs_twice(cx, now) {
+            cx.keys.signer.doubt_tips();
+            self.offered = None;
+        }
+    }
+
+    pub(crate) fn runs_twice(&self, cx: &Context, now: Now) -> bool {
+        let recent = self.told_of_a_copy.values().filter(|&&at| now.steady.since(at) < STATUS_MAX_AGE);
+        recent.count() >= cx.devices_that_meet_every_seal()
     }
 
     /// Offers the proof of a member that mines no block itself, and looks for it in each new block.

@@ -52,6 +52,7 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
         metrics.signers(&app.node.roles.name_devices(bulletin.signers.clone()));
     }
     metrics.role(&status);
+    status.role.iter().flat_map(|role| &role.pool).for_each(|pool| metrics.pool(pool));
     // A separate signer has no network of its own.
     if app.node.identity.is_some() {
         metrics.traffic(app.node.traffic());
@@ -186,6 +187,24 @@ impl Metrics {
             seats
                 .map(|it| ([it.number.to_string(), it.name.clone().unwrap_or_default()], it.weight.0.into())),
         );
+    }
+
+    fn pool(&mut self, pool: &api::Pool) {
+        let each = |value: fn(&api::PoolKey) -> Option<f64>| {
+            pool.keys.iter().filter_map(move |it| Some((Bech32Key(it.key), value(it)?)))
+        };
+        let help = "The blocks of each of this pool's keys in the open election";
+        self.gauges("pool_weight", help, "key", each(|it| Some(it.weight.0.into())));
+        self.gauges("pool_rank", "Its place there, from 1", "key", each(|it| Some(it.rank? as f64)));
+        let help = "1 if that election can seat it";
+        self.gauges("pool_eligible", help, "key", each(|it| Some(it.eligible.into())));
+        let help = "The weight that would win the last seat, or 0 while one is free";
+        self.gauge("pool_last_seat_weight", help, pool.last_seat_weight.0);
+        let Some(signatures) = &pool.signatures else { return };
+        let help = "1 if this member attests, and the devices get what it sends";
+        self.gauge("pool_signatures_arrive", help, signatures.arrive);
+        self.gauge("pool_devices_reached", "The devices that do", signatures.devices as f64);
+        self.gauge("pool_key_runs_twice", "1 if two processes hold this member's key", signatures.runs_twice);
     }
 
     fn keys(&mut self, operations: &BTreeMap<String, u64>, time: Millis) {

@@ -63,6 +63,10 @@ impl View<'_> {
     pub(crate) fn election(&self) -> Election {
         let (params, tip) = (&self.genesis.params, self.chain.tip().height);
         let closed = params.epoch_closed_by(tip);
+        let (unenrolled, eligible) =
+            self.chain.tally().into_iter().partition(|it| self.chain.lacks_enrolment(it.key));
+        let heaviest =
+            |all: Vec<Member>| all.iter().take(params.committee_size + RUNNERS_UP).map(candidate).collect();
         Election {
             election_rates: elections::of(self.chain),
             void: elections::void_election(self.replica),
@@ -71,13 +75,8 @@ impl View<'_> {
             blocks_counted: tip.since(params.closing_height(closed)),
             epoch_blocks: params.epoch_blocks,
             seats: params.committee_size,
-            leaders: self
-                .chain
-                .tally()
-                .iter()
-                .take(params.committee_size + RUNNERS_UP)
-                .map(candidate)
-                .collect(),
+            leaders: heaviest(eligible),
+            unenrolled: heaviest(unenrolled),
         }
     }
 

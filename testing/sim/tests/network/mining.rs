@@ -31,6 +31,21 @@ fn a_rig_pointed_at_a_new_key_gets_it_advertised_and_elected() {
 }
 
 #[test]
+fn a_key_whose_rig_is_on_another_node_enrols_by_gossip_even_while_it_is_paused() {
+    let mut trial = busy_network(Topology { signs_blocks: true, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    let (key, other) = (cluster.keys(PRODUCER)[0], HostId(PRODUCER.0 + 1));
+    cluster.steer(PRODUCER, Some(Hashrate::ZERO), None);
+    cluster.steer(other, None, Some(key));
+    cluster.call(PRODUCER, |it, now| it.operator().pause(now)).unwrap();
+    let epoch = chain(cluster, other).open_election().next();
+
+    run_until(cluster, |cluster| chain(cluster, other).open_election() > epoch);
+
+    assert!(chain(cluster, other).voters().epoch() == epoch && chain(cluster, other).is_voter(key));
+}
+
+#[test]
 fn the_chain_goes_on_when_every_rig_is_pointed_at_a_key_that_is_not_advertised_yet() {
     let mut trial = busy_network(Topology::default());
     let cluster = &mut trial.cluster;
