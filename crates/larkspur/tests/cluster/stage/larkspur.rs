@@ -1,7 +1,9 @@
 //! Steering Larkspur: who mines, and blocks made by hand with the spare rig.
 
+use std::collections::BTreeSet;
+
 use api::{Committee, PageQuery, State, Status};
-use chain::{BURIED_DEPTH, Block, Header, Lottery, Request, RigId, SAVED_DEPTH, Ticket};
+use chain::{Annex, BURIED_DEPTH, Ballot, Block, Header, Lottery, Request, RigId, SAVED_DEPTH, Ticket};
 use futures::future::join_all;
 use lab::cluster::NodeId;
 use primitives::{Epoch, Height, Key};
@@ -90,7 +92,7 @@ impl Stage {
         self.ask(async || self.witness().even_if_behind().raw_blocks(page).await).await.items[0].header
     }
 
-    /// A valid branch on `parent`, with a block for each of `producers`.
+    /// A valid branch on `parent`, with a block for each of `producers`. Each enrols in every election in which it has one.
     pub(crate) async fn forge(
         &self,
         mut parent: Header,
@@ -99,15 +101,36 @@ impl Stage {
         let genesis = self.cluster().genesis();
         let (lottery, rig) = (Lottery::new(genesis), RigId(genesis.rigs.len() as u32 - 1));
         let owner = self.cluster().keyring().rig(rig);
-        let mine = |producer| {
-            let block = lottery.mine(&parent, Ticket { slot: parent.slot.next(), rig }, producer, &owner);
+        let (mut branch, mut enrolled) = (Vec::<Block>::new(), BTreeSet::new());
+        for producer in Vec::from_iter(producers) {
+            let epoch = genesis.params.epoch_closed_by(parent.height).next();
+            let mut own = None;
+            if let Some(number) = genesis.advertised.iter().position(|&key| key == producer)
+                && enrolled.insert((epoch, producer))
+            {
+                let secret = self.cluster().keyring().producer(number);
+                own = Some(self.ballot(epoch, &branch).await.sign(lottery.network(), &secret));
+            }
+            let annex = Annex::with(genesis.first_rules(), None, own.as_slice());
+            let block =
+                lottery.mine_with(annex, &parent, Ticket { slot: parent.slot.next(), rig }, producer, &owner);
             parent = block.header;
-            block
-        };
-        let branch = producers.into_iter().map(mine).collect();
+            branch.push(block);
+        }
         let begins = genesis.start_of(parent.slot);
         self.until_status("the branch's last slot has begun", |status| status.now_ms >= begins).await;
         branch
+    }
+
+    /// What a key signs to enrol for `epoch` at the end of `branch`.
+    async fn ballot(&self, epoch: Epoch, branch: &[Block]) -> Ballot {
+        let Some(earlier) = Ballot::looks_back_to(epoch) else { return Ballot { epoch, closing: None } };
+        let height = self.cluster().genesis().params.closing_height(earlier);
+        let closing = match branch.iter().find(|block| block.header.height == height) {
+            Some(block) => block.header,
+            None => self.header(height).await,
+        };
+        Ballot { epoch, closing: Some(closing.hash()) }
     }
 
     /// Hands a branch to one node, and waits until gossip has made it every running node's chain.
