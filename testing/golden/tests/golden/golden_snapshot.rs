@@ -50,6 +50,7 @@ fn made_after(
 
     requests(net.id()).into_iter().for_each(|request| _ = chain.submit(request).unwrap());
     let watch = Watch::of(Epoch(0), AddressTerms::numbered(account(3).key(), Sats(4_096), 7));
+    chain.add_enrolment(chain.ballot().sign(net.id(), &producer(0)));
     for height in 1..=20 {
         let (ticket, owner) = (net.ticket(0, chain.tip_header().slot), producer(0));
         let block = chain.build_block(ticket, owner.key(), &owner, custody.peg()).unwrap();
