@@ -73,11 +73,7 @@ impl Replica {
         self.tracker.is_absent = self.rejoining.standing.is_absent;
 
         self.mine(self.clock.for_mining(now));
-        if self.cx.chain.tip() != self.last_step.tip {
-            self.enrolling.step(&mut self.cx, now);
-        }
-        let has_attested = self.sealing.attest(&mut self.cx, &self.presence, &self.tracker, now);
-        self.missed_blocks.step(&self.cx, has_attested, now.steady);
+        self.sign_as_a_member(now);
         self.vouching.step(&mut self.cx, self.presence.is_signer(), now);
         if let Some(seal) = self.flooring.step(&mut self.cx, &self.sealing, &self.tracker, now) {
             self.relay.seals.handle_decision(&mut self.cx, &self.presence, seal, now);
@@ -137,6 +133,14 @@ impl Replica {
         if self.is_unsettled(now) {
             self.tick_soon(now);
         }
+    }
+
+    fn sign_as_a_member(&mut self, now: Now) {
+        if self.cx.chain.tip() != self.last_step.tip {
+            self.enrolling.step(&mut self.cx, now);
+        }
+        let has_attested = self.sealing.attest(&mut self.cx, &self.presence, &self.tracker, now);
+        self.missed_blocks.step(&self.cx, has_attested, now.steady);
     }
 
     /// Whether the node waits for something that it checks only at a tick.
