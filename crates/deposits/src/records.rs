@@ -252,6 +252,12 @@ impl Records {
         self.source_at(books, source.height) == Some(source)
     }
 
+    /// The same for thousands of rows that share a few blocks, each of which is looked up once.
+    pub(crate) fn best_chain(&self, books: &Books) -> impl FnMut(Source) -> bool {
+        let mut known = BTreeMap::new();
+        move |it| *known.entry((it.height, it.block)).or_insert_with(|| self.is_on_best_chain(books, it))
+    }
+
     pub(crate) fn add_block(&self, source: Source, changed: impl IntoIterator<Item = Txid>) {
         let height = source.height.0.into();
         if HASHES.get(&*self.store, &height).is_none() {

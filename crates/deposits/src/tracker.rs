@@ -88,7 +88,12 @@ impl Tracker {
         self.waiting.block_connected(books, &self.records, forwards);
     }
 
-    /// Call it whenever the books are at Basalt's tip.
+    /// Whether it has yet to decide which payments wait after the newest block.
+    pub fn is_review_due(&self) -> bool {
+        self.is_reading() || self.waiting.is_review_due()
+    }
+
+    /// Call it whenever the books are at Basalt's tip, and again while [a review is due](Self::is_review_due).
     pub fn reached_tip(&mut self, books: &Books, forwards: impl Fn(Epoch) -> bool) {
         if !self.is_reading() {
             self.waiting.review(books, &self.records, forwards);
@@ -234,12 +239,9 @@ impl Tracker {
     /// The unspent, mature payments that can pay `least_fee` and whose sets still forward, each with the blocks that it has waited.
     pub fn forwardable(&self, view: &View, least_fee: Sats) -> impl Iterator<Item = (Announcement, u32)> {
         // Thousands of them share a few blocks and sets, so each of those is looked up once.
-        let (mut blocks, mut sets) = (BTreeMap::new(), BTreeMap::new());
+        let (mut stands, mut sets) = (self.records.best_chain(view.books), BTreeMap::new());
         let is_waiting =
             move |&&Payment { announcement: Announcement { epoch, deposit }, mined, spent }: &&Payment| {
-                let mut stands = |it: Source| {
-                    *blocks.entry(it.block).or_insert_with(|| self.records.is_on_best_chain(view.books, it))
-                };
                 deposit.affordable_fee() >= least_fee
                     && view.books.is_mature(&deposit.outpoint)
                     && stands(mined)

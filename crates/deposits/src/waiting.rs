@@ -10,12 +10,15 @@ use policy::view::pool::AGED_AFTER_BLOCKS;
 use primitives::{BasaltHeight, Epoch};
 use store::{SharedStore, Store, Table};
 
-use super::records::{self, OutputKey, Payment, Records, output_key};
+use super::records::{self, OutputKey, Payment, Records, Source, output_key};
 
 /// The most that stay in memory after a [review](Waiting::review). The last [`by_priority`] wait on disk, and return in turn.
 ///
 /// Between reviews there can be twice as many, so that they need not be sorted for each one that is added.
 const MAX_LOADED: usize = 4 * MAX_POOLED;
+
+/// So many return from disk in one step of a review.
+const LOADED_AT_ONCE: usize = 256;
 
 const OPEN: Table<OutputKey, Announcement> = Table::state("deposits/open");
 
@@ -26,7 +29,8 @@ pub(super) struct Waiting {
     next_to_load: Option<OutputKey>,
     /// The height at which this node first saw that each set of its payments had stopped forwarding. A reorg can undo that.
     stopped: BTreeMap<Epoch, BasaltHeight>,
-    is_review_due: bool,
+    /// How many may still return, from a new block until its review has ended.
+    review: Option<usize>,
 }
 
 /// Earlier releases closed every aged payment. Those whose sets have stopped forwarding are soon closed again.
@@ -43,7 +47,7 @@ impl Waiting {
             loaded: BTreeMap::new(),
             next_to_load: None,
             stopped: BTreeMap::new(),
-            is_review_due: false,
+            review: None,
         };
         waiting.next_to_load = waiting.load(OutputKey::default(), MAX_LOADED, records);
         waiting
@@ -75,7 +79,7 @@ impl Waiting {
 
     /// The same between blocks.
     pub(super) fn add_late(&mut self, payment: Payment, books: &Books, records: &Records) {
-        if !is_done(&payment, books, records, &self.stopped) {
+        if !is_done(&payment, books, &mut records.best_chain(books), &self.stopped) {
             self.add(payment);
             if self.loaded.len() >= 2 * MAX_LOADED {
                 self.trim(books, records, |_| true);
@@ -89,28 +93,39 @@ impl Waiting {
         records: &Records,
         forwards: impl Fn(Epoch) -> bool,
     ) {
-        self.is_review_due = true;
-        if self.loaded.len() >= 2 * MAX_LOADED {
-            self.review(books, records, forwards);
+        self.review = Some(MAX_POOLED);
+        while self.is_review_due() && self.loaded.len() >= 2 * MAX_LOADED {
+            self.review(books, records, &forwards);
         }
+    }
+
+    pub(super) fn is_review_due(&self) -> bool {
+        self.review.is_some()
     }
 
     /// Closes the payments that are done, and gives others their turn in memory, if a block has come since it last did.
     ///
     /// That takes time for each payment, however small. So a node that catches up leaves it until the tip, unless its memory is full.
+    /// If many wait on disk, it takes several calls.
     pub(super) fn review(&mut self, books: &Books, records: &Records, forwards: impl Fn(Epoch) -> bool) {
-        if !std::mem::take(&mut self.is_review_due) {
-            return;
-        }
-        if let Some(from) = self.next_to_load {
-            self.next_to_load = Some(self.load(from, MAX_POOLED, records).unwrap_or_default());
+        let Some(room) = self.review.take() else { return };
+        if let Some(from) = self.next_to_load.filter(|_| room > 0) {
+            let next = self.load(from, LOADED_AT_ONCE, records);
+            self.next_to_load = Some(next.unwrap_or_default());
+            if next.is_some() {
+                self.review = Some(room.saturating_sub(LOADED_AT_ONCE));
+                return;
+            }
         }
         let sets = BTreeSet::from_iter(self.iter().map(|it| it.announcement.epoch));
         for epoch in sets {
             self.stopped.entry(epoch).or_insert(books.height());
         }
         self.stopped.retain(|&epoch, _| !forwards(epoch));
-        for (outpoint, _) in self.loaded.extract_if(.., |_, it| is_done(it, books, records, &self.stopped)) {
+        let mut stands = records.best_chain(books);
+        for (outpoint, _) in
+            self.loaded.extract_if(.., |_, it| is_done(it, books, &mut stands, &self.stopped))
+        {
             OPEN.remove(&*self.store, &output_key(outpoint));
         }
         if self.loaded.len() > MAX_LOADED {
@@ -123,10 +138,11 @@ impl Waiting {
     fn trim(&mut self, books: &Books, records: &Records, forwards: impl Fn(Epoch) -> bool) {
         let mut sets = BTreeSet::from_iter(self.iter().map(|it| it.announcement.epoch));
         sets.retain(|&epoch| forwards(epoch));
+        let mut stands = records.best_chain(books);
         let (spent, unspent): (Vec<&Payment>, Vec<_>) = self
             .iter()
             .filter(|it| sets.contains(&it.announcement.epoch))
-            .partition(|it| it.spent.is_some_and(|it| records.is_on_best_chain(books, it.mined)));
+            .partition(|it| it.spent.is_some_and(|it| stands(it.mined)));
         let ranked = [unspent, spent].map(|them| by_priority(them.into_iter().map(|it| it.announcement)));
         let kept =
             BTreeSet::from_iter(ranked.iter().flatten().take(MAX_LOADED).map(|it| it.deposit.outpoint));
@@ -139,10 +155,10 @@ impl Waiting {
 fn is_done(
     payment: &Payment,
     books: &Books,
-    records: &Records,
+    stands: &mut impl FnMut(Source) -> bool,
     stopped: &BTreeMap<Epoch, BasaltHeight>,
 ) -> bool {
-    let spent = payment.spent.filter(|it| records.is_on_best_chain(books, it.mined));
+    let spent = payment.spent.filter(|it| stands(it.mined));
     let is_buried = |height| books.confirmations(height) >= BURIED_DEPTH;
     let is_aged = books.confirmations(payment.mined.height) > AGED_AFTER_BLOCKS;
     spent.is_some_and(|it| is_buried(it.mined.height))

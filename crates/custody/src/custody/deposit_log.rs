@@ -9,7 +9,7 @@ use deposits::records::Payment;
 use deposits::status::deposits::forwards;
 use policy::priority::Priority;
 use policy::view::announcement::Announcement;
-use primitives::{Sender, Timer};
+use primitives::{Millis, Sender, Timer};
 use vault::{AddressTerms, Vault};
 
 use super::Custody;
@@ -68,7 +68,13 @@ impl Custody {
         self.log.forget(from);
     }
 
-    /// Records the next part of a large block's payments. The log waits until all are recorded.
+    /// Whether a large block, or a long queue of payments, has left work for the next tick.
+    pub(super) fn has_more_to_read(&self, now: Millis) -> bool {
+        (self.tracker.is_reading() && self.follower.books().is_some())
+            || (self.tracker.is_review_due() && self.follower.current(now).is_some())
+    }
+
+    /// Does the next part of that. The log waits until all the block's payments are recorded.
     pub(super) fn read_on(&mut self, cx: &Context) {
         self.follower.books().into_iter().for_each(|books| self.tracker.read_on(books));
         if let Some(books) = self.follower.current(cx.now) {

@@ -253,11 +253,10 @@ impl Custody {
         }
         self.check_chains(&cx);
         self.act(&mut cx, world.ready);
-        if self.tracker.is_reading() {
-            if is_tick {
-                self.read_on(&cx);
-            }
-        } else if reads_log {
+        if is_tick && self.has_more_to_read(cx.now) {
+            self.read_on(&cx);
+        }
+        if reads_log && !self.tracker.is_reading() {
             self.read_deposit_log(&mut cx);
             let is_done = self.log.is_idle(chain, &self.tracker);
             self.reading =
@@ -288,8 +287,7 @@ impl Custody {
             .chain(is_busy.then(|| Timer::started(now, timeouts::BUSY_TICK)));
         // Only a tick reads the log, so no other event may put that off.
         let is_overdue = self.reading != Timer::default() && !self.reading.is_running(now);
-        let has_more = self.tracker.is_reading() && self.follower.books().is_some();
-        if is_overdue || has_more { Some(now) } else { Timer::first_end(timers, now) }
+        if is_overdue || self.has_more_to_read(now) { Some(now) } else { Timer::first_end(timers, now) }
     }
 
     /// A new device begins to coordinate when it takes office, and a retired one stops.
@@ -569,7 +567,7 @@ impl Custody {
     fn announce(&mut self, cx: &Context, ready: bool) {
         if self.announcing.is_some_and(|timer| !timer.is_running(cx.now))
             && ready
-            && !self.tracker.is_reading()
+            && !self.has_more_to_read(cx.now)
             && let Some((view, mempool)) = self.view(cx.chain)
             && let Some(home) = view.home()
         {

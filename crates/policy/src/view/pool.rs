@@ -163,7 +163,7 @@ impl Pool {
         let unspent: BTreeMap<_, _> = unspent.iter().map(|utxo| (utxo.outpoint, utxo)).collect();
         let others = std::mem::take(&mut self.others.asked);
         self.others.answers.extend(others.into_iter().map(|it| (it, Some(unspent.contains_key(&it)))));
-        let mut confirmed = Vec::new();
+        let (mut confirmed, mut sets) = (Vec::new(), BTreeMap::new());
         for announcement in self.asked.take().unwrap_or_default() {
             let Announcement { epoch, deposit } = announcement;
             if let Some(utxo) = unspent.get(&deposit.outpoint)
@@ -172,7 +172,7 @@ impl Pool {
                 && let Some(vault) = view.and_then(|view| view.vault_of(epoch).filter(|it| view.forwards(it)))
                 // An outpoint's output never changes, so its address is derived only once.
                 && (self.earlier.get(&deposit.outpoint) == Some(&announcement)
-                    || utxo.output == deposit.address(vault).output(deposit.amount))
+                    || utxo.output == sets.entry(epoch).or_insert_with(|| vault.deposit_addresses()).of(deposit.terms()).output(deposit.amount))
             {
                 self.checked.insert(deposit.outpoint, (announcement, utxo.confirmations));
                 confirmed.push(announcement);
