@@ -45,8 +45,6 @@ pub(crate) struct LimitedMuxer<C> {
     /// Streams that arrived while nobody asked for one, and whom to tell of them.
     unclaimed: VecDeque<Substream>,
     claimant: Option<Waker>,
-    /// Whether the last call was a `poll` that left Yamux waiting.
-    was_polled: bool,
 }
 
 /// One stream of a [`LimitedMuxer`].
@@ -77,7 +75,6 @@ impl<C: AsyncRead + AsyncWrite + Unpin> LimitedMuxer<C> {
             opened: Vec::new(),
             unclaimed: VecDeque::new(),
             claimant: None,
-            was_polled: false,
         }
     }
 
@@ -102,15 +99,11 @@ impl<C: AsyncRead + AsyncWrite + Unpin> StreamMuxer for LimitedMuxer<C> {
         if let Some(stream) = self.unclaimed.pop_front() {
             return Poll::Ready(Ok(stream));
         }
-        if !self.claimant.as_ref().is_some_and(|it| it.will_wake(cx.waker())) {
-            self.claimant = Some(cx.waker().clone());
-        }
-        // libp2p calls this straight after `poll`, at every turn of a connection. Yamux has nothing new then, and will wake the task.
-        if std::mem::take(&mut self.was_polled) { Poll::Pending } else { self.poll_next(cx) }
+        self.claimant = Some(cx.waker().clone());
+        self.poll_next(cx)
     }
 
     fn poll_outbound(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<Substream>> {
-        self.was_polled = false;
         let stream = ready!(self.yamux.poll_new_outbound(cx)).map_err(io::Error::other)?;
         let stream = self.wrap(stream, Some(self.limiter_entry.clone()));
         self.opened.retain(|it| it.strong_count() > 0);
@@ -131,7 +124,6 @@ impl<C: AsyncRead + AsyncWrite + Unpin> StreamMuxer for LimitedMuxer<C> {
                 backlog.send(stream, cx);
             }
         }
-        self.was_polled = true;
         loop {
             let stream = ready!(self.poll_next(cx))?;
             self.unclaimed.push_back(stream);
