@@ -57,7 +57,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [aged-deposits](aged-deposits.md): forwarding a payment that its owner can reclaim, at no risk to the others.
 - [spare-connectors](spare-connectors.md): a way round a forward that the market has left behind.
 - [lasting-connectors](lasting-connectors.md): four connectors for each set in place of spares, and raising a forward whatever the estimates say.
-- [burst-of-deposits](burst-of-deposits.md): what held a burst to 500 deposits a block, and what still slows reads.
+- [burst-of-deposits](burst-of-deposits.md): what held a burst to 500 deposits a block, and how a large block is read in parts.
 - [joint-forwards-outside-halts](joint-forwards-outside-halts.md): an older set's deposits can go by the baton's connector, in turns.
 - [deposits-in-the-log](deposits-in-the-log.md): watches and sightings in blocks, in place of a second replication protocol.
 - [log-of-credits](log-of-credits.md): a deposit is final when its credit is sealed, and what older sets still need.
@@ -105,6 +105,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [capacity](capacity.md): floods, memory and the ceiling.
 - [overload](overload.md): more requests than a machine can check, and why seals go on.
 - [serving](serving.md): more users at one node.
+- [hard-hours-cpu](hard-hours-cpu.md): where the hard hour's CPU time goes, quicker derivations, and why half of it is out of reach.
 - [network-costs](network-costs.md): what idle devices, eager readers and full mempools cost.
 - [libp2p-057](libp2p-057.md): a newer gossipsub beside nodes that ban its greeting, and which workarounds went.
 - [serving-second-round](serving-second-round.md): profiles of reads, signed requests and floods, and what each repair gained.

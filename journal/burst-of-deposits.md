@@ -51,7 +51,27 @@ Its slowest read took 2.4 s, and its longest signing wait 6.9 s. That agrees wit
 
 The last row of the first table has its own cause. A node keeps 16,384 payments in memory, and six blocks of forwarded ones crowded out those that still waited.
 
-## What is missed
+## The block that held everything up
 
-The slowest read is still seconds. Reading the block with the 30,000 payments takes each node about 0.45 s on the thread that answers roll calls, half of it in the index of addresses. When 38 nodes share the cores, they all do that at once.
-The longest wait of a withdrawal probably falls there too. A node with a core of its own should stall for that half second only, which we did not measure. The cure is to read such a block in slices, or on another thread, and it is not built.
+The slowest read was still seconds. Reading the block with the 30,000 payments took each node about 0.45 s on the thread that answers roll calls, half of it in the index of addresses. When 38 nodes share the cores, they all do that at once.
+
+| Option | |
+|---|---|
+| Only make it cheaper. | A payment writes five rows, so the block would still take about 0.1 s, and five times that with 38 nodes on eight cores. |
+| Read it on another thread before the books connect it. | A roll call compares Basalt's heights, so a read would wait from the first device's finish until its own node's. |
+| Read the whole block in slices afterwards. | Spends of known payments would lag, which no other code expects. A restart would need the block again, perhaps after a reorg. |
+| **Connect it at once, and put off only its new payments.** | The node is then like one that has yet to look back for an address, which all other code already allows for. |
+
+The block's step lists the outputs whose tags match, sorted by their page of the index, and records 512. The rest are stored, and each later step records 128. Answers about deposits wait meanwhile, as they do for new sightings.
+If the next block comes first, the node records the rest at once, since that block may spend them. A look back takes the same way.
+
+With that alone, the slowest read took 3.0 s in a release build on four cores that other tests were using too. The profile of the later blocks showed three more long steps at each device, for each block with 2,048 forwarded deposits:
+
+| Step | ms | What we did |
+|---|---|---|
+| Reviewing the payments that wait | 42 | Those on disk return 256 at a time, and each block is looked up once. |
+| Checking Basalt's answers for 4,096 payments, 512 at a time | 73 in all | A third decoded the set's key again for each, and is gone. |
+| Recording the forwards' spends and arrivals | 43 | Nothing. A third looks for credits of older sets. |
+
+**The target of 0.3 s has not been shown.** We made no run on eight cores, and none with the last two changes. The forwards' 43 ms alone come to 0.2 s when 38 nodes share eight cores, so they are the next to be put off.
+A joining node's search of the blocks before its snapshot is not done in parts either.
