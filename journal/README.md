@@ -124,6 +124,8 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [attack-joining](attack-joining.md): an independent test of joining by snapshot, after which a healed partition came back.
 - [pruning](pruning.md): keep what a node would hold that joined two weeks ago, and leave the rest out of one merge.
 - [history](history.md): what a long history costs, what only seemed to, and how we wrote a year of it.
+- [five-years-measured](five-years-measured.md): a whole join, replays and audits at two ages, and what keeps the last two from their targets.
+- [auditing-snapshots](auditing-snapshots.md): how the audit finds each root without reading Basalt again.
 - [audit-in-constant-memory](audit-in-constant-memory.md): an audit on disk, which goes on from the last one.
 - [versions](versions.md): an upgrade must not look like a damaged disk or a forger.
 
