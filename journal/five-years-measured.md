@@ -58,7 +58,10 @@ The two builds then ran in turn on 32 EPYC cores.
 
 ## What stands in the way
 
-- **A node keeps only 2.7 of its four cores busy.** Full cores would take 3.4 s a day at ten days, in place of 5.0. From reading the code, the cause is that it asks for the next batch only after it has executed the last but one. So the peer's time to serve, the transfer and the execution follow each other, and only the signatures overlap. Asking first is the next thing to try.
-- **That would still miss 2.5 s.** The CPU time must also fall by a quarter, and no single part but the signatures is that large.
+- **A node keeps only 2.7 of its four cores busy.** Full cores would take 3.4 s a day at ten days, in place of 5.0. We guessed that this is because it asks for the next batch only after it has executed the last but one.
+  [A version that asks first](prototypes/ask_before_executing.patch) replayed three days in 17.3 and 17.7 s against 19.7 and 16.2, on four crowded cores that it shared with its peer. On three of its own it took 21.2 and 19.2 s against 19.7 and 21.6. That shows no gain, so we left it out. It should be tried again with a distant peer.
+- **The peers of a written history are busy.** The one that served that replay used 5 s of CPU time for each day, and two thirds of it went to the search for deposits at watched addresses, on the thread that also serves batches. The writer never makes that search, so every node makes it at its start.
+  This may be what leaves the new node's cores idle, and then our times by the clock are too high. Letting the peers finish first is the next thing to try.
+- **Full cores would still miss 2.5 s.** The CPU time must also fall by a quarter, and no single part but the signatures is that large.
 - **Ten million accounts cost the audit 5 s more for each day.** It reads them all for each snapshot, on one thread, and once for the total. Their chunks have fixed sizes, so several threads cannot begin in the middle without counting the rows before. Each run also has the merges that follow a direct write.
 - **The audit still keeps blocks and withdrawals.** It compares payouts with the queue only at the end, so it must first do that as it goes. Only then can it prune as a node does.
