@@ -42,7 +42,7 @@ We read every payout that Basalt accepted, on the bench and with [`payout_timeli
 
 | What we saw | Cause | Change |
 |---|---|---|
-| A payout of 78,000 vB paid 23.2 sat/vB in a market of 8.7. It was one payout, and most of that run's excess. | The two empty blocks of a reorg counted as blocks that had turned the payout down, and the second such block raises the bid fourfold. | Blocks count only from when the payout came back. Those that left out less than the median estimate count only after four, which is as long as a pin lasts. |
+| A payout of 78,000 vB paid 23.2 sat/vB in a market of 8.7. It was one payout, and most of that run's excess. | The market had just passed a pinned payout, two blocks left it out, and the second such block raises the bid fourfold. We first blamed the empty blocks of the reorg before them, but the test of that passed without its change. | Blocks that left out less than the estimate count only after four, which is as long as a pin lasts. That estimate is halfway from the median to the highest. |
 | The rate climbed from 1.16 to 1.63 times the market within one block. | A replacement must beat the last one's rate. Evicting a few children from a small payout raised it, and the large payout that followed paid that rate on every byte. | [The ceiling](#the-ceiling). |
 | Hostile devices climbed faster. | Thrift allowed for as many unseen children again as it saw, and judged the band by the highest estimate. The gang needs only the seven honest devices that estimate most. An honest coordinator needs all eleven, and could then replace nothing. | Thrift has the same ceiling, allows 500 vB unseen outside a rescue, and keeps to what the lowest estimate can still replace. |
 | Payouts paid 1.34 times a rising market before any child. | The lead of a fifth was on top of the highest estimate, and thrift added a thirty-second. | The lead is over the median. |

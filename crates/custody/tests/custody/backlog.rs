@@ -200,16 +200,17 @@ fn what_recipients_spend_from_small_payouts_does_not_raise_the_rate_of_the_large
 }
 
 #[test]
-fn the_blocks_of_a_reorg_are_not_taken_for_blocks_that_turned_its_payout_down() {
-    let mut bench = vault(5);
+fn a_payout_that_the_market_has_only_just_passed_is_not_raised_fourfold_although_estimates_are_low() {
+    let mut bench = vault(100);
+    spread_estimates(&mut bench);
     bench.save(&[60_000]);
-    bench.mine(1);
-    bench.ledger.reorg(1).unwrap();
-    bench.run(Millis(1_200));
-    bench.save(&[60_000; 10]);
-    assert!(percent_of_market(&bench) <= 110, "{}%", percent_of_market(&bench));
-    bench.mine(1);
-    assert_eq!(bench.paid(), bench.requested);
+    bench.mute = devices(0..15);
+    bench.skew.values_mut().for_each(|percent| *percent -= 2);
+    bench.set_market(113);
+    bench.mine(2);
+    bench.mute.clear();
+    bench.run(Millis(4_000));
+    assert!((100..=115).contains(&percent_of_market(&bench)), "{}%", percent_of_market(&bench));
 }
 
 #[test]

@@ -52,7 +52,6 @@ pub struct Mempool {
 /// What was seen of the payouts that have replaced each other as spends of one baton.
 struct Spends {
     baton: OutPoint,
-    /// The height above which blocks have left them out. The blocks that undid a payout were mined without knowing that it would be free.
     first_entered: BasaltHeight,
     /// The rate of the last one that was replaced after a block had left it out.
     left_out: FeeRate,
@@ -175,7 +174,7 @@ impl Mempool {
                 snapshot.sweeps.clone_from(&known.sweeps);
             }
         }
-        self.replace(snapshot, height, |payout| {
+        self.replace(snapshot, |payout| {
             is_spent_by_the_vault(payout, books)
                 || UndonePayouts::since(store, 0).iter().any(|it| it.txid == payout.tx.txid)
         });
@@ -184,17 +183,12 @@ impl Mempool {
     /// Notes a payout of our own that Basalt has accepted, so that the next one need not wait for a snapshot.
     pub fn add_payout(&mut self, payout: PendingPayout) {
         if let Some(known) = &self.snapshot {
-            self.replace(MempoolSnapshot { payout: Some(payout), ..known.clone() }, self.taken_at, |_| false);
+            self.replace(MempoolSnapshot { payout: Some(payout), ..known.clone() }, |_| false);
             self.overtaken = true;
         }
     }
 
-    fn replace(
-        &mut self,
-        snapshot: MempoolSnapshot,
-        height: BasaltHeight,
-        was_mined: impl Fn(&PendingPayout) -> bool,
-    ) {
+    fn replace(&mut self, snapshot: MempoolSnapshot, was_mined: impl Fn(&PendingPayout) -> bool) {
         let baton = snapshot.payout.as_ref().and_then(|payout| payout.tx.inputs.first());
         self.spends = snapshot.payout.as_ref().zip(baton).map(|(new, &baton)| {
             let old = self.snapshot.as_ref().and_then(|known| known.payout.as_ref());
@@ -204,12 +198,13 @@ impl Mempool {
                     let market = snapshot.estimate.map_or(FeeRate::ZERO, |it| it.urgent);
                     Spends { left_out, bump: bump(&spends, old, new, market).or(spends.bump), ..spends }
                 }
-                None => {
-                    let returned = was_mined(new).then_some((new.tx.txid, new.with_descendants.count));
-                    let first_entered =
-                        if returned.is_some() { height.max(new.entered) } else { new.entered };
-                    Spends { baton, first_entered, left_out: FeeRate::ZERO, bump: None, returned }
-                }
+                None => Spends {
+                    baton,
+                    first_entered: new.entered,
+                    left_out: FeeRate::ZERO,
+                    bump: None,
+                    returned: was_mined(new).then_some((new.tx.txid, new.with_descendants.count)),
+                },
             }
         });
         self.version += u64::from(self.snapshot.as_ref() != Some(&snapshot));
