@@ -50,11 +50,14 @@ def chunk_digest(data: bytes) -> str:
 
 def read_manifest(data: bytes) -> dict[str, list[tuple[str, int]]]:
     """The digest and the length of each chunk, by part."""
+    return read_manifest_from(Reader(data))
 
+
+def read_manifest_from(source: Reader) -> dict[str, list[tuple[str, int]]]:
     def part(reader: Reader) -> tuple[str, list[tuple[str, int]]]:
         return reader.borsh_bytes().decode(), reader.borsh_list(lambda each: (each.hex(32), each.number(4)))
 
-    return dict(Reader(data).borsh_list(part))
+    return dict(source.borsh_list(part))
 
 
 def root(manifest: dict[str, list[tuple[str, int]]]) -> str:

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use strum::{EnumIter, EnumMessage};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::Delay;
+use crate::{Delay, Encoded};
 
 /// Which summary of the vault will do.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
@@ -256,6 +256,21 @@ pub struct Coin {
     pub outpoint: OutPoint,
     /// Its value.
     pub value: Sats,
+}
+
+/// The part of a proof of a balance that only a node has. `docs/formats.md` says how to check it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountProof {
+    /// The snapshot's manifest, and the rows around the account's key.
+    pub rows: Encoded,
+    /// The body of the block that commits to the snapshot.
+    pub body: Encoded,
+    /// The headers from that block's to that of a block on which a buried payout relies.
+    pub headers: Vec<Encoded>,
+    /// That payout was mined at this Basalt height or below.
+    pub buried: BasaltHeight,
+    /// The Basalt blocks that are worth reading on the way to it from the last step of `/vault/walk`.
+    pub waypoints: Vec<BasaltHeight>,
 }
 
 /// A Basalt block that holds a payout of the vault.

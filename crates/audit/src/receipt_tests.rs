@@ -1,4 +1,4 @@
-//! Receipts and walks that a payer, a node or the buyer of old keys has forged.
+//! Receipts, proofs of balances and walks that a payer, a node or the buyer of old keys has forged.
 
 use bitcoin::hashes::Hash;
 use bitcoin::{
@@ -12,6 +12,8 @@ use chain::{Action, Body, Request};
 use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Height, Sats, Seq};
 
 use crate::{Borsh, NotGenuine, Proven, RECEIPT_VERSION, Raw, Receipt, Step, Unproven, Walk};
+
+mod balances;
 
 const AMOUNT: Sats = Sats(50_000);
 const THIEF: u8 = 99;

@@ -67,16 +67,23 @@ impl<'a> CheckedChain<'a> {
 
     /// Checks the headers up to `height`, and returns the hash of that one.
     async fn reach(&mut self, height: BasaltHeight) -> Result<BlockHash, Error> {
+        self.extend_to(height).await?;
+        let place = height.0.checked_sub(self.first.0);
+        place.and_then(|it| self.hashes.get(it as usize)).copied().ok_or(Error::OtherChain)
+    }
+
+    /// Checks the headers up to `height`, and returns those that it had not checked before.
+    pub async fn extend_to(&mut self, height: BasaltHeight) -> Result<Vec<bitcoin::block::Header>, Error> {
         let now = Millis::from(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default());
         // A height can come from a file, so it must not decide how much is asked for at once.
         if height > self.tip.height() {
             self.client.block_hash(height).await?;
         }
-        for header in self.client.headers(self.tip.height().plus(1).0..=height.0).await? {
-            self.tip = self.tip.extend(&Header::from(&header), &self.proof, now)?;
+        let headers = self.client.headers(self.tip.height().plus(1).0..=height.0).await?;
+        for header in &headers {
+            self.tip = self.tip.extend(&Header::from(header), &self.proof, now)?;
             self.hashes.push(self.tip.hash());
         }
-        let place = height.0.checked_sub(self.first.0);
-        place.and_then(|it| self.hashes.get(it as usize)).copied().ok_or(Error::OtherChain)
+        Ok(headers)
     }
 }

@@ -1,4 +1,4 @@
-//! What it costs to make and to load the snapshot of many accounts, on a real disk.
+//! What it costs to make the snapshot of many accounts, to prove balances from it and to load it, on a real disk.
 //!
 //!     cargo run --release -p custody --example snapshot -- ACCOUNTS EMPTY_DIRECTORY
 //!
@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use chain::testing::{Network, Setup};
-use chain::{Account, CHAIN_VERSION, Genesis};
+use chain::{ACCOUNT_ROWS, Account, CHAIN_VERSION, Genesis};
 use custody::testing::ScriptedBasalt;
 use custody::{Custody, snapshots};
 use disk::DiskStore;
 use primitives::{Digest, Sats};
+use snapshot::RowProof;
 use store::SharedStore;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
@@ -50,6 +51,18 @@ fn main() -> Result<()> {
     let commitment = measure("making", || Ok(snapshots::make(draft, &*store, &[])?))?;
     let manifest = snapshots::manifest(&*store, commitment.root).ok_or("no manifest")?;
     println!("{} bytes in {} chunks", manifest.bytes(), manifest.chunks().count());
+
+    measure("proving 100 balances and 100 absences", || {
+        for (tag, number) in (0..100_u64).flat_map(|it| [("account", it), ("stranger", it)]) {
+            let key = Digest::of(tag, &number).0;
+            let proof = RowProof::of(manifest.clone(), &*store.shelf(), ACCOUNT_ROWS, &key)?;
+            if proof.check(commitment.root, ACCOUNT_ROWS, &key).map(|it| it.is_some()) != Ok(tag == "account")
+            {
+                return Err("a proof is wrong".into());
+            }
+        }
+        Ok(())
+    })?;
 
     let copy = open(&Path::new(directory).join("copy"))?;
     for chunk in manifest.chunks() {

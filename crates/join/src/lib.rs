@@ -56,6 +56,7 @@ pub use crate::proof::SnapshotProof;
 pub use crate::samples::write_sample_rows;
 use crate::server::Server;
 use crate::sources::{Asked, Sources};
+pub use crate::trail::{kept_steps, last_kept_step};
 
 /// Something for the driver to do.
 #[derive(Debug)]

@@ -20,7 +20,7 @@ pub struct SnapshotProof {
 
 impl SnapshotProof {
     /// For the newest snapshot that `chain` keeps and that `end` can vouch for.
-    pub(crate) fn of(chain: &Chain, end: BlockId) -> Option<Self> {
+    pub fn of(chain: &Chain, end: BlockId) -> Option<Self> {
         if !chain.on_best_chain(end) {
             return None;
         }

@@ -110,14 +110,8 @@ impl Trail {
     }
 
     /// The first steps in `store` at or above the height `from`.
-    pub(crate) fn page(store: &dyn Store, mut from: BasaltHeight) -> Vec<Step> {
-        let mut steps = Vec::new();
-        while !Self::is_full(&steps)
-            && let Some(row) = ROWS.scan(store, &from.0.into(), 1).pop()
-        {
-            from = row.walk.height().plus(1);
-            steps.extend(row.steps);
-        }
+    pub(crate) fn page(store: &dyn Store, from: BasaltHeight) -> Vec<Step> {
+        let (mut steps, _) = kept_steps(store, from, PAGE_STEPS);
         steps.truncate(PAGE_STEPS);
         steps
     }
@@ -126,6 +120,31 @@ impl Trail {
     pub(crate) fn is_full(page: &[Step]) -> bool {
         page.len() >= PAGE_STEPS || crate::message::encoded_len(&page) >= PAGE_BYTES
     }
+}
+
+/// The steps in `store` from a height on, in whole blocks until there are `most` or the page is long, and the height of the next.
+pub fn kept_steps(store: &dyn Store, from: BasaltHeight, most: usize) -> (Vec<Step>, Option<BasaltHeight>) {
+    let (mut steps, mut rows) = (Vec::new(), rows_from(store, from));
+    while steps.len() < most.max(1)
+        && !Trail::is_full(&steps)
+        && let Some(row) = rows.next()
+    {
+        steps.extend(row.steps);
+    }
+    (steps, rows.next().map(|row| row.walk.height()))
+}
+
+/// The height of the last step in `store`.
+pub fn last_kept_step(store: &dyn Store) -> Option<BasaltHeight> {
+    ROWS.floor(store, &u64::MAX).map(|row| row.walk.height())
+}
+
+/// Rows can be long, so it reads them one at a time.
+fn rows_from(store: &dyn Store, from: BasaltHeight) -> impl Iterator<Item = Row> {
+    let mut next = u64::from(from.0);
+    std::iter::from_fn(move || {
+        ROWS.scan(store, &next, 1).pop().inspect(|row| next = u64::from(row.walk.height().0) + 1)
+    })
 }
 
 impl Parents {

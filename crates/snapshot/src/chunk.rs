@@ -24,7 +24,7 @@ pub struct Chunk {
 impl Chunk {
     /// The chunk of these bytes, which must be at most [`MAX_CHUNK_BYTES`].
     pub fn of(bytes: &[u8]) -> Self {
-        let pieces = bytes.chunks(PIECE_BYTES).map(|piece| Digest::of("snapshot-piece", piece));
+        let pieces = bytes.chunks(PIECE_BYTES).map(piece_digest);
         Self { digest: merkle::root(pieces), len: u32::try_from(bytes.len()).unwrap_or(u32::MAX) }
     }
 
@@ -38,4 +38,8 @@ impl Chunk {
     pub fn read(&self, shelf: &dyn Shelf) -> Option<Vec<u8>> {
         shelf.get(self.digest).filter(|bytes| self.matches(bytes))
     }
+}
+
+pub(crate) fn piece_digest(piece: &[u8]) -> Digest {
+    Digest::of("snapshot-piece", piece)
 }

@@ -8,20 +8,21 @@
 //! root ─ tree of parts ─ tree of a part's chunks ─ tree of a chunk's pieces ─ 3,072 bytes
 //! ```
 //!
-//! Every level is a Merkle tree, so one piece and about twenty digests prove any row. If a part's rows are sorted and all of one size, two
-//! neighbours prove that a row is absent.
+//! Every level is a Merkle tree, so a [`RowProof`] needs only one piece to show a row, and two to show that it is absent.
 
 mod chunk;
 mod commitment;
 mod manifest;
 mod merkle;
 mod reader;
+mod row_proof;
 mod writer;
 
 pub use chunk::{Chunk, MAX_CHUNK_BYTES, PIECE_BYTES};
 pub use commitment::Commitment;
 pub use manifest::{MAX_CHUNKS, MAX_MANIFEST_BYTES, MAX_PARTS, Manifest, Part};
 pub use reader::{PartReader, Reader};
+pub use row_proof::{FalseProof, Piece, RowProof, Rows};
 pub use writer::{PartWriter, Writer};
 
 /// Why a snapshot cannot be made or loaded.

@@ -27,7 +27,7 @@ impl Typed {
         };
         let advice = match flag {
             Flag::Genesis | Flag::Basalt => {
-                "Leave it out. Only deposit addresses, reclaims and receipts are checked against Basalt. Any other answer is your node's word."
+                "Leave it out. Only deposit addresses, reclaims, receipts and balances are checked against Basalt. Any other answer is your node's word."
             }
             Flag::Account | Flag::Credential => "Leave it out.",
         };
@@ -37,19 +37,28 @@ impl Typed {
 
 fn reads(command: &Command, flag: Flag) -> bool {
     use Command::{
-        Addresses, Balance, CheckReceipt, Deposit, New, Quote, Receipt, Reclaim, Redeposit, Restore,
+        Addresses, Balance, CheckBalance, CheckReceipt, Deposit, New, ProveBalance, Quote, Receipt, Reclaim,
+        Redeposit, Restore,
     };
 
     match (flag, command) {
         (Flag::Credential, Deposit(args)) => args.faucet.is_some(),
         (Flag::Credential, _) => false,
-        (Flag::Account, New | Restore | Quote { .. } | CheckReceipt(_)) => false,
+        (Flag::Account, New | Restore | Quote { .. } | CheckReceipt(_) | CheckBalance(_)) => false,
+        (Flag::Account, ProveBalance(args)) => args.account.is_none(),
         (Flag::Account, Balance { account }) => account.is_none(),
         (Flag::Account, _) => true,
         (Flag::Basalt | Flag::Genesis, Addresses(args)) => !args.without_node,
         (
             Flag::Basalt | Flag::Genesis,
-            Deposit(_) | Reclaim(_) | Redeposit(_) | Receipt(_) | CheckReceipt(_),
+            Deposit(_)
+            | Reclaim(_)
+            | Redeposit(_)
+            | Receipt(_)
+            | CheckReceipt(_)
+            | Balance { .. }
+            | ProveBalance(_)
+            | CheckBalance(_),
         ) => true,
         (Flag::Basalt | Flag::Genesis, _) => false,
     }

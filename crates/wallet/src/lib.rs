@@ -4,6 +4,7 @@ mod address_book;
 mod amend;
 pub mod amount;
 mod backup;
+mod balance;
 mod calls;
 mod customers;
 mod deposit;
@@ -91,7 +92,7 @@ pub struct Args {
         default_value = "127.0.0.1:8332"
     )]
     basalt: String,
-    /// The network's genesis file. With it, each deposit address is checked against your Basalt server, so that no node can give you a thief's.
+    /// The network's genesis file. With it, each deposit address is checked against your Basalt server, so that no node can give you a thief's, and so is a balance.
     // It removes the trust in the node; there is no gain to measure. It is off because it needs a Basalt server of one's own, and a genesis
     // from the node would prove nothing. Turn it on unless the node is yours. See journal/receipts.md.
     #[arg(long, global = true, env = "LARKSPUR_GENESIS", value_name = "FILE")]
@@ -142,7 +143,7 @@ enum Command {
     Reclaim(reclaim::Args),
     /// Reclaim such payments straight into your present deposit addresses, each for the same customer.
     Redeposit(reclaim::Search),
-    /// Show what an account holds.
+    /// Show what an account holds. With --genesis, also prove what it held at the last snapshot.
     Balance {
         /// Someone else's account.
         #[arg(value_parser = names::account)]
@@ -201,6 +202,10 @@ enum Command {
     Receipt(receipt::WriteArgs),
     /// Check a file from `receipt`, with --genesis and one Basalt block that you trust. It needs no node.
     CheckReceipt(receipt::CheckArgs),
+    /// Write a file which proves what an account held at the last snapshot. It needs a node and a Basalt server.
+    ProveBalance(balance::ProveArgs),
+    /// Check a file from `prove-balance`, with --genesis and one Basalt block that you trust. It needs no node.
+    CheckBalance(balance::CheckArgs),
     /// Make this key eligible for the committee.
     Advertise {
         /// The key file of a producer key that gives way to this one, for good.
@@ -268,6 +273,7 @@ impl Command {
                 | Self::Restore
                 | Self::Sign(_)
                 | Self::CheckReceipt(_)
+                | Self::CheckBalance(_)
                 | Self::Reclaim(_)
         ) || matches!(self, Self::Addresses(args) if args.without_node)
     }
@@ -366,6 +372,8 @@ async fn perform(wallet: Wallet, command: Command) -> anyhow::Result<()> {
         Command::Statement(args) => wallet.statement(&args).await,
         Command::Receipt(args) => wallet.write_receipt(args).await,
         Command::CheckReceipt(args) => wallet.check_receipt(&args).await,
+        Command::ProveBalance(args) => wallet.prove_balance(args).await,
+        Command::CheckBalance(args) => wallet.check_balance(&args).await,
         Command::Advertise { replaces, options } => wallet.advertise(replaces, options).await,
         Command::Resend { id, wait } => wallet.resend(id, wait).await,
         Command::Reprice { id, max_fee, consent, wait } => wallet.reprice(id, max_fee, consent, wait).await,
@@ -451,26 +459,6 @@ impl Wallet {
             ("key file", format!("{file}  (whoever has it has the money; see `larkspur wallet backup`)")),
         ];
         self.output.show(&json!({"account": account, "key_file": self.key_file}), &rows)
-    }
-
-    async fn balance(&self, key: Option<Bech32Key>) -> anyhow::Result<()> {
-        let key = key.map_or_else(|| self.owner().map(Bech32Key), Ok)?;
-        let account = self.node.account(key.0).await?;
-        let mut rows =
-            vec![("account", key.to_string()), ("balance", Amount(account.latest.balance).to_string())];
-        if account.saved.balance != account.latest.balance {
-            rows.push((
-                "saved",
-                format!(
-                    "{} at the last seal; what came since could still be undone",
-                    Amount(account.saved.balance)
-                ),
-            ));
-        }
-        if self.genesis.is_some() {
-            eprintln!("warning: a balance is your node's word. The genesis file cannot check it.");
-        }
-        self.output.show(&account, &rows)
     }
 
     async fn quote(&self, amount: Amount, address: Option<String>) -> anyhow::Result<()> {

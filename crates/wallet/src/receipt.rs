@@ -6,8 +6,9 @@ use anyhow::{Context, ensure};
 use api::{MAX_PAGE, PageQuery, State};
 use audit::{Borsh, Proven, RECEIPT_VERSION, Raw, Receipt, Unproven};
 use bitcoin::BlockHash;
-use chain::{Body, Header, Reference};
-use primitives::{Bech32Key, Height, RequestId, text};
+use chain::{Body, Genesis, Header, Reference};
+use primitives::{BasaltHeight, Bech32Key, Height, RequestId, text};
+use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use super::follow::own_if_numbered;
@@ -150,36 +151,42 @@ impl Wallet {
 
     /// It calls no node.
     pub(super) async fn check_receipt(&self, CheckArgs { file, block }: &CheckArgs) -> anyhow::Result<()> {
-        let advice = "Give it with --genesis. Get it from a source that you trust, and never from whoever gave you the receipt.";
-        let genesis = self
-            .genesis
-            .as_ref()
-            .ok_or_else(|| advise("checking a receipt takes the network's genesis file", advice));
-        let (genesis, receipt) = (read_genesis(genesis?)?, read(file)?);
+        let (genesis, receipt) = (self.genesis_to_check("receipt")?, read::<Receipt>(file, "receipt")?);
         let paid_at = receipt.paid_at().with_context(|| format!("{} holds no payout", file.display()))?;
-        let look_up =
-            format!("Look up the hash of {paid_at} at a source that you trust, and give it with --block.");
+        let (trusted, tip) = self.trusted_block(&genesis, paid_at, *block).await?;
+        let proven = receipt.check(&genesis, trusted);
+        let mut proven =
+            proven.map_err(|why| proves_nothing(file, why, block.and(Some(paid_at)), "receipt"))?;
+        proven.confirmations += tip.map_or(0, |tip| tip.0.saturating_sub(paid_at.0));
+        self.show_proven(&proven, ("", "The receipt proves this payment.".into()))
+    }
+
+    pub(super) fn genesis_to_check(&self, what: &str) -> anyhow::Result<Genesis> {
+        let advice = format!(
+            "Give it with --genesis. Get it from a source that you trust, and never from whoever gave you the {what}."
+        );
+        let missing = || advise(format!("checking a {what} takes the network's genesis file"), advice);
+        read_genesis(self.genesis.as_ref().ok_or_else(missing)?)
+    }
+
+    /// The block that the user has `given`, or else the one at `height` on the user's Basalt server, with that server's tip.
+    pub(super) async fn trusted_block(
+        &self,
+        genesis: &Genesis,
+        height: BasaltHeight,
+        given: Option<BlockHash>,
+    ) -> Result<(BlockHash, Option<BasaltHeight>), api::Error> {
         let ask_the_server = async {
             let basalt = self.connect_to_basalt().await?;
             let (start, proof) = (genesis.basalt, genesis.extensions.basalt_proof());
             let mut chain =
                 basalt_client::CheckedChain::new(&basalt, start.height, start.block, proof).await?;
-            Ok::<_, basalt_client::Error>((chain.hash_at(paid_at).await?, Some(basalt.height().await?)))
+            Ok::<_, basalt_client::Error>((chain.hash_at(height).await?, Some(basalt.height().await?)))
         };
-        let (trusted, tip) = match *block {
-            Some(block) => (block, None),
-            None => ask_the_server.await.map_err(|error| advise(error, &look_up))?,
-        };
-        let mut proven = receipt.check(&genesis, trusted).map_err(|why| {
-            let what_to_do = if why == Unproven::OtherBasalt && block.is_some() {
-                &look_up
-            } else {
-                "Ask for a new receipt."
-            };
-            advise(format!("{} proves nothing: {why}", file.display()), what_to_do)
-        })?;
-        proven.confirmations += tip.map_or(0, |tip| tip.0.saturating_sub(paid_at.0));
-        self.show_proven(&proven, ("", "The receipt proves this payment.".into()))
+        match given {
+            Some(block) => Ok((block, None)),
+            None => ask_the_server.await.map_err(|error| advise(error, look_up(height))),
+        }
     }
 
     fn show_proven(&self, proven: &Proven, last_row: (&str, String)) -> anyhow::Result<()> {
@@ -200,12 +207,31 @@ impl Wallet {
     }
 }
 
-fn read(file: &Path) -> anyhow::Result<Receipt> {
+fn look_up(height: BasaltHeight) -> String {
+    format!("Look up the hash of {height} at a source that you trust, and give it with --block.")
+}
+
+/// `wanted` is the height of the payout, if the user has named a block.
+pub(super) fn proves_nothing(
+    file: &Path,
+    why: Unproven,
+    wanted: Option<BasaltHeight>,
+    what: &str,
+) -> api::Error {
+    let what_to_do = match wanted {
+        Some(height) if why == Unproven::OtherBasalt => look_up(height),
+        _ => format!("Ask for a new {what}."),
+    };
+    advise(format!("{} proves nothing: {why}", file.display()), what_to_do)
+}
+
+/// A file that the wallet's `command` has written.
+pub(super) fn read<T: DeserializeOwned>(file: &Path, command: &str) -> anyhow::Result<T> {
     let bytes =
         files::bytes_up_to(file, MAX_RECEIPT_MIB).with_context(|| format!("reading {}", file.display()))?;
     let bytes = bytes.with_context(|| format!("{} is over {MAX_RECEIPT_MIB} MiB", file.display()))?;
     let parse = || anyhow::Ok(serde_json::from_str(&text::decode(&bytes)?)?);
-    parse().with_context(|| format!("{} is not a file from `wallet receipt`", file.display()))
+    parse().with_context(|| format!("{} is not a file from `wallet {command}`", file.display()))
 }
 
 fn disagreement(why: impl std::fmt::Display) -> api::Error {

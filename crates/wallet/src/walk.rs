@@ -170,7 +170,12 @@ impl<'a> Walker<'a> {
         proof: Proof,
     ) -> anyhow::Result<Self> {
         let chain = CheckedChain::new(basalt, walk.height(), block, proof).await?;
-        Ok(Self { basalt, chain, read: walk.height(), walk, steps: Vec::new(), progress: Progress::new() })
+        Ok(Self::along(basalt, chain, walk))
+    }
+
+    /// `chain` holds the baton of `walk`.
+    pub(super) fn along(basalt: &'a basalt_client::Client, chain: CheckedChain<'a>, walk: Walk) -> Self {
+        Self { basalt, chain, read: walk.height(), walk, steps: Vec::new(), progress: Progress::new() }
     }
 
     /// Where it has got to, and by which payouts.
@@ -184,6 +189,18 @@ impl<'a> Walker<'a> {
             while self.read < height {
                 self.read_next().await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Reads block after block, until the payouts that it has passed are `enough` or it has read the one at `last`.
+    pub(super) async fn read_until(
+        &mut self,
+        last: BasaltHeight,
+        enough: impl Fn(&[Step]) -> bool,
+    ) -> anyhow::Result<()> {
+        while self.read < last && !enough(&self.steps) {
+            self.read_next().await?;
         }
         Ok(())
     }

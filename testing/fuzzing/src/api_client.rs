@@ -57,6 +57,7 @@ const CALLS: &[(&str, &str, Call)] = &[
     ("Outcome", "[@]", call!(submit_batch(&[]))),
     ("RequestStatus", "[@,null]", call!(requests(Vec::new()))),
     ("Account", "@", call!(account(KEY))),
+    ("AccountProof", "@", call!(account_proof(KEY))),
     ("Page_Entry", "@", call!(account_history(KEY, PAGE))),
     ("Page_AccountRequest", "@", call!(account_requests(KEY, query(json!({})), PAGE))),
     ("Quote", "@", call!(quote(&query(json!({"amount": 1}))))),

@@ -7,6 +7,7 @@
 mod api;
 mod api_client;
 mod api_samples;
+mod balance_proof;
 mod basalt_client;
 mod basalt_p2p;
 mod basalt_rpc;
@@ -81,6 +82,7 @@ pub const TARGETS: &[Target] = &[
     target!(files),
     target!(signer_frames),
     target!(receipt),
+    target!(balance_proof),
     target!(record),
     target!(record_files),
     target!(store_files),

@@ -83,7 +83,7 @@ impl Paid {
     }
 }
 
-fn payout(parent: &Transaction, pays: bool, relies_on: BlockId) -> Transaction {
+pub(crate) fn payout(parent: &Transaction, pays: bool, relies_on: BlockId) -> Transaction {
     let prices = Prices { rate: FeeRate::from_sat_per_vb(1), deposit_fee: Sats::ZERO };
     let (paid, fees) = (Seq(pays.into()), Sats::ZERO);
     let commitment =
@@ -96,7 +96,7 @@ fn payout(parent: &Transaction, pays: bool, relies_on: BlockId) -> Transaction {
     }
 }
 
-fn strings(value: &mut Value) -> Vec<&mut String> {
+pub(crate) fn strings(value: &mut Value) -> Vec<&mut String> {
     match value {
         Value::String(string) => vec![string],
         Value::Array(items) => items.iter_mut().flat_map(strings).collect(),

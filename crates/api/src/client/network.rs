@@ -132,6 +132,14 @@ impl Client {
         self.json(self.get("vault/waypoints").query(&PageQuery::starting_at(from)).query(&self.behind)).await
     }
 
+    /// The steps of a walk of the baton, from this Basalt height on. None of them has been checked.
+    pub async fn walk(&self, from: u64) -> Result<Page<Encoded>> {
+        self.json(
+            self.get("vault/walk").query(&PageQuery { from: Some(from), limit: None }).query(&self.behind),
+        )
+        .await
+    }
+
     /// The UTXOs at one epoch's address.
     pub async fn coins(&self, epoch: Epoch, page: PageQuery) -> Result<Page<Coin>> {
         self.json(self.get(&format!("vault/{}/coins", epoch.0)).query(&page)).await

@@ -64,6 +64,11 @@ impl Client {
         self.json(self.get(&format!("accounts/{}", Bech32Key(key)))).await
     }
 
+    /// An account's row in a snapshot, and the way there from a payout. Nothing in it has been checked.
+    pub async fn account_proof(&self, key: Key) -> Result<crate::AccountProof> {
+        self.json(self.get(&format!("accounts/{}/proof", Bech32Key(key))).query(&self.behind)).await
+    }
+
     /// An account's saved deposits and requests, and the transfers to it, newest first. The node must keep the index.
     pub async fn account_history(&self, key: Key, page: PageQuery) -> Result<Page<Entry>> {
         self.json(self.get(&format!("accounts/{}/history", Bech32Key(key))).query(&page)).await

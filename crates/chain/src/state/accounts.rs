@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use ::snapshot::Rows;
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
 use primitives::{Key, Sats};
@@ -10,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use store::{SharedStore, Store, StoreError, Table};
 
 use crate::types::Genesis;
+
+/// The accounts in a snapshot. Each row is a key and its [`Account`].
+pub const ACCOUNT_ROWS: Rows = Rows { part: "accounts", row_bytes: 48 };
 
 /// Each account that a sealed block has changed.
 pub(super) const ACCOUNTS: Table<[u8; 32], (Key, Account)> = Table::state("chain/accounts");

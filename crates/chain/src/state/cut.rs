@@ -105,7 +105,7 @@ impl Cut {
             spenders,
             unamended: _,
         } = &self.state;
-        writer.bytes("accounts", |part| {
+        writer.bytes(accounts::ACCOUNT_ROWS.part, |part| {
             accounts::visit_sealed(&*self.store, &self.genesis, |row| part.push(row))
         });
         writer.rows("producers", producers)?;

@@ -11,8 +11,8 @@ mod snapshot;
 pub(crate) mod tables;
 mod tree;
 
-pub use accounts::Account;
 pub(crate) use accounts::Accounts;
+pub use accounts::{ACCOUNT_ROWS, Account};
 pub use advances::UndoneCredit;
 pub use cut::Cut;
 pub(crate) use cut::{first_watched, last_block_left_out};

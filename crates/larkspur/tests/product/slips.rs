@@ -199,8 +199,8 @@ fn a_flag_that_a_command_would_not_read_is_refused_but_a_variable_is_not() {
     };
 
     for (words, flag) in [
-        ("balance --genesis g", "--genesis"),
-        ("--genesis g balance", "--genesis"),
+        ("payments --genesis g", "--genesis"),
+        ("--genesis g payments", "--genesis"),
         ("--basalt b statement", "--basalt"),
         ("addresses 1-2 --without-node --genesis g", "--genesis"),
         ("balance @ --account @", "--account"),

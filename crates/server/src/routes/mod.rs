@@ -13,6 +13,7 @@ mod feed;
 pub(crate) mod metrics;
 mod money;
 mod operator;
+mod proofs;
 pub(crate) mod questions;
 mod rejoining;
 mod requests;
@@ -72,6 +73,8 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
         .routes(routes!(spenders::spenders))
         .routes(routes!(money::coins))
         .routes(routes!(money::waypoints))
+        .routes(routes!(proofs::account_proof))
+        .routes(routes!(proofs::walk))
         .routes(routes!(signers::committees))
         .routes(routes!(signers::election))
         .routes(routes!(signers::federation))

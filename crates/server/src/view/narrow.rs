@@ -1,12 +1,14 @@
 //! What a node may show although it is not current on both chains. Whatever is not listed here needs both.
 
+use std::sync::Arc;
+
 use api::{
     Account, Amendments, Committee, Election, Page, PageQuery, Quote, Recovery, RequestQuery, Sample,
     Signers, Status, VaultSummary,
 };
 use bitcoin::{Script, ScriptBuf};
 use chain::{Block, Chain, Reference, Request, Seal};
-use primitives::{Height, Key, Now, Sats};
+use primitives::{BasaltHeight, BlockId, Height, Key, Now, Sats};
 use replica::{Needs, Replica, Standing, Unready};
 
 use super::need::{OnBestChain, OnLarkspur, Unchecked};
@@ -88,6 +90,12 @@ impl<'a> Unchecked<'a> {
 
     pub(crate) fn status(&self, node: &Handle) -> Status {
         self.0.status_of(node)
+    }
+
+    /// Its chain, its buried Basalt height, and the block on which the baton there relies. A client checks all that comes of these.
+    pub(crate) fn to_prove_from(&self) -> (Arc<Chain>, Option<(BasaltHeight, BlockId)>) {
+        let anchor = self.0.custody.basalt().buried_baton().map(|(height, baton)| (height, baton.relies_on));
+        (self.0.chain.snapshot(), anchor)
     }
 
     /// Whom this node hears.

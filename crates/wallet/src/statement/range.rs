@@ -43,7 +43,7 @@ impl FromStr for End {
 }
 
 /// Such as `2027-01-31T16:00:00Z`.
-pub(super) fn in_utc(time: Millis) -> String {
+pub(crate) fn in_utc(time: Millis) -> String {
     let second = i64::try_from(time.0 / 1_000).ok().and_then(|it| Timestamp::from_second(it).ok());
     second.map(|it| it.to_string()).unwrap_or_default()
 }
