@@ -17,6 +17,8 @@ from .snapshots import PIECE_BYTES, accounts, read_manifest_from, root, tree
 
 # How long after a genuine payout the signers of its address still guard their keys.
 GUARDED_BLOCKS = 2016
+# A proof's headers are as they are hashed, without the signature that follows one in a block.
+NO_SIGNATURE = "00" * 64
 
 
 class Proven(NamedTuple):
@@ -117,9 +119,9 @@ def check(proof: Mapping[str, Any], genesis: Mapping[str, Any], trusted: str) ->
     require(proof["version"] == 1, "the proof is of another version")
     start = genesis["basalt"]
     relied_on = walk(proof["walk"], start, merkle_roots(proof["basalt_headers"], start["block"], trusted))
-    headers = [Header.read(Reader(bytes.fromhex(text))) for text in proof["headers"]]
+    headers = [Header.read(Reader(bytes.fromhex(text + NO_SIGNATURE))) for text in proof["headers"]]
     require(headers and [each.parent for each in headers[1:]] + [relied_on.hash] == [each.hash for each in headers], "no chain leads to the payout")
-    block = Block.decode(bytes.fromhex(proof["headers"][0] + proof["body"]))
+    block = Block.decode(bytes.fromhex(proof["headers"][0] + NO_SIGNATURE + proof["body"]))
     snapshot = block.annex.snapshot() if block.intact and block.annex else None
     if snapshot is None:
         raise ValueError("the block commits to no snapshot")

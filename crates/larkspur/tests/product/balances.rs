@@ -39,7 +39,10 @@ fn with_seven_times_the_balance(rows: &Value) -> Value {
 #[tokio::test]
 async fn a_balance_is_proved_from_genesis_and_one_block_and_no_node_can_prove_another() {
     let pace = Pace { epoch_blocks: 40, emergency_delay: EMERGENCY_DELAY, basalt_block_ms: 500 };
-    let mut network = Network::founded_at(pace).await.started().await;
+    let network = Network::founded_at(pace).await;
+    // The books look a little way back from each election, and must stay clear of what will be pruned.
+    network.basalt().mine(30).await.unwrap();
+    let mut network = network.started().await;
     let proved = async |network: &Network, node: &str| {
         let shown = wallet(network, &format!("balance --genesis genesis.json --node {node}")).await;
         Some(shown.ok()?["proved"].take()).filter(|it| !it.is_null())
