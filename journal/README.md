@@ -78,6 +78,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [tree-or-snapshot](tree-or-snapshot.md): an authenticated tree in each block, measured against a digest once an epoch.
 - [replay-speed](replay-speed.md): busy histories, what a replay costs now, and why it misses its target.
 - [snapshots](snapshots.md): both layers sign the state once an epoch, so that no block waits for a digest.
+- [proofs-of-balances](proofs-of-balances.md): what an account held at the last snapshot, from genesis and one Basalt block.
 - [rolling-upgrades](rolling-upgrades.md): one value for the rules, an envelope that old builds skip, and amendments that wait for every quorum.
 - [attack-the-upgrade-and-the-override](attack-the-upgrade-and-the-override.md): an independent attempt on both, by reading and on mixed networks of real processes.
 - [supply](supply.md): a check, apart from the executor, that no block mints.

@@ -120,7 +120,10 @@ def check(proof: Mapping[str, Any], genesis: Mapping[str, Any], trusted: str) ->
     start = genesis["basalt"]
     relied_on = walk(proof["walk"], start, merkle_roots(proof["basalt_headers"], start["block"], trusted))
     headers = [Header.read(Reader(bytes.fromhex(text + NO_SIGNATURE))) for text in proof["headers"]]
-    require(headers and [each.parent for each in headers[1:]] + [relied_on.hash] == [each.hash for each in headers], "no chain leads to the payout")
+    require(
+        headers and [each.parent for each in headers[1:]] + [relied_on.hash] == [each.hash for each in headers],
+        "no chain leads to the payout",
+    )
     block = Block.decode(bytes.fromhex(proof["headers"][0] + NO_SIGNATURE + proof["body"]))
     snapshot = block.annex.snapshot() if block.intact and block.annex else None
     if snapshot is None:

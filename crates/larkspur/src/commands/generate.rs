@@ -83,7 +83,7 @@ pub(super) struct Size {
     #[arg(long)]
     separate_signers: bool,
     /// Those nodes answer clients too, each from a second replica. Otherwise they only relay, and three followers answer.
-    // It tests a signer's node that has a section `api`. It is off because it nearly doubles a run's CPU time and memory. See
+    // It tests a signer's node that has a section `api`. It is off because it adds a third to a run's CPU time. See
     // journal/relay.md.
     #[arg(long, requires = "separate_signers")]
     signers_answer_clients: bool,
