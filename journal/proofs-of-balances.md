@@ -21,6 +21,7 @@ The snapshot was designed for one piece and a path of about twenty digests. We s
 Basalt's headers in the same file take 9 MB a year. In return there are no paths: the checker calls the functions that made the root, and the count of digests fixes the tree's shape. A test forges a shorter list with the same root, which would otherwise hide a piece and so prove an account absent.
 
 A node bisects the chunks on its shelf by their first keys, with no index and no hashing, and then checks its own proof. A damaged chunk can mislead the search, and that check turns it into an error instead of an absence.
+With ten million accounts in 306 chunks, making and checking the rows' proof took 6 ms of CPU, as the mean of 100 accounts and 100 absent keys (`crates/custody/examples/snapshot.rs`, a debug build with the files in the page cache).
 
 ## Where the walk comes from
 

@@ -81,7 +81,7 @@ impl Held {
             Commitment { block: genesis.header().id(), basalt_height, basalt_block, root: manifest.root() };
         let annex =
             Annex::with(genesis.first_rules(), Some(&SignedSnapshot { commitment, signatures: Vec::new() }));
-        let first = network.block(&genesis.header(), 0, Body { annex, ..Body::default() });
+        let first = network.block(&network.genesis.header(), 0, Body { annex, ..Body::default() });
         let second = network.block(&first.header, 0, Body::default());
 
         let (payout, mut block) = (payout(&origin.txdata[0], false, second.id()), origin.clone());
@@ -100,6 +100,6 @@ impl Held {
             walk: Vec::from_iter(Step::new(BasaltHeight(1), &block, &payout, None)),
             basalt_headers: vec![Raw(block.header)],
         });
-        Self { genesis, trusted: block.block_hash(), accounts, proofs }
+        Self { genesis: Genesis::clone(&network.genesis), trusted: block.block_hash(), accounts, proofs }
     }
 }
