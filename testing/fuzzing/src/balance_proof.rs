@@ -1,4 +1,4 @@
-//! Proofs of balances. An input is a proof's JSON, or else its fields as bytes, as for a receipt.
+//! Proofs of balances. An input is a proof's JSON, its fields as bytes as for a receipt, or another account's key for a true proof.
 //!
 //! Oracle: whatever passes the check shows what the snapshot holds for that account.
 
@@ -33,11 +33,16 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         let fields = strings(&mut proof).into_iter().map(|it| hex::decode(it).expect("every string is hex"));
         encode(&Vec::from_iter(fields))
     };
-    HELD.proofs.iter().flat_map(|it| [as_bytes(it), json!(it).to_string().into()]).collect()
+    HELD.proofs
+        .iter()
+        .flat_map(|it| [as_bytes(it), json!(it).to_string().into(), it.account.0.into()])
+        .collect()
 }
 
 pub(crate) fn run(input: &[u8]) -> Outcome {
-    let proof: Option<BalanceProof> = serde_json::from_slice(input).ok().or_else(|| {
+    let for_other_key =
+        || Some(BalanceProof { account: Key(input.try_into().ok()?), ..HELD.proofs[1].clone() });
+    let proof = serde_json::from_slice(input).ok().or_else(for_other_key).or_else(|| {
         let (mut proof, fields) =
             (without_bech32(&HELD.proofs[0]), borsh::from_slice::<Vec<Vec<u8>>>(input).ok()?);
         strings(&mut proof).into_iter().zip(fields).for_each(|(string, bytes)| *string = hex::encode(bytes));
