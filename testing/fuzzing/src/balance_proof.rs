@@ -84,8 +84,11 @@ impl Held {
         let (basalt_height, basalt_block) = (genesis.basalt.height, genesis.basalt.block);
         let commitment =
             Commitment { block: genesis.header().id(), basalt_height, basalt_block, root: manifest.root() };
-        let annex =
-            Annex::with(genesis.first_rules(), Some(&SignedSnapshot { commitment, signatures: Vec::new() }));
+        let annex = Annex::with(
+            genesis.first_rules(),
+            Some(&SignedSnapshot { commitment, signatures: Vec::new() }),
+            &[],
+        );
         let first = network.block(&network.genesis.header(), 0, Body { annex, ..Body::default() });
         let second = network.block(&first.header, 0, Body::default());
 

@@ -18,7 +18,7 @@ impl Chains {
         let commitment =
             snapshot::Commitment { block: closing.id(), basalt_height, basalt_block, root: manifest.root() };
         let rules = Genesis { version: CHAIN_VERSION, ..Genesis::clone(genesis) }.first_rules();
-        let annex = Annex::with(rules, Some(&SignedSnapshot { commitment, signatures: Vec::new() }));
+        let annex = Annex::with(rules, Some(&SignedSnapshot { commitment, signatures: Vec::new() }), &[]);
         let carrier = self.network.block(&closing.header, 0, Body { annex, ..Body::default() });
         let next = self.network.block(&carrier.header, 0, Body::default());
         self.larkspur = vec![closing, carrier, next];
