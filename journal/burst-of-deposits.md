@@ -65,7 +65,16 @@ The slowest read was still seconds. Reading the block with the 30,000 payments t
 The block's step lists the outputs whose tags match, sorted by their page of the index, and records 512. The rest are stored, and each later step records 128. Answers about deposits wait meanwhile, as they do for new sightings.
 If the next block comes first, the node records the rest at once, since that block may spend them. A look back takes the same way.
 
-With that alone, the slowest read took 3.0 s in a release build on four cores that other tests were using too. The profile of the later blocks showed three more long steps at each device, for each block with 2,048 forwarded deposits:
+We ran release builds without and with that change once each, on four cores that other tests were using too.
+
+| Build | The host's load | Credited a block | CPU ms a deposit | Reads: median, p99, slowest, ms | Signing wait: median before, median, longest, ms |
+|---|---|---|---|---|---|
+| Without | about 95 | 1,250 | 40 | 24, 1,069, 4,696 | 122, 258, 5,516 |
+| With | about 150 | 1,000 | 42 | 27, 1,188, 2,966 | 245, 272, 3,138 |
+
+The second run credited too few for the target of 1,200. We blame the load, which also doubled its wait before the burst, but have not shown that.
+
+The profile of the later blocks showed three more long steps at each device, for each block with 2,048 forwarded deposits:
 
 | Step | ms | What we did |
 |---|---|---|
