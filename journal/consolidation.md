@@ -41,3 +41,13 @@ A node of 0.3.0 would call such a payout a lost baton, so it all waits for versi
     scripts/large-recycle BINARY calm SEED OUT      # nobody goes down, and the market is flat
 
 On seed 7802 and a crowded machine, `warned` left 2,182 UTXOs for the recycle, and all sweeps together paid 11.8 million sat. Every promise held.
+The build before this work paid 149 million in `cold`, where the crowded machine drew its recycle out to 25 blocks, so that is no fair comparison.
+
+[This measurement](prototypes/consolidation-fees.rs) runs the real signers in simulated time, with 24,000 UTXOs, a flat market of 5 sat/vB and 18 blocks before the boundary. It counts all that the vault paid, payouts included.
+
+| At the boundary | Without, sat | With, sat | Ratio | The recycle's blocks, without and with |
+|---|---|---|---|---|
+| Four devices and six members are down | 35,620,577 | 9,495,125 | 0.27 | 8, 2 |
+| Everyone is up | 7,312,059 | 7,383,717 | 1.01 | 3, 2 |
+
+The hard hour now consolidates before its peak, so its recycle moves about 2,000 UTXOs. `whole-recycle`, `five-regions`, `recycle`, `large-recycle` and `worst-recycle` still move them all.

@@ -58,6 +58,9 @@ The limit is 9. It has no payouts and no reorg. Seeds 100 to 107 were not used f
 | All but `wake` | 10, 10, 10, 10, 10, 10, 9, 11 | 10.0 | 196 | 0 | 1.11 |
 | All but `excuse` | 10, 10, 10, 10, 10, 9, 9, 11 | 9.9 | 197 | 0 | 1.12 |
 
+`evict` saves the fees and the refusals, the lead about one block and a third of the signing, and `place` half a block. `window` saves a quarter of the signing and costs a third of a block.
+Eight seeds do not tell `wake` and `excuse` from nothing. This measurement is kinder than the hard hours, in which the old build took 12 to 16 blocks.
+
 ## What stands in the way
 
 - **A market that rises about threefold outgrows the fee outputs.** Sweeps then take part of each batch, and what they leave is funded only once they are mined. One seed lost three blocks that way.
