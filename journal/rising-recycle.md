@@ -61,8 +61,18 @@ The limit is 9. It has no payouts and no reorg. Seeds 100 to 107 were not used f
 `evict` saves the fees and the refusals, the lead about one block and a third of the signing, and `place` half a block. `window` saves a quarter of the signing and costs a third of a block.
 Eight seeds do not tell `wake` and `excuse` from nothing. This measurement is kinder than the hard hours, in which the old build took 12 to 16 blocks.
 
+On real processes we have one run of each build, on different seeds, and both on a machine with three times as many busy threads as cores. Every promise held in both.
+
+| `cold` | Blocks, and the limit | Sweeps' fees, sat | Warnings of a sweep refused as wasteful |
+|---|---|---|---|
+| Before, seed 7801, with one more rise | 25, 9 | 149 million | 66 |
+| After, seed 7803 | 14, 8 | 72 million | 0 |
+
+That is a miss. The staged reorg took two blocks, and five others came before enough was signed, at about three sweeps a second.
+
 ## What stands in the way
 
+- **Only four sweeps are signed at once,** so a slow round trip or a crowded machine sets the pace. The model above says that twice the pace would remove two thirds of the lost blocks. We did not try more.
 - **A market that rises about threefold outgrows the fee outputs.** Sweeps then take part of each batch, and what they leave is funded only once they are mined. One seed lost three blocks that way.
   Funding everything again in advance would make the old fee outputs spare, and they could go home only after the last sweep, which costs a block. We did not build it.
 - **MuSig2 is no cheaper.** The `secp256k1` crate blinds its context again after each nonce and each signature, which is about two fifths of a signer's work. Avoiding that takes `unsafe` calls or our own curve code,
