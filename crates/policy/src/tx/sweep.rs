@@ -6,7 +6,7 @@
 //! - Its fee is at most its [fee outputs](crate::tx::fee_outputs), so every other coin arrives whole.
 //! - It pays the address that its newest fee output was made for. Once that is spent, nothing that was signed can bring coins there.
 //!
-//! A sweep of the baton's own address is a [consolidation].
+//! A sweep of the baton's own address is a consolidation.
 //!
 //! The books say which coins go with which fee output. A coordinator that could choose would spend each on one small coin.
 
