@@ -52,3 +52,24 @@ A used nonce is the one answer that cannot be had. No state says which request u
 
 Two faults of joining were mended on the way. A node that lacked old blocks passed `/readyz`, so wiping nodes in turn could destroy the last copy. It now fails that until it has them, and still signs at once.
 And a node that had joined an amended network said `not_ready` for ever about deposits to older sets. It now says `pruned`.
+
+## Measured
+
+`larkspur history write DIR --busy --prune --aged-days N --epochs 17` writes the state of N busy days directly, and 17 real days on top. Each figure is from one run of the test build, on a machine with a load of about 100. The larger store lay in memory.
+
+| Age | Store after pruning | Peak while it prunes | The store's thread | The thread that asked |
+|---|---|---|---|---|
+| 184 days | 1.81 GB | 2.79 GB | 23 s, 27 s | 5.8 ms, 4.5 ms |
+| 1,843 days | 9.69 GB | 10.98 GB | 45 s, 32 s | 3.6 ms, 4.1 ms |
+
+The store stayed level from the first pruning to the second, where it had grown by 70 MB a day. At five years the references and their index take 7.4 GB, the tables 1.3 GB and two snapshots 1.0 GB.
+So the target of 10 GB holds but for the half minute of each day's rewrite. The writer derives no watched address, so it lacks their pages and the payments' rows. We estimate those at 0.2 to 0.6 GB, which could take a real node just over.
+
+Our first version waited until the deposits' log had nothing left to do. The writer's never gets there, and so nothing was pruned. A flood of watches could have done the same to a node. It now waits only until the log has passed the horizon.
+
+## Left open
+
+- A node that needs old blocks does not look for a peer that has them, and does not say why it is stuck.
+- A join by a node that prunes fetches nothing below its snapshot, so for two weeks it survives only a shallower reorg.
+- Payments that are never forwarded, or are reclaimed, keep their rows for ever.
+- The wait of payouts during a large rewrite was not measured.

@@ -240,6 +240,7 @@ def main():
     parser.add_argument("--until-height", type=float, default=float("inf"), help="make none from this Larkspur height on")
     parser.add_argument("--collect", metavar="BASALT_URL", help="at the end, also fetch both chains and the committees")
     parser.add_argument("--seldom", nargs="*", default=[], metavar="[NAME=]URL", help=f"more nodes, which are only polled, {SELDOM} times less often")
+    parser.add_argument("--pruning", nargs="*", default=[], metavar="[NAME=]URL", help="more nodes, which prune and so are only polled")
     arguments = parser.parse_args()
 
     def connect(nodes=arguments.nodes):
@@ -250,7 +251,7 @@ def main():
         probe = Probe(record, arguments.until_height)
         for each in (signal.SIGINT, signal.SIGTERM):
             signal.signal(each, lambda *_: probe.stop.set())
-        threads = [threading.Thread(target=probe.watch, args=[node]) for node in connect()]
+        threads = [threading.Thread(target=probe.watch, args=[node]) for node in connect(arguments.nodes + arguments.pruning)]
         threads += [threading.Thread(target=probe.watch, args=[node, SELDOM]) for node in connect(arguments.seldom)]
         roamer = Roamer(probe, arguments.out / "history.jsonl")
         threads.append(threading.Thread(target=roamer.learn_of_deposits))
