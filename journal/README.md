@@ -199,6 +199,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [attacking-the-parts-receipts-and-supply](attacking-the-parts-receipts-and-supply.md): an independent check of the lists in parts, receipts, the costly forward and the supply.
 - [attacking-the-wallet](attacking-the-wallet.md): an independent attempt to make the new reader of lists, and the one way to pay once, pay wrongly.
 - [attack-deposits](attack-deposits.md): an independent test of named payments and the feed, and why a late sighting no longer counts there.
+- [attack-speed-work](attack-speed-work.md): an independent test of consolidations, large blocks and the payouts' estimates, and why the floor is not the median.
 - [an-exchanges-day](an-exchanges-day.md): an exchange's deposits and withdrawals, played under faults.
 - [attacking-old-payouts-and-flowing-sweeps](attacking-old-payouts-and-flowing-sweeps.md): an independent check of the fast catch-up, spare nonces, the store's trees and the funding of sweeps.
 - [where-the-fixes-meet](where-the-fixes-meet.md) and [tests-that-were-changed](tests-that-were-changed.md): independent reviews of the fixes together, and of each test that they changed.

@@ -121,7 +121,7 @@ impl<'a> Connectors<'a> {
     }
 }
 
-/// Every sweep spends a fee output, and no forward does.
+/// Every sweep that can take a connector spends a fee output, and no forward does.
 pub(super) fn is_sweep(view: &View, from: &Vault, pending: &PendingSweep) -> bool {
     let fee_outputs = &view.books.at(from.into()).fee_outputs;
     pending.coins.iter().any(|coin| fee_outputs.contains_key(coin))

@@ -7,6 +7,8 @@ use primitives::FeeRate;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Range {
     pub(super) lowest: FeeRate,
+    /// Every honest device's `highest` is at least this, whatever liars have told each. That is not so of the `middle`.
+    pub(super) common: FeeRate,
     pub(super) middle: FeeRate,
     pub(super) highest: FeeRate,
 }
@@ -22,6 +24,8 @@ impl Range {
         let middle = all.get(faulty..all.len().saturating_sub(faulty)).unwrap_or_default();
         let (mut least, most) = (own.scaled(4, 5), own.scaled(5, 4));
         let median = all.get(all.len() / 2).copied().unwrap_or(own);
+        // More than `faulty` honest devices estimate at least this much, so nobody can take it for an outlier.
+        let common = all.iter().nth_back(2 * faulty).map_or(FeeRate::ZERO, |&it| it.min(median));
         if let Some((&low, &high)) = middle.first().zip(middle.last()) {
             if own < LEAST_TRUSTED_ESTIMATE {
                 least = least.min(low);
@@ -34,7 +38,8 @@ impl Range {
         // If all others are far from us, they have yet to see that the market has jumped.
         let highest = all.last().copied().filter(|&it| it >= least).map_or(own, |it| it.min(most));
         let lowest = all.first().copied().filter(|&it| it <= most).map_or(own, |it| it.max(least));
-        Self { lowest, middle: median.max(lowest).min(highest), highest }
+        let [common, middle] = [common, median].map(|it| it.max(lowest).min(highest));
+        Self { lowest, common, middle, highest }
     }
 
     /// The rate within it that is nearest to `own`.

@@ -66,7 +66,7 @@ pub fn for_payout(view: &View, mempool: &MempoolView, relies_on: BlockId, spend:
 /// The least rate of a payout that an honest coordinator would ask for. Estimates at Bitcoin Core 30's floor may be the majority.
 pub fn least_payout_rate(mempool: &MempoolView) -> FeeRate {
     let is_trusted = mempool.lowest_urgent >= fees::LEAST_TRUSTED_ESTIMATE;
-    if is_trusted { mempool.middle.urgent } else { mempool.lowest_urgent }
+    if is_trusted { mempool.common_urgent } else { mempool.lowest_urgent }
 }
 
 /// For a sweep or a forward of `size`: the bid, or the cost of replacing rivals that underpay or give way.

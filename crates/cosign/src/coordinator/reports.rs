@@ -82,6 +82,7 @@ impl Reports {
             },
             middle: Estimate { urgent: urgent.middle, patient: patient.middle },
             lowest_urgent: urgent.lowest,
+            common_urgent: urgent.common,
             highest_urgent: urgent.highest,
             highest_patient: patient.highest,
             ..*mempool

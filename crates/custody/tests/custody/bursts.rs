@@ -231,6 +231,37 @@ fn a_payment_that_is_spent_before_its_turn_to_be_recorded_is_shown_as_spent() {
 }
 
 #[test]
+fn a_reorg_in_the_middle_of_a_burst_shows_all_of_it_or_none_even_across_a_restart() {
+    for (is_mined_again, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+        let store = MemoryStore::shared();
+        let mut flooded = Flooded::new(store.clone(), Sats(400_000));
+        let spend = transaction(Vec::from_iter(flooded.burst().step_by(1_000)), Vec::new());
+        let (all, burst) = (Vec::from_iter(flooded.burst()), flooded.basalt.blocks.pop().unwrap());
+        flooded.basalt.mine(vec![burst.transactions[0].clone(), spend]);
+        flooded.show_block();
+        flooded.tell(Event::Tick);
+        flooded.basalt.blocks.pop();
+        flooded.basalt.idle(1);
+        flooded.basalt.mine(if is_mined_again { burst.transactions.clone() } else { Vec::new() });
+        if restarts {
+            flooded.node = Custody::open(flooded.chain.genesis().clone(), store, vec![]);
+            flooded.requests.clear();
+        }
+        // No tick reads on before the new branch has come.
+        flooded.tell(Event::Tick);
+        while flooded.node.basalt().height() < Some(primitives::BasaltHeight(2)) {
+            flooded.show_block();
+        }
+        assert_eq!(flooded.run().is_empty(), !is_mined_again);
+
+        let status = |it| flooded.node.deposits().of_output(&flooded.chain, it, customer(1).account);
+        let states = all.into_iter().filter_map(status).map(|it| it.state);
+        let waiting = states.filter(|it| matches!(it, DepositState::AwaitingForward { .. })).count();
+        assert_eq!(waiting, if is_mined_again { BURST } else { 0 });
+    }
+}
+
+#[test]
 fn a_node_that_catches_up_does_not_go_through_a_strangers_dust_at_every_block() {
     let store = Arc::new(Counted(MemoryStore::shared(), AtomicUsize::new(0)));
     let mut flooded = Flooded::new(store.clone(), Sats(330));

@@ -459,6 +459,42 @@ fn a_payment_is_found_although_its_watch_waits_over_a_week_for_a_seal() {
     assert!(matches!(told[..], [DepositStatus { state: DepositState::Arrived { .. }, .. }]), "{told:?}");
 }
 
+/// Their block is read again a part at a time.
+#[test]
+fn a_look_back_finds_every_payment_of_a_large_block_although_a_restart_or_a_reorg_interrupts_it() {
+    let interruptions: [fn(&mut Bench); 2] = [
+        |it| it.restart_all(|disk| disk.after_crash()),
+        |it| {
+            it.ledger.reorg(1).unwrap();
+            it.ledger.mine();
+        },
+    ];
+    for interrupt in interruptions {
+        let (mut bench, terms) = (Bench::newest(&[COIN; 5], COIN, Default::default()), customer(7));
+        bench.mute = devices(0..15);
+        let output = bench.vault(0).deposit_addresses().of(terms).output(Sats(400_000));
+        let txid = bench.send(&vec![output; 2_000]).txid;
+        bench.mine(1);
+        bench.grow_with(Extension { watches: vec![Watch::of(Epoch(0), terms)], sightings: Vec::new() });
+        bench.save(&[]);
+        let is_reading = |it: &Bench| it.nodes[&peer()].deposits().reader(&it.chain).is_none();
+        assert!((0..40).any(|_| {
+            bench.run(crate::bench::TICK);
+            is_reading(&bench)
+        }));
+
+        interrupt(&mut bench);
+        bench.run(Millis(2_000));
+
+        for node in bench.nodes.values().map(|it| it.deposits()) {
+            let status =
+                |vout| node.of_output(&bench.chain, bitcoin::OutPoint::new(txid, vout), terms.account);
+            let states = (0..2_000).filter_map(status).map(|it| it.state);
+            assert_eq!(states.filter(|it| matches!(it, DepositState::AwaitingForward { .. })).count(), 2_000);
+        }
+    }
+}
+
 fn watch_with_limit(max_fee: u64) -> Watch {
     Watch::of(Epoch(0), AddressTerms::plain(account(1).key(), Sats(max_fee)))
 }

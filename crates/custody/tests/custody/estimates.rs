@@ -6,6 +6,7 @@ use basalt::Rate;
 use chain::testing::{device, producer};
 use chain::{BURIED_DEPTH, Params};
 use cosign::coordinator::answers::{Duty, Response};
+use cosign::protocol::message::{Message, Report};
 use policy::tx::delay::Delay;
 use policy::tx::refusal::Refusal;
 use primitives::{FeeRate, Millis};
@@ -248,5 +249,36 @@ fn signers_whose_servers_stop_at_one_sat_per_vb_sign_for_those_that_follow_a_che
         bench.mine(1);
 
         assert!(bench.paid() == bench.requested, "{} signers: {:?}", bench.skew.len(), bench.answers.last());
+    }
+}
+
+/// Each of the `high` honest devices estimates a tenth more than the rest. Four others sign nothing, and tell each device that they agree with it.
+#[test]
+fn liars_that_tell_each_device_what_it_believes_delay_no_payout() {
+    for high in [0..3, 0..4, 7..11, 6..11, 0..7, 3..11] {
+        let (mut bench, liars) = (Bench::new(&[COIN; 5]), devices(11..15));
+        bench.skew = devices(high.clone()).into_iter().map(|key| (key, 110)).collect();
+        bench.hung = liars.clone();
+        bench.intercepts = Box::new(move |from, _| liars.contains(&from));
+        bench.set_market(50);
+        bench.mine(1);
+        bench.save(&[50_000]);
+        bench.mine_slowly(2);
+
+        bench.record(&[50_000]);
+        for second in 0..30 {
+            for (liar, to) in devices(11..15).into_iter().flat_map(|liar| (0..11).map(move |to| (liar, to))) {
+                let rate = FeeRate::from_sat_per_vb(if high.contains(&to) { 55 } else { 50 });
+                let (signing, payout, operation) = Default::default();
+                let report = Report { urgent_rate: rate, patient_rate: rate, signing, payout, operation };
+                bench.post(liar, &[device(to).key()], &Message::Report(report));
+            }
+            bench.run(Millis(1_000));
+            if second == 0 {
+                bench.save(&[]);
+            }
+        }
+        bench.mine(1);
+        assert_eq!(bench.paid().len(), 2, "with {high:?} estimating more");
     }
 }

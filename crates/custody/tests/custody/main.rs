@@ -14,6 +14,7 @@ mod coinbases;
 mod collecting;
 mod connectors;
 mod consolidating;
+mod consolidations_attacked;
 mod crowding;
 mod dear_markets;
 mod deposit_answers;

@@ -85,6 +85,8 @@ pub struct MempoolView<'a> {
     pub highest_patient: FeeRate,
     /// Their medians.
     pub middle: Estimate,
+    /// A rate for the next block that every honest coordinator bids, even if liars have told each device something else.
+    pub common_urgent: FeeRate,
     /// The payout that spends the mined baton.
     pub pending: Option<&'a PendingPayout>,
     /// Whether a recipient has pinned it.
@@ -127,6 +129,7 @@ impl Mempool {
             highest_urgent: market.urgent,
             highest_patient: market.patient,
             middle: market,
+            common_urgent: market.urgent,
             pending: None,
             is_pinned: false,
             newest_baton: baton,
