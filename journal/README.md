@@ -160,6 +160,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [reading-a-list](reading-a-list.md): a control total and a rule for references, in place of guesses.
 - [finding-rewritten-references](finding-rewritten-references.md): how release 0.3.0 found a row that a spreadsheet had respelled.
 - [openapi](openapi.md): a document that generators and validators can use.
+- [dashboard-for-pools](dashboard-for-pools.md): the whole election on the dashboard, and cards that wait one by one.
 - [account-page](account-page.md): the dashboard's account page and search.
 - [receipts](receipts.md): proving a payment, and checking a deposit address, without trusting a node.
 - [checks-on-spending](checks-on-spending.md): one check before every spend.

@@ -2,7 +2,7 @@
 
 use bitcoin::{ScriptBuf, Txid};
 use chain::Reference;
-use primitives::{BasaltHeight, Height, Key, Millis, RequestId, Sats, Seq};
+use primitives::{BasaltHeight, Bech32Key, Height, Key, Millis, RequestId, Sats, Seq};
 use serde::{Deserialize, Serialize};
 use strum::{EnumIter, EnumMessage};
 use utoipa::{IntoParams, ToSchema};
@@ -123,6 +123,10 @@ pub struct Waiting {
     /// When it will be within the limit, if the cause is `over_limit` and it ever will.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fits_at_ms: Option<Millis>,
+    /// Whose request it is. `/accounts/{key}/request` gives its terms.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub account: Option<Bech32Key>,
 }
 
 /// What keeps a submitted request out of the next block.

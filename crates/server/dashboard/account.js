@@ -1,7 +1,7 @@
 // An account's page, and the table of payments that searches use too.
 
 import { depositList } from "./deposit.js";
-import { card, copyable, figures, h, pill, searchLink, table } from "./dom.js";
+import { card, copyable, figures, h, pill, prose, searchLink, table } from "./dom.js";
 import { btc, count, kindName, minute, sentence, short, stateInBrief } from "./format.js";
 
 export const PAGE = 25;
@@ -9,7 +9,7 @@ export const PAGE = 25;
 const FEED_PAGES = 3;
 
 /** `find` gives nothing in place of a final error. With `from`, only the history goes on. */
-export async function accountCards(find, account, from, { sealed }) {
+export async function accountCards(find, account, from, { sealed, pruned }) {
   const path = `accounts/${account.key}`;
   const [history, requests, newest, pending] = await Promise.all([
     find(`${path}/history?limit=${PAGE}${from ? `&from=${from}` : ""}`),
@@ -26,7 +26,7 @@ export async function accountCards(find, account, from, { sealed }) {
     ? "there may be more; the account's deposit feed lists all"
     : newest?.next > 0 && `all that wait, and those of the newest ${newest.items.length} that ended with no credit`;
   return [
-    balance(account, !history),
+    balance(account, !history && `this node keeps ${pruned ? "only recent blocks" : "no index"}, so it cannot list the history`),
     waiting.length > 0 && card("full", "Payments that are not saved", more, payments(waiting, account.key)),
     (arriving.length > 0 || pending?.hasMore) && depositList("Deposits that are not saved", arriving, others),
     history?.items.length > 0 && card("full", "History", older(account.key, history), payments(entries, account.key)),
@@ -67,18 +67,18 @@ async function pendingDeposits(find, path, sealed) {
   return { items, hasMore: Boolean(next) };
 }
 
-const balance = ({ key, latest, saved, available, next_nonce, advance }, lacksIndex) =>
+const balance = ({ key, latest, saved, available, next_nonce, advance }, aside) =>
   card(
     "full",
     "Account",
-    lacksIndex && "this node keeps no index, so it cannot list the history",
+    aside,
     h("p.detail", copyable("account", h("code", key))),
     figures(
       ["Balance", btc(latest.balance)],
       ["Saved balance", btc(saved.balance)],
       ["Available", btc(available)],
       ["Next nonce", count(next_nonce)],
-      ...(advance > 0 ? [["Advance to repay", btc(advance)]] : []),
+      advance > 0 && ["Advance to repay", btc(advance)],
     ),
   );
 
@@ -100,9 +100,12 @@ export function payments(entries, owner) {
   const isIncoming = (it) => owner && !isOwn(it);
   const parties = (it) => {
     const to = it.deposit ? it.account : (it.to ?? it.request?.withdrawal?.address);
+    const signer = it.signer ?? it.spender ?? it.account;
     return [
       it.deposits?.length > 0 && h("div", "by ", link(it.deposits[0].txid), it.deposits.length > 1 && ` and ${count(it.deposits.length - 1)} more`),
       it.request && !isOwn(it) && h("div", "from ", link(it.account)),
+      signer !== it.account && h("div", "signed by ", link(signer)),
+      it.appointment && h("div", "spender ", link(it.appointment.spender)),
       to && (to !== owner || isOwn(it)) && h("div", "to ", link(to)),
     ];
   };
@@ -120,7 +123,7 @@ export function payments(entries, owner) {
   };
   const state = ({ request }) => (request ? pill(...stateInBrief(request)) : pill("saved", "Saved"));
   const why = ({ request, what_to_do, repaid }) => [
-    request?.waiting && h("div.why.muted", `${sentence(request.waiting.message)} ${what_to_do ?? ""}`),
+    request?.waiting && h("div.why.muted", prose(`${sentence(request.waiting.message)} ${what_to_do ?? ""}`)),
     repaid > 0 && h("div.why.muted", `${btc(repaid)} of it repaid an advance.`),
   ];
   const when = ({ time_ms }) => time_ms && minute(time_ms);

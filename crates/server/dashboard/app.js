@@ -1,7 +1,7 @@
 // Reads the public API once a second, and shows the page that the address names.
 
 import { credit, deposit } from "./deposit.js";
-import { copy, h, pill, render, verdict } from "./dom.js";
+import { back, copy, h, pill, prose, render, verdict } from "./dom.js";
 import { count, duration, plural, sentence } from "./format.js";
 import { overview } from "./overview.js";
 import { results } from "./search.js";
@@ -81,10 +81,16 @@ async function load() {
     return { status, content: await draw({ get, history, status, genesis }, ...parts) };
   } catch (error) {
     if (error === NO_ANSWER) return { status: { ...status, sync_state: "unreachable", reason: error.message } };
-    if (error.code === "pruned") return { status, content: verdict("Old blocks", "This node cannot say", `${error.message}. ${error.what_to_do}`) };
+    if (error.retryable === false) return { status, content: [back(), deadEnd(error)] };
     if (!error.what_to_do) return { status: { ...status, sync_state: "broken", reason: `this page could not be drawn: ${error.message}` } };
     return { status: { ...status, sync_state: error.code === "not_ready" ? "catching_up" : "busy", reason: error.message } };
   }
+}
+
+/** For an error that asking again would not mend. */
+function deadEnd({ code, message, what_to_do }) {
+  const word = code === "pruned" || code === "no_index" ? "This node cannot say" : "This link is broken";
+  return verdict("Link", word, `${sentence(message)} ${what_to_do}`);
 }
 
 function nothingToShow({ sync_state }) {
@@ -96,13 +102,15 @@ function nothingToShow({ sync_state }) {
 }
 
 // Outside the operator's port, only a device tells its role.
-function describe({ role, version }) {
-  const runs = `runs version ${version.release}`;
+function describe({ role, version, pruned }) {
+  const runs = `runs version ${version.release}${pruned ? `, and keeps only the blocks above ${count(pruned.height)}` : ""}`;
   if (!role) return `It ${runs}.`;
   const seats = role.seats.map(({ number, name }) => (name ? `${number} (${name})` : number));
   const where = seats.length ? ` in seat${seats.length > 1 ? "s" : ""} ${seats.join(", ")}` : "";
   return `Its role is ${role.kind.replace("_", " ")}${where}, and it ${runs}.`;
 }
+
+const notice = (tone, title, message, more) => h(`p.notice.${tone}`, h("b", `${title}. `), prose(sentence(message)), more);
 
 function show({ status, content, signers }) {
   const [tone, word] = SYNC_STATES[status.sync_state];
@@ -127,21 +135,17 @@ function show({ status, content, signers }) {
   const age = shownAt && ` What you see is ${duration((Date.now() - shownAt) / 1000)} old.`;
   render(
     notices,
-    !content && h(`p.notice.${tone}`, h("b", `${word}. `), sentence(status.reason), age),
-    status.basalt_problem && h("p.notice.bad", h("b", "Basalt. "), sentence(status.basalt_problem)),
-    !content && status.delay && h("p.notice.warn", h("b", "Payments are late. "), sentence(status.delay.message)),
-    status.sync_state === "ready" &&
-      status.role?.missing_seat &&
-      h("p.notice.bad", h("b", "No seat. "), sentence(status.role.missing_seat)),
+    !content && notice(tone, word, status.reason, age),
+    status.basalt_problem && notice("bad", "Basalt", status.basalt_problem),
+    !content && status.delay && notice("warn", "Payments are late", status.delay.message),
+    status.sync_state === "ready" && status.role?.missing_seat && notice("bad", "No seat", status.role.missing_seat),
     genesis?.speed > 1 &&
       h(
         "p.clocks.muted",
         `Chain time runs at ${count(genesis.speed)}× speed here, so a chain day lasts ${duration(86400 / genesis.speed)}. `,
         "Every other time and duration is wall time.",
       ),
-    alarms.map((alarm) =>
-      h(`p.notice.${alarm.stops_signing ? "bad" : "warn"}`, h("b", "Alarm. "), sentence(alarm.message)),
-    ),
+    alarms.map((alarm) => notice(alarm.stops_signing ? "bad" : "warn", "Alarm", alarm.message)),
   );
 
   document.title = content ? "Larkspur" : `${word} · Larkspur`;

@@ -1,7 +1,7 @@
 // A deposit's page, and the lists of the deposits of a transaction, a credit or an address.
 
-import { back, card, copyable, detailsCard, h, meter, pill, searchLink, table, verdict } from "./dom.js";
-import { btc, count, duration, exactly, plural, sentence, short } from "./format.js";
+import { answer, back, card, copyable, detailsCard, h, meter, pill, searchLink, table, verdict } from "./dom.js";
+import { BY_CHANCE, btc, count, duration, exactly, plural, sentence, short } from "./format.js";
 
 const CONFIRMED_DEPTH = 6;
 // An exchange can pay hundreds of accounts in one transaction.
@@ -33,12 +33,12 @@ export async function deposit({ get }, txid, vout) {
     return [back(), notFound("That output is not a deposit.")];
   } catch (error) {
     if (error.retryable !== false) throw error;
-    if (error.code === "pruned") return [back(), verdict("Deposit", "This node cannot say", prose(error.what_to_do))];
+    if (error.code === "pruned") return [back(), verdict("Deposit", "This node cannot say", error.what_to_do)];
     return [back(), notFound(error.code === "not_found" ? error.what_to_do : "A transaction id is 64 hex digits.")];
   }
 }
 
-const notFound = (advice) => verdict("Deposit", "Not found", prose(advice));
+const notFound = (advice) => verdict("Deposit", "Not found", advice);
 
 /** One credit merges all of an account's payments in one forward. Only the feed says which those are. */
 export async function credit(context, account, height, output) {
@@ -60,11 +60,11 @@ export async function credit(context, account, height, output) {
 }
 
 /** Whose a deposit address is, and what was paid to it. */
-export async function addressCards({ get }, address, { account, epoch, max_fee, customers }, from) {
+export async function addressCards({ get, status }, address, { account, epoch, max_fee, customers }, from) {
   const customer = customers?.first ?? null;
   const { items, next } = await get(`accounts/${account}/deposits?address=${encodeURIComponent(address)}&limit=${PAGE}${from ? `&from=${from}` : ""}`);
   const older = next !== null && h("a", { href: `#/search/${address}/${next}` }, "Older →");
-  const none = older || from ? "This page has none." : "No payment to it is mined yet.";
+  const none = older || from ? "This page has none." : status.pruned ? "The recent blocks that this node keeps have none." : "No payment to it is mined yet.";
   return [
     detailsCard([
       ["Deposit address", copyable("address", h("code", address))],
@@ -78,9 +78,6 @@ export async function addressCards({ get }, address, { account, epoch, max_fee, 
 }
 
 const link = ({ txid, vout }) => h("a", { href: `#/deposit/${txid}/${vout}` }, h("code", `${short(txid, 4)}:${vout}`));
-
-/** The node's advice marks commands with backticks. */
-const prose = (text) => text.split("`").map((part, index) => (index % 2 ? h("code", part) : part));
 
 export const depositCards = (deposits, inFull) =>
   inFull || deposits.length <= MOST_IN_FULL
@@ -113,8 +110,7 @@ function progress(deposit) {
     "hero.full",
     `Deposit · ${size(deposit)}`,
     null,
-    h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), STATES[state][1]),
-    h("p.detail", prose(outlook(deposit))),
+    answer(tone, STATES[state][1], outlook(deposit)),
     steps.includes(state) && h("ol.steps", steps.map(step)),
   );
 }
@@ -128,7 +124,7 @@ function outlook({ state, problem, delay, amount, repaid, expected_seconds, conf
   if (state === "saved" && repaid) return `Of its ${btc(amount)}, ${btc(repaid)} repaid the account's advance.`;
   if (state === "saved") return `The account got exactly ${btc(amount)}.`;
   if (state === "credited") return `The account has ${btc(amount)} more, which is final once that block is sealed.`;
-  return `It should be credited in about ${duration(expected_seconds)}.`;
+  return `It should be credited in about ${duration(expected_seconds)}. ${BY_CHANCE}`;
 }
 
 const note = ({ state, confirmations }, step) =>

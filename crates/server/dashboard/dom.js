@@ -1,5 +1,7 @@
 // Builds elements and keeps the page in step with them. Text never passes through an HTML parser.
 
+import { short } from "./format.js";
+
 const SVG = new Set(["svg", "path", "line"]);
 
 /** `h("a.link", {href}, ...children)`. The attributes may be left out; empty children are skipped. */
@@ -50,11 +52,24 @@ export const card = (kind, title, aside, ...body) =>
 /** A link to the search for `text`. */
 export const searchLink = (text, label = text) => h("a", { href: `#/search/${encodeURIComponent(text)}` }, h("code", label));
 
+/** A signer's or a producer's key in brief, which leads to the whole of it. */
+export const keyLink = (key, name) => h("span", { title: key }, searchLink(key, name ?? short(key, 4)));
+
+/** The node's messages mark commands and settings with backticks. Anything but a string is left as it is. */
+export const prose = (text) =>
+  typeof text === "string" ? text.split(/`([^`]+)`/).map((part, index) => (index % 2 ? h("code", part) : part)) : text;
+
 /** The way back from any page but the first. */
 export const back = () => h("a.back", { href: "#/" }, "← Overview");
 
 /** A card that is one large word and its explanation. */
-export const verdict = (title, answer, ...detail) => card("hero.full", title, null, h("p.answer", answer), h("p.detail", detail));
+export const verdict = (title, word, ...detail) => card("hero.full", title, null, h("p.answer", word), h("p.detail", detail.map(prose)));
+
+/** A large word with a coloured sign, and its explanation. */
+export const answer = (tone, headline, detail) => [
+  h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), headline),
+  h("p.detail", prose(detail)),
+];
 
 /** A card of `[name, value]` rows. Empty rows are skipped. */
 export function detailsCard(rows) {
@@ -91,11 +106,11 @@ export async function copy(button) {
 /** A bar filled to `fraction`. */
 export const meter = (fraction) => h("div.meter", h("i", { style: `width:${100 * Math.min(1, fraction || 0)}%` }));
 
-/** Labelled figures, side by side. Each is `[label, value, tone]`. */
+/** Labelled figures, side by side. Each is `[label, value, tone]`; empty ones are skipped. */
 export const figures = (...items) =>
   h(
     "dl.figures",
-    items.map(([label, value, tone]) => h("div", h("dt", tone && h(`i.swatch.${tone}`), label), h("dd", value))),
+    items.filter(Boolean).map(([label, value, tone]) => h("div", h("dt", tone && h(`i.swatch.${tone}`), label), h("dd", value))),
   );
 
 /** Each column is `[heading, classes, cell]`, where `cell` makes a row's content. */

@@ -9,7 +9,8 @@ export function btc(sats, mostDecimals = 8, fewestDecimals = 2) {
   return `${(sats / 1e8).toLocaleString("en-US", digits)} BTC`;
 }
 
-export const percent = (part, whole) => `${whole ? +((100 * part) / whole).toFixed(part < whole / 10 ? 1 : 0) : 0}%`;
+/** It rounds down to a tenth, so that 100% means all. */
+export const percent = (part, whole) => `${whole ? Math.floor((1000 * part) / whole) / 10 : 0}%`;
 
 export function duration(seconds) {
   if (seconds < 90) return `${+seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
@@ -35,6 +36,9 @@ export const short = (text, ends = 6) =>
   text.length > 2 * ends + 3 ? `${text.slice(0, ends + 2)}…${text.slice(-ends)}` : text;
 
 export const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
+
+/** Why an expected time does not count down. */
+export const BY_CHANCE = "Blocks come at random, so that is an average however long it has waited.";
 
 export const STATES = {
   submitted: "Submitted",

@@ -1,13 +1,16 @@
-// What a search finds: a request by its id or number, a deposit by its transaction, output or address, an account, or a list of payments.
+// What a search finds: a request by its id or number, a deposit by its transaction, output or address, an account, a key, a vault address, or a list of payments.
 
 import { PAGE, accountCards, older, payments } from "./account.js";
 import { addressCards, depositCards } from "./deposit.js";
 import { back, card, h, verdict } from "./dom.js";
+import { keyDetails } from "./election.js";
 import { sentence } from "./format.js";
+import { addressDetails } from "./vault.js";
 import { withdrawal } from "./withdrawal.js";
 
 const HASH = /^(?:0x)?([0-9a-f]{64})(?::(\d{1,9}))?$/i;
 const ADDRESS = /^(bcrt1|bc1|tb1)\w+$|^[123mn][1-9a-z]{25,34}$/i;
+const BECH32 = "qpzry9x8gf2tvdw0s3jn54khce6mua7l";
 
 export async function results(context, text, from) {
   let lacksIndex, isPruned, typo;
@@ -49,13 +52,33 @@ export async function results(context, text, from) {
 
   const cards = [
     account && (await accountCards(find, account, from, context.status)),
+    // An account is shown even while the node cannot say who is in office.
+    account?.advertised && !from && (await keyCard(find, inHex(account.key), true).catch(() => null)),
     owner && (await addressCards(context, address, owner, from)),
     depositCards(deposits, vout),
     lists.map((it) => it?.items?.length > 0 && card("full", it.title, older(text, it), h("p.detail", h("code", text)), payments(it.items))),
     request && !from && (await withdrawal(context, request.id)).slice(1),
   ];
   const found = cards.flat().filter(Boolean);
-  return [back(), ...(found.length ? found : [nothing(text, { typo: typo ?? slip(text), lacksIndex, isPruned, hash })])];
+  if (found.length) return [back(), ...found];
+  const other = hash && !vout ? await keyCard(find, hash.toLowerCase()) : address && !typo && (await vaultCard(find, address.toLowerCase()));
+  return [back(), other || nothing(text, { typo: typo ?? slip(text), lacksIndex, isPruned, hash })];
+}
+
+async function keyCard(find, key, isProducer) {
+  const [election, signers] = await Promise.all([find("election"), find("signers")]);
+  return election && signers && keyDetails(key, election, signers, isProducer);
+}
+
+async function vaultCard(find, address) {
+  const own = (await find("vault"))?.addresses.find((it) => it.address === address);
+  return own && addressDetails(own);
+}
+
+/** An account's key as the lists of signers write it. The node has already read its checksum. */
+function inHex(account) {
+  const bits = [...account.slice("lark1".length)].map((letter) => BECH32.indexOf(letter).toString(2).padStart(5, "0")).join("");
+  return BigInt(`0b${bits.slice(0, 256)}`).toString(16).padStart(64, "0");
 }
 
 /** The withdrawal that an output of a payout pays. Its outputs are in the order of the queue, so any one gives the others. */

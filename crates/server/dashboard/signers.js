@@ -1,6 +1,6 @@
 // Each layer's live weight against its threshold, who is missing, and who does not sign.
 
-import { card, figures, h, pill, table } from "./dom.js";
+import { card, figures, h, keyLink, pill, prose, table } from "./dom.js";
 import { count, duration, percent, plural, sentence, short } from "./format.js";
 
 const HINDRANCES = { paused: "Paused", no_basalt: "No Basalt", halted: "Halted", not_voting: "Not attesting" };
@@ -69,7 +69,7 @@ function bar(name, { signers, total }, needed, [tone, word], hearsAll, text) {
   const byReason = (label, holds, reason) =>
     [...new Set(signers.filter(holds).map(reason))].map((why) => [
       names(label, signers.filter((it) => holds(it) && reason(it) === why), blame),
-      h("p.muted", sentence(why)),
+      h("p.muted", prose(sentence(why))),
     ]);
   return h(
     "div.layer",
@@ -85,12 +85,12 @@ function bar(name, { signers, total }, needed, [tone, word], hearsAll, text) {
 
 // Members come heaviest first, which is the order in which to call them.
 function names(label, signers, tone) {
-  const named = signers.map(({ key, name }) => h("code", { title: key }, name ?? short(key, 4)));
+  const named = signers.map(({ key, name }) => keyLink(key, name));
   return signers.length > 0 && h(`p.absent.${tone}`, label, named);
 }
 
-/** A row for each member in office, the heaviest first. */
-export function memberList({ epoch, hears_all, members }) {
+/** A row for each member in office, the heaviest first. `seats` are this node's own. */
+export function memberList({ epoch, hears_all, members }, seats = []) {
   const state = ({ live, waiting, hindrance, withholding }) => {
     if (withholding) return pill("bad", "Not signing");
     if (waiting) return pill("warn", HINDRANCES[hindrance.cause] ?? "Not ready");
@@ -98,11 +98,11 @@ export function memberList({ epoch, hears_all, members }) {
   };
   const answer = ({ last_answer: last }) =>
     last
-      ? h("span", { title: sentence(last.message) }, last.answer, last.refusal && ` (${last.refusal})`, `, ${duration(last.seconds_ago)} ago`)
+      ? [`${last.answer}, ${duration(last.seconds_ago)} ago`, last.refusal && h("div.why.muted", prose(sentence(last.message)))]
       : "not asked";
   const share = ({ asked, signed }) => asked > 0 && `${percent(signed, asked)} of ${count(asked)}`;
   const columns = [
-    ["Key", "", ({ key }) => h("code", { title: key }, short(key))],
+    ["Key", "", ({ key }) => [keyLink(key, short(key)), seats.some((it) => it.key === key) && [" ", pill("accent", "Yours")]]],
     ["Weight", "number", ({ weight }) => `${count(weight)} (${percent(weight, members.total)})`],
     hears_all && ["Last answer", "number.wide", answer],
     hears_all && ["Requests signed", "number", share],

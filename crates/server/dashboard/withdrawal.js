@@ -1,22 +1,24 @@
 // One request's page. For a withdrawal: where it is, when it will arrive, in which transaction, and why it is late.
 
-import { back, card, copyable, detailsCard, h, meter, searchLink, verdict } from "./dom.js";
-import { STATES, btc, count, duration, exactly, kindName, moment, plural, sentence } from "./format.js";
+import { answer, back, card, copyable, detailsCard, h, meter, searchLink, verdict } from "./dom.js";
+import { BY_CHANCE, STATES, btc, count, duration, exactly, kindName, moment, plural, sentence } from "./format.js";
 
 const SAVED_DEPTH = 12;
 const CONFIRMED_DEPTH = 6;
+const NEWEST_UNSAVED = 25;
 
 const blockPath = (height) => `blocks?from=${height}&limit=1`;
+const noneIfPruned = (error) => (error.code === "pruned" ? { items: [] } : Promise.reject(error));
 
-/** Until a block records a request, only its `account` leads to its terms. */
+/** Until a block records a request, only its `account` leads to its terms. The node names that of one which is held up. */
 export async function withdrawal({ get, status }, id, account) {
   try {
     const request = await get(/^\d{1,15}$/.test(id) ? `withdrawals/${id}` : `requests/${encodeURIComponent(id)}`);
     // A depth counts the block itself, is 0 until there is one, and reaches 12 only once the request is saved.
     const blockAt = async (depth) =>
-      request.depth >= depth && (await get(blockPath(request.height + depth - 1))).items[0];
+      request.depth >= depth && (await get(blockPath(request.height + depth - 1)).catch(noneIfPruned)).items[0];
     const blocks = await Promise.all([blockAt(1), blockAt(SAVED_DEPTH)]);
-    const terms = await termsOf(get, request, blocks[0], account);
+    const terms = await termsOf(get, request, blocks[0], account ?? request.waiting?.account);
     return [back(), progress(request, terms), details(request, terms, blocks, status)];
   } catch (error) {
     if (error.retryable !== false) throw error;
@@ -31,8 +33,8 @@ export async function withdrawal({ get, status }, id, account) {
 
 /** Who asks for what, as far as this node can tell. */
 async function termsOf(get, { id, state, height, withdrawal }, block, account) {
-  if (withdrawal) return { ...withdrawal, kind: "withdraw", to: withdrawal.address };
   const recorded = block?.requests?.find((it) => it.id === id);
+  if (withdrawal) return { ...withdrawal, kind: "withdraw", to: withdrawal.address, spender: recorded?.spender };
   if (recorded) {
     // Only the index knows a transfer's fee.
     const path = `accounts/${recorded.account}/history?last_height=${height}`;
@@ -42,7 +44,10 @@ async function termsOf(get, { id, state, height, withdrawal }, block, account) {
   const signed = account && (await get(`accounts/${encodeURIComponent(account)}/request?id=${id}`));
   if (!signed) return {};
   const [kind, action] = signed.action.length ? [signed.action] : Object.entries(signed.action)[0];
-  return { ...signed, ...action, kind };
+  if (kind === "appoint" || kind === "revoke") return { ...signed, appointment: action, kind };
+  // The signed request has only the recipient's script.
+  const listed = kind === "withdraw" && (await get(`accounts/${signed.account}/requests?unsaved=true&limit=${NEWEST_UNSAVED}`));
+  return { ...signed, to: listed.items?.find((it) => it.id === id)?.to, ...action, kind };
 }
 
 function progress(request, terms) {
@@ -58,8 +63,7 @@ function progress(request, terms) {
     "hero.full",
     [kindName(terms.kind), withdrawal && ` #${count(withdrawal.seq)}`, terms.amount > 0 && ` · ${btc(terms.amount)}`].filter(Boolean).join(""),
     null,
-    h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), STATES[state], provisional && ", but not saved"),
-    h("p.detail", outlook(request, terms)),
+    answer(tone, STATES[state] + (provisional ? ", but not saved" : ""), outlook(request, terms)),
     h(
       "ol.steps",
       steps.map((step) =>
@@ -90,7 +94,7 @@ function outlook({ state, provisional, waiting, withdrawal }, { kind, amount }) 
   if (state === "paid") return `The recipient got exactly ${btc(withdrawal.amount)}.`;
   const place = withdrawal.ahead ? `with ${plural(withdrawal.ahead, "withdrawal")} ahead of it` : "first in the queue";
   if (withdrawal.delay) return `It is late. ${sentence(withdrawal.delay.message)} It keeps its place, ${place}.`;
-  return `Expected in about ${duration(withdrawal.expected_seconds)}, ${place}.`;
+  return `Expected in about ${duration(withdrawal.expected_seconds)}, ${place}. ${BY_CHANCE}`;
 }
 
 function note({ height, depth, withdrawal }, step, reached) {
@@ -120,10 +124,13 @@ function details({ id, state, withdrawal }, terms, [recorded, deep], { now_ms })
     ["Request id", copyable("request id", link(`requests/${id}`, h("code", id)))],
     terms.reference && ["Reference", copyable("reference", searchLink(terms.reference))],
     terms.account && ["From", copyable("account", searchLink(terms.account))],
+    terms.spender && ["Signed by the spender", copyable("spender", h("code", terms.spender))],
+    terms.appointment && ["Spender", copyable("spender", h("code", terms.appointment.spender))],
+    terms.appointment?.daily_limit > 0 && ["Daily limit", exactly(terms.appointment.daily_limit)],
     terms.to && ["To", copyable("recipient", searchLink(terms.to))],
     !terms.to && terms.script && ["To the script", copyable("recipient", h("code", terms.script))],
     terms.amount > 0 && ["Amount", exactly(terms.amount)],
-    terms.fee >= 0 && ["Fee", `${count(terms.fee)} sat, paid by the sender`],
+    terms.fee >= 0 && ["Fee", `${count(terms.fee)} sat, paid by the account`],
     terms.max_fee >= 0 && ["Fee limit", `${count(terms.max_fee)} sat`],
     recorded && ["Recorded", when(recorded)],
     deep && [`Reached depth ${SAVED_DEPTH}`, when(deep)],

@@ -11,6 +11,7 @@ use primitives::{Bech32Key, GenesisHash, Height, Sats, SecretKey};
 use serde_json::{Value, json};
 
 use crate::audit::verdict_at;
+use crate::dashboard::shows;
 use crate::deposits::{address, pay, reaches};
 use crate::exchange::restart_with_index;
 use crate::http::answer;
@@ -256,7 +257,12 @@ async fn a_spenders_key_transfers_cancels_signs_files_and_buys_watches_from_its_
     run(&format!("transfer 50000sat {hot} --reference float --wait")).await.unwrap();
     run("watch 1-100 --wait").await.unwrap();
     let held = run("withdraw 9000sat @ --reference rent --max-fee 1sat").await.unwrap();
+    let (page, spender) = (format!("/#/withdrawal/{}", held["id"].as_str().unwrap()), hot.to_string());
+    let terms = ["Signed by the spender", &spender, &account.to_string()];
+    shows(network, "device-1", &page, &terms).await;
     run(&format!("reprice {} --wait", held["id"].as_str().unwrap())).await.unwrap();
+    shows(network, "device-1", "/#/withdrawal/0", &terms).await;
+    shows(network, "device-1", &format!("/#/search/{account}"), &["signed by ", "Spender appointed"]).await;
     run("cancel --reference wages --wait").await.unwrap();
     run("prepare --reference tax --to @ --amount 8000sat --out tax.unsigned").await.unwrap();
     run("sign tax.unsigned --yes --out tax").await.unwrap();

@@ -15,7 +15,7 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 14] = [
+const FILES: [(&str, &str, &str); 16] = [
     ("/", "text/html", include_str!("../../dashboard/index.html")),
     asset!("style.css", "text/css"),
     asset!("logo.svg", "image/svg+xml"),
@@ -24,11 +24,13 @@ const FILES: [(&str, &str, &str); 14] = [
     asset!("chart.js", "text/javascript"),
     asset!("deposit.js", "text/javascript"),
     asset!("dom.js", "text/javascript"),
+    asset!("election.js", "text/javascript"),
     asset!("federation.js", "text/javascript"),
     asset!("format.js", "text/javascript"),
     asset!("overview.js", "text/javascript"),
     asset!("search.js", "text/javascript"),
     asset!("signers.js", "text/javascript"),
+    asset!("vault.js", "text/javascript"),
     asset!("withdrawal.js", "text/javascript"),
 ];
 

@@ -10,7 +10,7 @@ use api::{
 use books::baton::Baton;
 use books::records::PayoutRecord;
 use chain::{Chain, Genesis, Obstacle, RequestError, SAVED_DEPTH, Withdrawal};
-use primitives::{BasaltHeight, RequestId, Seq};
+use primitives::{BasaltHeight, Bech32Key, Key, RequestId, Seq};
 
 use super::View;
 use super::delay::BLOCKS_OF_GRACE;
@@ -120,7 +120,7 @@ impl<'a> Queue<'a> {
         };
         match self.chain.request_status(id)? {
             chain::RequestStatus::Pending => Some(RequestStatus {
-                waiting: self.chain.obstacle(id).map(waiting),
+                waiting: self.chain.obstacle(id).map(|it| waiting(it, self.chain.pending_account(id))),
                 ..plain(State::Submitted, None, 0)
             }),
             chain::RequestStatus::Recorded { seq: Some(seq), .. } => self.withdrawals(seq, 1).pop(),
@@ -204,7 +204,7 @@ fn confirmation_depth(blocks: u64, is_saved: bool) -> u64 {
     if is_saved { blocks.max(SAVED_DEPTH) } else { blocks.min(SAVED_DEPTH - 1) }
 }
 
-fn waiting(obstacle: Obstacle) -> Waiting {
+fn waiting(obstacle: Obstacle, account: Option<Key>) -> Waiting {
     let mut fits_at_ms = None;
     let (cause, fee) = match obstacle {
         Obstacle::Refused(RequestError::OverLimit { fits, .. }) => {
@@ -220,7 +220,7 @@ fn waiting(obstacle: Obstacle) -> Waiting {
         Obstacle::Duplicate => (WaitingCause::Duplicate, None),
         Obstacle::OwnBlock(_) => (WaitingCause::OwnBlock, None),
     };
-    Waiting { cause, message: obstacle.to_string(), fee, fits_at_ms }
+    Waiting { cause, message: obstacle.to_string(), fee, fits_at_ms, account: account.map(Bech32Key) }
 }
 
 /// A payout that Basalt has accepted needs nothing more from the signers, unless the market fee rate has risen above
