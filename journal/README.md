@@ -199,6 +199,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [attacking-the-segments-and-thrift](attacking-the-segments-and-thrift.md): an independent check of the store, and of the devices' refusal of waste.
 - [attacking-the-parts-receipts-and-supply](attacking-the-parts-receipts-and-supply.md): an independent check of the lists in parts, receipts, the costly forward and the supply.
 - [attacking-the-wallet](attacking-the-wallet.md): an independent attempt to make the new reader of lists, and the one way to pay once, pay wrongly.
+- [attack-lists](attack-lists.md): a third attempt with saved spreadsheets, and the two wrong payments that no rule can mend while ordinary files are paid.
 - [attack-deposits](attack-deposits.md): an independent test of named payments and the feed, and why a late sighting no longer counts there.
 - [attack-speed-work](attack-speed-work.md): an independent test of consolidations, large blocks and the payouts' estimates, and why the floor is not the median.
 - [an-exchanges-day](an-exchanges-day.md): an exchange's deposits and withdrawals, played under faults.

@@ -1,7 +1,7 @@
 # Trying to make the wallet pay wrongly
 
 An independent test took the [new reader of lists](reading-a-list.md) and the [one way to pay once](one-way-to-pay-once.md), as a user would, on real processes.
-It succeeded against the reader, and so did [a second test](#a-second-test-of-the-mended-reader) against the mended one. What the second one changed has had no independent test.
+It succeeded against the reader, and so did [a second test](#a-second-test-of-the-mended-reader) against the mended one. [A third](attack-lists.md) took up what they left.
 
 ## Files that a spreadsheet has saved
 

@@ -217,6 +217,11 @@ impl Columns {
         [self.reference, self.address, self.amount].contains(&self.last())
     }
 
+    /// Whether a spreadsheet would leave this row if its reference were deleted, and the cells after it moved left.
+    pub(super) fn may_have_lost_its_reference(&self, record: &Record) -> bool {
+        self.reference > self.address.max(self.amount) && record.cell(self.last()).is_empty()
+    }
+
     /// Fails unless each cell of a payment stands under its own heading.
     pub(super) fn check_cells(&self, record: &Record) -> Result<(), String> {
         let (count, wanted) = (record.cells.len(), self.headings.len());
@@ -230,7 +235,7 @@ impl Columns {
                 "it has {count} cells and the header has {wanted}, so they may have moved; give it one for each column"
             ));
         }
-        let has_a_figure = |column| record.cell(column).contains(|it: char| it.is_ascii_digit());
+        let has_a_figure = |column| super::has_a_digit(record.cell(column));
         match (0..wanted).find(|&it| self.role(it) == Role::Worth && !has_a_figure(it)) {
             Some(column) => Err(format!(
                 "it has no figure under {}, so that may have moved to the amount; fill it in, or name the column with --ignore-column",

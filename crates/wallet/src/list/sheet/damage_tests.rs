@@ -94,7 +94,9 @@ impl List {
             list.rows.push(list.headings.iter().map(cell).collect());
         }
         let sum = list.meant.iter().map(|it| it.1).sum();
-        if rng.random() {
+        // A file of whole BTC may be a misread one, so its own total does not count.
+        let may_be_misread = list.is_in_btc && list.meant.iter().all(|it| it.1 % 100_000_000 == 0);
+        if rng.random() && !may_be_misread {
             let label = *["Total", "Summe", "All rows", ""].choose(rng).unwrap();
             let cell = |heading: &&str| match *heading {
                 "reference" => label.into(),

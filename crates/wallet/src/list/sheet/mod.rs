@@ -134,8 +134,7 @@ fn kind_of(record: &Record, columns: &Columns, options: &Options) -> Result<Kind
     // Text begins in the first column, whatever that is for.
     let has_amount = !amount.is_empty()
         && (columns.amount > 0 || !amount.contains(char::is_alphabetic) || is_number(amount));
-    let is_a_reference =
-        names::reference(reference).is_ok() && reference.contains(|it: char| it.is_ascii_digit());
+    let is_a_reference = names::reference(reference).is_ok() && has_a_digit(reference);
     if has_address || is_a_reference && (has_amount || !could_rewrite(reference) && !says_total(reference)) {
         Ok(Kind::Payment)
     } else if record.cells == columns.headings {
@@ -157,10 +156,15 @@ struct Reader<'a> {
 impl Reader<'_> {
     fn rows(&self, problems: &mut Problems) -> Vec<Row> {
         let (mut rows, mut lines) = (Vec::new(), BTreeMap::new());
+        let moved = self.find_moved_reference();
         for record in &self.payments {
             let (line, reference) = (record.line, record.cell(self.columns.reference));
             match (self.row(record), *lines.entry(reference).or_insert(line)) {
                 (Err(why), _) => problems.add(line, why),
+                (Ok(_), _) if moved == Some(line) => problems.add(
+                    line,
+                    format!("the reference {reference} is unlike all others, and may have moved there from the next column; put the row's own reference back, or fill in its last cell if this is right"),
+                ),
                 (Ok(row), first) if first == line => rows.push(row),
                 (Ok(_), first) => problems.add(
                     line,
@@ -213,8 +217,7 @@ impl Reader<'_> {
         let mut findings = Findings { ignored_columns: columns.ignored(), ..Findings::default() };
         let (mut all, mut above, mut since) = Default::default();
         rows.iter().for_each(|it| Sum::add(&mut all, it.action.amount()));
-        let has_bare_words =
-            rows.iter().any(|it| !it.reference.to_string().contains(|it: char| it.is_ascii_digit()));
+        let has_bare_words = rows.iter().any(|it| !has_a_digit(&it.reference.to_string()));
         let (mut amounts, mut last_total) = (rows.iter().map(|it| it.action.amount()), None);
         for &(record, kind) in lines {
             let total = match kind {
@@ -241,9 +244,16 @@ impl Reader<'_> {
                 Err(why) => problems.add(record.line, why),
                 Ok(Verdict::Text) => findings.ignored_lines.push((record.line, shown(record.text))),
                 Ok(verdict) => {
-                    findings.control = findings
-                        .control
-                        .or((verdict == Verdict::Control).then_some(Control::Line(record.line)));
+                    match verdict {
+                        Verdict::Control if kind == Kind::Total && self.may_have_a_reference(record) => {
+                            findings.doubt = Some(format!(
+                                "line {} may be a payment that has lost its address, since its label could be a reference",
+                                record.line
+                            ));
+                        }
+                        Verdict::Control => _ = findings.control.get_or_insert(Control::Line(record.line)),
+                        _ => {}
+                    }
                     last_total = Some(record.line).filter(|&it| it > columns.line);
                     since = Sum::default();
                 }
@@ -251,14 +261,16 @@ impl Reader<'_> {
         }
         if let Some(given) = given {
             check_given_total(given, all.amount).unwrap_or_else(|why| problems.add(0, why));
-            findings.control = Some(Control::CommandLine);
+            (findings.control, findings.doubt) = (Some(Control::CommandLine), None);
         }
         if findings.control.is_none() && problems.is_empty() {
             self.find_doubts(last_total, &mut problems);
         }
         if let Some(Control::Line(total)) = findings.control {
-            findings.doubt =
-                columns.find_moved_cells(&self.payments).or_else(|| self.find_lost_payment(lines, total));
+            findings.doubt = columns
+                .find_moved_cells(&self.payments)
+                .or_else(|| self.find_lost_payment(lines, total))
+                .or_else(|| self.find_misread_marks(rows));
             findings.control = findings.control.filter(|_| findings.doubt.is_none());
         }
         problems.into_result().map(|()| findings)
@@ -278,6 +290,33 @@ impl Reader<'_> {
             "line {} has a number and no address, so it may be a payment that the sum leaves out",
             record.line
         ))
+    }
+
+    /// A spreadsheet with the other decimal mark opens `0.005` BTC as 5 and `750,000` sat as 750, and the total likewise. One amount
+    /// that it cannot have made so is enough, since the total would then be wrong. It takes a cell with a unit for text.
+    fn find_misread_marks(&self, rows: &[Row]) -> Option<String> {
+        let may_be_misread = |(record, row): (&&Record, &Row)| {
+            let sats = row.action.amount().0;
+            unit_in(record.cell(self.columns.amount)).is_none()
+                && match self.columns.unit_of(record) {
+                    Ok(Some(Denomination::Bitcoin)) => sats % bitcoin::Amount::ONE_BTC.to_sat() == 0,
+                    _ => sats < 1_000,
+                }
+        };
+        self.payments.iter().zip(rows).all(may_be_misread).then(|| {
+            "a spreadsheet with another decimal mark may have made every amount, as it makes 5 BTC of 0.005 and 750 sat of 750,000".into()
+        })
+    }
+
+    /// If a reference is deleted, the next cell takes its place and the last one is left empty. Where the address and the amount stand
+    /// before it, no total shows that. A name or an id still gives itself away if every other reference has a digit, or a letter.
+    fn find_moved_reference(&self) -> Option<u64> {
+        [char::is_ascii_digit, char::is_ascii_alphabetic].into_iter().find_map(|is_one| {
+            let mut odd =
+                self.payments.iter().filter(|it| !it.cell(self.columns.reference).contains(|it| is_one(&it)));
+            let only = odd.next().filter(|_| odd.next().is_none() && self.payments.len() > 1)?;
+            self.columns.may_have_lost_its_reference(only).then_some(only.line)
+        })
     }
 
     fn may_have_a_reference(&self, record: &Record) -> bool {
@@ -302,6 +341,10 @@ impl Reader<'_> {
             }
         }
     }
+}
+
+fn has_a_digit(text: &str) -> bool {
+    text.contains(|it: char| it.is_ascii_digit())
 }
 
 const LOST_ADDRESS: &str = "the address is missing; fill it in, write `Total` for the reference if this is a sum, or delete the line";

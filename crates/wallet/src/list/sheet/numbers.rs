@@ -48,18 +48,26 @@ fn other(mark: char) -> char {
     if mark == '.' { ',' } else { '.' }
 }
 
+/// In thousands, or as India writes `12,50,000`.
+fn is_grouped(whole: &str, mark: char) -> bool {
+    let lengths = Vec::from_iter(whole.split(mark).map(str::len));
+    let is_in_lakhs = matches!(&lengths[..], [1 | 2, pairs @ .., 3] if pairs.iter().all(|&it| it == 2));
+    is_in_thousands(whole.split(mark)) || mark == ',' && is_in_lakhs && !whole.starts_with('0')
+}
+
 /// The decimal mark that the writer must be using for this to be a number.
 fn shown_by(number: &str) -> Option<char> {
     let last = number.chars().rfind(|it| ".,".contains(*it))?;
-    if number.contains(other(last)) || !is_in_thousands(number.split(last)) {
+    if number.contains(other(last)) || !is_grouped(number, last) {
         return Some(last);
     }
     // No number has two decimal marks.
     (number.matches(last).count() > 1).then(|| other(last))
 }
 
-/// A cell's number, and the letters around it.
+/// A cell's number, and the letters around it. `₿` names no unit, since some write it before a number of satoshis.
 fn split(cell: &str) -> (&str, String) {
+    let cell = cell.trim_matches('₿').trim();
     let number = cell.trim_matches(char::is_alphabetic);
     (number.trim(), cell.replacen(number, "", 1))
 }
@@ -122,9 +130,7 @@ fn value(cell: &str, given: Option<Denomination>, mark: Mark) -> Result<Sats, St
         )?,
     };
     let (whole, fraction) = number.split_once(mark).unwrap_or((number, "0"));
-    if whole.contains(other(mark)) && !is_in_thousands(whole.split(other(mark)))
-        || fraction.contains(['.', ','])
-    {
+    if whole.contains(other(mark)) && !is_grouped(whole, other(mark)) || fraction.contains(['.', ',']) {
         return Err("the digits are not in groups of three; write it without marks for thousands".into());
     }
     let name = if unit == Denomination::Bitcoin { "btc" } else { "sat" };

@@ -44,6 +44,7 @@ fn every_usual_form_of_a_list_gives_the_same_payments() {
         "sep=;\nreference;address;amount in BTC\n007;@;0,0005\nb;@;1,250\n",
         "amount_sat\tnote\taddress\tref\r50,000\t\"two\nlines\"\t@\t=\"007\"\r125,000,000\t\tbitcoin:@?amount=1.25\tb\rSent by Al\r",
         "reference;address;amount [sats]\n007;@;50.000\nb;@;125.000.000,00\n",
+        "reference;address;amount (sat)\n007;@;50,000\nb;@;12,50,00,000\n",
         "reference|address|amountSat|currency\n007|@|50 000|BTC\nb|@|125000000.0|BTC\n",
         "reference,address,amount,unit,\n007,@,50000,sat,\nb,@,1.25,BTC,\n",
         "reference,address,amount,unit\n007,@,50000,sat\nb,@,125000000,sat\nTotal,,125050000,\n",
@@ -136,6 +137,7 @@ fn a_row_that_could_be_misread_is_named_by_its_line() {
         ("(BTC)", "b,@,1.23E-05", "rounded"),
         ("(BTC)", "b,@,0.30000000000000004", "precis"),
         ("(BTC)", "b,@,0.25 12", "without gaps"),
+        ("(sat)", "b,@,\"1,2,50,000\"", "groups of three"),
         ("(BTC)", "b,@,-1", "not a number"),
         ("(BTC)", "b,@,(1)", "`(1)`"),
         ("(BTC)", "b,@,NaN", "not a number"),
@@ -262,9 +264,9 @@ fn the_files_own_total_does_not_vouch_for_a_row_whose_cells_may_have_moved() {
         assert_eq!(given.unwrap().1.control, Some(Control::CommandLine), "{file}");
     }
     for file in [
-        "reference,address,amount (BTC),id,note,memo\na,@,1,17,,5\nb,@,2,18,rent,\nTotal,,3",
-        "address,amount (BTC),reference\n@,1,3f2a77\n@,2,104233\nTotal,3,",
-        "reference,address,amount (BTC)\n05.01.2027,,\na,@,3\nTotal,,3\nRows,1,",
+        "reference,address,amount (BTC),id,note,memo\na,@,1.5,17,,5\nb,@,2,18,rent,\nTotal,,3.5",
+        "address,amount (BTC),reference\n@,1.5,3f2a77\n@,2,104233\nTotal,3.5,",
+        "reference,address,amount (BTC)\n05.01.2027,,\na,@,3.5\nTotal,,3.5\nRows,1,",
     ] {
         assert_eq!(sheet(file, "").unwrap().1.control, Some(Control::Line(4)), "{file}");
     }
@@ -275,7 +277,7 @@ fn the_files_own_total_counts_if_no_cell_can_have_moved_unnoticed() {
     for file in [
         "reference,address,amount (BTC),note\na,@,0.5,1017\nb,@,0.25,rent\nTotal,,0.75,",
         "reference;address;amount (sat);note;\na;@;50000;1017;\nb;@;25000;rent;\nTotal;;75000;;",
-        "address,amount (BTC),reference,\n@,1,3f2a77,\n@,2,104233,\nTotal,3,,",
+        "address,amount (BTC),reference,\n@,1.5,3f2a77,\n@,2,104233,\nTotal,3.5,,",
         "reference,address,amount (BTC),usd\na,@,0.5,900\nRate,,,1800\nTotal,,0.5,900",
     ] {
         assert_eq!(sheet(file, "").unwrap().1.control, Some(Control::Line(4)), "{file}");
@@ -301,17 +303,42 @@ fn separators_at_the_end_of_a_line_do_not_matter_if_the_last_column_must_be_fill
 }
 
 #[test]
-#[should_panic(expected = "the total shares the slip")]
 fn the_files_own_total_does_not_vouch_for_amounts_that_a_spreadsheet_has_misread() {
-    // LibreOffice made this of 0.005, 0.012 and 0.017, with German settings.
-    let file = "reference;address;amount (BTC)\na-1;@;5\na-2;@;12\nTotal;;17";
+    let control = |unit, [a, b, sum]: [&str; 3]| {
+        let file = format!("reference;address;amount ({unit})\na-1;@;{a}\na-2;@;{b}\nTotal;;{sum}");
+        sheet(&file, "").unwrap().1.control
+    };
+    // LibreOffice made the first of 0.005, 0.012 and 0.017, with German settings.
+    assert_eq!(control("BTC", ["5", "12", "17"]), None);
+    assert_eq!(control("BTC", ["5,0000", "12,0000", "17,0000"]), None);
+    assert_eq!(control("sat", ["750", "600", "1350"]), None);
+    assert_eq!(control("BTC", ["5", "0,5", "5,5"]), Some(Control::Line(4)));
+    assert_eq!(control("BTC", ["5 BTC", "12 BTC", "17 BTC"]), Some(Control::Line(4)));
+    assert_eq!(control("sat", ["750", "1000", "1750"]), Some(Control::Line(4)));
+}
+
+#[test]
+#[should_panic(expected = "the total shares the slip")]
+fn the_files_own_total_does_not_vouch_for_amounts_that_a_format_has_rounded() {
+    // LibreOffice made this of 0.0512, 0.0213 and their sum, in a column that shows two decimals.
+    let file = "reference,address,amount (BTC)\na-1,@,0.05\na-2,@,0.02\nTotal,,0.07";
     assert!(!sheet(file, "").is_ok_and(|it| it.1.control.is_some()), "the total shares the slip");
+}
+
+#[test]
+fn the_sign_for_bitcoin_may_stand_beside_an_amount_but_gives_no_unit() {
+    assert_amounts(
+        "reference;address;amount (BTC)\na;@;₿0,5\nb;@;0,25 ₿\nTotal;;₿ 0,75",
+        "",
+        &[50_000_000, 25_000_000],
+    );
+    assert_refused("reference,address,amount\na,@,₿5000", "", 2, "give the unit");
 }
 
 #[test]
 fn a_list_that_is_cut_short_after_a_subtotal_has_no_control_total() {
     for label in ["Subtotal", "Sub-total", "Zwischensumme"] {
-        let file = format!("reference,address,amount (BTC)\na-1,@,1\na-2,@,2\n{label},,3");
+        let file = format!("reference,address,amount (BTC)\na-1,@,1.5\na-2,@,2\n{label},,3.5");
         assert_eq!(sheet(&file, "").unwrap().1.control, None, "{label}");
     }
 }
@@ -337,17 +364,33 @@ fn a_row_whose_reference_may_have_moved_is_refused_although_the_total_is_right()
 }
 
 #[test]
-#[should_panic(expected = "the name is taken for a reference")]
-fn a_row_whose_reference_was_deleted_in_a_spreadsheet_is_not_paid_under_the_next_cell() {
-    let file = "address,amount (BTC),reference,name\n@,1,order-1,Bob\n@,1,Alice,";
-    assert!(sheet(file, "--total=2btc").is_err(), "the name is taken for a reference");
+fn a_cell_that_is_unlike_every_reference_does_not_take_the_place_of_a_deleted_one() {
+    let list = |rows| format!("address,amount (BTC),reference,name\n{rows}");
+    for rows in ["@,1,order-1,Bob\n@,1,Alice,", "@,1,1017,Bob\n@,1,Alice,", "@,1,order-1,702\n@,1,703,"] {
+        assert_refused(&list(rows), "--total=2btc", 3, "may have moved");
+    }
+    for rows in ["@,1,order-1,Bob\n@,1,order-2,", "@,1,order-1,\n@,1,rent,Al", "@,1,gas,\n@,1,rent,"] {
+        assert_amounts(&list(rows), "--total=2btc", &[100_000_000; 2]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the payment is taken for the total")]
+#[should_panic(expected = "the customer is taken for a reference")]
+fn a_row_whose_reference_was_deleted_in_a_spreadsheet_is_not_paid_under_the_next_cell() {
+    let file = "address,amount (BTC),reference,customer\n@,1,1017,702\n@,1,703,";
+    assert!(sheet(file, "--total=2btc").is_err(), "the customer is taken for a reference");
+}
+
+#[test]
 fn a_last_row_that_has_lost_its_address_is_not_taken_for_the_total_although_its_reference_is_a_word() {
     let file = "reference,address,amount (BTC)\na-1,@,0.25\na-2,@,0.25\nwages,,0.5";
-    assert!(sheet(file, "").is_err(), "the payment is taken for the total");
+    let findings = sheet(file, "").unwrap().1;
+    assert_eq!(findings.control, None);
+    assert!(findings.doubt.unwrap().starts_with("line 4 may be a payment"));
+    assert!(sheet(file, "--total=1btc").unwrap_err().contains("add up to 0.5 BTC"));
+    // The word may also be the label of a sum.
+    assert_amounts(file, "--total=0.5btc", &[25_000_000; 2]);
+    assert_eq!(sheet(&format!("{file}\nTotal,,0.5"), "").unwrap().1.control, Some(Control::Line(5)));
 }
 
 #[test]
@@ -358,7 +401,7 @@ fn an_amount_that_a_comma_may_have_cut_needs_a_total_that_it_cannot_have_cut() {
         assert_amounts(&list(end), "--total=2btc", &[100_000_000; 2]);
         assert!(sheet(&list(end), "--total=2.25btc").unwrap_err().contains("add up to 2 BTC"));
     }
-    assert_amounts(&list("Total,,2"), "", &[100_000_000; 2]);
+    assert_amounts(&list("Total,,2.5").replace("1.0", "1.5"), "", &[150_000_000, 100_000_000]);
 }
 
 #[test]

@@ -25,19 +25,9 @@ pub(super) struct Total {
 }
 
 pub(super) fn says_total(text: &str) -> bool {
-    const WORDS: [&str; 10] = [
-        "total",
-        "totals",
-        "subtotal",
-        "grandtotal",
-        "totale",
-        "totaal",
-        "sum",
-        "summe",
-        "zwischensumme",
-        "gesamt",
-    ];
-    words(text).iter().any(|it| WORDS.contains(&it.as_str()))
+    const WORDS: &str = "total totals subtotal grandtotal totale totaal totalt sum suma summa summe somme zwischensumme gesamt \
+        gesamtsumme gesamtergebnis razem celkem toplam";
+    words(text).iter().any(|it| WORDS.split(' ').any(|word| word == it))
 }
 
 pub(in crate::list) fn is_a_word_for_total(text: &str) -> bool {
