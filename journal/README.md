@@ -154,6 +154,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [paying-by-name](paying-by-name.md): which of the clients' guards the rule on references replaced.
 - [one-place-for-a-payments-fate](one-place-for-a-payments-fate.md): what became of a payment, from the outbox and the node together.
 - [spenders](spenders.md): an account's key stays offline, what a daily limit bounds, and why a thief cannot hold up its own revocation.
+- [attack-spenders](attack-spenders.md): an independent test of them, in which a rerun paid twice and bought revocations kept a real one out.
 - [one-way-to-pay-once](one-way-to-pay-once.md): every payment has a reference, and the outbox is one file under one lock.
 - [paying-a-list](paying-a-list.md): lists, cold keys and statements.
 - [long-statements](long-statements.md): a history is read from a snapshot, and so may cost less.

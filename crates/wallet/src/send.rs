@@ -90,10 +90,8 @@ impl Wallet {
         loop {
             let records = self.records_for_signing().await?;
             let is_made_up = order.options.reference.is_none();
-            if is_made_up && order.action.is_payment() && !records.can_keep() {
-                let problem =
-                    "the wallet cannot store a reference beside its key, since that folder is read-only";
-                return Err(advise(problem, "Nothing was signed. Give the payment a --reference.").into());
+            if is_made_up && order.action.is_payment() {
+                self.check_that_a_rerun_finds_it(&records).await?;
             }
             let stored = self.stored_run(&order, &records).await?;
             let reference = order.reference(records.account.key, stored)?;
@@ -126,6 +124,19 @@ impl Wallet {
                 return Err(self.failure_of(&error, &request).await?.into());
             }
         }
+    }
+
+    /// A reference that the wallet makes up is only in the outbox of one key file. So just one of an account's keys may make any.
+    async fn check_that_a_rerun_finds_it(&self, records: &Records) -> anyhow::Result<()> {
+        let problem = if self.signer().await?.key() != records.account.key {
+            "a spender cannot use --new, since a rerun under another key would pay again"
+        } else if !records.can_keep() {
+            "the wallet cannot store a reference beside its key, since that folder is read-only"
+        } else {
+            return Ok(());
+        };
+        let advice = "Nothing was signed. Give the payment a --reference. If an earlier run has printed one, give that.";
+        Err(advise(problem, advice).into())
     }
 
     /// Prices `action` at the node and [approves](Spend::approve) it. No request is filed or sent without this.

@@ -4,12 +4,13 @@
 //! request that is further from a block than itself. Every eviction improves the mempool, which means that a flood can
 //! neither hold the places nor have its requests relayed for ever by evicting its own.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use primitives::Sats;
 
 use super::entry::{Entry, MAX_PENDING_WITHDRAWALS, Room};
-use crate::rules::Admission;
+use crate::rules::{Admission, spenders};
 use crate::types::{DEFAULT_LIFETIME_BLOCKS, Place, Request};
 
 /// How far a request is from a block. The greatest is evicted first.
@@ -21,11 +22,23 @@ pub(super) struct Distance {
     pub(super) follows_others: bool,
     /// How many of its account's requests come before it: those with lower nonces or, if it is named, those of its signer that came first.
     pub(super) behind: u64,
+    /// What it [guards](spenders::at_stake), if it is a revocation.
+    at_stake: Reverse<Sats>,
 }
 
 impl Distance {
     /// Only a request that is stuck is further than this.
-    pub(super) const FURTHEST_READY: Self = Self { is_stuck: false, follows_others: true, behind: u64::MAX };
+    pub(super) const FURTHEST_READY: Self = Self::new(false, true, u64::MAX);
+
+    pub(super) const fn new(is_stuck: bool, follows_others: bool, behind: u64) -> Self {
+        Self { is_stuck, follows_others, behind, at_stake: Reverse(Sats::ZERO) }
+    }
+
+    /// That of a revocation which has come after `earlier` ones of its account.
+    pub(super) fn of_revocation(request: &Request, earlier: u64, admission: Admission<'_>) -> Self {
+        let at_stake = Reverse(spenders::at_stake(admission.state, request, earlier));
+        Self { at_stake, ..Self::new(admission.admit(request, Sats::ZERO).is_err(), false, 0) }
+    }
 
     /// That of a named request, for which the `behind` requests that came before it leave `available`.
     pub(super) fn of_named(
@@ -39,7 +52,7 @@ impl Distance {
         let may_expire =
             request.ends_by(admission.height.plus((blocks as u64).min(DEFAULT_LIFETIME_BLOCKS / 2)));
         let is_stuck = may_expire || admission.admit(request, available).is_err();
-        Self { is_stuck, follows_others: false, behind: if request.is_revocation() { 0 } else { behind } }
+        Self::new(is_stuck, false, behind)
     }
 }
 
@@ -73,11 +86,14 @@ impl EvictionCandidates {
                 let behind = nonce.saturating_sub(account.nonce);
                 balance =
                     balance.filter(|_| behind == earlier).and_then(|it| admission.admit(request, it).ok());
-                candidates.add(entry, Distance { is_stuck: balance.is_none(), follows_others, behind });
+                candidates.add(entry, Distance::new(balance.is_none(), follows_others, behind));
                 follows_others |= !request.is_withdrawal();
                 (left, ready) = balance.map_or((left, ready), |it| (it, ready + 1));
             }
             named.sort_by_key(|entry| entry.arrival);
+            for (earlier, entry) in (0..).zip(named.extract_if(.., |it| it.request().is_revocation())) {
+                candidates.add(entry, Distance::of_revocation(entry.request(), earlier, admission));
+            }
             let mut by_signer = BTreeMap::from([(None, (ready, Sats::ZERO))]);
             for entry in named {
                 let (ready, ahead) = by_signer.entry(entry.request().spender).or_default();

@@ -7,7 +7,7 @@ use primitives::Key;
 
 use super::Mempool;
 use super::entry::{Class, Entry};
-use crate::rules::Draft;
+use crate::rules::{Draft, spenders};
 use crate::types::{Claim, Request};
 
 /// How many withdrawals a block takes from one signer before others have their turn.
@@ -16,14 +16,22 @@ const WITHDRAWALS_PER_TURN: usize = 20;
 impl Mempool {
     /// Runs up to `limit` requests through `draft`, and returns those that it took.
     ///
-    /// Revocations go first, in up to half of the block, and then withdrawals. The signers take turns, in the order in which their requests came, so a long list holds nobody back.
+    /// Revocations go first, in up to half of the block, and those first that guard the most. Withdrawals follow.
+    /// The signers take turns, in the order in which their requests came, so a long list holds nobody back.
     pub(crate) fn fill(&self, draft: &mut Draft<'_>, producer: Key, limit: usize) -> Vec<Request> {
         let mut taken = Vec::from_iter(self.for_own_block(producer).and_then(|own| draft.take(own)));
         let mut named = Vec::from_iter(self.named());
         named.sort_by_key(|entry| entry.arrival);
-        let revocations = named.iter().filter(|it| it.request().is_revocation());
+        let mut counts = BTreeMap::<Key, u64>::new();
+        let mut revocations =
+            Vec::from_iter(named.iter().filter(|it| it.request().is_revocation()).map(|&it| {
+                let count = counts.entry(it.place.0).or_default();
+                *count += 1;
+                (spenders::at_stake(draft.executor.state(), it.request(), *count - 1), it)
+            }));
+        revocations.sort_by_key(|&(at_stake, _)| Reverse(at_stake));
         let room = (limit.saturating_sub(taken.len())).div_ceil(2);
-        taken.extend(revocations.filter_map(|it| draft.take(&it.checked)).take(room));
+        taken.extend(revocations.iter().filter_map(|(_, it)| draft.take(&it.checked)).take(room));
 
         // `ahead` counts the account's earlier requests in this block, by class. It comes back with this one counted.
         let turn = |entry: &Entry, mut ahead: [usize; 2]| {

@@ -98,6 +98,21 @@ impl Signatures {
         valid.max_by_key(|it| rank(it.request())).cloned()
     }
 
+    /// Another key's signature that the next block could record, if it could not record the one that is `waiting`.
+    pub(super) fn stand_in(
+        &self,
+        waiting: &CheckedRequest,
+        tip: Admission<'_>,
+    ) -> Option<Arc<CheckedRequest>> {
+        let (all, waiting) = (&self.by_request.get(&waiting.id())?.all, waiting.request());
+        let balance = tip.state.account(&waiting.account).balance;
+        let can_pay = |it: &Request| tip.admit(it, balance).is_ok();
+        if can_pay(waiting) {
+            return None;
+        }
+        all.iter().find(|it| it.request().signer() != waiting.signer() && can_pay(it.request())).cloned()
+    }
+
     pub(super) fn sealed(&mut self, height: Height) {
         for signed in self.by_request.values_mut().filter(|it| it.recorded_at <= Some(height)) {
             signed.recorded_at = None;

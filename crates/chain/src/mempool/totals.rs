@@ -28,6 +28,7 @@ enum Group {
         signer: Key,
         is_held: bool,
     },
+    Revocations,
 }
 
 #[derive(Default)]
@@ -103,6 +104,11 @@ impl Totals {
         all - Total::of(rival.filter(|it| it.is_held == is_held && it.request().signer() == signer))
     }
 
+    /// How many of the account's revocations wait.
+    pub(super) fn revocations(&self, account: Key) -> u64 {
+        self.get(account, Group::Revocations).count
+    }
+
     fn get(&self, account: Key, group: Group) -> Total {
         self.0.get(&(account, group)).copied().unwrap_or_default()
     }
@@ -116,5 +122,6 @@ fn groups_of(
         Claim::Nonce(_) => [Some(Group::Numbered), None],
         Claim::Reference(_) => [Some(Group::Named { is_held }), Some(Group::Signed { signer, is_held })],
     };
-    groups.into_iter().flatten().map(move |group| (account, group))
+    let revocations = checked.request().is_revocation().then_some(Group::Revocations);
+    groups.into_iter().chain([revocations]).flatten().map(move |group| (account, group))
 }

@@ -20,6 +20,15 @@ pub(crate) fn is_revoked(state: &State, request: &Request) -> bool {
     matches!(check_authority(state, request), Err(RequestError::SpenderRevoked(_)))
 }
 
+/// What a revocation guards: its spender's limit, as far as the balance backs that. It shares the balance with the account's `earlier` ones.
+///
+/// Anyone can buy a stock of revocations. Ranked by this, each one that goes ahead of a victim's ties up as much money as the victim can lose.
+pub(crate) fn at_stake(state: &State, revocation: &Request, earlier: u64) -> Sats {
+    let spender = revocation.depends_on().and_then(|it| in_office(state, revocation.account, it).ok());
+    let share = Sats(state.account(&revocation.account).balance.0 / earlier.saturating_add(1));
+    spender.map_or(Sats::ZERO, |it| it.daily_limit.min(share))
+}
+
 /// Whether the spender may take `needed` in the next block, after its requests that are [ahead](Admission::ahead).
 pub(crate) fn check_limit(
     next: Admission<'_>,

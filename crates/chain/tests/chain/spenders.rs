@@ -15,6 +15,7 @@ use crate::{body, fee, offer, run};
 /// What a transfer or a cancellation costs.
 const FEE: u64 = 100;
 const LIMIT: u64 = 100_000;
+const MAX_PENDING_REVOCATIONS: usize = 5_000;
 
 fn network(max_block_requests: usize) -> Network {
     let setup = Setup::default();
@@ -297,6 +298,56 @@ fn a_revocation_has_room_although_other_accounts_have_filled_the_mempool() {
 
     assert_eq!(chain.submit(revoke(&net, 0)), Ok(Submitted::New));
     assert_eq!(mine(&net, &mut chain)[0], revoke(&net, 0));
+}
+
+#[test]
+fn bought_revocations_keep_none_that_guards_more_money_out_of_the_mempool_or_the_next_block() {
+    let net = network(1_000);
+    let mut chain = appointed(&net, 100_000_000);
+    // The buyer is as rich as its victim, and gives its keys the highest limit.
+    let (buyer, keys) =
+        (account(1), Vec::from_iter((10..10 + MAX_PENDING_REVOCATIONS).map(|it| hot(it).key())));
+    for (nonce, &spender) in (0..).zip(&keys) {
+        let action = Action::Appoint { spender, daily_limit: Sats::MAX };
+        chain.submit(Request::sign(net.id(), &buyer, nonce, action)).unwrap();
+    }
+    while !mine(&net, &mut chain).is_empty() {}
+    keys.iter().for_each(|&it| _ = chain.submit(Request::revocation(net.id(), &buyer, it)).unwrap());
+
+    assert_eq!(chain.submit(revoke(&net, 0)), Ok(Submitted::New));
+    assert!(mine(&net, &mut chain).contains(&revoke(&net, 0)));
+}
+
+#[test]
+fn the_payments_that_a_thief_has_pushed_aside_come_back_with_its_revocation() {
+    let net = network(1_000);
+    let mut chain = appointed(&net, LIMIT);
+    let honest = [sign(&net, NAMED, "rent", withdraw(9_000)), by(&net, 1, "wages", withdraw(9_000))];
+    let own = by(&net, 0, "tax", withdraw(9_000));
+    for request in honest.iter().chain([&own]) {
+        chain.submit(request.clone()).unwrap();
+        chain.submit(by(&net, 0, &request.reference, Action::Cancel)).unwrap();
+    }
+    chain.submit(revoke(&net, 0)).unwrap();
+
+    assert_eq!(mine(&net, &mut chain), [revoke(&net, 0)]);
+    let paid = mine(&net, &mut chain);
+    assert!(paid.len() == 2 && honest.iter().all(|it| paid.contains(it)), "{paid:?}");
+    assert_eq!(chain.pending_count(), 0);
+}
+
+#[test]
+fn a_thiefs_signature_that_comes_to_be_held_gives_way_to_another_keys() {
+    let net = network(1_000);
+    let mut chain = appointed(&net, LIMIT);
+    let honest = by(&net, 1, "rent", withdraw(9_000));
+    chain.submit(by(&net, 0, "rent", withdraw(9_000))).unwrap();
+    assert_eq!(chain.submit(honest.clone()), Ok(Submitted::Known));
+
+    let elsewhere = net.block(&chain.tip_header(), 1, body([by(&net, 0, "loot", transfer(LIMIT - FEE))]));
+    net.feed(&mut chain, [&elsewhere]);
+
+    assert_eq!(mine(&net, &mut chain), [honest]);
 }
 
 #[test]

@@ -330,3 +330,18 @@ async fn another_key_goes_on_with_a_spenders_payment_but_takes_none_of_its_terms
     assert_eq!((recorded.spender, withdrawals_made(network).await), (None, 1));
     assert!(recorded.last_height() < held.last_height());
 }
+
+#[tokio::test]
+async fn a_payment_without_a_reference_is_not_made_twice_by_a_rerun_under_another_key() {
+    let exchange = Exchange::new().await;
+    let hot = exchange.new_key("hot").await;
+    exchange.appoint(hot, 100_000).await;
+    let withdraw = async |key| exchange.run(&format!("withdraw 9000sat @ --new --key {key}.key")).await;
+
+    let first = withdraw("cold").await.unwrap();
+    let rerun = withdraw("hot").await;
+
+    assert!(rerun.unwrap_err().what_to_do.contains("--reference"));
+    exchange.run(&format!("status {} --wait", first["id"].as_str().unwrap())).await.unwrap();
+    assert_eq!(withdrawals_made(&exchange.network).await, 1);
+}
