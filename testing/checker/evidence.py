@@ -324,7 +324,8 @@ class Evidence:
     @cached_property
     def first_connectors(self):
         """The connectors that the founders have paid for, if they have."""
-        after = (self.first_baton._replace(vout=self.first_baton.vout + 1 + number) for number in range(CONNECTORS))
+        count = CONNECTORS if self.genesis["version"] >= 6 else 1
+        after = (self.first_baton._replace(vout=self.first_baton.vout + 1 + number) for number in range(count))
         return [each for each in after if self.owner(each) and self.coin(each).sats == CONNECTOR]
 
     @cached_property
@@ -355,9 +356,17 @@ class Evidence:
 
     @cached_property
     def for_consolidations(self) -> set[Outpoint]:
-        """The fee outputs that a payout sends to the address of its own baton, which version 3 of the rules allows."""
-        is_own = (coin for coin in self.fee_outputs if self.owner(coin) is self.owner(coin._replace(vout=0)))
-        return set(is_own) if self.third_rules_after < float("inf") else set()
+        """The fee outputs that a payout sends to the address of its own baton, if an earlier one has posted version 3 of the rules."""
+        if self.genesis.get("extensions", {}).get("no_consolidation"):
+            return set()
+        batons = {self.first_baton} if self.genesis["version"] >= 6 else set()
+        allowed = set()
+        for txid, payout in self.payouts.items():
+            if payout.tx.inputs[0].spends in batons:
+                allowed.add(txid)
+            if txid in allowed or ((said := Commitment.of(payout.tx)) and (said.rules or 0) >= 3):
+                batons.add(Outpoint(txid, 0))
+        return {coin for coin in self.fee_outputs if coin.txid in allowed and self.owner(coin) is self.owner(coin._replace(vout=0))}
 
     def is_consolidation(self, tx: Transaction) -> bool:
         """Whether it spends such a fee output first, and has one output, at the same address."""

@@ -214,7 +214,7 @@ class Vault:
     def apply_payout(self, tx, commitment):
         tx.paid_before = self.payouts[-1].paid if self.payouts else 0
         tx.paid, tx.relies_on, tx.block_hash = commitment.paid, commitment.height, commitment.hash
-        tx.fees, tx.deposit_fee = commitment.fees, commitment.deposit_fee
+        tx.fees, tx.deposit_fee, tx.rules = commitment.fees, commitment.deposit_fee, commitment.rules
         tx.skipped = [(script.hex(), lapsed) for script, lapsed in commitment.skipped()]
         self.lapsed.update(script for script, lapsed in tx.skipped if lapsed)
         for script in [tx.outs[0][1], *dict(tx.skipped)]:

@@ -17,7 +17,7 @@ from basalt_format import SEATS
 from checks import CHECKS
 from checks.answers import events
 from checks.finality import cold_devices_wait
-from checks.recycles import _signed_in_office, _spans_without_quorum
+from checks.recycles import _signed_in_office, _spans_without_quorum, sweeps_whole
 from cluster import Cluster
 from parts import LANES, PARTS
 
@@ -144,6 +144,38 @@ class PayoutsOfASkippedTerm(unittest.TestCase):
         self.assertTrue(self.accuses(mined=133, seated=100, deadline=0))
 
 
+class Consolidations(unittest.TestCase):
+    def passes(self, version=6, posts=(None, None), to="home", first=2, coins=100, items=1, burnt=900):
+        """The second of two payouts sends 900 sat to its own address as output 2, and as much to an old one as output 3."""
+        outs = [(10**8, "home"), (0, "commitment"), (900, "home"), (900, "old")]
+        payouts = [SimpleNamespace(txid=txid, outs=outs, rules=rules) for txid, rules in zip(("parent", "payout"), posts, strict=True)]
+        sweep = SimpleNamespace(
+            txid="sweep",
+            ins=[("payout", first), *(("coins", vout) for vout in range(coins))],
+            coins=[outs[first], *[(1_000, outs[first][1])] * coins],
+            witnesses=[[b""] * items] * (1 + coins),
+            outs=[(1_000 * coins + 900 - burnt, to)],
+        )
+        record = SimpleNamespace(
+            genesis={"version": version},
+            params=SimpleNamespace(committee_size=20, max_tx_size=101_056),
+            epoch_of={"old": 0, "home": 1, "next": 2},
+            vault=SimpleNamespace(payouts=payouts, sweeps=[sweep], fee_outputs={("payout", 2), ("payout", 3)}),
+        )
+        return [ok for ok, _ in sweeps_whole(record)] == [True]
+
+    def test_one_needs_version_3_from_genesis_or_from_an_earlier_payout(self):
+        self.assertTrue(self.passes())
+        self.assertEqual([self.passes(5, posts) for posts in ((3, None), (None, 3), (2, None))], [True, False, False])
+
+    def test_it_is_one_whole_batch_by_the_key_path_and_burns_only_its_own_fee_output(self):
+        for flaw in {"coins": 99}, {"items": 4}, {"burnt": 901}, {"first": 3, "to": "old"}:
+            self.assertFalse(self.passes(**flaw), flaw)
+
+    def test_a_sweep_that_leaves_burns_only_a_fee_output_that_was_sent_for_that(self):
+        self.assertEqual([self.passes(first=3), self.passes(to="next", burnt=0), self.passes(to="next", burnt=1)], [True, True, False])
+
+
 class RepeatedEvents(unittest.TestCase):
     def passes(self, undone: range, *repeats: str) -> bool:
         """Ten withdrawals are paid and confirmed in a payout each, and a reorg undoes some. The `repeats` then start from the second."""
@@ -201,7 +233,7 @@ class FillingTheVault(unittest.TestCase):
 
 class TheList(unittest.TestCase):
     def test_the_judge_reads_every_promise(self):
-        self.assertEqual([number for number, *_ in judge.promises()], list(range(1, 359)))
+        self.assertEqual([number for number, *_ in judge.promises()], list(range(1, 390)))
 
     def test_it_names_every_check_and_no_other(self):
         sources = "".join(file.read_text() for file in [*HERE.glob("*.py"), *HERE.glob("acts/*.py")])

@@ -4,7 +4,7 @@ import bisect
 import math
 from types import SimpleNamespace
 
-from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, signer_set, weight_of
+from basalt_format import CONNECTOR_SATS, SEATS, THRESHOLD, commitment_of, signer_set, weight_of
 
 SEAL_DEPTH, CREDIT_DEPTH = 12, 6
 # How long a set may take to derive its address and sign its handover, once it is in office and nothing stops it.
@@ -345,7 +345,7 @@ def nothing_stranded(record):
     vault = record.vault
     handovers = [height for height in vault.held.values() if 0 < height <= len(record.basalt) - 5]
     funding, baton = record.genesis["basalt"]["baton"].split(":")
-    first_connectors = [(funding, int(baton) + 1 + number) for number in range(4)]
+    first_connectors = [(funding, int(baton) + 1 + number) for number in range(4 if record.genesis["version"] >= 6 else 1)]
     for _ in vault.sweeps:
         yield True, ""
     for (txid, vout), (value, script) in vault.utxos.items():
@@ -359,12 +359,34 @@ def nothing_stranded(record):
         )
 
 
+def _for_consolidations(record):
+    """The fee outputs that a payout has sent to its own baton's address, where the rules allowed that."""
+    has_rules, vault = record.genesis["version"] >= 6, record.vault
+    for tx in vault.payouts:
+        if has_rules:
+            yield from ((tx.txid, vout) for vout, out in enumerate(tx.outs) if (tx.txid, vout) in vault.fee_outputs and out[1] == tx.outs[0][1])
+        has_rules = has_rules or (tx.rules or 0) >= 3
+
+
+def _is_whole_batch_by_the_key_path(record, tx):
+    largest_input = 90 + 26 * (SEATS + record.params.committee_size)
+    batch = max(1, (record.params.max_tx_size - 56) // largest_input - 1)
+    return len(tx.ins) == 1 + batch and all(len(witness) == 1 for witness in tx.witnesses)
+
+
 def sweeps_whole(record):
+    """A consolidation stays at its address, and may burn only its first input. No other sweep may burn a fee output of that kind."""
+    own = set(_for_consolidations(record))
+    for_leaving = record.vault.fee_outputs - own
     for tx in record.vault.sweeps:
-        whole = sum(value for outpoint, (value, _) in zip(tx.ins, tx.coins) if outpoint not in record.vault.fee_outputs)
-        (value, script), source = tx.outs[0], record.epoch_of[tx.coins[0][1]]
+        (value, script), source = tx.outs[0], tx.coins[0][1]
+        if tx.ins[0] in own and script == source:
+            may_burn, is_sound = {tx.ins[0]}, _is_whole_batch_by_the_key_path(record, tx)
+        else:
+            may_burn, is_sound = for_leaving, record.epoch_of.get(script, 0) > record.epoch_of[source]
+        whole = sum(value for outpoint, (value, _) in zip(tx.ins, tx.coins) if outpoint not in may_burn)
         yield (
-            len(tx.outs) == 1 and value >= whole and record.epoch_of.get(script, 0) > source,
+            len(tx.outs) == 1 and value >= whole and is_sound,
             f"sweep {tx.txid} delivers {tx.outs} of {whole} sat",
         )
 
