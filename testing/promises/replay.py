@@ -132,7 +132,8 @@ class Elections:
         self.drop_rates(block)
         percent = min(params.min_rate_percent, 100 - math.isqrt(250_000 // length))
         is_void = 100 * rate < percent * max(self.rates.values()) or not winners
-        is_fast = 100 * (tally.total() * 86400 // max(1, block.slot - span[0].slot)) >= percent * max(self.rates.values())
+        silent_blocks = sum(tally[key] for key, _ in self.voters.members if key in unenrolled)
+        mine_on = 200 * (silent_blocks * 86400 // max(1, block.slot - span[0].slot)) >= percent * max(self.rates.values())
         signing = weight_of(member for member in self.voters.members if member[0] not in unenrolled)
         self.turnouts[epoch] = rate, max(self.rates.values())
         self.rates[epoch] = rate
@@ -141,7 +142,7 @@ class Elections:
         )
         if is_void:
             self.void.add(epoch)
-            return self.renew(signers, block, is_fast and signing < needed(self.voters)[1])
+            return self.renew(signers, block, mine_on and signing < needed(self.voters)[1])
         if self.complete and block.slot >= self.complete[0] + params.device_change_delay_seconds:
             _, seat, key = self.complete[1]
             signers.devices[seat], self.complete = key, None

@@ -2,8 +2,8 @@
 
 use chain::testing::{Network, Setup, account, producer};
 use chain::{
-    Annex, Ballot, Block, BlockError, Body, CHAIN_VERSION, Chain, Enrolment, Genesis, Header, InvalidBlock,
-    MAX_BLOCK_ENROLMENTS, Params, Pooled, Request, Rules,
+    Annex, Ballot, Block, BlockError, Body, CHAIN_VERSION, Chain, Enrolment, Field, Genesis, Header,
+    InvalidBlock, MAX_BLOCK_ENROLMENTS, Params, Pooled, Request, Rules,
 };
 use primitives::{BasaltHeight, Epoch, Key, Weight};
 use store::{MemoryStore, Store};
@@ -151,6 +151,78 @@ fn holders_are_not_renewed_over_winners_that_they_have_silenced_or_that_still_si
     stage.silent = vec![0, 1];
     assert_eq!(stage.elect(&[0, 1, 0, 1, 3]), None);
     assert!(stage.is_void());
+}
+
+/// The hashrate of key 2 keeps the election at its usual speed. It may be a stranger's or the holders' own.
+#[test]
+fn other_keys_blocks_do_not_show_that_flooded_winners_mine_on() {
+    let mut stage = Stage::new();
+    stage.elect(&[3, 3, 3, 0]).unwrap();
+    stage.silent = vec![2, 3];
+
+    // Any rig can name the winner. It would take 25 blocks to win half the weight at the least rate.
+    stage.mine(run(3, 20));
+    assert_eq!(stage.elect(&[2, 2, 2, 0]), None);
+    assert!(stage.is_void());
+
+    stage.mine(run(3, 30));
+    let set = stage.elect(&[2, 2, 2, 0]).unwrap();
+    assert!(stage.is_void() && stage.renews_the_first(&set));
+}
+
+#[test]
+fn a_key_replaced_in_the_last_block_keeps_its_seat_only_if_that_block_enrols_the_successor() {
+    for enrols in [false, true] {
+        let (mut stage, new) = (Stage::new(), account(0));
+        stage.mine(run(1, 9).chain(run(0, EPOCH - 10)));
+        let replacing = Request::advertise(stage.net.id(), &new, 0, Some(&producer(1)));
+        let own = enrols.then(|| stage.chain.ballot().sign(stage.net.id(), &new));
+        let annex = Annex::with(Rules::THIRD, None, own.as_slice());
+        let last = stage.net.block(&stage.chain.tip_header(), 0, Body { annex, ..body([replacing]) });
+        stage.net.feed(&mut stage.chain, [&last]);
+
+        let expected = [(key(0), 91)].into_iter().chain(enrols.then_some((new.key(), 9)));
+        assert_eq!(seats(stage.chain.voters()), Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn a_reorg_across_a_close_elects_by_the_enrolments_of_the_new_branch() {
+    let mut stage = Stage::new();
+    stage.mine(run(0, EPOCH - 2));
+    let fork = stage.chain.tip_header();
+    stage.mine([1, 0, 1]);
+    assert!(stage.chain.is_voter(key(1)) && !stage.chain.lacks_enrolment(key(1)));
+
+    stage.net.feed(&mut stage.chain, &stage.net.branch(&fork, [1, 1, 1, 1]));
+
+    assert_eq!(seats(stage.chain.voters()), [(key(0), 98)]);
+    assert!(stage.chain.awaits_enrolment(key(1)));
+    // The lost branch's signature for the second election is good on this one.
+    stage.mine([0]);
+    assert!(!stage.chain.lacks_enrolment(key(1)));
+}
+
+#[test]
+fn a_list_of_enrolments_has_only_one_form() {
+    let mut stage = Stage::of(&Setup { weights: vec![1; 34], ..Setup::default() }, CHAIN_VERSION);
+    let mut all = Vec::from_iter((0..=MAX_BLOCK_ENROLMENTS).map(|by| stage.enrolment(by)));
+    all.sort_by_key(|it| it.key);
+    let bytes = |list: &[Enrolment]| borsh::to_vec(list).unwrap();
+    let (good, trailing) = (bytes(&all[..2]), [bytes(&all[..2]), vec![0]].concat());
+    let lists = [bytes(&[]), bytes(&all), bytes(&[all[1], all[0]]), bytes(&[all[0], all[0]]), trailing];
+    let values = lists.map(|it| vec![it]).into_iter().chain([vec![vec![255; 4]], vec![good.clone(), good]]);
+
+    for values in values {
+        let mut annex = Annex::under(Rules::THIRD).unwrap();
+        annex.fields.extend(values.into_iter().map(|value| Field { tag: 2, value }));
+        let block =
+            stage.net.block(&stage.chain.tip_header(), 0, Body { annex: Some(annex), ..Body::default() });
+        assert_eq!(
+            offer(&stage.net, &mut stage.chain, &block),
+            Err(BlockError::Invalid(InvalidBlock::WrongAnnex))
+        );
+    }
 }
 
 #[test]
