@@ -133,6 +133,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 ### Operators
 
 - [seats-need-a-signer](seats-need-a-signer.md): why only enrolled keys win, what that does to the bounds on theft, what a pool sees, and its standby.
+- [attack-seats](attack-seats.md): an independent test of enrolments, in which holders could fake silent winners and stay in office.
 - [who-can-sign](who-can-sign.md): how a device learns which signers cannot sign and why, also beside release 0.3.0, and that elections go unseated.
 - [daemon](daemon.md): a signer's binary with no attack code in it, and a credential for every control.
 - [five-crates-for-custody](five-crates-for-custody.md): where the books, the policy, signing and the search for deposits were cut apart.
