@@ -18,7 +18,8 @@ Keeping one out of a block takes 500 times what its victim can lose, held in acc
 ## What held
 
 - Both recipes of the guide, on five devices, three producers and two followers. Every node was killed between the theft and the revocation, and again while only one node's memory had the revocation. The limit survived, `submit --wait` sent the revocation again, and the new key's run reported one row as cancelled and one as taken. The other 38 were paid once, and the audit passed.
-- A wiped device and a new follower replayed that history, and gave the same answers.
+- A wiped device and a new follower replayed that history, and gave the same answers. In another run the follower joined by snapshot and kept no old block. It had the same limits and revocations, and took a new revocation.
+  It signed nothing for the old list, and called none of its rows unpaid.
 - Under version 2, with nodes of both releases, a new node refused an appointment, a revocation and a spender's payment, and so did an old one. No log showed a ban.
 - By reading: a receipt rests on its block and not on the signature, no authority error counts as a forgery, and only the API's limit on a body depends on the size of a block.
 
@@ -27,5 +28,6 @@ Keeping one out of a block takes 500 times what its victim can lose, held in acc
 - A payment that waits for a lower fee gives way to a thief's other payment under its reference, and does not come back with the revocation. The guide's rerun pays it.
 - An account can flood the mempool through a spender of its own and then revoke it, so that thousands of relayed requests cost one appointment. This was not measured.
 - A spender that is run without `--account` pays from its own balance, where no reference is used. That is bounded by what it holds for watches.
+- A node without old blocks answers `pruned` when an old revocation is submitted again, although it knows that the key is revoked. `wallet spenders` reads that state.
 - Under version 2, the refusal of an appointment advises correcting it, although it only has to wait for the amendment.
-- Not run: the moment of the amendment with spenders' requests in flight, a pruned node, a lying node, the simulation and the fuzzers.
+- Not run: the moment of the amendment with spenders' requests in flight, a thief who mines, a lying node, the simulation and the fuzzers.
