@@ -22,6 +22,7 @@ It now leaves out only UTXOs of 330 sat, as the policy does. We expected the sam
 | A withdrawal of nearly all that is owed, beside 30 consolidations that are stranded, or released one in each block, at up to the most that they may burn | It took three blocks, as it does without them. |
 | A stranded payout whose replacement needs a UTXO of a stranded consolidation | It lost one block. |
 | Random storms of withheld consolidations, reorgs, elections, crashes, deposits and large withdrawals, on 14 seeds | Each withdrawal was paid once, each deposit was credited once, and no retired address kept anything. |
+| Two networks of real processes with 4,200 UTXOs, kills, reorgs, a join and a withdrawal of 78% of the vault, one before the fixes and one after | Every promise held. |
 | A reorg or a restart in the middle of a large block, or of a look back at one | All payments were shown, or none if the new branch lacked them. |
 
 We only read the memo of verified signatures and the dropping of recorded requests. The memo compares the whole key, digest and signature, and keeps no failure. A reorg deletes the row by which a request is dropped.
