@@ -518,3 +518,52 @@ The reader built no Rust and played no network, so every verdict on Rust comes f
 Both expected failures that had left while their bugs remained are back: the override without the members, and the skipped set's connector. Three of the review's points stay open. The audit's emergency test has no node that hides blocks, `compare_feeds` demands no payment after its deep reorgs, and the judges allow four connectors under old rules.
 
 `nodes_that_also_have_that_devices_hot_keys_get_no_theft_signed` ran for a fixed minute, in which one theft no longer got a turn once two more had been added. It now runs until each has been refused on its merits, and demands the same as before. Nobody else has reviewed that change.
+
+## From c63d18d9 to fd0a9ff6
+
+Someone who wrote none of these changes read those to the oracle, the checker, the reader, the simulation, the promise harness and the lab, and every hunk that removes a line from an existing test. The lab's written histories and the golden data were not read.
+The changes brought spenders, enrolments, pruning, relays, proofs of balances, consolidation, new bids and the audit of snapshots. No test was deleted, and no scenario lost a line. **Nobody has played the promise harness on them.**
+
+### Weaker or wrong, and mended
+
+| Change | What was wrong, and what holds now |
+|---|---|
+| Consolidations in the checker | They passed in the whole of any run that ever posted version 3, even before the posting, and also under `no_consolidation`. A fee output to the baton's own address now needs an earlier payout that posted those rules, or a genesis that has them. |
+| `sweeps_whole` in the harness | It had not been taught the rule. It would have accused an honest consolidation, and let a recycle burn a fee output that was sent for one. It now asks what the checker asks. Two of its three new tests fail with the old judge. |
+| The harness's table of errors | It lacked `pruned`, `over_limit`, `not_a_spender` and `spender_revoked`. A joined node now says `pruned` of older sets' payments, so even a run in which nothing prunes could have been accused. |
+| The list of promises | Promises 359 to 389 are new. Promises 6, 47 and 127 name their successors. Promises 7, 26, 53, 68, 71, 77, 78, 88, 102, 124, 129, 159, 174, 189, 191, 226, 254, 258, 317, 339 and 357 had become untrue or narrower with no remark, and the remarks on 111 and 211 were out of date. The first words of 359 and 360 claimed more than the rules give, and the independent test of enrolments corrected them. |
+
+Four of those are real losses. Pools without signers lower the share of the hashrate that an attacker needs (53). Hostile devices can make a large recycle's sweeps pay a quarter over the market, where it was a tenth (159). A signer's node with no section `api` loses its public port when it gets a separate signer (254).
+And at a node that prunes, `wallet reclaim` without `--scan` can succeed although an older payment is left (88). That was found by reading.
+
+### Weaker, and left so
+
+| Change | Verdict |
+|---|---|
+| The test of `election_unseated` | It moved to version 2, since under version 3 a key that never signs cannot win. No test now looks for that alarm under version 3, where a winner can still stop its signer. |
+| The checker's probe at nodes that prune | They are only polled, so they get no requests and no client that roams. A null is excused up to the height that the node itself says it has pruned, and nothing holds that height to the 2,016 blocks. The simulation's own test does hold a node to its base. |
+| The probe and the lab's clients with `separate_signers` | Those nodes now only relay, and three followers that no event names answer the clients. So such a scenario no longer asks a node that a fault has hit, unless it sets `signers_answer_clients`. The tests in `separate_signers.rs` and the promise harness keep nodes that answer. |
+| Enrolments in all three judges | They elect by the keys that blocks list, and none checks an enrolment's signature. The oracle and the checker take that list from a node. Only the chain's own tests would see a forged one accepted. |
+| Consolidations in the oracle and the simulation | Both are stricter than before about which fee output a sweep may burn. Neither asks for version 3, the key path or a whole batch. |
+| The hard hour | It now consolidates, so its recycle moves fewer UTXOs than it did. `whole-recycle` and the other presets that measure a recycle still move them all. |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| Elections in the three judges | They follow the new rule, and each has it in its own words. The checker's test of a successor gained the case in which it has not enrolled. |
+| The branches that the lab and the staged tests forge | They now carry enrolments, so that they can still win. The lab's branches leave out those of pools without a signer. |
+| The simulation's feeds | A host may say `pruned` only if it was told to prune, and what it keeps must equal that part of every other's. Half of the runs of `join_by_snapshot` now have such hosts. |
+| The attack on sweeps | It falls back on the baton's address only if the first retired one has no batch. |
+| The probe at relays | It passes over them, since they have no public port. It had crashed on one. |
+| The wallet's unread flags | `balance` now reads `--genesis`, so the test uses `payments`. |
+| The test of aggregate keys | It no longer tries coalitions of one key, for which it now demands no answer. It gained keys that double or cancel each other. |
+| The bursts' driver, the sizes of the index and the golden tables | They follow the new code, and assert as much. |
+
+### The three older points
+
+| Check | Now |
+|---|---|
+| The audit's emergency test | **Restored.** One node passes on the true words and hides its seals and blocks, so that only the words give it away. Another hides the blocks that a settlement relies on. Both are asked before an honest node is, since an audit remembers what it has checked. The test passed, and was not tried against an audit that ignores the words. |
+| `compare_feeds` | **Restored.** It demands payment after its deep reorgs again, and passed on the 20 seeds that CI plays. Its last check still excuses an amended network's credit that no feed has reached. |
+| Four connectors under old rules | **Restored in the oracle, the checker and the harness,** as far as each had been loosened. The oracle has a planted test of that. The other two have never counted connectors, and again take only one output of an old genesis for one. **The simulation still allows four.** The stricter check is two lines in `stranded_coins`, but every seed under the old rules ends by it, and there was no time to play them. |

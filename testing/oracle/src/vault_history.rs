@@ -17,6 +17,11 @@ pub const CONNECTOR: Sats = Sats(330);
 /// The most connectors that a set has.
 pub const CONNECTORS: usize = 4;
 
+/// How many connectors a set has under that version of the rules.
+fn connectors_under(rules: u32) -> usize {
+    if rules >= 3 { CONNECTORS } else { 1 }
+}
+
 /// An output at one of the vault's addresses.
 #[derive(Clone, Debug)]
 pub struct Coin {
@@ -142,6 +147,8 @@ pub struct VaultHistory {
     pub baton: OutPoint,
     /// Its address.
     pub home: Epoch,
+    /// The version of the rules under which the network started.
+    first_rules: u32,
     epochs: BTreeMap<ScriptBuf, Epoch>,
     /// The unspent Taproot outputs outside the vault. Any of them may be at a deposit address.
     outside: BTreeMap<OutPoint, (TxOut, BasaltHeight)>,
@@ -152,12 +159,22 @@ impl VaultHistory {
         blocks: &[Block],
         vaults: BTreeMap<Epoch, Vault>,
         baton: OutPoint,
-        starts_under_second_rules: bool,
+        first_rules: u32,
     ) -> Self {
         let epochs = vaults.iter().map(|(&epoch, vault)| (vault.script_pubkey().into(), epoch)).collect();
         let (coins, spends, payments, forwarded, outside) = Default::default();
-        let mut history =
-            Self { vaults, coins, spends, payments, forwarded, baton, home: Epoch::ZERO, epochs, outside };
+        let mut history = Self {
+            vaults,
+            coins,
+            spends,
+            payments,
+            forwarded,
+            baton,
+            home: Epoch::ZERO,
+            first_rules,
+            epochs,
+            outside,
+        };
         let mut payments = Vec::new();
         for (height, block) in (0..).map(BasaltHeight).zip(blocks) {
             for (index, transaction) in block.txdata.iter().enumerate() {
@@ -169,9 +186,7 @@ impl VaultHistory {
                 history.connect(height, index, transaction);
             }
         }
-        payments
-            .into_iter()
-            .for_each(|it| history.attribute(it, it.compute_txid(), starts_under_second_rules));
+        payments.into_iter().for_each(|it| history.attribute(it, it.compute_txid(), first_rules >= 2));
         history
     }
 
@@ -180,7 +195,8 @@ impl VaultHistory {
     }
 
     fn follows_baton(&self, txid: Txid, vout: usize) -> bool {
-        txid == self.baton.txid && (1..=CONNECTORS).contains(&vout.saturating_sub(self.baton.vout as usize))
+        let places = 1..=connectors_under(self.first_rules);
+        txid == self.baton.txid && places.contains(&vout.saturating_sub(self.baton.vout as usize))
     }
 
     /// The coins that the vault holds at the end.
@@ -190,11 +206,13 @@ impl VaultHistory {
 
     /// The same, without the connectors that each address may keep.
     pub fn unspent_but_connectors(&self) -> impl Iterator<Item = &Coin> + Clone {
+        let posted = self.commitments().filter_map(|(_, it)| it.rules);
+        let may_keep = connectors_under(posted.fold(self.first_rules, u32::max));
         let mut seen = BTreeMap::<Epoch, usize>::new();
         self.unspent().filter(move |coin| {
             let connectors = seen.entry(coin.epoch).or_default();
             *connectors += usize::from(coin.is_connector());
-            !coin.is_connector() || *connectors > CONNECTORS
+            !coin.is_connector() || *connectors > may_keep
         })
     }
 

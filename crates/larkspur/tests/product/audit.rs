@@ -320,6 +320,7 @@ async fn an_audit_passes_an_emergency_without_seals_on_fresh_words_of_enough_dev
         network.client("device-1").raw_roll_calls().await.ok().filter(|it| !it.is_empty())
     })
     .await;
+    true_words_give_away_a_node_that_hides(&network, &["/v1/seals/raw", "/v1/blocks/raw"]).await;
     let (code, text) = audit(&network).await;
     assert!(code == 0 && text.contains("signed word alone"), "before any withdrawal: {text}");
 
@@ -328,6 +329,7 @@ async fn an_audit_passes_an_emergency_without_seals_on_fresh_words_of_enough_dev
     network.until("device-1", "it is in the mempool", |it| it.withdrawals.accepted == 1).await;
     basalt.mine(chain::BURIED_DEPTH).await.unwrap();
     network.until("device-1", "it is settled", |it| it.withdrawals.saved == 1).await;
+    true_words_give_away_a_node_that_hides(&network, &["/v1/blocks/raw"]).await;
     let (code, text) = audit(&network).await;
     assert!(code == 0 && text.contains("1 paid"), "after a settlement: {text}");
 
@@ -353,6 +355,19 @@ async fn an_audit_passes_an_emergency_without_seals_on_fresh_words_of_enough_dev
     for (lie, (code, text)) in futures::future::join_all(verdicts).await.into_iter().enumerate() {
         assert_eq!(code, UNDECIDED, "lie {lie}: {text}");
     }
+}
+
+/// The node passes the devices' words on as they are, and shows nothing on these `routes`. It must be asked before an honest
+/// node is, since an audit remembers the blocks that it has checked.
+async fn true_words_give_away_a_node_that_hides(network: &Network, routes: &'static [&str]) {
+    let hide = move |path: &str, _, answer: &mut Value| {
+        if routes.iter().any(|route| path.starts_with(route)) {
+            answer["items"] = json!([]);
+        }
+    };
+    let liar = proxy::start(network.operator_url("device-1"), hide).await;
+    let (code, text) = verdict_at(network, &liar).await;
+    assert_eq!(code, UNDECIDED, "{routes:?}: {text}");
 }
 
 /// A network whose Basalt mines only when told to, and whose first set stays in office for longer than a test takes.
