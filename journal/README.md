@@ -124,6 +124,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [joining](joining.md): a snapshot that Basalt vouches for, and a race with the replay in place of a timeout.
 - [attack-joining](attack-joining.md): an independent test of joining by snapshot, after which a healed partition came back.
 - [pruning](pruning.md): keep what a node would hold that joined two weeks ago, and leave the rest out of one merge.
+- [attack-pruning](attack-pruning.md): the node held, but the wallet called an old cancellation too late and told a list to correct a paid row.
 - [history](history.md): what a long history costs, what only seemed to, and how we wrote a year of it.
 - [five-years-measured](five-years-measured.md): a whole join, replays and audits at two ages, and what keeps the last two from their targets.
 - [auditing-snapshots](auditing-snapshots.md): how the audit finds each root without reading Basalt again.

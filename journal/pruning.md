@@ -69,7 +69,7 @@ Our first version waited until the deposits' log had nothing left to do. The wri
 
 ## Left open
 
-- A node that needs old blocks does not look for a peer that has them, and does not say why it is stuck.
+- A node that needs old blocks does not look for a peer that has them.
 - A join by a node that prunes fetches nothing below its snapshot, so for two weeks it survives only a shallower reorg.
 - Payments that are never forwarded, or are reclaimed, keep their rows for ever.
 - The wait of payouts during a large rewrite was not measured.

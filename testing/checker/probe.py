@@ -39,6 +39,7 @@ class Probe:
         self.nonce = self.balance = 0  # The next one, and the least that can be left once all before it are recorded.
         self.max_fee, self.heights = MAX_FEE, {}
         self.height, self.until_height = 0, until_height
+        self.pruning = set()  # The names of the nodes that may answer `pruned`.
 
     def write(self, kind, **fields):
         with self.lock:
@@ -84,7 +85,7 @@ class Probe:
         try:
             answers = zip(ids, node.call("/v1/requests/lookup", {"ids": ids}))
         except Refused as error:
-            if str(error) != "pruned":
+            if str(error) != "pruned" or node.name not in self.pruning:
                 raise
             answers = self.ask_what_is_kept(node, ids)
         return self.note([answer or {"id": id, "state": "not_found"} for id, answer in answers])
@@ -92,7 +93,11 @@ class Probe:
     def ask_what_is_kept(self, node, ids):
         """A node that prunes is excused only for the requests of the blocks that it says it has given up."""
         answers = node.call("/v1/requests/lookup", {"ids": ids, "even_if_pruned": True})
-        height = node.call("/v1/status").get("pruned", {"height": 0})["height"]
+        status, epoch_blocks = node.call("/v1/status"), node.call("/v1/genesis")["params"]["epoch_blocks"]
+        height = status.get("pruned", {"height": 0})["height"]
+        # It keeps an epoch's blocks at least, unless it has just joined by the snapshot at an epoch's end.
+        if not 0 < height <= status["sealed"]["height"] - (epoch_blocks if height % epoch_blocks else 1):
+            self.write("refusal", node=node.name, question="ask_lookup", code=f"pruned, up to block {height}")
         self.write("pruned", node=node.name, height=height)
         return [(id, answer) for id, answer in zip(ids, answers) if answer or self.heights.get(id, height + 1) > height]
 
@@ -249,6 +254,7 @@ def main():
     arguments.out.mkdir(parents=True, exist_ok=True)
     with open(arguments.out / "probe.jsonl", "a", buffering=1) as record:
         probe = Probe(record, arguments.until_height)
+        probe.pruning = {node.name for node in connect(arguments.pruning)}
         for each in (signal.SIGINT, signal.SIGTERM):
             signal.signal(each, lambda *_: probe.stop.set())
         threads = [threading.Thread(target=probe.watch, args=[node]) for node in connect(arguments.nodes + arguments.pruning)]

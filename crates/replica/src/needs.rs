@@ -59,6 +59,12 @@ pub enum Unready {
     /// It may lack Larkspur's newest blocks.
     #[error("this node is catching up with its peers")]
     CatchingUp,
+    /// Its peers have sealed more than it has, and none sends the next block.
+    #[error(
+        "this node cannot catch up, because its peers seem to have pruned the blocks that it needs; give it a peer that keeps all \
+         blocks, or wipe it so that it joins by snapshot"
+    )]
+    PeersHavePruned,
     /// Its roll calls fail.
     #[error(
         "this node has no word from the federation: too few devices are online or sure of the newest seal, or it cannot reach them, \

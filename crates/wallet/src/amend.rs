@@ -194,6 +194,8 @@ impl Wallet {
 
         let status =
             self.deliver(records, cancellation, wait).await.map_err(|error| match explain(&error).code {
+                // The node has pruned the block of an earlier cancellation.
+                ReferenceUsed if explain(&error).cancelled => error,
                 NonceContested | NonceUsed | ReferenceContested | ReferenceUsed => too_late(name),
                 _ => error,
             })?;

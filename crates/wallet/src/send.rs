@@ -8,7 +8,7 @@ use bitcoin::Script;
 use chain::{Action, Request};
 use primitives::{Key, Sats};
 
-use super::fate::asks_for;
+use super::fate::{asks_for, old_use};
 use super::names::Name;
 use super::order::{Options, Order};
 use super::outbox::{self, Entries, Shown};
@@ -99,6 +99,12 @@ impl Wallet {
                 Err(error) if explain(&error).is_final => {
                     drop(records);
                     return self.note_as_dead(&reference).await.and(Err(error));
+                }
+                Err(error) if stored.is_some() && old_use(&error).is_some() => {
+                    let advice = format!(
+                        "An earlier run has made the very same payment, as {reference}, and no new one was made. To make a second payment, give it a --reference."
+                    );
+                    return Err(with_advice(&error, &advice));
                 }
                 signed => signed?,
             };

@@ -40,7 +40,7 @@ async fn run(network: &Network, node: NodeId, folder: &tempfile::TempDir, words:
     command.env("LARKSPUR_BASALT", network.cluster.basalt_address().to_string());
     command.env("LARKSPUR_BASALT_CREDENTIAL", network.basalt_settings().credential);
     command.env("LARKSPUR_AUDIT_MEMORY", folder.path().join("audit"));
-    command.output().await.unwrap()
+    command.kill_on_drop(true).output().await.unwrap()
 }
 
 #[track_caller]
@@ -79,14 +79,35 @@ async fn expect_no_denial(network: &Network, old: &chain::Request, key: Key, txi
     assert_eq!(refusal(async || client.events(Some("0-0-0".parse().unwrap())).await).await, pruned);
     assert_eq!(refusal(async || client.events_with_deposits(None, key).await).await, pruned);
     assert_eq!(refusal(async || client.raw_seals(PageQuery::default()).await).await, None);
+    // A node that has joined lacks the watches of the sets that had retired by then.
+    let unknown = bitcoin::ScriptBuf::from_bytes([&[0x51, 32][..], &key.0].concat());
+    let owner = format!("deposit-addresses/{}", api::address_of(&unknown).unwrap());
     let list = get(network, PRUNER, &format!("{account}/deposits")).await;
     for path in [
         format!("deposits/{txid}"),
+        owner,
         format!("{account}/deposits?from={}", list["next"].as_u64().unwrap()),
         format!("{account}/deposit-feed"),
         format!("{account}/deposit-feed/stream"),
     ] {
         assert_eq!(get(network, PRUNER, &path).await["code"], "pruned", "{path}");
+    }
+}
+
+/// Deleted blocks have paid `rent` and the command `new`, and have cancelled `tax`. Whoever renamed the first would pay twice, and
+/// whoever took the last for paid would not refund it.
+async fn expect_no_false_advice(network: &Network, user: &tempfile::TempDir, new: &str) {
+    for (words, succeeds, said) in [
+        ("wallet pay paid.csv --total 200000sat --yes --wait", false, "Give no row a new reference"),
+        ("wallet cancel-list paid.csv --yes --wait", false, "Give no row a new reference"),
+        ("wallet pay cancelled.csv --total 100000sat --yes --wait", false, "tax is cancelled"),
+        ("wallet cancel-list cancelled.csv --yes --wait", true, "tax is cancelled"),
+        ("wallet cancel --reference tax --wait", false, "was cancelled"),
+        ("wallet cancel --reference rent --wait", false, "Do not pay it again"),
+        (&format!("wallet reclaim {RECIPIENT}"), false, "this node prunes"),
+        (new, false, "To make a second payment"),
+    ] {
+        expect(&run(network, PRUNER, user, words).await, succeeds, said);
     }
 }
 
@@ -105,6 +126,14 @@ async fn a_node_that_prunes_says_so_on_every_route_and_still_serves_a_wallet() {
     expect(&run(&network, ARCHIVE, &user, "wallet deposit --faucet 0.1btc").await, true, "saved");
     expect(&run(&network, ARCHIVE, &user, &pay("rent")).await, true, "paid");
     expect(&run(&network, ARCHIVE, &user, "wallet cancel --reference tax --wait").await, true, "");
+    let new = format!("wallet withdraw 70000sat {RECIPIENT} --new");
+    expect(&run(&network, ARCHIVE, &user, &new).await, true, "");
+    for (file, references) in [("paid", "gas rent"), ("cancelled", "tax")] {
+        let rows = references.split(' ').map(|it| format!("{it},{RECIPIENT},100000 sat\n"));
+        let list = format!("reference,address,amount\n{}", String::from_iter(rows));
+        std::fs::write(user.path().join(format!("{file}.csv")), list).unwrap();
+    }
+    until(&network, ARCHIVE, |it| it.withdrawals.paid >= 3).await;
     let txid = get(&network, ARCHIVE, &format!("{account}/deposits")).await["items"][0]["txid"].clone();
     let sealed = until(&network, ARCHIVE, |_| true).await.sealed.height;
 
@@ -130,6 +159,8 @@ async fn a_node_that_prunes_says_so_on_every_route_and_still_serves_a_wallet() {
     );
     expect(&run(&network, PRUNER, &user, "audit").await, false, "keeps all blocks");
 
+    expect_no_false_advice(&network, &user, &new).await;
+
     // Every seal and every payout now needs the device that prunes. It deletes no more, however slow this machine is.
     prune(&mut network, chain::PRUNE_DEPTH);
     let Status { sealed, basalt_height, .. } = until(&network, PRUNER, |_| true).await;
@@ -144,7 +175,7 @@ async fn a_node_that_prunes_says_so_on_every_route_and_still_serves_a_wallet() {
     let is_paid = async { while !matches!(stream.next().await.unwrap().unwrap(), Event::Paid(_)) {} };
     let food = pay("food");
     expect(&tokio::join!(run(&network, PRUNER, &user, &food), is_paid).0, true, "paid");
-    assert_eq!(until(&network, ARCHIVE, |it| it.withdrawals.paid >= 3).await.withdrawals.recorded, 3);
+    assert_eq!(until(&network, ARCHIVE, |it| it.withdrawals.paid >= 4).await.withdrawals.recorded, 4);
 
     network
         .cluster

@@ -64,6 +64,10 @@ impl Replica {
             (Scope::Node, _) | (Scope::Larkspur, SyncState::Ready) => Ok(()),
             (_, SyncState::Halted) => Err(Unready::Halted(self.halt_reason().unwrap_or_default())),
             (Scope::Larkspur, _) if self.lacks_only_basalt(now) => Ok(()),
+            // Once it has stopped believing their claims, it would seem to be cut off.
+            (_, state) if state != SyncState::Ready && self.have_peers_pruned() => {
+                Err(Unready::PeersHavePruned)
+            }
             (_, SyncState::CutOff) => Err(Unready::CutOff),
             _ if is_behind_basalt => Err(Unready::BehindBasalt),
             (_, SyncState::Ready) => Ok(()),
@@ -72,6 +76,17 @@ impl Replica {
                 .absence()
                 .map_or(Unready::CatchingUp, |why| Unready::Absent(why.to_string()))),
         }
+    }
+
+    /// It rests on the peers' word, so it only explains a delay, and strangers alone cannot advise a wipe. A join needs no old block.
+    fn have_peers_pruned(&self) -> bool {
+        let tip = self.cx.chain.tip().height;
+        let ahead = || {
+            self.cx.peers.values().filter(|it| it.status.as_ref().is_some_and(|it| it.sealed.height > tip))
+        };
+        ahead().any(|it| it.is_known())
+            && ahead().all(|it| it.download.sent_nothing_above == Some(tip))
+            && self.join_progress().is_none()
     }
 
     fn lacks_only_basalt(&self, now: Now) -> bool {

@@ -44,7 +44,9 @@ pub(super) async fn owner(State(app): State<App>, Path(address): Path<String>) -
     // The signer is asked first, so that a watch which it has dropped is sealed by the time of the read.
     let signer_may_watch = address.is_some() && app.node.signer_may_have_own_addresses();
     match app.read_deposits(move |view| view.watch_of(address)).await {
-        Err(HttpError(error)) if error.code == ErrorCode::NotFound && signer_may_watch => {
+        Err(HttpError(error))
+            if matches!(error.code, ErrorCode::NotFound | ErrorCode::Pruned) && signer_may_watch =>
+        {
             let message = "this node's signer may watch that address, and its watches are not all sealed yet";
             Err(HttpError::new(ErrorCode::NotReady, message))
         }

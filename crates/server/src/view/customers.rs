@@ -54,6 +54,13 @@ impl View<'_> {
         let deposits = self.custody.deposits();
         match address.and_then(|address| deposits.watched(address)) {
             Some(it) => Ok(it),
+            // One that has joined never had the watches of the sets that had retired by then.
+            None if address.is_some()
+                && deposits.has_read_watches(self.chain)
+                && let Some(height) = self.chain.pruned_height() =>
+            {
+                Err(replica::Unready::Pruned(height).into())
+            }
             None if address.is_none() || deposits.has_read_watches(self.chain) => {
                 Err(HttpError::new(ErrorCode::NotFound, "this node watches no such deposit address"))
             }

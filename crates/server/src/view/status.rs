@@ -314,6 +314,7 @@ fn sync_state(unready: &Unready) -> SyncState {
         Unready::BehindBasalt
         | Unready::Absent(_)
         | Unready::CatchingUp
+        | Unready::PeersHavePruned
         | Unready::ReadingDeposits
         | Unready::Pruned(_)
         | Unready::FetchingHistory => SyncState::CatchingUp,

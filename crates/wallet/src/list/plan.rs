@@ -3,7 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use api::MAX_PAGE;
+use api::{ErrorCode, MAX_PAGE};
 use chain::Action;
 use primitives::{Key, Sats};
 
@@ -12,7 +12,7 @@ use super::problems::Problems;
 use super::report::tally;
 use super::review::List;
 use crate::amount::Amount;
-use crate::fate::{Use, asks_for, cancelled, taken_by};
+use crate::fate::{Use, asks_for, cancelled, old_use, taken_by};
 use crate::progress::Progress;
 use crate::records::Records;
 use crate::spend::{Consent, Payee, Spend, check_funds, pays_the_vault};
@@ -38,6 +38,15 @@ pub(super) enum Purpose {
     Cancel,
 }
 
+/// Such a row is no mistake to correct. The node cannot tell whether it was paid, or its reference names another payment.
+fn used_long_ago(Payment { reference, .. }: &Payment) -> api::Error {
+    let message = format!(
+        "a block that this node has pruned has used the reference {reference}, so that row may well be paid"
+    );
+    let what_to_do = "This run has signed nothing. Give no row a new reference, and refund none. Run the same command with a node that keeps all blocks.";
+    api::Error { what_to_do: what_to_do.into(), ..api::Error::new(ErrorCode::Pruned, message) }
+}
+
 impl Wallet {
     /// Finds which rows are paid already, prices the rest, and shows the owner the totals.
     pub(super) async fn plan(
@@ -57,6 +66,7 @@ impl Wallet {
             Purpose::Cancel => {
                 payments = Vec::from_iter(payments.iter().map(|it| it.cancellation(records.account.key)));
                 self.look_up(payments.iter_mut().filter(|it| it.is_open()).collect()).await?;
+                self.note_old_cancellations(records, &mut payments).await?;
                 (Fees::default(), "to cancel")
             }
         };
@@ -93,6 +103,7 @@ impl Wallet {
     ) -> anyhow::Result<Problems> {
         let count = payments.len();
         let (mut problems, mut progress) = (Problems::default(), Progress::new());
+        let prunes = self.first_status().await?.pruned.is_some();
         for (index, batch) in payments.chunks_mut(MAX_PAGE).enumerate() {
             progress.live(format!("checked {} of {count} payments", index * MAX_PAGE));
             let references = Vec::from_iter(batch.iter().map(|it| it.reference.clone()));
@@ -111,15 +122,19 @@ impl Wallet {
                     payment.is_new = !records.holds(&payment.reference);
                     continue;
                 }
-                if problems.are_enough() {
+                if problems.are_enough() && !prunes {
                     let why = "is used by another request, so it may name another payment too";
                     problems.add(payment.line, format!("the reference {} {why}", payment.reference));
                 } else if let Some(conflict) = self.meet_rival(records, payment).await? {
+                    if conflict.code == ErrorCode::ReferenceUsed {
+                        return Err(used_long_ago(payment).into());
+                    }
                     problems.add(payment.line, conflict.message);
                 }
             }
         }
         drop(progress);
+        self.note_old_cancellations(records, payments).await?;
         // A row that was signed with a nonce is sent with it again.
         for payment in payments.iter().filter(|it| it.is_open()) {
             let Some(numbered) = payment.signed.as_ref().filter(|it| it.nonce().is_some()) else { continue };
@@ -147,6 +162,30 @@ impl Wallet {
         Ok(())
     }
 
+    /// Ends the cancellations whose references a pruned block has used. The node would take them again, and never show them.
+    async fn note_old_cancellations(
+        &self,
+        records: &Records,
+        payments: &mut [Payment],
+    ) -> anyhow::Result<()> {
+        if self.first_status().await?.pruned.is_none() {
+            return Ok(());
+        }
+        let unknown = payments
+            .iter_mut()
+            .filter(|it| it.action == Action::Cancel && it.is_open() && it.status.is_none());
+        for batch in Vec::from_iter(unknown).chunks_mut(MAX_PAGE) {
+            let references = Vec::from_iter(batch.iter().map(|it| it.reference.clone()));
+            let used = self.are_used(records, &references).await?;
+            for (payment, _) in batch.iter_mut().zip(used).filter(|(_, is_used)| *is_used) {
+                if let Err(error) = self.request_with(records.account.key, &payment.reference).await {
+                    payment.refusal = Some(old_use(&error).ok_or(error)?);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Settles a payment whose reference has gone to a request with another id. That may be the same payment under a nonce, its
     /// cancellation, or a thief's payment. If it is none of those, the result says so.
     pub(super) async fn meet_rival(
@@ -158,7 +197,7 @@ impl Wallet {
             return Ok(None);
         }
         let used = self.use_of(records, &payment.reference).await;
-        if let Some(old) = used.as_ref().err().and_then(crate::fate::old_use) {
+        if let Some(old) = used.as_ref().err().and_then(old_use) {
             return Ok(Some(old));
         }
         match used? {

@@ -62,7 +62,9 @@ pub(super) fn report(output: Output, payments: &[Payment]) -> anyhow::Result<()>
         ));
     }
     output.show(&entries, &rows)?;
-    match payments.iter().filter(|it| it.status.is_none()).count() {
+    // A node that prunes has no status for an old cancellation.
+    let has_cancelled = |it: &Payment| it.action == Action::Cancel && it.standing() == "cancelled";
+    match payments.iter().filter(|it| it.status.is_none() && !has_cancelled(it)).count() {
         0 => Ok(()),
         count => {
             let kind = if are_cancellations(payments) { "cancellations" } else { "payments" };

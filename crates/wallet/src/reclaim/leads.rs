@@ -140,6 +140,13 @@ impl Wallet {
                 customers: it.customer.map(Span::one),
             })
         }));
+        let status = with_retries(async || self.node.status().await).await?;
+        if let Some(pruned) = status.pruned.filter(|_| args.scan.is_none()) {
+            eprintln!(
+                "warning: this node prunes, and lists no payment from {} or before. Find those with `larkspur wallet reclaim --scan`, or ask a node that keeps all blocks.",
+                pruned.basalt_height
+            );
+        }
         Ok(Leads {
             addresses: Addresses::derive(account, series)?,
             epochs: args.epochs,
@@ -148,7 +155,7 @@ impl Wallet {
             vaults,
             known,
             is_current: !is_behind,
-            status: Some(with_retries(async || self.node.status().await).await?),
+            status: Some(status),
             first_block: genesis.basalt.height,
             block_seconds: Some(genesis.params.basalt_block_seconds as f64 / f64::from(genesis.speed)),
         })

@@ -36,7 +36,9 @@ impl Feeds {
         for account in accounts(users) {
             match reader.check_feed(account, Height::ZERO) {
                 Ok(()) => self.check_feed(&reader, users, host, account)?,
-                Err(PRUNED) if cluster.prunes(host) => self.check_kept_feed(&reader, host, account)?,
+                Err(PRUNED) if cluster.prunes(host) => {
+                    self.check_kept_feed(&reader, host, account, was_born_amended)?
+                }
                 Err(doubt) if was_born_amended && doubt != OLD_BLOCKS => {
                     return Err(Violation::NeedlessDoubt(host, doubt.message));
                 }
@@ -47,10 +49,18 @@ impl Feeds {
     }
 
     /// What a host that prunes gives of a feed is that part of every other's.
-    fn check_kept_feed(&self, reader: &Reader, host: HostId, account: Key) -> Result<(), Violation> {
+    fn check_kept_feed(
+        &self,
+        reader: &Reader,
+        host: HostId,
+        account: Key,
+        was_born_amended: bool,
+    ) -> Result<(), Violation> {
         let from = FeedPlace { height: reader.chain.first_height().next(), ..FeedPlace::default() };
         match reader.check_feed(account, from.height) {
-            Err(PRUNED) => return Err(Violation::NeedlessDoubt(host, PRUNED.message)),
+            Err(doubt) if doubt == PRUNED || (was_born_amended && doubt != OLD_BLOCKS) => {
+                return Err(Violation::NeedlessDoubt(host, doubt.message));
+            }
             Err(_) => return Ok(()),
             Ok(()) => {}
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use chain::Chain;
 use primitives::{BasaltHeight, Height, Seq};
+use replica::{Needs, Unready};
 use sim::{Cluster, HostId, Operators, Trial};
 
 use crate::joining::{age, expect_whole_history, follower, join, old_network, topology, wipe};
@@ -176,4 +177,30 @@ fn one_archive_among_peers_that_prune_serves_a_replay_and_a_join() {
     join(&mut trial.cluster, host);
     expect_whole_history(&mut trial.cluster, host);
     trial.finish().unwrap();
+}
+
+#[test]
+fn a_node_that_was_away_says_why_it_cannot_catch_up_with_peers_that_all_prune() {
+    let mut trial = old_network();
+    let host = DEVICE;
+    let peers = Vec::from_iter(trial.cluster.hosts().filter(|&it| it != host));
+    for &peer in &peers {
+        trial.cluster.prune(peer, Some(DEPTH));
+        run_until(&mut trial.cluster, |it| it.is_ready(peer));
+    }
+    let left_at = chain(&trial.cluster, host).tip().height;
+    trial.cluster.crash(host);
+    work_until(&mut trial, |it| peers.iter().all(|&peer| chain(it, peer).first_height() > left_at.plus(2)));
+
+    trial.cluster.start(host);
+    let needs = Needs::BOTH_CHAINS.without_a_roll_call();
+    let mut reasons = (0..60).map(|_| {
+        trial.work_for(seconds(1)).unwrap();
+        trial.cluster.call(host, |it, now| it.standing(now).check(needs)).unwrap().unwrap_err()
+    });
+    assert!(reasons.any(|it| it == Unready::PeersHavePruned));
+    assert_eq!(reasons.take(10).find(|it| *it != Unready::PeersHavePruned), None);
+
+    join(&mut trial.cluster, host);
+    run_until(&mut trial.cluster, |it| it.is_ready(host));
 }
