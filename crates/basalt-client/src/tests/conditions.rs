@@ -65,14 +65,15 @@ async fn a_node_that_prunes_minds_a_pruned_server_only_if_that_keeps_too_few_blo
         (server.address(), basalt::control::Client::new(server.address(), "test").unwrap());
     tokio::spawn(server.serve());
     control.mine(10).await.unwrap();
-    control.play(Condition::PrunedBelow(4)).await.unwrap();
+    let tip: u32 = control.rpc("getblockcount", serde_json::json!([])).await.unwrap();
+    control.play(Condition::PrunedBelow(tip - 6)).await.unwrap();
 
     for (needed, is_enough) in [(6, true), (7, false)] {
         let client =
             Client::of(&Settings::one(format!("http://{address}"), None), Network::default(), 0).unwrap();
         client.need_only(needed);
-        block(&client, 10, None).await;
-        assert_eq!(client.trouble(Need::Settings).is_none(), is_enough);
+        block(&client, tip, None).await;
+        assert_eq!(client.trouble(Need::Settings).is_none(), is_enough, "{needed} of {tip}");
     }
 }
 

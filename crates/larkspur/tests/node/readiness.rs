@@ -27,7 +27,7 @@ async fn examples(network: &Network) -> Value {
             .await;
     let block = Encoded::of(&blocks.items[0]);
     json!({
-        "key": account, "id": hash, "txid": hash, "seq": "0", "epoch": "0", "first": "1", "last": "2", "amount": "100000",
+        "key": account, "spender": account, "id": hash, "txid": hash, "seq": "0", "epoch": "0", "first": "1", "last": "2", "amount": "100000",
         "from": "1000000", "addresses": "1", "count": "1", "reference": "order-1", "address": api::address_of(&taproot(network)),
         "post /v1/requests": request,
         "post /v1/requests/batch": [request],
