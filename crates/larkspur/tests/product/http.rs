@@ -70,6 +70,7 @@ async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from
         }
         let path = route
             .replace("{key}", &key)
+            .replace("{spender}", &key)
             .replace("{id}", &"00".repeat(32))
             .replace("{txid}", &"00".repeat(32))
             .replace("{address}", RECIPIENT)

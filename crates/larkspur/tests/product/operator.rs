@@ -432,9 +432,12 @@ async fn a_node_that_cannot_start_says_why_in_its_json_log() {
 #[tokio::test]
 async fn every_metric_that_an_example_alert_reads_is_exported() {
     let network = Network::running().await;
-    let scrape = async || Some(call(Method::GET, network.operator_url("device-1") + "/metrics", "").await.1);
-    let metrics =
-        until("it has books", async || scrape().await.filter(|it| it.contains("larkspur_owed_sats"))).await;
+    let scrape = async |node, name| {
+        let (_, metrics) = call(Method::GET, network.operator_url(node) + "/metrics", "").await;
+        metrics.contains(name).then_some(metrics)
+    };
+    let metrics = until("it has books", async || scrape("device-1", "larkspur_owed_sats").await).await
+        + &until("it has a seat", async || scrape("producer-1", "larkspur_pool_devices_reached").await).await;
     let alerts = fs::read_to_string(repository("deploy/alerts.yml")).unwrap();
     let words = alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
 

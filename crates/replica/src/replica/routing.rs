@@ -228,7 +228,8 @@ impl Replica {
             self.key_copies.note_status(member.key, run, now.steady);
             has_a_copy |= self.key_copies.ran_twice(member.key, now.steady);
         }
-        if has_a_copy {
+        // A device would take the word for one about its own key.
+        if has_a_copy && holder.device.is_none() {
             self.cx.outbox.send([peer], &Direct::RunsTwice);
         }
     }
