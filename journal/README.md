@@ -106,7 +106,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [capacity](capacity.md): floods, memory and the ceiling.
 - [overload](overload.md): more requests than a machine can check, and why seals go on.
 - [serving](serving.md): more users at one node.
-- [hard-hours-cpu](hard-hours-cpu.md): where the hard hour's CPU time goes, quicker derivations, and why half of it is out of reach.
+- [hard-hours-cpu](hard-hours-cpu.md): where the hard hour's CPU time goes, quicker derivations that lost, and why half of it is out of reach.
 - [network-costs](network-costs.md): what idle devices, eager readers and full mempools cost.
 - [libp2p-057](libp2p-057.md): a newer gossipsub beside nodes that ban its greeting, and which workarounds went.
 - [serving-second-round](serving-second-round.md): profiles of reads, signed requests and floods, and what each repair gained.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`larkspur bench hard-hour --epoch-blocks 300` took about 1,200 s of CPU time, and the target was 600 with no worse wait. **It is missed.** The changes below save between a tenth and a sixth.
+`larkspur bench hard-hour --epoch-blocks 300` took about 1,200 s of CPU time, and the target was 600 with no worse wait. **It is missed.** The changes below saved between a tenth and a sixth, but most of that came from two that [were taken out again](#cryptography-of-our-own-lost). Every "after" figure in this entry includes them.
 [Earlier rounds](network-costs.md) had cut the messages, and [had left](serving-fourth-round.md#the-hard-hours-cpu-time) the derivation of addresses alone.
 
 The machine had 32 virtual cores of an Intel Xeon, no counters of instructions, and a load of 60 to 190 from other work. The same code took a quarter more CPU time at the higher load.
@@ -55,6 +55,13 @@ The figures are seconds in the profiles of whole runs, so they need no run with 
 We had refused curve arithmetic of our own, since it would decide where the vault's money goes. Now libsecp256k1 checks that every result is on the curve, and that their sum is each key times the sum of its coefficients.
 That takes a few milliseconds. If it fails, or a member has chosen its key so that an addition has no result, the library derives the layer by itself.
 The hashing has no such check. It has no branch that depends on data, tests compare it with the library's, and every spend's proof still comes from the library.
+
+## Cryptography of our own lost
+
+The first two changes in that table are not in the product. [The patch](prototypes/own-curve-and-hash.patch) is kept.
+
+They are a second SHA-256 and a point addition, 450 lines that decide the vault's address, and nothing checks the hashing when it runs. They saved 165 s of the hard hour, in which 70 processes on one machine derive four addresses each.
+An operator's node derives one a day, and would save half a second. A reviewer who must trust this code with money would have to read both. We keep to libraries for cryptography, and miss the target by more.
 
 ## What we tried and dropped
 

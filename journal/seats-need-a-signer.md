@@ -69,3 +69,7 @@ One copy of a key can attest a block that the other then vouches against.
 | A follower that gets the key once the old machine is off | Chosen. A signer without its anchor already starts in doubt, and powering off erases the old one. |
 
 Operators will skip that step one day. So devices now also notice a member's key in two processes, and tell both, which then stop vouching. It takes five devices, or one could keep a network from recovering. This misses copies that share an identity, and copies on two sides of a split.
+
+## The members' fee is not built
+
+Members are still unpaid. [A draft](prototypes/members-fee.patch) has the design and most of the product's side. It has never been compiled, and its own note lists what is missing.

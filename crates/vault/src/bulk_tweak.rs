@@ -13,7 +13,7 @@ use crate::multiples::Multiples;
 use crate::musig::point_of;
 
 /// It takes 0.5 MB, and 20 ms to make.
-static GENERATOR: LazyLock<Multiples> =
+static GENERATOR: LazyLock<Multiples<8>> =
     LazyLock::new(|| Multiples::of(point_of(&Key(GENERATOR_X)).expect("the generator has an even y")));
 
 /// `key` plus `tweak` times the generator, unless that is no point.

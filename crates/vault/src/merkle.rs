@@ -16,11 +16,10 @@ use sha2::{Digest, Sha256};
 pub(crate) type Node = [u8; 32];
 
 static LEAF: LazyLock<Sha256> = LazyLock::new(|| tagged("TapLeaf"));
-static BRANCH: LazyLock<Sha256> = LazyLock::new(|| tagged("TapBranch"));
 static TWEAK: LazyLock<Sha256> = LazyLock::new(|| tagged("TapTweak"));
 
-pub(crate) const AFTER_LEAF_TAG: Midstate = Midstate::hash_tag(b"TapLeaf");
-pub(crate) const AFTER_BRANCH_TAG: Midstate = Midstate::hash_tag(b"TapBranch");
+const AFTER_LEAF_TAG: Midstate = Midstate::hash_tag(b"TapLeaf");
+const AFTER_BRANCH_TAG: Midstate = Midstate::hash_tag(b"TapBranch");
 
 const BLOCK_BYTES: usize = 64;
 
@@ -37,20 +36,24 @@ pub(crate) fn leaf(script: &[u8]) -> Node {
     hash.chain_update(script).finalize().into()
 }
 
-/// What is hashed after the tag, for a script of 54 to 117 bytes.
-pub(crate) fn short_leaf_blocks<const N: usize>(script: &[u8; N]) -> [[u8; BLOCK_BYTES]; 2] {
-    two_blocks(&[TAPROOT_LEAF_TAPSCRIPT, N as u8], script)
+/// The same, and quicker, for a script of 54 to 117 bytes.
+pub(crate) fn short_leaf<const N: usize>(script: &[u8; N]) -> Node {
+    hash_two_blocks(AFTER_LEAF_TAG, &[TAPROOT_LEAF_TAPSCRIPT, N as u8], script)
 }
 
 pub(crate) fn branch(a: &Node, b: &Node) -> Node {
-    BRANCH.clone().chain_update(a.min(b)).chain_update(a.max(b)).finalize().into()
+    // An index, unlike a jump, is not mispredicted half of the time.
+    let first = usize::from(a > b);
+    hash_two_blocks(AFTER_BRANCH_TAG, [a, b][first], [b, a][first])
 }
 
-/// The message of a tagged hash, which must pad to two blocks, with its padding.
-pub(crate) fn two_blocks<const A: usize, const B: usize>(
+/// A tagged hash whose message pads to two blocks. An address takes millions, and a general hasher spends a third of its time on buffering.
+#[inline]
+fn hash_two_blocks<const A: usize, const B: usize>(
+    after_tag: Midstate,
     head: &[u8; A],
     tail: &[u8; B],
-) -> [[u8; BLOCK_BYTES]; 2] {
+) -> Node {
     const { assert!((A + B + 1 + 8).div_ceil(BLOCK_BYTES) == 2) };
     let mut blocks = [[0; BLOCK_BYTES]; 2];
     let bytes = blocks.as_flattened_mut();
@@ -58,7 +61,13 @@ pub(crate) fn two_blocks<const A: usize, const B: usize>(
     bytes[A..A + B].copy_from_slice(tail);
     bytes[A + B] = 0x80;
     bytes[2 * BLOCK_BYTES - 8..].copy_from_slice(&(8 * (BLOCK_BYTES + A + B) as u64).to_be_bytes());
-    blocks
+
+    let mut hash = after_tag.to_byte_array();
+    let (words, _) = hash.as_chunks_mut::<4>();
+    let mut state: [u32; 8] = std::array::from_fn(|index| u32::from_be_bytes(words[index]));
+    sha2::compress256(&mut state, &blocks.map(Into::into));
+    words.copy_from_slice(&state.map(u32::to_be_bytes));
+    hash
 }
 
 /// What is added to an internal key to commit it to the tree with this `root`.
@@ -72,14 +81,6 @@ pub(crate) struct Huffman {
     branches: Vec<[u16; 2]>,
     /// For each leaf, how many hashes its proof has.
     depths: Vec<u16>,
-}
-
-/// A step in hashing a tree with a stack.
-#[derive(Clone, Copy)]
-pub(crate) enum Step {
-    Leaf(u16),
-    /// The last two hashes become their branch.
-    Join,
 }
 
 impl Huffman {
@@ -123,19 +124,6 @@ impl Huffman {
             }
         }
         proof
-    }
-
-    /// The steps that end with the root, and keep few hashes at a time.
-    pub(crate) fn depth_first(&self) -> Vec<Step> {
-        let (leaves, mut steps) = (self.depths.len(), Vec::new());
-        let mut ahead = Vec::from_iter((leaves + self.branches.len()).checked_sub(1));
-        while let Some(node) = ahead.pop() {
-            let children = node.checked_sub(leaves).map(|branch| self.branches[branch]);
-            steps.push(children.map_or(Step::Leaf(node as u16), |_| Step::Join));
-            ahead.extend(children.into_iter().flatten().map(usize::from));
-        }
-        steps.reverse();
-        steps
     }
 
     fn nodes(&self, leaves: impl Iterator<Item = Node>) -> Vec<Node> {
