@@ -12,7 +12,7 @@ Each was found by reading. The wallet's five were then seen on real processes, a
 | `cancel-list --wait` again | It never ends. The node takes each cancellation again, and never shows it. | Those rows end as cancelled. |
 | `pay` with a row that a deleted block has paid | "Correct that, and run it again", which invites a new reference and a second payment | It fails with `pruned` at the first such row, and says to rename none. |
 | `withdraw --new` like one that was never shown as saved | "Do not pay it again", about what may be next month's payment | It names the earlier one, and says how to make a second. |
-| `reclaim` without `--scan` | It is silent about the payments that the node no longer lists. | It warns. The reviewer of the promises found this one. |
+| `reclaim` without `--scan` | It is silent about the payments that the node no longer lists. | It refuses, and names `--scan`. A warning came first, but left the exit code at 0. The reviewer of the promises found this one. |
 | The example exchange | An order in the state `pruned` was never looked at again, even through an archive. | A worker at an archive closes it. |
 | `/deposit-addresses/{address}` | `not_found`, although a node that has joined lacks the watches of retired sets | `pruned` |
 | A node whose peers have all pruned what it needs | It said that it was catching up, and later that it heard too few peers. | It says why. |

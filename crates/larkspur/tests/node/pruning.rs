@@ -104,7 +104,7 @@ async fn expect_no_false_advice(network: &Network, user: &tempfile::TempDir, new
         ("wallet cancel-list cancelled.csv --yes --wait", true, "tax is cancelled"),
         ("wallet cancel --reference tax --wait", false, "was cancelled"),
         ("wallet cancel --reference rent --wait", false, "Do not pay it again"),
-        (&format!("wallet reclaim {RECIPIENT}"), false, "this node prunes"),
+        (&format!("wallet reclaim {RECIPIENT}"), false, "Give --scan, or ask a node"),
         (new, false, "To make a second payment"),
     ] {
         expect(&run(network, PRUNER, user, words).await, succeeds, said);

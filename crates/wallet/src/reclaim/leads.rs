@@ -45,6 +45,14 @@ pub(super) struct Leads {
     pub(super) block_seconds: Option<f64>,
 }
 
+impl Leads {
+    /// Why the search may miss old payments.
+    pub(super) fn blind_spot(&self, args: &Search) -> Option<String> {
+        let pruned = self.status.as_ref()?.pruned.filter(|_| args.scan.is_none())?;
+        Some(format!("this node prunes, and lists no payment from {} or before", pruned.basalt_height))
+    }
+}
+
 impl Wallet {
     /// It fails if `basalt` follows another chain, as far as a genesis is at hand to show that.
     pub(super) async fn leads(
@@ -140,13 +148,6 @@ impl Wallet {
                 customers: it.customer.map(Span::one),
             })
         }));
-        let status = with_retries(async || self.node.status().await).await?;
-        if let Some(pruned) = status.pruned.filter(|_| args.scan.is_none()) {
-            eprintln!(
-                "warning: this node prunes, and lists no payment from {} or before. Find those with `larkspur wallet reclaim --scan`, or ask a node that keeps all blocks.",
-                pruned.basalt_height
-            );
-        }
         Ok(Leads {
             addresses: Addresses::derive(account, series)?,
             epochs: args.epochs,
@@ -155,7 +156,7 @@ impl Wallet {
             vaults,
             known,
             is_current: !is_behind,
-            status: Some(status),
+            status: Some(with_retries(async || self.node.status().await).await?),
             first_block: genesis.basalt.height,
             block_seconds: Some(genesis.params.basalt_block_seconds as f64 / f64::from(genesis.speed)),
         })

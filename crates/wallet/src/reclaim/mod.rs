@@ -88,6 +88,9 @@ impl Wallet {
         Payee::Address(&to.script).check()?;
         let sender = Sender::new(secret, self.connect_to_basalt().await?, &args).await?;
         let mut leads = self.leads(sender.secret.key(), &sender.basalt, &args).await?;
+        if let Some(problem) = leads.blind_spot(&args) {
+            return Err(advise(problem, "Give --scan, or ask a node that keeps all blocks.").into());
+        }
         self.rule_out_the_vault(&to.script, &leads, &args).await?;
 
         let Found { unspent, mut outcomes, scan } = sender.find(&args, &mut leads).await?;

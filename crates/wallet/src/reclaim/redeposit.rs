@@ -23,6 +23,9 @@ impl Wallet {
         let sender = Sender::new(self.secret()?, self.connect_to_basalt().await?, &args).await?;
         let account = sender.secret.key();
         let mut leads = self.leads(account, &sender.basalt, &args).await?;
+        if let Some(problem) = leads.blind_spot(&args) {
+            eprintln!("warning: {problem}. To redeposit one of those, ask a node that keeps all blocks.");
+        }
         let mut found = sender.find(&args, &mut leads).await?;
         // An exchange always has some payments that are on their way in. They are not left behind.
         let on_time = leads.known.iter().filter(|it| it.state == DepositState::Received);
