@@ -212,6 +212,9 @@ The lab's clients give up on any call after 1.5 s, so they no longer wait for th
 - `no_route_reports_a_payment_before_the_devices_have_named_it` on real processes.
 
 `a_stranger_that_keeps_announcing_an_accounts_dust_does_not_withhold_its_list` covers the other side.
+It once counted the sealed entries among the newest 200, and failed under load as if a node had left some out. The first guess was the
+recording of a large block in parts. But an announcement also has its address watched, and each node finds all 1,000 payments in its own time
+after that seal. The sealed one is then the last of the list, behind 999 provisional ones. The test now compares whole lists, by output.
 
 **Checked independently.** A tester announced payments at a network of 15 devices on real processes, and asked all 21 nodes for each payment and its account's list as soon as it had been reported.
 In six of ten trials, four devices and a follower were paused, killed, or killed and some of them wiped, and came back just before the questions. None of the 420 answers lacked the payment, and an announcement took 8.5 to 13.5 s.

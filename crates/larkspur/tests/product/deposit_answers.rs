@@ -154,7 +154,8 @@ async fn unknown_payments(network: &Network, count: usize) -> AnnounceDeposit {
     AnnounceDeposit { txid, account: Bech32Key(alice()), vout: None, epoch, max_fee, customer: None }
 }
 
-/// At any time, some of the account's payments are provisional. There are more than the test has the patience for.
+/// The first announcement has the address watched. Once that is sealed, each node finds all the payments in its own time, and their
+/// sightings take several blocks. Provisional ones can so push a sealed one off the first page, and only whole lists can be compared.
 #[tokio::test]
 async fn a_stranger_that_keeps_announcing_an_accounts_dust_does_not_withhold_its_list() {
     let network = released_with_basalt_paused().await;
@@ -168,17 +169,18 @@ async fn a_stranger_that_keeps_announcing_an_accounts_dust_does_not_withhold_its
         }
     };
     let list = async |node: &Client| {
-        let all = node.account_deposits(alice(), 200).await.ok()?;
-        Some(all.iter().filter(|it| !it.provisional).count())
+        let all = node.account_deposits(alice(), MAX_PAGE).await.ok()?;
+        Some(BTreeSet::from_iter(all.iter().filter(|it| !it.provisional).map(|it| it.vout)))
     };
     let asking = async {
         answer(async || node.announce_deposit(AnnounceDeposit { vout: Some(0), ..dust }).await)
             .await
             .unwrap();
-        let listed = until("it lists them", async || list(&node).await.filter(|&it| it > 0)).await;
+        let listed = until("it lists them", async || list(&node).await.filter(|it| !it.is_empty())).await;
         let ask = async |name| {
             let other = network.client(name);
-            assert!(until("it lists them", async || list(&other).await).await >= listed, "{name} lacks some");
+            let told = until("it lists them", async || list(&other).await).await;
+            assert!(told.is_superset(&listed), "{name} lacks {:?}", listed.difference(&told));
         };
         futures::future::join_all(NODES.map(ask)).await;
     };
