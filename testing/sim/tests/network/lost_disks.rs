@@ -879,7 +879,12 @@ fn a_device_with_a_new_disk_takes_on_the_lock_of_the_others() {
     Loss::Machine.strike(cluster, wiped, &MemoryStore::default());
     cluster.start(wiped);
 
-    run_until(cluster, |cluster| has_rejoined(cluster, wiped));
+    // The members may vouch for it first, which binds it to a descendant of the locked block and tells it of no lock.
+    let has_heard_the_other = |it: &Cluster| {
+        let absence = it.replica(wiped).unwrap().signers().absence();
+        absence.is_none_or(|it| !it.unheard.contains(&intact.0))
+    };
+    run_until(cluster, |cluster| has_rejoined(cluster, wiped) && has_heard_the_other(cluster));
     assert!(lock(cluster, wiped).is_some() && lock(cluster, wiped) == lock(cluster, intact));
 
     cluster.start(dead);
