@@ -87,3 +87,19 @@ The false blame had a cause of its own. The status counted the withdrawal's whol
 
 With five devices at 20 times real speed, and a client that asked every 20 ms, a follower of 0.3.0 showed eight payouts 1,973 to 2,020 ms after Basalt had accepted them, and gave `awaiting_signatures` in all 524 answers meanwhile.
 It now takes 127 to 154 ms, and gives `awaiting_basalt`. The first read of a node that nobody has asked can still be 2 s old, once a sped-up network or a long delay has used up its polls.
+
+## The ceiling made backups step in
+
+Two stories with slow keys failed after these changes: a payout of 721 inputs took 92 s, where 80 are allowed. We took that for a shifted draw, since a few draws were known to miss it for no known reason. Eight draws showed otherwise.
+
+| Build | Draws over 80 s |
+|---|---|
+| Before this work | 0 of 8 |
+| With the quicker polls | 1 of 8 |
+| With the ceiling too | 5 of 8 |
+| With the fix below | 0 of 24 |
+
+A replacement that must wait is due and yet not worth making. Each backup's patience ran out every 750 ms meanwhile, and it then found nothing to do. If a seal came in those moments, it stepped in a few milliseconds after the leader.
+Basalt accepted its copy too, so it doubted the leader for an hour, ignored its word that the large payout was being signed, and asked the keys again. The ceiling only made such waits longer.
+
+The leader's turn now begins again at the first seal after a look that found nothing. That also ended the old misses.
