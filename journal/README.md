@@ -187,6 +187,7 @@ The index lists the [design decisions](#design-decisions) first, then [the testi
 - [seed-82](seed-82.md): a sweep that never reached the emergency leaf.
 - [baseline](baseline.md): the first version that did the whole job.
 - [final-figures](final-figures.md) and [earlier-figures](earlier-figures.md): every run behind the published figures, and those of older commits.
+- [stress-beside-0.3.0](stress-beside-0.3.0.md): the recycle, its fees, a stormy backlog, the hard hour and a burst of deposits, on a quiet machine.
 - [first-block-luck](first-block-luck.md): whether the hard hour had regressed, a wrong label, and bursts of requests.
 - [long-runs](long-runs.md): the results of the longest test runs.
 - [final-checks](final-checks.md): every fault scenario and a thousand nodes on the final code, and the five failures before that.
