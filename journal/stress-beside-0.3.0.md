@@ -86,3 +86,8 @@ The release has no such part, and we did not run its nodes under the new lab. Th
 | CPU time for each deposit, ms | 26.7, 20.9, 20.6 | |
 
 The slowest read follows the host's load. We took no profile, and suspect [the steps that all 38 nodes take at once](burst-of-deposits.md#the-block-that-held-everything-up) after a block.
+
+## What came later
+
+Three changes to the coordinators followed these runs, and were not timed: [a lower floor for a payout's bid, and new bids for stranded consolidations](attack-speed-work.md), and [the start of the leader's turn](stormy-backlog.md#the-ceiling-made-backups-step-in).
+`scripts/large-recycle cold` still leaves consolidation on, since release 0.3.0 does not know that field.
