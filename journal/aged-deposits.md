@@ -31,4 +31,4 @@ So a payment still turns `not_forwarded` once it can be reclaimed, and its advic
 
 The largest payment's lone forward was at once replaced by one of all the aged payments, since a forward gives way to one with twice its deposits. The test with a reclaim in every block showed it. Nothing replaces that forward now while it pays the market.
 
-A reclaim that only miners had seen held up the other aged payments, until [we drew lots](bug-unseen-reclaim-holds-aged-deposits.md). A lot takes one of the backlog's turns, so beside young payments a full forward is sure only in every eighth block.
+A reclaim that only miners had seen held up the other aged payments, until [we drew lots](bugs/unseen-reclaim-holds-aged-deposits.md). A lot takes one of the backlog's turns, so beside young payments a full forward is sure only in every eighth block.

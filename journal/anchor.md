@@ -39,7 +39,7 @@ The anchor has one fixed path. With a setting for it, a key that was started in 
 - **We asked eight witnesses for the frontier.** Each cold start moves that device's own frontier one round on, and without a quorum no such round ends. With five dead, the third device to reboot stayed cold. Five witnesses meet every polka, so they suffice.
 - **A device looked for its frontier only after the payout was buried.** If its witnesses had rebooted by then, all could end up warm, voting nil for ever, and asking for no operator. In the first 700 seeds with reboots, 17 did not finish, and none broke safety.
   We read seven. Four had this cause, and in three, devices that refused to sign kept the payout from coming. The frontier is now sought from the start, and every wait that can last asks for the operator.
-- **Writing the disk first at a start was unsafe.** [An independent attack](attacking-the-anchor.md) killed the signer between any two writes. Failed starts ran a disk's counter ahead of the anchor's, and that disk later overruled newer votes. A start now writes the anchor first.
+- **Writing the disk first at a start was unsafe.** [An independent attack](checks/attacking-the-anchor.md) killed the signer between any two writes. Failed starts ran a disk's counter ahead of the anchor's, and that disk later overruled newer votes. A start now writes the anchor first.
   The same attack found that the anchor won over a record that a cold device had written elsewhere, and that a word could count for a moment after its lease.
 - **Our first model had one round,** in which a device that has rejoined never votes. Removing the rule about the deadline then broke nothing. It does once the seal may come of a later round.
 - **We expected the bound to be tight for a denied seal.** At 4 and 3 of 5, one liar and one restore do not deny a seal, although they do set one against a payout.
@@ -71,7 +71,7 @@ Where a test waited for a restored device to be back, and the rules now forbid t
 | `a_device_that_has_lost_its_disk_…`, `four_devices_that_have_lost_…`, `empty_devices_do_not_take_…`, `old_disks_from_before_the_first_seal_…`, `ten_old_disks_…`, `during_a_recovery_an_old_disk_…`, `after_the_deadline_one_of_the_last_eight_…`, `after_the_deadline_seals_go_on_…`, `even_if_the_fourth_…`, `nor_of_one_that_is_kept_back_…` | | Both |
 | `two_devices_that_have_lost_…`, `seven_empty_…`, `seven_old_…`, `four_empty_…_after_the_deadline`, `one_liar_…`, both `two_liars_…`, `…takes_on_the_lock_…`, the three on a precommit on its way after the deadline, the other two of `restore_a_signer_of_an_emergency_payout` | | Machine |
 | The three of `rejoin_with_clocks_behind`, four of `restore_a_signer_behind_a_stalled_server`, `a_payout_from_before_its_start_…`, `a_handover_from_before_its_start_…`, `a_wiped_device_seals_nothing_against_…` | The device rejoined first. | Machine, and it only tries to. |
-| The four of `restore_a_signer_with_its_clock_behind` | A seal followed within 60 s. | The same as the row above. For a while they had 30 s more, which [proved needless](tests-that-were-changed.md#three-allowances-taken-back). |
+| The four of `restore_a_signer_with_its_clock_behind` | A seal followed within 60 s. | The same as the row above. For a while they had 30 s more, which [proved needless](checks/tests-that-were-changed.md#three-allowances-taken-back). |
 | `three_liars_…` (machine), `four_liars_…` (disk), `the_old_disks_of_all_its_signers_…`, `four_old_disks_…`, `nor_if_every_device_that_has_seen_…` (both) | Expected to fail | They pass. A seal at the told height counts as undone only if it is on another branch. |
 | `the_empty_disks_of_all_its_signers_…` | Device 14 named the new disks. | Machine, and device 0 does, since 14 is warm. |
 | `four_empty_disks_rejoin_…` | Four rejoined beside four dead. | Eleven disks do, or three machines. |

@@ -54,4 +54,4 @@ An address can be paid before a block records its watch. So a new address takes 
 | From genesis | 12.7 s | 12.8 s | 121 MiB |
 | Again at once | 1.6 s | 1.3 s | 42 MiB |
 
-That much CPU time cannot meet the target of 3 s on four cores, even on a quiet machine. It includes deriving two addresses and reading a genesis of 100,000 accounts. [Later runs](five-years-measured.md) cover ten days and five years.
+That much CPU time cannot meet the target of 3 s on four cores, even on a quiet machine. It includes deriving two addresses and reading a genesis of 100,000 accounts. [Later runs](checks/five-years-measured.md) cover ten days and five years.

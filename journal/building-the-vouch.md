@@ -22,7 +22,7 @@ Devices that have all lost their marks can therefore found a network on the memb
 **The eight seconds.** The rule made a device warm at the recovery seal, and had it keep silent until its old words expired. A restart in between would have found the anchor, and spoken at once.
 So the device stays cold for that time, and votes meanwhile. Payments do not wait for it, and answers do.
 
-**When to begin.** A device asks for floors once a deep block has waited 500 ms. At first it counted only those that answer, which [let one device stop a sound quorum](attack-the-vouch.md).
+**When to begin.** A device asks for floors once a deep block has waited 500 ms. At first it counted only those that answer, which [let one device stop a sound quorum](checks/attack-the-vouch.md).
 A floor rises only under the same conditions. Otherwise up to four devices could follow each new block, and never see a seal above their floor.
 
 **A settlement ends no floor.** The recovery seal of a lower block is still accepted after one, and would end later locks just as in the first design.

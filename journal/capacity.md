@@ -1,6 +1,6 @@
 # Floods, memory and the ceiling
 
-All figures are from a machine with 8 cores that ran the whole network. [baseline.md](baseline.md#its-timings-beside-5de4d3a) has the commands.
+All figures are from a machine with 8 cores that ran the whole network. [baseline.md](checks/baseline.md#its-timings-beside-5de4d3a) has the commands.
 
 ## What grew
 

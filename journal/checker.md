@@ -68,14 +68,14 @@ That blamed the wrong party. Two more failures showed that no client could tell 
 (`bugs.md`). Answers now say when they are `provisional`. The checker holds every other one to be a "saved", and both excuses are gone: this
 one, and the older one for a status's `accepted`.
 
-Two of the new checks asked more than is promised, which showed in the [last runs](long-runs.md). One wanted every buried deposit credited
+Two of the new checks asked more than is promised, which showed in the [last runs](checks/long-runs.md). One wanted every buried deposit credited
 by the block that first names its Basalt height; a block holds 500 credits, which no document said, and the check now counts them off at that
 rate. The other wanted a header to cover a `paid` even when a Basalt reorg came between the two. It took a reorg within one call, and we saw it in
 5 of 212 runs. Only a height that was really undone is excused.
 
 ## Allowances that were taken back
 
-The 2 s and 10 s for stale answers went with [bug 27](bug-27-just-cut-off.md). Three more were [wider than they needed to be](long-runs.md), and each now has planted faults on both sides of its limit.
+The 2 s and 10 s for stale answers went with [bug 27](bugs/27-just-cut-off.md). Three more were [wider than they needed to be](checks/long-runs.md), and each now has planted faults on both sides of its limit.
 
 - **A reorg excused answers at its heights for the whole run.** It now excuses only a question that was sent before it, or within the 2 s that a node may take to read it. A `paid` must also name a payout that the lost block really held.
 - **A node could state its books at any earlier baton.** The baton must now be unspent at the Basalt height that the client has seen, and at any that the node itself had reported. This needs no allowance of time, so a busy machine cannot fail it.

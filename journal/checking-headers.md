@@ -37,7 +37,7 @@ beside the plan, and other parties name its public half.
 | Read the rival back to the fork with the ordinary request, and step back only once it has more work | Chosen. A reorg of depth d costs d more downloads. An ordinary block costs no further call. |
 
 A first version stopped at the first block that outweighed the books. A loser that had grown by two then took them back, and lifted a true halt. So the winner is checked to its tip, or 24 blocks past the books.
-Until that is done the node holds nothing against its old branch, where 0.3.0 believed the claimed height from the first answer on. [An independent test](attacking-the-headers.md) later narrowed that.
+Until that is done the node holds nothing against its old branch, where 0.3.0 believed the claimed height from the first answer on. [An independent test](checks/attacking-the-headers.md) later narrowed that.
 
 The same walk gives an old store its history. It goes on through the books' own blocks, whose hashes vouch for it, until it has eleven times and the start of the retarget period. The other way was to relax the rules until enough
 headers were known, which would have made the first retarget inexact at every new node. The walk reads whole blocks, so on a chain with retargets it can take 2,015 of them, once.

@@ -1,6 +1,6 @@
 # A route does not choose its checks of readiness
 
-Each route used to pick a way of reading and a scope, and got the whole view either way. Nothing tied the data to the check, and [`/election`](bug-old-election.md) had the wrong one.
+Each route used to pick a way of reading and a scope, and got the whole view either way. Nothing tied the data to the check, and [`/election`](bugs/old-election.md) had the wrong one.
 
 Now only `http/view/` can make a view. `view/reads.rs` hands out three kinds. The whole view takes a roll call on both chains. `OnLarkspur` takes one on Larkspur, and `Unchecked` takes none.
 The last two show only what `view/narrow.rs` lists, so a new query needs both chains until somebody adds it there. Only the metric of a day's withdrawals reads a whole snapshot without a check.

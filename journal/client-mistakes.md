@@ -32,7 +32,7 @@ owner. So a command stays unfinished for as long as its last answer was "waiting
 later, is caught by asking the node after all.
 
 The price is that a user who wants a second, identical payment may be shown the first one instead. The wallet says so, and
-`--reference` makes the second. That was still not enough: see [bug 5](bug-05-wallet-pays-twice.md).
+`--reference` makes the second. That was still not enough: see [bug 5](bugs/05-wallet-pays-twice.md).
 
 ## A withdrawal to the vault
 

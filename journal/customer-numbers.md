@@ -85,4 +85,4 @@ Of that time, 12 to 14 s is the wait for the seal, which takes six minutes at re
 In one run of `larkspur bench serving burst`, at speed 50, 20,000 deposits were paid in one block, and the exchange's node was wiped twice. Each was credited once to its customer, within 35 Basalt blocks, and none was unattributed first.
 Another node refused none of a stranger's 3,307 lookups, and the slowest took 2.5 s. Seals were never more than 14 blocks behind the tip.
 
-A debug build on eight cores, which it shared with a load of about 150, also credited all 20,000 rightly. It took 65 blocks and refused 9 of 4,711 lookups, one of them for 34 s. We put that down to the starved machine, and [traced it later](bug-lookups-refused-in-a-burst.md).
+A debug build on eight cores, which it shared with a load of about 150, also credited all 20,000 rightly. It took 65 blocks and refused 9 of 4,711 lookups, one of them for 34 s. We put that down to the starved machine, and [traced it later](bugs/lookups-refused-in-a-burst.md).

@@ -3,7 +3,7 @@
 ## The problem
 
 Basalt does not show whose a payment to a deposit address is until it is forwarded or reclaimed. Release 0.1.0 spread that knowledge by a second replication protocol: copies of addresses, lists of payments, the devices' inventories,
-comparisons between devices, and a wait before each report. [Its journal](bug-29-wiped-node-denies-deposit.md) shows how each repair opened the next hole. It still had these faults.
+comparisons between devices, and a wait before each report. [Its journal](bugs/29-wiped-node-denies-deposit.md) shows how each repair opened the next hole. It still had these faults.
 
 - A node could deny a payment that another had reported, and a stranger could leave an address on one disk. Tests expected those failures.
 - Each report waited 10 to 19 s.

@@ -58,7 +58,7 @@ A corrupt store, found at the start or later, is moved to `store.corrupt` and th
 full disk stops the node and leaves the store alone. (A row that did not decode also counted as corruption, until [versions](versions.md).)
 
 What cannot be told: damage to the last synced record of the log, or a log that was deleted, looks like a power cut. The node then
-has a slightly old disk, which promise 6 has to cover anyway. We later gave the log a header that tells them apart: see [bug 4](bug-04-damaged-log.md).
-We also gave up the quick reopening, because sound pages [can be of different commits](bug-live-copy-passes-for-sound.md).
+has a slightly old disk, which promise 6 has to cover anyway. We later gave the log a header that tells them apart: see [bug 4](bugs/04-damaged-log.md).
+We also gave up the quick reopening, because sound pages [can be of different commits](bugs/live-copy-passes-for-sound.md).
 
 [Segments](segments.md) have since replaced redb.

@@ -14,7 +14,7 @@ Five faults had one cause: a look that failed, came late or covered only a part 
 
 ## Choices
 
-We had [left the lagging server open](bug-scan-at-a-lagging-server.md#what-stays-open), reasoning that to fail would stop reclaims just when the devices are down. That was a wrong guess, because the command can send what it has found and fail afterwards.
+We had [left the lagging server open](bugs/scan-at-a-lagging-server.md#what-stays-open), reasoning that to fail would stop reclaims just when the devices are down. That was a wrong guess, because the command can send what it has found and fail afterwards.
 The price is that a script which scans without an up-to-date node must now give `--through` to get a zero exit code.
 
 Two places still read an error as absence on purpose, since that is the safe side there. A cached address that cannot be read is derived again, and a founding mark that cannot be read does not count.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Each kind of request handled its own errors. Two noted them. The others logged at debug level and answered with nothing, so [lookups](bug-failed-lookups-in-silence.md) and [old blocks](bug-no-failover-for-lesser-calls.md) could fail for ever unseen.
+Each kind of request handled its own errors. Two noted them. The others logged at debug level and answered with nothing, so [lookups](bugs/failed-lookups-in-silence.md) and [old blocks](bugs/no-failover-for-lesser-calls.md) could fail for ever unseen.
 
 ## The rule
 
@@ -25,5 +25,5 @@ A call that fails everywhere takes each server's time in turn. `/readyz` now fai
 
 ## Checked independently
 
-An attack on real processes found [one bug](bug-two-failures-unready-a-node.md). Odd announcements and lookups caused no noted failure, and a failed lookup gave 503. It made no run under load, and left two leads from reading.
+An attack on real processes found [one bug](bugs/two-failures-unready-a-node.md). Odd announcements and lookups caused no noted failure, and a failed lookup gave 503. It made no run under load, and left two leads from reading.
 A server's own policy, such as its mempool's minimum, counts as a verdict, so that transaction reaches no other server. A server that stands in has another mempool, and may not show a pending transaction.

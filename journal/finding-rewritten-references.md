@@ -17,7 +17,7 @@ whichever machine or release used it, at a node that need not keep an index. And
 | Page through the account's requests. | The saved ones need the index, which is off by default. |
 | **Read the blocks, and compare in the wallet.** | It needs nothing new of the node. It is slow on a long chain, so the wallet keeps what it has read. |
 
-The wallet reads only if a row that is not recorded could be a number, a date, a time or a truth value, or begins with a mark. [Any word may be a month](bug-month-in-another-language.md), so that is most lists.
+The wallet reads only if a row that is not recorded could be a number, a date, a time or a truth value, or begins with a mark. [Any word may be a month](bugs/month-in-another-language.md), so that is most lists.
 It reads the requests that are not saved, then the sealed blocks, then its own outbox. The references in each run of 250 sealed blocks go into a file of their own, which never changes. So there is nothing to lock, and an interrupted run loses little.
 
 ## The model
@@ -58,7 +58,7 @@ These are single runs of a debug build of 9494fbb2, in which lists also file the
 
 Four lists were also saved again in 253 ways. None was misread, and none is refused that 0.2.0 took.
 
-We ran such lists again once [any word could be a month](bug-month-in-another-language.md), with a debug build on a busy machine. `pay --wait` paid 100,000 rows of `order-N` in 99 s, each once and exactly, and a second run paid none.
+We ran such lists again once [any word could be a month](bugs/month-in-another-language.md), with a debug build on a busy machine. `pay --wait` paid 100,000 rows of `order-N` in 99 s, each once and exactly, and a second run paid none.
 `prepare` took 8 s for that list, and 13 s for 100,000 references that could all be dates. Three lists were saved again in 194 ways. None was misread, and the same 76 were refused as before the change. Three of those only had exponents in their amounts, which may have been rounded.
 
 ## What it cannot see

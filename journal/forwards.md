@@ -80,7 +80,7 @@ An independent review found no double credit, no charge above a limit and no way
 
 Four of 3,200 further seeds of the simulation ended with something left at an old address. In two, dust such as an expired connector got a fee output for the key path only, a week after that set's
 election, when those signers were gone. It then took several handovers to double the output. A batch of dust now gets enough to move one UTXO by the script. Giving every batch that much was our first
-try, and it starved the later batches of a short budget. In the other two seeds, a hostile sweep had burnt a lone fee output whole on a large witness, and nothing could outbid it. We took that for waste within the limit, and [fixed it later](bugs.md).
+try, and it starved the later batches of a short budget. In the other two seeds, a hostile sweep had burnt a lone fee output whole on a large witness, and nothing could outbid it. We took that for waste within the limit, and [fixed it later](bugs/early-finds.md).
 
 ## A deposit that is never forwarded
 

@@ -30,7 +30,7 @@ Every disk, memory and message is the same in both, and so is Basalt. Today's ru
 
 | Option | Why not |
 |---|---|
-| A mark on disk, tied to its inode | [We had that](bug-02-empty-disks.md#the-false-first-start). A snapshot of a disk brings it back. |
+| A mark on disk, tied to its inode | [We had that](bugs/02-empty-disks.md#the-false-first-start). A snapshot of a disk brings it back. |
 | The same, but only if all 15 devices have one | It is far less likely to fail, but the second story still makes two seals. |
 | A start before the time in genesis | A restored machine can boot with the time of its snapshot. It also does nothing for a late start. |
 | A transaction on Basalt before the first vote, which names each founder's process | This is sound, since the baton is spent once. But it must then precede every founding, so each network would wait for Basalt's blocks and begin with a payout of a new kind. |

@@ -37,7 +37,7 @@ Building a payout was 6.5% of a device's time. It reads the withdrawals that are
 ## A year
 
 Thirty-seven short epochs say little about a year, and at 100× speed a network would take almost four days to live one. So `larkspur history write` plays every part
-in one process. [docs/performance.md](earlier-figures.md#a-year-of-history) has the figures, from 22ac0ca.
+in one process. [docs/performance.md](checks/earlier-figures.md#a-year-of-history) has the figures, from 22ac0ca.
 
 ### Writing it
 

@@ -73,7 +73,7 @@ Chunks are asked for by digest, so any peer can serve any that it has, whichever
 ## Measured
 
 On a busy machine and in a debug build, the search checked 262,957 headers and 80 MB of steps in 1.7 s, from memory (`cargo test -p join -- --ignored --nocapture`). Reading those headers from a real Bitcoin Core takes two calls for each,
-which was not measured. [A whole join of five years' size](five-years-measured.md) took 80 s.
+which was not measured. [A whole join of five years' size](checks/five-years-measured.md) took 80 s.
 
 In the simulation a join of a few epochs takes 0.2 to 0.5 s, under 2.1 s beside peers that all but one lie, and 12 s when three silent peers come first in the line.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Two bugs had one cause: outside a halt, a payment could reach the vault only through its own set's address.
-That needs a sweep, which [an almost empty reserve](bug-low-reserve-strands-a-deposit.md) cannot pay for. It also needs a connector, and a skipped set's [can retire an older set](bug-late-handover-retires-a-skipped-set.md).
+That needs a sweep, which [an almost empty reserve](bugs/low-reserve-strands-a-deposit.md) cannot pay for. It also needs a connector, and a skipped set's [can retire an older set](bugs/late-handover-retires-a-skipped-set.md).
 
 ## The rule
 
@@ -27,7 +27,7 @@ We had not expected the second half to wait its own 30 s before it tried the scr
 While an older set's deposits go jointly, a third of those to the baton's set wait one block more. A stranger can cause that by paying an old set while the reserve is almost empty. An older set's deposits wait three blocks on average for each such set.
 A joint forward needs both sets online. If blocks leave one set's forward out, the next set pays for evicting it, within its deposits' limits.
 
-One hostile device could still ask for the connector, and so retire the older set. At first no device refused that, since their lists of waiting deposits may differ. [They now do](bug-hostile-connector-retires-a-set.md).
+One hostile device could still ask for the connector, and so retire the older set. At first no device refused that, since their lists of waiting deposits may differ. [They now do](bugs/hostile-connector-retires-a-set.md).
 No format changed. The signers of 0.2.0 would refuse such a forward, but peer protocol 6 keeps them apart anyway.
 
 ## Tests

@@ -23,7 +23,7 @@ On paper a hostile device could waste about 490 vB a block before: a payout for 
 
 ## Raising a forward
 
-[The old rule](bug-low-estimates-hold-a-forward.md) raised once after three blocks, and again only after 18. A device cannot tell low estimates from empty blocks, so one of the two had to give. A forward now gains a quarter every three blocks, until its addresses' limits end that.
+[The old rule](bugs/low-estimates-hold-a-forward.md) raised once after three blocks, and again only after 18. A device cannot tell low estimates from empty blocks, so one of the two had to give. A forward now gains a quarter every three blocks, until its addresses' limits end that.
 With estimates at 75% of the market it arrives within 7 blocks, where it took over 21. At 20% it takes 25, and never arrived before. The cost is that 15 empty blocks in a row triple the fee, where they added a quarter. The test that forbade this was replaced by one that pins the new schedule.
 
 Reading the old rule showed one more fault. A newcomer replaced the pending forward, which restarted its three blocks, so a deposit in every block could keep it from ever being raised. A forward that a block has left out is now left alone until it is raised.

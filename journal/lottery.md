@@ -27,7 +27,7 @@ Only this one was built. The others were set aside on argument, with no numbers:
 **One ticket can sign any number of blocks.** Proof of work does not have this weakness. A node keeps four blocks of a
 ticket. Refusing the fifth would be simplest, but then a rig could show a node four decoys and the rest of the network a
 fifth, and that node could never follow. So the newest is always admitted, and the rival whose branch reaches least high
-is dropped, unless it is on the best or the preferred chain, is being downloaded from a signer, or was once 12 deep ([bugs.md](bugs.md)). Apart from those, the tree is then at most
+is dropped, unless it is on the best or the preferred chain, is being downloaded from a signer, or was once 12 deep ([bugs.md](bugs/early-finds.md)). Apart from those, the tree is then at most
 four times the tickets won since the sealed block, and any branch, a sealed one included, can still be fetched.
 
 **Ties.** Between branches of equal height the earlier slot wins. Two winners of one slot need a further rule. The lower

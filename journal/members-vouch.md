@@ -4,7 +4,7 @@ This entry has the model's findings, and ends with [the rule](#the-rule) as it s
 
 ## The problem
 
-Once eight devices reboot together, nothing is paid until operators in several organisations confirm their disks. [No rule among the devices can do better](bug-power-cut-needs-operators.md), since a power cut looks just like a restore of every machine. But the members are other people's machines, and before a deadline over half their weight has attested every block that may be sealed.
+Once eight devices reboot together, nothing is paid until operators in several organisations confirm their disks. [No rule among the devices can do better](bugs/power-cut-needs-operators.md), since a power cut looks just like a restore of every machine. But the members are other people's machines, and before a deadline over half their weight has attested every block that may be sealed.
 
 Numbers here are for 15 devices, of which 11 make a seal, and eight are a cold one's witnesses.
 

@@ -20,7 +20,7 @@ Tests that watch single steps of a roll call keep five probes, which no build fo
 
 ## Answers while a seal is open
 
-[The first attempt](bug-silence-in-the-middle-of-a-seal.md) tried to keep the wallet going, and gave two wrong answers. It showed balances that seemed unchanged, and it did not hold the node to the devices' height on Basalt.
+[The first attempt](bugs/silence-in-the-middle-of-a-seal.md) tried to keep the wallet going, and gave two wrong answers. It showed balances that seemed unchanged, and it did not hold the node to the devices' height on Basalt.
 This one has a narrower rule: **an answer is given only if a current node would give the same.** A balance never qualifies. A roll call that allows open locks now compares Basalt's heights like any other.
 
 | Option | Why not, or why |
@@ -37,7 +37,7 @@ This one has a narrower rule: **an answer is given only if a current node would 
 A sealed block is final whoever says so, and every later roll call meets one of its signers. So blocks, transfers and signed requests need no roll call. A settled block does, since other nodes may have yet to read its payout.
 
 I first meant to show buried payouts too, after a fresh check of the node's own Basalt server. But a node that is cut off with a stalled server looks just like one whose devices are down. It would count fewer confirmations than another node had,
-and after a deep reorg it would call a withdrawal paid that is not. A field such as `may_be_behind` [had lost before](bug-cancelled-request-is-taken.md), since old clients ignore it.
+and after a deep reorg it would call a withdrawal paid that is not. A field such as `may_be_behind` [had lost before](bugs/cancelled-request-is-taken.md), since old clients ignore it.
 So a client must ask with `even_if_behind`. The wallet does that by itself for a receipt, which it checks against its own server.
 
 ## A relayed word that fails

@@ -103,7 +103,7 @@ To tell luck from harm, we ran the failing stories under other draws.
 | Story | Cause | What we did |
 |---|---|---|
 | `nor_does_it_close_the_emergency_path_if_the_third_device_never_returns` | **A real race.** One founder made the other two devices informed before they had founded. They signed its payout, so Basalt showed a signature, and neither could found any more. Of 15 devices, five to seven founders could do the same. | A device with a founding mark is not informed before the first seal or a deadline. |
-| `a_hostile_minority_adds_some_seconds` | It failed five of six draws **before** our changes, with longest waits of 2.7 to 5.1 s against its limit of 3 s. Two Basalt blocks often fall within one wait, and devices then rightly sign a padded payout. With our changes the longest waits were 3.0 to 4.2 s. | We put its Basalt blocks 3 s apart, and **its limit was still missed** in five of six draws, by up to 420 ms. The spacing hid [a real fault](tests-that-failed-by-chance.md#stories-that-depend-on-their-draw), and is gone again. |
+| `a_hostile_minority_adds_some_seconds` | It failed five of six draws **before** our changes, with longest waits of 2.7 to 5.1 s against its limit of 3 s. Two Basalt blocks often fall within one wait, and devices then rightly sign a padded payout. With our changes the longest waits were 3.0 to 4.2 s. | We put its Basalt blocks 3 s apart, and **its limit was still missed** in five of six draws, by up to 420 ms. The spacing hid [a real fault](checks/tests-that-failed-by-chance.md#stories-that-depend-on-their-draw), and is gone again. |
 | `a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk` | It failed five of six draws. The next set's deadline was no later than the first, or the leader still held attestations and sealed the pledged block. | It stages both conditions, and passes four of four. |
 | `a_payment_whose_node_was_wiped_is_credited_once_it_is_announced_to_another` | It failed three of six. The payment was forwarded, but no announcement was counted. We infer that the random host was a block behind, and took only the address. | It announces to a node that is at the tip, and passes four of four. |
 | `the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending` | The devices stayed cold. We infer that their operators vouched for a seal that the one intact disk had not received. | It waits for that seal, and passes four of four. |
@@ -230,7 +230,7 @@ On each seed, both builds played the same number of events and measured the same
 | 843 | 9ee07b99 | 214 | 752 | 262, 208, 265 | 64, 57, 52 | 192, 88, 58 |
 
 - **Fewer withdrawals made the first block on every seed, and the target of a p99 of 1 was missed in all three.** The means are 99.5% and 97.8%, although the mean signing wait is no longer. We have not found the cause.
-  A run has only about a dozen Basalt blocks in its peak, so one or two payouts decide its share, and it may be luck. But signing explains only 0.6% on average, and none of the 82 that were crowded out. We [looked into it later](first-block-luck.md).
+  A run has only about a dozen Basalt blocks in its peak, so one or two payouts decide its share, and it may be luck. But signing explains only 0.6% on average, and none of the 82 that were crowded out. We [looked into it later](checks/first-block-luck.md).
 - **The recording wait is not back at 2 to 3 blocks.** Its median is 4, as before this round. The release had a 5 too, so three runs do not tell the builds apart.
 - **CPU fell by 29%, 34% and 26%.** That includes all other work since the release.
 - **The recycle is neither slower nor dearer.** It took 4 blocks in every run, which is what block space allowed, and the builds' vB agree to 0.01. So the seed decides the vB, and two of these seeds miss the target of 300.
@@ -245,7 +245,7 @@ On each seed, both builds played the same number of events and measured the same
 - **A device checks the votes in its own seal a second time.** That is 0.5% of the CPU, and it guards finality, so we kept it.
 - **Link-time optimization and another allocator** gained [4% and 2%](signing-wait.md#what-we-tried-and-dropped) when we last tried them. We did not try them again.
 
-The express and compact blocks were [checked independently](attacking-old-payouts-and-flowing-sweeps.md#compact-blocks-the-express-path-and-a-seals-round-trip), but only by reading.
+The express and compact blocks were [checked independently](checks/attacking-old-payouts-and-flowing-sweeps.md#compact-blocks-the-express-path-and-a-seals-round-trip), but only by reading.
 
 ## The third round
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The first fix](bug-low-override.md) refused a seal's number that a peer or a payout contradicted. It left a loss with no attacker. Four of five devices and all producers are restored to before a saved withdrawal, the fifth device is down, and Basalt has no payout yet. The operators name the greatest seal of the running nodes, and the four seal a history without the withdrawal. A test showed it as an expected failure.
+[The first fix](bugs/low-override.md) refused a seal's number that a peer or a payout contradicted. It left a loss with no attacker. Four of five devices and all producers are restored to before a saved withdrawal, the fifth device is down, and Basalt has no payout yet. The operators name the greatest seal of the running nodes, and the four seal a history without the withdrawal. A test showed it as an expected failure.
 
 ## What we tried
 

@@ -3,8 +3,8 @@
 ## The problem
 
 The builder of payouts first planned the sweeps that would be nice to have. It looked at top-ups only if that plan was empty, and at the sweeps that a withdrawal needed only if both were. Each rule had been added as an exception to
-the one before, so a few satoshis over the floor switched off the later ones. Four bugs came from this file: [small income](bug-small-income-stops-urgent-sweeps.md), [a top-up at a low reserve](bug-top-up-at-a-low-reserve.md),
-[a handover's dust](bug-handover-overspends-on-dust.md) and [a wrong cause](bug-delay-names-no-sweep.md).
+the one before, so a few satoshis over the floor switched off the later ones. Four bugs came from this file: [small income](bugs/small-income-stops-urgent-sweeps.md), [a top-up at a low reserve](bugs/top-up-at-a-low-reserve.md),
+[a handover's dust](bugs/handover-overspends-on-dust.md) and [a wrong cause](bugs/delay-names-no-sweep.md).
 
 ## The rule
 

@@ -24,7 +24,7 @@ The cause is that an amount and a reference have no checksum. No look at a row s
 - **A payment that has lost its address,** and equals the sum above it. With equal amounts that is the second row of every list. A label with a digit is taken for a reference.
   So is a bare word, if the list has such references or the line covers one row. Only ten words for "total" are exempt.
 - **A row under another reference.** The seeded test found this at its 990th list: under `address,amount,reference,name`, a row that loses its reference and is padded again is paid as `Alice`.
-  It is the same file as one in which somebody typed that reference, so we left it, took that one slip out of the test, and say in the guide to put references first. [An independent test](attacking-the-wallet.md) has since put the slip back, and mended other gaps that this page leaves.
+  It is the same file as one in which somebody typed that reference, so we left it, took that one slip out of the test, and say in the guide to put references first. [An independent test](checks/attacking-the-wallet.md) has since put the slip back, and mended other gaps that this page leaves.
 
 Words still matter in one direction. `Total for January 1.5` has nothing in the amount's column, so it is plain text by the rule. But a list that contradicts itself should not be paid, even if `--total` agrees with its rows.
 So text that says "total" and ends with an amount is checked. If that misses a line, the line is shown and the list still needs its control total. The price is that `Total last month: 3.5` is refused.

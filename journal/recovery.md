@@ -42,7 +42,7 @@ Consent lives in memory, so it must not be what protects the money. That is the 
 
 ## What a review broke
 
-Someone who had not written it attacked it, and found three faults. Each now has a test. A [review of old keys](bugs.md) found the first one too.
+Someone who had not written it attacked it, and found three faults. Each now has a test. A [review of old keys](bugs/early-finds.md) found the first one too.
 
 - **Old keys could hide the loss.** Any buried deposit offset its account's advance, even at an address that was safe to forget. Whoever held those keys could park 3 BTC there against an advance of 3 BTC.
   Nodes then showed no loss and signed payouts, and the keys could take the deposit back. The same trick lifted the bound of the reserve on a false history's advances. A deposit now counts only at an
@@ -60,7 +60,7 @@ device, a recovery by the emergency path, a reorg during an emergency, signed tr
 
 One halt remains. If a reorg parks a block that a device is locked on, and a normal quorum never returns, that device refuses every emergency payout, since its block may have been sealed and no
 producer builds on it. A simulation with three devices stopped paying in this way, and paid without the reorg. A cure would let a prevoted block override a node's view of Basalt in fork choice, as a
-seal does. That gives the devices more say over the best chain, so we left it as a stated limit. It has [since been built](bug-40-deep-reorg-in-an-emergency.md).
+seal does. That gives the devices more say over the best chain, so we left it as a stated limit. It has [since been built](bugs/40-deep-reorg-in-an-emergency.md).
 
 ## What we did not build
 

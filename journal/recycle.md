@@ -39,6 +39,6 @@ The changes were measured together, so we cannot say what each one brought.
 
 ## What is left
 
-Those runs met the target with next to no slack, and [later ones](baseline.md#its-timings-beside-5de4d3a) scatter more widely. In a profile of an earlier run, the threads that sign and check took 6.7 s where the bare
+Those runs met the target with next to no slack, and [later ones](checks/baseline.md#its-timings-beside-5de4d3a) scatter more widely. In a profile of an earlier run, the threads that sign and check took 6.7 s where the bare
 work took 5.1: they share a busy machine, and compute sighashes too. About 2 s goes to reading six full Basalt blocks at each of 35
 signers. The backups still survey the coins, each at its own slow pace. We left that, since it is what lets them step in.

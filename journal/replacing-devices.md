@@ -53,7 +53,7 @@ from them. We did not find the cause of two pauses of about 12 s, neither of the
 
 Seeds 0 to 149 of the simulation kept every promise, with 90 or more changes of device among them. So did 99 of 100 further seeds with replacements, which had 180 changes. In the other, seed 409, deep Basalt
 reorgs undid a buried handover after the next change had been approved, so one handover changed two seats. Approvers rely on burial, so the oracle and the checker now count a burial even if a reorg
-undid it ([bugs](bugs.md)).
+undid it ([bugs](bugs/early-finds.md)).
 
 Two old tests failed. The hostile devices' decoy seal named an unknown epoch, and so no longer misled anyone; it now names the epoch in office. The test of the late seal took counted orphans as its
 proof of a reorg, and the new genesis hash drew a lottery that left none; it now looks at the pool's tip.

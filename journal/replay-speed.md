@@ -49,4 +49,4 @@ Four cores give 10 s of CPU time in 2.5 s. On a quiet machine the signatures alo
 - The 100,000 accounts take turns, and the cache holds 57,000, so every one is read from the store. Real traffic favours a few accounts and would miss less.
 - Batch verification would about halve the signatures' cost, but the `secp256k1` crate does not offer it.
 - Transposing a page's bytes has 4% of the time. We tried moving squares of eight bytes a side in registers. A page of 5 kB then took 2.6 µs in place of 1.6, so we kept the plain loop.
-- The node that served the ten days used 5 s of CPU time for each. It was [searching for deposits](five-years-measured.md#what-stands-in-the-way).
+- The node that served the ten days used 5 s of CPU time for each. It was [searching for deposits](checks/five-years-measured.md#what-stands-in-the-way).

@@ -39,7 +39,7 @@ The second line flatters us, since this history's 50,000 accounts now fit. The b
 
 ## Which signatures may be skipped
 
-We have since [undone this](bug-old-signatures-unchecked.md).
+We have since [undone this](bugs/old-signatures-unchecked.md).
 
 The plan was to skip them below the block on which the buried baton relies. That fails twice as it stands.
 
@@ -84,7 +84,7 @@ A hook on `free` then found the log's records, of up to 2.6 MB. Streaming those 
 
 ## Three sizes
 
-These are single runs on four cores of a machine whose load was over 100, so only the CPU times mean much. [docs/performance.md](earlier-figures.md#a-year-of-history) has those of a quiet one.
+These are single runs on four cores of a machine whose load was over 100, so only the CPU times mean much. [docs/performance.md](checks/earlier-figures.md#a-year-of-history) has those of a quiet one.
 
 | Days | 100, the release | 100 | 200 | 400 | 20 busy ones, twice |
 |---|---|---|---|---|---|

@@ -34,7 +34,7 @@ A key's own first block carries its enrolment, and nodes keep those of blocks th
 - **A pause and the sync state** withhold nothing. Devices can make a node believe that it is behind.
 
 **A gap in the design.** A pool can enrol at dawn and stop its signer at noon. If it has half the weight, its set is never seated, and the next election is void. But a void election renews the holders only if they are the last winners, or else a holding majority could keep its successors out and gain by it.
-So the vault would still have slid to its deadline. Now the holders are also renewed if half the last winners' weight mines on without enrolling. Any rig can name a key as its producer, so holders could fake that by flooding the winners for a day. Hence a second condition. At first it was that all blocks together came at a rate that is not void, [which could be faked too](attack-seats.md). Now those winners' own blocks must come at half the least rate.
+So the vault would still have slid to its deadline. Now the holders are also renewed if half the last winners' weight mines on without enrolling. Any rig can name a key as its producer, so holders could fake that by flooding the winners for a day. Hence a second condition. At first it was that all blocks together came at a rate that is not void, [which could be faked too](checks/attack-seats.md). Now those winners' own blocks must come at half the least rate.
 One boundary passes without a recycle. Winners that stop both mining and signing still cost the wait for the deadline, as before.
 
 ## The bounds
@@ -51,7 +51,7 @@ We added the tactic of censoring any pools' enrolments for free. These are mean 
 
 The search with censoring tries fewer numbers of keys. Among equal pools it brings the attacker up to the bound, which flooding alone did not reach. The bound without luck is 27.5% and 45.4%, and the search keeps only the epochs that luck lets through.
 
-**What it costs.** Honest hashrate now means hashrate with a signer. Once members have voted the rate down, silent pools no longer dilute an attacker, and they [give its luck more room](attack-seats.md#the-bounds).
+**What it costs.** Honest hashrate now means hashrate with a signer. Once members have voted the rate down, silent pools no longer dilute an attacker, and they [give its luck more room](checks/attack-seats.md#the-bounds).
 
 ## What a pool sees
 

@@ -1,6 +1,6 @@
 # Version 2 of the rules
 
-Two fixes change what nodes must agree on: [short memo deposits](bug-short-memo-deposit.md) and [withdrawals to the vault](bug-mined-withdrawal-to-the-vault.md). They are the first real use of [amendments](amendments.md) of the rules.
+Two fixes change what nodes must agree on: [short memo deposits](bugs/short-memo-deposit.md) and [withdrawals to the vault](bugs/mined-withdrawal-to-the-vault.md). They are the first real use of [amendments](amendments.md) of the rules.
 The options below were weighed by reasoning, and only the chosen ones were built.
 
 ## A new network

@@ -3,7 +3,7 @@
 ## The problem
 
 The release kept every row in one redb tree, behind a log of 1 MiB. With 100 days of history that was 3.6 GB, for 1.8 GB of rows. A start read the
-whole tree [to catch a copy of a running store](bug-live-copy-passes-for-sound.md), and took 9.5 s. An empty node had written 16 GB by three fifths of the way, because requests and deposits
+whole tree [to catch a copy of a running store](bugs/live-copy-passes-for-sound.md), and took 9.5 s. An empty node had written 16 GB by three fifths of the way, because requests and deposits
 have random keys, and a copy-on-write tree rewrites a page for each. And checkpoints ran on the thread that votes: on a congested disk, no seal came for over 90 s.
 
 ## Three engines on one history
@@ -105,7 +105,7 @@ short bounds in inner pages, and a cache for those pages that leaves cannot empt
 The first shortcut for deposits is not exact: a deep reorg can mine a credited deposit again at a new height. So the list of pending deposits now checks each row as it is read.
 We weighed a Bloom filter in memory for each segment instead. It would have served a hundred days, but takes hundreds of MB at five busy years, where the shortcuts cost nothing.
 
-[docs/performance.md](earlier-figures.md#a-year-of-history) has the results. The builds alternated three times at ten days. At 100 days the release did not finish in the few minutes that we had left for it, so the factor of 3 is known only for ten.
+[docs/performance.md](checks/earlier-figures.md#a-year-of-history) has the results. The builds alternated three times at ten days. At 100 days the release did not finish in the few minutes that we had left for it, so the factor of 3 is known only for ten.
 
 | Days | 10 | 30 | 100 | 300, on three cores of a very busy machine |
 |---|---|---|---|---|

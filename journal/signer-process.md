@@ -72,7 +72,7 @@ We ran the `quiet` preset twice each way, alternately, with 15 devices and four 
 | p99 signing wait, ms | 658, 334 | 767, 991 | |
 
 The waits say little about real machines, since 38 processes shared cores that 19 had already kept over half busy. Each message gains one pass through a socket and two or three wake-ups of a thread at each end, so we expected the split to cost only a few milliseconds.
-[A release build on a quiet machine](earlier-figures.md#separate-signers) later showed 22 ms more, with 1.8 times the memory and 1.6 to 1.8 times the CPU. Its 38 processes still shared five cores and all woke at each block, so
+[A release build on a quiet machine](checks/earlier-figures.md#separate-signers) later showed 22 ms more, with 1.8 times the memory and 1.6 to 1.8 times the CPU. Its 38 processes still shared five cores and all woke at each block, so
 we take much of that for queueing, but did not measure it. In the small demo the nodes used 87 s of CPU and the signers 64 s. An operator who serves no clients could do without the node's replica, which we have not tried.
 
 The demo now needs six cores for its medium size and twenty for its large one, where it took four and twelve. Those follow from the ratio above. We ran only the small one, which kept two cores three quarters busy.

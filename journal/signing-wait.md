@@ -7,7 +7,7 @@ two blocks and one. A profile of the whole network was flat and told us nothing.
 process, and took medians over the hundred or so blocks of a hard hour that had no neighbour within 200 ms.
 
 The machine had 32 cores and other work. Our processes ran at real-time priority, which may also have starved the kernel's disk threads.
-These are single runs, good for finding a cause. [baseline.md](baseline.md#its-timings-beside-5de4d3a) has the alternated ones.
+These are single runs, good for finding a cause. [baseline.md](checks/baseline.md#its-timings-beside-5de4d3a) has the alternated ones.
 
 | Milliseconds after the block is made | Before | After | Before, with 1,000 nodes |
 |---|---|---|---|

@@ -74,7 +74,7 @@ But a spare serves once, so a second deposit, four blocks later, waited as befor
 
 Since [payments no longer age out](aged-deposits.md), and no set retires without a payout, this now delays a deposit and no longer keeps it from being credited.
 
-A hostile device could also put a large deposit into a large forward that underpaid. Devices now [refuse that](bug-hostile-forward-holds-a-deposit.md).
+A hostile device could also put a large deposit into a large forward that underpaid. Devices now [refuse that](bugs/hostile-forward-holds-a-deposit.md).
 
 ## Cost
 

@@ -43,7 +43,7 @@ Consensus bounds the money. Most of the work was in keeping the thief from delay
 
 A request over the limit is refused, and not held. Holding it would have let the thief occupy references for nothing, and its signature would have expired at about the time that it fitted.
 
-Revocations get only half of a block, because an attacker can buy a stock of them for 1,100 sat each. We expected an honest one to wait ten blocks behind those, but [it was refused](attack-spenders.md), so they now rank by the money that they guard.
+Revocations get only half of a block, because an attacker can buy a stock of them for 1,100 sat each. We expected an honest one to wait ten blocks behind those, but [it was refused](checks/attack-spenders.md), so they now rank by the money that they guard.
 
 ## What we nearly missed
 

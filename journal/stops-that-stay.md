@@ -4,7 +4,7 @@ We went through the recorded cases in which the network stops until people act, 
 
 ## Repairs that we built and dropped
 
-**[A seating that the others went round](bug-46-twin-seals.md#what-is-still-open).** We let a past committee's seating make its block final while the tip names that committee as the baton's holder. Its expected failure then passed.
+**[A seating that the others went round](bugs/46-twin-seals.md#what-is-still-open).** We let a past committee's seating make its block final while the tip names that committee as the baton's holder. Its expected failure then passed.
 We then staged the same seating after the handover, and all four members stayed at block 232 of epoch 1 while the others reached block 533 of epoch 2. The case of the high number also still failed.
 The eleven hostile devices choose their moment, so the rule gains nothing against them, and it gives old keys a say. A node could instead count the attestations of its own office in that seating, but the devices choose which ones a seal holds. We did not build that.
 
@@ -20,7 +20,7 @@ We promise that signing resumes only once both layers have accepted the loss. Wi
 
 ## Limits that no rule removes
 
-These were arguments. We later built a cure for each: [lost keys](bug-lost-keys-freeze-funds.md), [lost devices](bug-five-lost-devices-end-seals.md), [a slow election](bug-52-void-election-no-recycle.md#the-first-of-those-rules-built) and [a fifth twin](bug-08-lost-on-a-losing-fork.md#room-for-requests-that-no-money-backs). Only the last one held.
+These were arguments. We later built a cure for each: [lost keys](bugs/lost-keys-freeze-funds.md), [lost devices](bugs/five-lost-devices-end-seals.md), [a slow election](bugs/52-void-election-no-recycle.md#the-first-of-those-rules-built) and [a fifth twin](bugs/08-lost-on-a-losing-fork.md#room-for-requests-that-no-money-backs). Only the last one held.
 
 **Lost keys.** An address that takes *k* of *n* keys freezes when *n* − *k* + 1 are lost, and no single key may move funds. A third leaf with a longer timelock would move that limit and not remove it.
 Five devices can wait out any timelock, so it would also lower the thresholds for theft by just as much.
@@ -28,5 +28,5 @@ Five devices can wait out any timelock, so it would also lower the thresholds fo
 **Five lost devices.** A change of seats needs a seal, and the ten that are left cannot tell five dead devices from five that are cut off. If the emergency quorum could seal, two quorums would share one device, and one liar could seat two sets.
 The emergency leaf still pays every withdrawal.
 
-**[A slow election](bug-52-void-election-no-recycle.md#the-argument-that-no-fix-is-possible) and [a fifth twin](bug-08-lost-on-a-losing-fork.md#no-bounded-store-keeps-them-all).** We read both arguments again and found no gap.
+**[A slow election](bugs/52-void-election-no-recycle.md#the-argument-that-no-fix-is-possible) and [a fifth twin](bugs/08-lost-on-a-losing-fork.md#no-bounded-store-keeps-them-all).** We read both arguments again and found no gap.
 The attempt on the usual rate above shows what even a small relaxation of the first one costs.

@@ -49,7 +49,7 @@ We read every payout that Basalt accepted, on the bench and with [`payout_timeli
 | The same in a flat market, during a recycle (by reading). | Our own sweeps fill the next block, so the estimate is their bid, which passed for a rise. | An estimate that is no higher than the sweeps' bid is no rise. |
 | Four liars could move the highest estimate by a quarter (by reading). | An estimate counted within twice the width of the others, and a spread of 10% makes that wide. | It must also be within an eighth of the median. |
 | A leader with a low estimate bid under the market for a large payout (by reading). | It stayed within what a signer accepts who estimates a fifth less than itself. | That fifth is counted from the highest estimate, and after a refusal from the median. |
-| A hostile payout paid 0.95 times the market. | Thrift's floor was the lowest estimate. | It is [just under the median](attack-speed-work.md). |
+| A hostile payout paid 0.95 times the market. | Thrift's floor was the lowest estimate. | It is [just under the median](checks/attack-speed-work.md). |
 | A full payout was replaced for seven more payments, at 3% more. | A smaller witness made room for them. | A full payout must add a sixty-fourth, whoever makes it. |
 | Each device that stepped in lost 0.4 to 3 s on a session with saboteurs, which the last coordinator already avoided. | Each device learns of saboteurs for itself. | In a long queue it begins with the keys that signed the last payout. |
 

@@ -9,7 +9,7 @@ for "will it be mined?", its own rate against the market, and one rule for a swe
 
 We knew because about one run in four of one random fault scenario ended with coins unswept. A reorg had undone a cheap deposit, the market
 had risen since, and the sweep that spent it looked healthy and waited for ever. Reading the planner with that in mind gave more ways, listed in
-[bugs.md](bugs.md). They share one shape: the replacement is *smaller* than its rival, so the same fee is a rate that signers refuse.
+[bugs.md](bugs/early-finds.md). They share one shape: the replacement is *smaller* than its rival, so the same fee is a rate that signers refuse.
 
 ## The options
 

@@ -32,7 +32,7 @@ A node does not stop signing when it sees such a block, or anyone who knew the b
 Tests plant three bugs in the real executor, through a switch that only their own thread can set: a transfer to oneself that reads a stale balance, a balance that is off by one satoshi, and the forgotten advance.
 In the simulation every node has the first. Producers leave its request out, and no node follows a miner's branch of 30 blocks that holds it. Honest withdrawals are paid throughout. With the check made to pass everything, all four of the chain's tests of it fail.
 
-Any alarm with no bug planted fails a seed or a test of the simulation. None came in its 330 tests, which include deep reorgs and advances, or in 59 more seeds. None came in [2,000 later seeds](long-runs.md) either.
+Any alarm with no bug planted fails a seed or a test of the simulation. None came in its 330 tests, which include deep reorgs and advances, or in 59 more seeds. None came in [2,000 later seeds](checks/long-runs.md) either.
 The check's share of a replay's time was not measured.
 
 ## The alert on outflow

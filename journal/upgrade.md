@@ -63,7 +63,7 @@ Other work had 71% of the run's twelve cores in the seconds when none was idle, 
 Both used seed 9303 and release builds. Payments paused for 15.2 and 12.4 s, every withdrawal was paid once and in order, and promise 7 held. Neither run was clean.
 
 - The first showed two faults of the act. On a quiet machine an earlier recycle had merged the UTXOs, so only 99 were left to sweep. And the release now refuses a migrated store by the version of its files, in words that the act did not expect.
-  We changed the act for both, and it now also kills nodes during the conversion. That change was later [checked independently](tests-that-were-changed.md#the-judges-since-4e7d5a0f).
+  We changed the act for both, and it now also kills nodes during the conversion. That change was later [checked independently](checks/tests-that-were-changed.md#the-judges-since-4e7d5a0f).
 - The second had 8,029 UTXOs left. It broke `credits_exact`, and so five promises, because four blocks seemed to credit before six confirmations. The machine's clock had jumped 14.4 s ahead just before the first of them, and all 40 nodes logged that.
   Nodes do not believe such a jump, so their slots lagged, while the check compares a slot with Basalt's time by the clock. We left the check as it is.
 

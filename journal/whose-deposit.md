@@ -3,7 +3,7 @@
 ## The problem
 
 A credit names only an account. A sealed sighting says which customer paid, but consensus does not check it, so each node must judge it. Release 0.2.0 did that at each read: it took the payment's row, which named the block of Basalt's best chain that held it, and looked for a sealed sighting with that very height.
-So the answer changed when a reorg moved the payment, and a node that had never seen the old block gave another. The entry was also called final as soon as its credit was sealed. Six bugs had those two causes, and [the index](README.md#bugs) lists them.
+So the answer changed when a reorg moved the payment, and a node that had never seen the old block gave another. The entry was also called final as soon as its credit was sealed. Six bugs had those two causes, and [the index](bugs/README.md) lists them.
 
 ## The rules
 
@@ -42,7 +42,7 @@ We first meant to judge every claim as soon as it is sealed. That cannot be done
 
 - A payment whose customer 0.2.0 had already lost stays `unattributed`, and is now provisional, until its owner announces it with the right number. Nothing that survives names that customer.
 - A deposit that release 0.1.0 credited stays final, as that release said. Its `paid` and `epoch` can be null at a new node until its sighting is sealed. It has no customer.
-- Release 0.2.0 kept no transactions of undone payments. If no Basalt server has those stale blocks any more, a new node needs [the word of five devices](bug-feed-stuck-at-an-old-undone-payment.md).
+- Release 0.2.0 kept no transactions of undone payments. If no Basalt server has those stale blocks any more, a new node needs [the word of five devices](bugs/feed-stuck-at-an-old-undone-payment.md).
 - A miner can give an undone deposit a false `basalt_height`, by a claim that is true in all else.
 - A client whose cursor lay between an `unattributed` entry and its `saved` one during the upgrade can miss the customer, if a reorg had moved that payment. The mended feed names the customer in the first entry, and has no second. The changelog gives the step.
 
@@ -55,8 +55,8 @@ The other 228 seeds are an ignored test, which passed once then, and again at 6d
 
 ## Checked independently
 
-A tester attacked the change on real processes, and found three faults. Each has its file: [an announcement mended no old payment](bug-announcement-mends-no-forwarded-payment.md), [the wallet's wait ended on an old deposit](bug-wait-ends-on-a-provisional-deposit.md),
-and [a deposit with a memo lost what it had paid](bug-memo-deposit-loses-what-it-paid.md).
+A tester attacked the change on real processes, and found three faults. Each has its file: [an announcement mended no old payment](bugs/announcement-mends-no-forwarded-payment.md), [the wallet's wait ended on an old deposit](bugs/wait-ends-on-a-provisional-deposit.md),
+and [a deposit with a memo lost what it had paid](bugs/memo-deposit-loses-what-it-paid.md).
 
 Three runs of random payments, reorgs, kills and wipes on nine nodes showed no other fault. Nor did a burst with a wipe and a deep reorg, after which a new node had to get the payments from its peers. The tester did not see a wrong feed of 0.2.0 mended on real processes.
 

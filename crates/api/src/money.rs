@@ -14,7 +14,7 @@ use crate::{Delay, Encoded};
 pub struct VaultQuery {
     /// Shows the books although an emergency has left a change of office undecided, so `addresses` may lack the newest set.
     // It gets an answer where there may never be another; there is no gain to measure. It is off because the list may be stale. Set
-    // it to watch or top up the reserve in such an emergency. See journal/bug-survivors-deny-a-seating.md.
+    // it to watch or top up the reserve in such an emergency. See journal/bugs/survivors-deny-a-seating.md.
     pub even_if_behind: Option<bool>,
 }
 

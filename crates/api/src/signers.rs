@@ -14,7 +14,7 @@ pub struct CommitteesQuery {
     /// Lists those that the node knows although it is not ready, so the newest may be missing. Use it to find your old deposit
     /// addresses, and never to choose one to pay.
     // It gets an answer while the devices are down; there is no gain to measure. It is off because the answer may be stale. Set
-    // it to reclaim a payment. See journal/bug-59-reclaim-without-devices.md.
+    // it to reclaim a payment. See journal/bugs/59-reclaim-without-devices.md.
     pub even_if_behind: Option<bool>,
 }
 

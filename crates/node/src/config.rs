@@ -148,7 +148,7 @@ pub struct Operator {
     /// The names by which it may be called, besides IP addresses and `localhost`.
     // It lets monitoring call the port by name; there is no gain to measure. It is empty so that a web page cannot reach the port
     // by rebinding a name of its own. List a name that your monitoring uses. See
-    // journal/bug-small-faults-of-the-api-and-the-wallet.md.
+    // journal/bugs/small-faults-of-the-api-and-the-wallet.md.
     pub hosts: Vec<String>,
 }
 

@@ -64,7 +64,7 @@ pub(super) struct Search {
     /// Ask no Larkspur node, and look only for the addresses that `wallet deposit` has noted beside the key file. It needs
     /// --scan and --fee-rate.
     // It reclaims while every node is down; there is no gain to measure. It is off because it misses any address that this
-    // machine did not note. Use it only when no node answers. See journal/bug-59-reclaim-without-devices.md.
+    // machine did not note. Use it only when no node answers. See journal/bugs/59-reclaim-without-devices.md.
     #[arg(long, requires_all = ["scan", "fee_rate"])]
     without_node: bool,
 }

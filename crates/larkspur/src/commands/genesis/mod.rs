@@ -60,7 +60,7 @@ struct Devices {
     threshold: usize,
     emergency_threshold: usize,
     /// Lets the emergency threshold be no majority. That only serves to rebuild the files of a network that was founded so. It is off because
-    /// split nodes can then contradict each other. See journal/bug-emergency-minority.md.
+    /// split nodes can then contradict each other. See journal/bugs/emergency-minority.md.
     #[serde(default)]
     emergency_minority: bool,
 }

@@ -1,0 +1,25 @@
+# A deposit that was short of its memo was lost whole
+
+## How it showed
+
+It was a known limit. An independent test of deposits paid 1 BTC less 200 sat beside a memo for 1 BTC, as a wallet does that takes its fee out of the amount. The reserve gained all of it.
+
+## Cause
+
+A memo names amounts so that several accounts can share an output, and nobody is credited if they add up to too much. One account was held to the same rule, although nothing needs sharing. For the same reason it lost any excess, and any second output.
+
+## Fix
+
+Under [version 2 of the rules](../second-rules.md), every output to the vault is a deposit for the memo's only account. We first meant to credit the lesser of what was paid and what was named, but that still loses the excess.
+A memo also counts if the wallet was given its whole script as data, or took its hex for text. `chain::Memo` holds the rule for both the books and the deposits' entries.
+
+A forward holds more than its memo names, so it keeps the exact reading. After a deep reorg a node tells a forward by its credit being just what the memo names. A depositor who added the deposit fee on top would now pass for one.
+So a transaction with a forward's outputs is read exactly too, and no other is taken for a forward.
+
+## Cost
+
+A top-up can no longer ride on a deposit. A payment with no memo, or one that is short of a memo for several accounts, is still lost: nothing says whose it is. Nothing gives back what was lost under version 1.
+
+## Test
+
+`under_the_second_rules_a_memo_for_one_account_credits_all_that_was_paid`.

@@ -1,0 +1,82 @@
+# A newcomer's test of the documents
+
+We wanted a reader who has not seen the code to start the demo, explain what a rebooted device may do, and find where that is decided, from the documents alone.
+The reader was a model that had read nothing else of the project. No person has taken this test, and a model reads long pages more patiently than a person would.
+It took the test once, starting at the README of f24b9af4. It was given a release binary, so the README's steps for building were not tested.
+
+## What it did
+
+| Task | Pages that it read | Result |
+|---|---|---|
+| Start the demo, and use the wallet. | The README, and `demo --help` | The small demo ran on six cores of a busy machine, and all five commands worked as written. The deposit took 70 s and the withdrawal 6 s. Repeating the withdrawal showed the same payment, the audit passed, and an interrupt stopped every process. |
+| Explain what a rebooted device may do. | ARCHITECTURE.md and docs/recovery.md, to which the README's table links | At first it signs only forwards. With five witnesses it signs for sealed blocks and votes nil. With eight, or its operator's word, it votes and answers clients. |
+| Find where that is decided. | The same | Both pages name `signer/src/permit.rs`, and its function `permits` agreed with the table of states. |
+
+## Where it stumbled
+
+| Stumble | Outcome |
+|---|---|
+| The page on recovery opened with formulas for "five" and "eight witnesses", before it had said what either was. It never told the usual case, and did not link to the glossary. | It now opens with the usual case and that link. |
+| That page said nothing of members or sweeps, and used "propose" and "vote nil" without saying on what. | It now does. |
+| The table lets a cold device sign forwards, but `permit.rs` does not mention them. | The page now names `spending.rs`, which exempts them. |
+| The code says "word" and the demo says "coins", and the glossary had neither. | It has both now. |
+| The demo reports that "the baton is handed over", and only ARCHITECTURE.md explains the baton. | We did not change the demo. |
+| `--port` moves the dashboard, but not the metrics. | We left that. The demo prints both addresses. |
+| The audit says to check the genesis hash, and the demo printed none to compare it with. | It now prints the hash of the genesis that it made. |
+
+## Where the layout misses its aims
+
+A script then resolved the imports of each shipping file at 7fb7fef2, through re-exports. It did not count a module's imports from its own children.
+The crates keep the order that ARCHITECTURE.md states, and the replica's modules keep that of its `lib.rs`, whose table lacked `compact`. Four groups of files imported each other:
+
+- In `ledger/src/tx`, `funding.rs` and `fee_outputs.rs` did.
+- In `api`, `money.rs` and `status.rs` did.
+- In `vault`, `federation.rs` and `signer_set.rs` did, and so did `address.rs`, `spend_path.rs`, `aggregate_spend.rs` and `tree.rs`.
+
+All but the first passed through a re-export in `lib.rs`, so the `use` lines did not show them.
+
+The table now has `compact`, and the script finds no circle under crates/. Each came from a file with two jobs, so we moved one of them out and changed no logic:
+
+| What moved | From | To |
+|---|---|---|
+| The largest input, and how many coins fit in a sweep | `fee_outputs.rs` | `sizes.rs` |
+| `Delay` and `DelayCause` | `status.rs` | `delay.rs` |
+| `Tier` | `signer_set.rs` | `tier.rs` |
+| The methods of `Vault` that choose, size and expand a spend path | `spend_path.rs` | `spending.rs` |
+
+Five more were under testing/, and are gone in the same way. Basalt's rules of admission, the model's `Protocol` and search, and the simulation's `Trial` each got a file. Simulated users now see only the set of saved ids, and not the whole checker.
+
+We also looked at three serde defaults in the API's answers. That of `copied` is gone, since release 0.1.0 always sends the field. The OpenAPI document still calls it optional, as that release's does.
+Those of a deposit's `provisional` and a version's `commit` stay. Release 0.1.0 sends neither, and the lab reads its nodes' answers with today's types.
+
+The pages under docs/ have about 43,000 words, where we aimed at 28,000. We compared every pair of sentences by the words that they share. The repeats that this found were nearly all single warnings,
+which an operator or a client needs in both places, so we cut only a few lines. Reaching the aim would take dropping rules, limits or whole references.
+
+## A second attempt at the size
+
+We then read every page beside the OpenAPI document, `--help`, the programs' messages and the files in deploy/, and gave each repeated fact one home.
+
+| Fact | It was also in | Its home |
+|---|---|---|
+| The meaning of each error, and of each cause of a delay or of a deposit's problem | api, runbook | The answer's `message` and `what_to_do` |
+| The fields of announcements, histories and the feed | api, customers | The OpenAPI document |
+| The presets, and the flags of the lab and the scripts | scenarios, testing | `--help` |
+| The remedies for the wallet's refusals, a failed scan and an unreadable store | wallet, runbook | The messages |
+| How long a cold device waits | runbook, ARCHITECTURE | recovery |
+| Why a snapshot of memory leaks a key | security | runbook |
+| The quorums and delays of a new device or an amendment, what hostile devices can waste, and when keys may go | runbook | security |
+| When an approval is forgotten | signing-policy, and the runbook twice | runbook |
+| The rules of void elections and renewals | runbook, security | formats |
+| The wallet's files | wallet | formats |
+| Who may run a signer's Basalt server | runbook, security | basalt |
+| How an honest coordinator bids, and how a node charges for buffers | signing-policy, security | The code and this journal |
+
+Without performance.md, docs/ went from 40,000 words to 37,100 by `wc -w`, so **the aim is missed.** About 4,400 of those are commands, formulas and the rules of tables.
+What is left is mostly said once: the formats that a verifier needs, the scenario contract, the limits of the threat model, and the runbook's steps with their rehearsal.
+
+We first cut the table of a deposit's states too, because each variant has a doc comment. That was a wrong guess: the OpenAPI document that a node serves listed an enum's values without their comments. [It explains them now](../openapi.md#the-meaning-of-an-enums-values).
+
+The reading found two faults. The runbook lacked the alarm `conflicting_votes`, and its 9 GiB of disk a year was the figure of the old storage engine.
+
+The cut was checked independently, against the diff, release 0.1.0's documents and the list of promises. That brought back about 40 facts, among them which errors are retryable, the log lines that an operator searches for, how to read `safe_to_forget`,
+and the rules for fee outputs that every signer derives. Two promises, on `--ca-cert` and `wallet deposits --wait`, had lost their sentences earlier.
