@@ -56,7 +56,7 @@ mod tests {
     }
 
     #[test]
-    fn they_are_the_handovers_and_the_newest_payout() {
+    fn the_waypoints_are_the_handovers_and_the_newest_payout() {
         assert_eq!(waypoints_among(&Vec::from_iter(1..400), &[144, 290], 500), [144, 290, 399]);
         assert_eq!(waypoints_among(&[], &[], 500), [0; 0]);
     }

@@ -116,7 +116,7 @@ async fn no_call_grows_with_the_number_of_reclaims_or_with_the_inputs_beside_the
 }
 
 #[tokio::test]
-async fn nor_does_one_at_a_server_without_an_index() {
+async fn no_call_grows_with_the_number_of_reclaims_at_a_server_without_an_index() {
     Stub { has_index: false, reads_at_once: 1, ..Stub::new() }.expect_it_read_within(1).await;
 }
 

@@ -171,7 +171,7 @@ async fn a_node_that_missed_a_change_of_office_takes_no_withdrawal_to_the_new_ad
 
 /// It cannot tell a short stop from a long one, after which its machine has booted with the time of its shutdown.
 #[tokio::test(flavor = "multi_thread")]
-async fn nor_does_one_that_has_been_cut_off_since_it_started_whatever_its_clock_says() {
+async fn a_node_that_has_been_cut_off_since_it_started_takes_no_withdrawal_that_could_pay_the_vault() {
     let mut stage = Stage::open(Play { epoch_blocks: 1_000_000, ..two_pools() }).await;
     let outsider = NodeId::Producer(1);
     split(&mut stage, &[devices(11..15), vec![outsider]].concat()).await;

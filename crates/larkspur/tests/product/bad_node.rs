@@ -39,7 +39,7 @@ async fn a_wallet_that_was_told_saved_hears_nothing_older_from_a_node_that_has_j
 }
 
 #[tokio::test]
-async fn nor_does_a_client_that_was_told_saved_by_its_event_stream() {
+async fn a_client_that_was_told_saved_by_its_event_stream_takes_no_older_answer() {
     let network = Network::running().await;
     let (node, request) = (network.client("device-1"), signer(&network).await(0, recipient(), 50_000));
     let reader = node.clone().with_monotonic_reads();

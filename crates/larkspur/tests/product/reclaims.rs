@@ -115,7 +115,7 @@ async fn a_scan_does_not_succeed_at_a_basalt_server_that_is_behind_the_node() {
 }
 
 #[tokio::test]
-async fn nor_at_a_node_which_says_that_it_is_behind_basalt() {
+async fn a_scan_does_not_succeed_at_a_node_which_says_that_it_is_behind_basalt() {
     let network = with_basalt_paused().await;
     ripe_payments(&network, &[COIN]).await;
     let behind = |path: &str, _, answer: &mut Value| {
@@ -132,7 +132,7 @@ async fn nor_at_a_node_which_says_that_it_is_behind_basalt() {
 
 /// Only its owner can tell the wallet that Basalt has gone on.
 #[tokio::test]
-async fn nor_at_a_lagging_server_while_no_node_is_up_to_date() {
+async fn a_scan_does_not_succeed_at_a_lagging_server_while_no_node_is_up_to_date() {
     let mut network = with_basalt_paused().await;
     let to: DepositAddress = from_value(network.run(&["wallet", "deposit"]).await.unwrap()).unwrap();
     NODES.into_iter().for_each(|node| network.kill(node));

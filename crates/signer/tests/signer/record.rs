@@ -88,7 +88,7 @@ fn an_anchor_that_has_missed_writes_does_not_overrule_the_disk() {
 
 /// The key leaves without its disk, votes on another machine before it is warm there, and comes back with that machine's disk.
 #[test]
-fn nor_does_it_overrule_what_a_cold_device_has_signed_elsewhere() {
+fn an_anchor_does_not_overrule_what_a_cold_device_has_signed_elsewhere() {
     let (mut home, elsewhere) = (Bench::warm(), Bench::cold());
     elsewhere.hear(1..=5, &elsewhere.witness());
     assert!(prevotes_nil(&elsewhere, 3));

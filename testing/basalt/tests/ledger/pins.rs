@@ -90,6 +90,6 @@ fn no_random_cluster_costs_more_to_evict_than_the_bound() {
 
 #[test]
 #[ignore = "takes minutes of CPU"]
-fn nor_does_one_of_a_hundred_thousand() {
+fn none_of_a_hundred_thousand_random_clusters_costs_more_to_evict_than_the_bound() {
     check_random_clusters(100_000);
 }

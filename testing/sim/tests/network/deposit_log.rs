@@ -283,7 +283,7 @@ fn a_node_whose_basalt_server_lacks_an_old_block_lists_the_deposits_in_it() {
 
 /// Eight devices had the payment. Seven of them are down, and the eighth has lost it.
 #[test]
-fn nor_is_it_denied_if_seven_devices_are_behind_and_an_eighth_loses_its_disk() {
+fn a_payment_is_not_denied_if_seven_devices_are_behind_and_an_eighth_loses_its_disk() {
     let (mut cluster, txid, mut behind) = lagging(7);
     let cluster = &mut cluster;
     let wiped = cluster.devices().nth(7).unwrap();
@@ -302,7 +302,7 @@ fn nor_is_it_denied_if_seven_devices_are_behind_and_an_eighth_loses_its_disk() {
 
 /// Eight devices are in the node's reach. Four name the old seal that it has, and four name the one with the sighting, which no peer hands over.
 #[test]
-fn nor_is_it_if_four_devices_help_the_nodes_peers_to_hide_it() {
+fn a_payment_is_not_denied_if_four_devices_help_the_nodes_peers_to_hide_it() {
     let cluster = &mut started(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
     let (victim, txid) = (cluster.followers().next().unwrap(), pay_unwatched(cluster, 1));
     let (shop, absent) = (cluster.producers().next().unwrap(), Vec::from_iter(cluster.devices().skip(8)));

@@ -78,7 +78,7 @@ fn a_node_does_not_report_a_settlement_that_a_reorg_has_kept_from_the_devices() 
 
 /// Eight devices settle a block, and a reorg undoes that. Five others then return, and reach only three of the eight.
 #[test]
-fn nor_does_one_deny_an_undone_settlement_when_five_devices_return_without_it() {
+fn no_node_denies_an_undone_settlement_when_five_devices_return_without_it() {
     let mut trial = fifteen_devices();
     let cluster = &mut trial.cluster;
     run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
@@ -160,7 +160,7 @@ fn await_an_answer(cluster: &mut Cluster, host: HostId) {
 }
 
 /// To these eight, the seven that hold the settlement could be dead. So they must answer in the end, and by themselves.
-fn nor_when_seven_return_and_reach_one_of_the_eight_that_has_been_wiped(loss: Loss) {
+fn no_node_denies_an_undone_settlement_when_seven_devices_return_and_reach_a_wiped_one(loss: Loss) {
     let mut trial = fifteen_devices();
     let saved = undo_a_settlement(&mut trial, SURVIVORS);
     let cluster = &mut trial.cluster;
@@ -172,7 +172,7 @@ fn nor_when_seven_return_and_reach_one_of_the_eight_that_has_been_wiped(loss: Lo
     await_an_answer(cluster, asked);
     assert!(chain(cluster, asked).sealed().height >= saved);
 }
-for_each_loss!(nor_when_seven_return_and_reach_one_of_the_eight_that_has_been_wiped);
+for_each_loss!(no_node_denies_an_undone_settlement_when_seven_devices_return_and_reach_a_wiped_one);
 
 /// The seven were only cut off. Their servers, and that of the wiped device, end just under the deadline until it has rejoined.
 ///
@@ -216,17 +216,17 @@ fn rejoin_under_the_deadline(restarts: bool, clock_is_behind: bool) {
 }
 
 #[test]
-fn nor_when_the_wiped_one_has_rejoined_behind_servers_that_had_stalled_under_the_deadline() {
+fn a_wiped_device_that_rejoined_behind_stalled_servers_denies_no_undone_settlement() {
     rejoin_under_the_deadline(false, false);
 }
 
 #[test]
-fn nor_when_it_is_restarted_before_its_server_catches_up() {
+fn a_wiped_device_that_restarts_before_its_server_catches_up_denies_no_undone_settlement() {
     rejoin_under_the_deadline(true, false);
 }
 
 #[test]
-fn nor_when_its_clock_was_behind_until_that_restart() {
+fn a_wiped_device_whose_clock_was_behind_until_a_restart_denies_no_undone_settlement() {
     rejoin_under_the_deadline(true, true);
 }
 
@@ -258,29 +258,29 @@ fn show_the_wiped_one_only_a_chain_without_that_block(loss: Loss) {
 }
 
 #[test]
-fn nor_when_the_wiped_one_is_shown_only_a_chain_without_that_block() {
+fn a_wiped_device_that_is_shown_only_a_chain_without_an_undone_settlement_does_not_deny_it() {
     show_the_wiped_one_only_a_chain_without_that_block(Loss::Disk);
 }
 
 /// After the deep reorg, they see just what they would if the other seven had died before the deadline.
 #[test]
 #[should_panic(expected = "a saved withdrawal is called unsaved")]
-fn nor_if_its_whole_machine_is_replaced() {
+fn a_replaced_machine_that_is_shown_only_a_chain_without_an_undone_settlement_does_not_deny_it() {
     show_the_wiped_one_only_a_chain_without_that_block(Loss::Machine);
 }
 
-fn nor_when_that_one_has_an_old_disk(loss: Loss) {
+fn no_node_denies_an_undone_settlement_when_seven_devices_return_and_reach_one_with_an_old_disk(loss: Loss) {
     let mut trial = fifteen_devices();
     let old = trial.cluster.backup(SHARED);
     let saved = undo_a_settlement(&mut trial, SURVIVORS);
     loss.strike(&mut trial.cluster, SHARED, &old);
     expect_no_denial_by_those_that_return(&mut trial.cluster, saved);
 }
-for_each_loss!(nor_when_that_one_has_an_old_disk);
+for_each_loss!(no_node_denies_an_undone_settlement_when_seven_devices_return_and_reach_one_with_an_old_disk);
 
 /// Only the producers and the followers can tell them of it.
 #[test]
-fn nor_when_two_devices_of_four_return_without_it() {
+fn no_node_denies_an_undone_settlement_when_two_devices_of_four_return_without_it() {
     let mut trial = network_of(Topology::default().federation);
     let saved = undo_a_settlement(&mut trial, 2);
     expect_no_denial_by_those_that_return(&mut trial.cluster, saved);
@@ -342,7 +342,7 @@ fn two_devices_of_four_that_return_are_not_ready_before_they_have_the_settlement
 }
 
 #[test]
-fn nor_do_they_deny_it_if_their_servers_have_no_stale_blocks() {
+fn two_devices_of_four_that_return_deny_no_settlement_in_reach_without_the_stale_blocks() {
     let mut trial = network_of(Topology::default().federation);
     let saved = undo_a_settlement(&mut trial, 2);
     let cluster = &mut trial.cluster;
@@ -351,7 +351,7 @@ fn nor_do_they_deny_it_if_their_servers_have_no_stale_blocks() {
 }
 
 #[test]
-fn nor_do_seven_that_return_and_one_with_an_old_disk_while_the_others_are_in_reach() {
+fn seven_devices_that_return_and_one_with_an_old_disk_deny_no_settlement_in_reach() {
     let mut trial = fifteen_devices();
     let old = trial.cluster.backup(SHARED);
     let saved = undo_a_settlement(&mut trial, SURVIVORS);
@@ -402,7 +402,7 @@ fn a_device_with_payouts_that_it_kept_back_silences_the_others_only_once_althoug
 
 /// The others see no reason for a payout, so the one that waits must have its turn to make it.
 #[test]
-fn nor_does_it_silence_them_for_good_by_showing_one_to_only_one_of_the_last_eight() {
+fn a_payout_that_is_shown_to_only_one_of_the_last_eight_devices_does_not_silence_them_for_good() {
     let mut trial = fifteen_devices();
     trial.finish().unwrap();
     let cluster = &mut trial.cluster;

@@ -181,7 +181,7 @@ fn a_miner_cannot_make_a_device_drop_the_block_that_it_is_locked_on() {
 }
 
 #[test]
-fn nor_with_twins_that_are_each_deep_in_turn_just_after_the_device_has_restarted() {
+fn a_device_that_has_just_restarted_keeps_its_locked_block_among_twins_that_are_deep_in_turn() {
     let (mut trial, block) = with_a_seal_undecided();
     trial.cluster.crash(LOCKED);
     trial.cluster.start(LOCKED);
@@ -197,7 +197,7 @@ fn a_miner_cannot_make_signers_drop_the_block_that_an_emergency_payout_relies_on
 }
 
 #[test]
-fn nor_can_twins_that_are_each_deep_in_turn_take_a_payouts_block() {
+fn signers_keep_an_emergency_payouts_block_among_twins_that_are_deep_in_turn() {
     expect_an_emergency_payout_to_outlast(outgrow);
 }
 
@@ -549,7 +549,7 @@ fn a_lock_without_its_attestations_does_not_bind_a_device_that_restarts() {
 
 /// The device cannot tell which attestations the lock needs.
 #[test]
-fn nor_does_it_if_the_liar_keeps_back_its_block_which_has_lost_a_reorg() {
+fn a_lock_whose_block_a_liar_keeps_back_after_a_reorg_does_not_bind_a_device_that_restarts() {
     let (mut trial, block, [liar, down]) = with_a_polka_that_only_a_liar_has();
     let cluster = &mut trial.cluster;
     let parent = chain(cluster, liar).header_at(block.height.minus(1)).unwrap();
@@ -564,7 +564,7 @@ fn nor_does_it_if_the_liar_keeps_back_its_block_which_has_lost_a_reorg() {
 
 /// The lock is sound when the device checks it. It takes on locks only later, once it has heard enough others.
 #[test]
-fn nor_does_a_lock_whose_block_a_miner_evicts_once_the_device_has_checked_it() {
+fn a_lock_whose_block_a_miner_evicts_after_the_check_does_not_bind_a_device_that_restarts() {
     let (mut trial, block, [liar, down]) = with_a_polka_that_only_a_liar_has();
     let cluster = &mut trial.cluster;
     let others = Vec::from_iter(cluster.devices().filter(|host| ![liar, down].contains(host)));

@@ -159,7 +159,7 @@ fn one_of_four_devices_does_not_answer_while_its_own_precommit_is_open() {
 
 /// Nobody restarts here, so the rules of rejoining cannot stand in for those of the roll call.
 #[test]
-fn nor_does_it_when_a_split_leaves_it_with_the_device_that_missed_the_seal() {
+fn one_of_four_devices_denies_no_seal_when_a_split_leaves_it_with_the_device_that_missed_it() {
     let mut trial = quiet_network(Topology::default());
     let absent = HostId(3);
     run_until(&mut trial.cluster, |cluster| lock(cluster, absent).is_none());
@@ -227,7 +227,7 @@ fn lock_on_a_seating_of_the_sealed_block(cluster: &mut Cluster) -> HostId {
 }
 
 #[test]
-fn nor_does_it_deny_a_seating_on_a_block_that_was_sealed_already() {
+fn no_node_denies_a_seating_on_a_block_that_was_sealed_already() {
     let cluster = &mut busy_network(Topology::default()).cluster;
     let unaware = lock_on_a_seating_of_the_sealed_block(cluster);
     let (teller, absent) = (HostId((unaware.0 + 1) % 3), HostId(3));
@@ -504,7 +504,7 @@ fn four_liars_and_three_empty_disks_do_not_undo_a_seal() {
 /// Liars and lost machines together fill the overlap of two seals, which is the threat model's bound.
 #[test]
 #[should_panic(expected = "have finalized another history")]
-fn nor_do_four_liars_and_three_replaced_machines() {
+fn four_liars_and_three_replaced_machines_do_not_undo_a_seal() {
     expect_saved_to_survive_liars(Loss::Machine, 4);
 }
 
@@ -679,7 +679,7 @@ fn a_device_that_has_never_begun_does_not_count_as_a_lost_disk() {
 
 /// Its mark is gone by then, so its record must have begun.
 #[test]
-fn nor_does_one_that_crashes_just_after_it_has_first_joined_in_the_middle_of_a_round() {
+fn a_device_that_crashes_just_after_it_has_first_joined_does_not_count_as_a_lost_disk() {
     let (cluster, late) = (&mut founded_without_one_device().cluster, HostId(3));
     cluster.crash(HostId(2));
     cluster.run_for(seconds(5));
@@ -691,7 +691,7 @@ fn nor_does_one_that_crashes_just_after_it_has_first_joined_in_the_middle_of_a_r
 
 /// Too few have a record to tell them of pledges, so theirs must begin without.
 #[test]
-fn nor_do_three_that_first_meet_after_the_deadline_and_then_lose_power() {
+fn devices_that_first_meet_after_the_deadline_and_then_lose_power_do_not_count_as_lost_disks() {
     let topology = Topology { emergency_delay_blocks: 12, epoch_blocks: 10_000, ..Topology::default() };
     let cluster = &mut Trial::new(topology, 0).cluster;
     cluster.devices().for_each(|host| cluster.crash(host));
@@ -984,7 +984,7 @@ fn after_a_power_cut_the_devices_go_on_from_a_seal_that_only_one_has_kept() {
 
 /// Going on loses what they have called saved, so only their operators can decide that.
 #[test]
-fn they_wait_until_their_records_are_discarded_if_that_one_holds_it_back() {
+fn devices_wait_until_their_records_are_discarded_if_the_only_one_with_a_seal_holds_it_back() {
     expect_to_go_on_from_one_devices_seal(true);
 }
 
@@ -1099,13 +1099,13 @@ fn after_the_deadline_a_device_that_is_wiped_while_its_precommit_is_on_the_way_d
 
 /// An operator who took it for ready would wipe the next device, and too few disks would be left.
 #[test]
-fn nor_is_it_ready_while_its_disk_counts_as_lost() {
+fn a_wiped_device_is_not_ready_while_its_disk_counts_as_lost() {
     let (trial, leader, _) = wiped_after_the_deadline_with_its_precommit_on_the_way();
     assert!(!trial.cluster.is_ready(leader));
 }
 
 #[test]
-fn nor_does_it_sign_an_emergency_payout_that_could_contradict_that_seal() {
+fn a_wiped_device_signs_no_emergency_payout_that_could_contradict_a_seal_that_it_voted_for() {
     let (mut trial, leader, number) = wiped_after_the_deadline_with_its_precommit_on_the_way();
     let Trial { cluster, users, .. } = &mut trial;
     cluster.keep_back(1.0);
@@ -1197,7 +1197,7 @@ fn devices_that_go_back_to_before_their_first_start_make_no_second_seal() {
 
 /// No disk holds a founding mark, so they cannot take this for the first start.
 #[test]
-fn nor_do_they_while_the_first_seal_is_being_decided() {
+fn devices_that_lose_their_disks_while_the_first_seal_is_being_decided_make_no_second_seal() {
     expect_no_second_seal(|| before_the_first_seal(FederationSize::SEVEN), |_| MemoryStore::shared(), false);
 }
 
@@ -1403,15 +1403,15 @@ fn expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(loss: Loss, 
     expect_one_history(trial);
 }
 
-fn nor_do_they_deny_a_seal_whose_pending_payout_is_by_the_emergency_leaf(loss: Loss) {
+fn the_old_disks_of_both_layers_deny_no_seal_whose_emergency_payout_is_pending(loss: Loss) {
     expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(loss, false);
 }
-for_each_loss!(nor_do_they_deny_a_seal_whose_pending_payout_is_by_the_emergency_leaf);
+for_each_loss!(the_old_disks_of_both_layers_deny_no_seal_whose_emergency_payout_is_pending);
 
-fn nor_while_that_payout_waits_to_be_buried(loss: Loss) {
+fn the_old_disks_of_both_layers_deny_no_seal_whose_emergency_payout_waits_to_be_buried(loss: Loss) {
     expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(loss, true);
 }
-for_each_loss!(nor_while_that_payout_waits_to_be_buried);
+for_each_loss!(the_old_disks_of_both_layers_deny_no_seal_whose_emergency_payout_waits_to_be_buried);
 
 /// Every device gets an old disk, out of the other nodes' reach, and rejoins behind a server that does not yet show the seal's payout.
 fn rejoin_before_the_payout_shows(trial: Trial, by_emergency: bool) -> Trial {
@@ -1461,18 +1461,18 @@ fn rejoin_with_clocks_behind(mut trial: Trial, by_emergency: bool, lag: Millis) 
 }
 
 #[test]
-fn nor_once_a_lagging_server_has_shown_them_that_payout() {
+fn old_disks_keep_one_history_once_a_lagging_server_has_shown_them_an_emergency_payout() {
     let topology = Topology { emergency_delay_blocks: 20, ..Topology::default() };
     expect_one_history(rejoin_before_the_payout_shows(quiet_network(topology), true));
 }
 
 #[test]
-fn nor_once_it_has_shown_them_a_payout_by_both_layers() {
+fn old_disks_keep_one_history_once_a_lagging_server_has_shown_them_a_payout_by_both_layers() {
     expect_one_history(rejoin_before_the_payout_shows(quiet_network(Topology::default()), false));
 }
 
 #[test]
-fn nor_if_their_clocks_were_behind_that_seals_block_when_they_rejoined() {
+fn old_disks_keep_one_history_if_their_clocks_were_behind_a_paid_seals_block_when_they_rejoined() {
     expect_one_history(rejoin_with_clocks_behind(quiet_network(Topology::default()), false, seconds(20)));
 }
 
@@ -1583,7 +1583,7 @@ fn a_new_device_seals_nothing_against_an_emergency_payout_from_the_address_befor
 }
 
 #[test]
-fn nor_does_it_during_a_recovery() {
+fn a_new_device_seals_nothing_against_an_old_emergency_payout_during_a_recovery() {
     split_at_a_change_of_device(|cluster, users| {
         let credited_at = chain(cluster, HostId(0)).last_sealed_credit().unwrap().basalt_height;
         cluster.reorg_basalt(cluster.ledger().height() - credited_at.0 + 1);
@@ -1782,14 +1782,18 @@ fn an_old_disk_seals_no_rival_of_an_emergency_payout_that_another_signer_remembe
 }
 
 #[test]
-fn nor_of_one_that_only_the_mempool_remembers() {
+fn an_old_disk_seals_no_rival_of_an_emergency_payout_that_only_the_mempool_remembers() {
     restore_a_signer_of_an_emergency_payout(Loss::Machine, Witness::Mempool);
 }
 
-fn nor_of_one_that_is_kept_back_while_its_other_signer_is_down(loss: Loss) {
+fn an_old_disk_seals_no_rival_of_an_emergency_payout_that_is_kept_back_while_its_other_signer_is_down(
+    loss: Loss,
+) {
     restore_a_signer_of_an_emergency_payout(loss, Witness::Nobody);
 }
-for_each_loss!(nor_of_one_that_is_kept_back_while_its_other_signer_is_down);
+for_each_loss!(
+    an_old_disk_seals_no_rival_of_an_emergency_payout_that_is_kept_back_while_its_other_signer_is_down
+);
 
 /// When the devices whose Basalt servers have stalled could first learn of the payout.
 #[derive(Clone, Copy, PartialEq)]
@@ -1871,19 +1875,19 @@ fn it_seals_no_rival_before_that_if_another_device_has_seen_the_deadline() {
 }
 
 #[test]
-fn nor_if_its_own_server_then_gains_a_block() {
+fn an_old_disk_seals_no_rival_if_its_stalled_server_gains_a_block_after_another_saw_the_deadline() {
     restore_a_signer_behind_a_stalled_server(Loss::Machine, Learns::FromTheOtherSignerAsTheServerCreeps);
 }
 
 #[test]
-fn nor_if_a_device_sees_the_deadline_only_after_it_has_answered() {
+fn an_old_disk_seals_no_rival_if_a_device_sees_the_deadline_only_after_it_has_answered() {
     restore_a_signer_behind_a_stalled_server(Loss::Machine, Learns::FromADeviceWhoseServerGoesOn);
 }
 
-fn nor_if_every_device_that_has_seen_the_deadline_is_out_of_reach(loss: Loss) {
+fn an_old_disk_seals_no_rival_if_every_device_that_has_seen_the_deadline_is_out_of_reach(loss: Loss) {
     restore_a_signer_behind_a_stalled_server(loss, Learns::TooLate);
 }
-for_each_loss!(nor_if_every_device_that_has_seen_the_deadline_is_out_of_reach);
+for_each_loss!(an_old_disk_seals_no_rival_if_every_device_that_has_seen_the_deadline_is_out_of_reach);
 
 /// The old disk rejoins far behind on both chains, and then reads a buried payout that it had signed before the one that is kept back.
 #[test]
@@ -2011,12 +2015,12 @@ fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
 }
 
 #[test]
-fn nor_does_it_if_the_clock_was_behind_at_that_start() {
+fn an_earlier_payout_ends_no_doubt_if_the_devices_clock_was_behind_at_its_start() {
     restore_a_signer_with_its_clock_behind(PutRight::BeforeThePayoutIsRead);
 }
 
 #[test]
-fn nor_if_that_clock_is_put_right_only_after_the_payout_has_been_read() {
+fn an_earlier_payout_ends_no_doubt_if_a_slow_clock_is_put_right_only_after_it_has_been_read() {
     restore_a_signer_with_its_clock_behind(PutRight::Afterwards);
 }
 

@@ -257,7 +257,7 @@ fn the_leader_takes_no_more_by_that() {
 }
 
 #[test]
-fn nor_does_it_by_proposing_payouts_without_end() {
+fn a_leader_that_proposes_payouts_without_end_slows_a_recycle_only_so_far() {
     let mut hour = small_recycle();
     let (took, _) = hour.recycle(|cluster| {
         let it = cluster.replica(leader(cluster)).unwrap();

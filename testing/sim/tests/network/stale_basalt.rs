@@ -70,7 +70,7 @@ fn a_node_whose_basalt_server_has_stalled_answers_nothing_be_it_a_device_or_not(
 }
 
 #[test]
-fn nor_does_it_in_an_emergency_when_the_last_seal_is_old() {
+fn a_node_whose_basalt_server_has_stalled_answers_nothing_in_an_emergency_with_an_old_seal() {
     let topology = Topology { emergency_delay_blocks: 20, epoch_blocks: 10_000, ..Topology::default() };
     let mut trial = busy_network(topology);
     let cluster = &mut trial.cluster;
@@ -195,13 +195,13 @@ fn seven_lagging_devices_do_not_make_a_lagging_node_deny_a_confirmation() {
     expect_no_confirmation_to_be_denied(sim::FederationSize::FIFTEEN, 7, None);
 }
 
-fn nor_do_seven_lagging_devices_and_one_that_takes_back_its_basalt_height(loss: Loss) {
+fn seven_lagging_devices_and_one_that_takes_back_its_height_make_no_node_deny_a_confirmation(loss: Loss) {
     expect_no_confirmation_to_be_denied(sim::FederationSize::FIFTEEN, 7, Some(loss));
 }
-for_each_loss!(nor_do_seven_lagging_devices_and_one_that_takes_back_its_basalt_height);
+for_each_loss!(seven_lagging_devices_and_one_that_takes_back_its_height_make_no_node_deny_a_confirmation);
 
 #[test]
-fn nor_do_two_lagging_devices_of_four() {
+fn two_lagging_devices_of_four_do_not_make_a_lagging_node_deny_a_confirmation() {
     expect_no_confirmation_to_be_denied(sim::FederationSize::FOUR, 2, None);
 }
 
