@@ -354,7 +354,7 @@ fn gifts_at_an_old_address_do_not_let_devices_pass_the_daily_limit() {
 
 /// What the last sweeps burnt sets the size of the next fee outputs, so such devices make each round larger than the last.
 #[test]
-fn nor_do_they_take_more_by_keeping_the_sweeps_flowing_through_shallow_reorgs() {
+fn devices_that_keep_sweeps_flowing_through_shallow_reorgs_do_not_pass_the_daily_limit() {
     const LIMIT: u64 = 3_000_000;
     let rules = Rules { max_block_vbytes: 9_000, ..Rules::default() };
     let params =

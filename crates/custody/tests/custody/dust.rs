@@ -245,7 +245,7 @@ fn dust_gets_one_budget_a_day_in_an_emergency() {
 }
 
 #[test]
-fn nor_do_coins_beside_the_dust_of_several_addresses_make_a_handover_pay_more() {
+fn coins_beside_the_dust_of_several_addresses_do_not_take_a_handover_over_the_dust_budget() {
     let mut bench = after_one_recycle();
     (0..5).for_each(|_| next_epoch(&mut bench));
     bench.set_market(100);

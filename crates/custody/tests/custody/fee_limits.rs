@@ -200,13 +200,13 @@ fn charge_after_a_pin(is_in_the_pin: bool) -> Sats {
 }
 
 #[test]
-fn nor_does_it_get_honest_devices_to_evict_its_own_forward_by_the_script() {
+fn a_large_payment_is_not_charged_for_evicting_a_hostile_forward_by_the_script() {
     let charge = charge_after_a_pin(false);
     assert!(charge < Sats(20_000), "{charge}");
 }
 
 #[test]
-fn nor_if_its_own_forward_holds_the_large_payment_too() {
+fn a_large_payment_that_a_hostile_forward_has_pinned_is_not_charged_for_the_script() {
     let charge = charge_after_a_pin(true);
     assert!(charge < Sats(20_000), "it paid for the script: {charge}");
 }

@@ -282,7 +282,7 @@ fn a_payment_to_a_forgotten_address_lets_nobody_burn_what_users_are_owed() {
 }
 
 #[test]
-fn nor_do_honest_signers_send_it_there() {
+fn honest_signers_do_not_send_what_users_are_owed_to_a_forgotten_address() {
     let mut bench = with_a_forgotten_set(100_000);
     bench.send(&vec![bench.vault(0).output(Sats(20_000)); 99]);
     bench.mine_slowly(20);
@@ -291,7 +291,7 @@ fn nor_do_honest_signers_send_it_there() {
 }
 
 #[test]
-fn nor_does_it_hold_up_a_withdrawal_that_the_coins_at_home_cover() {
+fn a_payment_to_a_forgotten_address_holds_up_no_withdrawal_that_the_coins_at_home_cover() {
     let mut bench = with_a_forgotten_set(1_000_000);
     bench.send(&[bench.vault(0).output(Sats(COIN / 10))]);
     bench.mine(BURIED_DEPTH + 2);

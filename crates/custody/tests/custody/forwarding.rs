@@ -479,7 +479,7 @@ fn an_announced_payment_whose_address_is_not_watched_outlasts_a_restart() {
 }
 
 #[test]
-fn so_does_it_outlast_a_reorg_that_moves_it_to_another_block() {
+fn an_announced_payment_outlasts_a_reorg_that_moves_it_to_another_block() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     bench.mute = devices(0..15);
     let (vault, owner, amount) = (bench.vault(0), account(1).key(), Sats(400_000));

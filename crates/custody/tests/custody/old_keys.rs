@@ -94,7 +94,7 @@ fn a_fee_output_that_old_keys_spend_to_their_own_address_does_not_return_to_the_
 }
 
 #[test]
-fn nor_does_one_that_they_deposit_to_their_own_account() {
+fn a_fee_output_that_old_keys_deposit_to_their_own_account_does_not_return_to_the_limit() {
     reserve_stays_within_the_limit(|bench| {
         move_everything(bench, |bench, sats| vec![bench.vault(8).output(Sats(sats)), memo(&[(9, sats)])]);
     });
@@ -152,7 +152,7 @@ fn a_deposit_at_a_forgotten_address_does_not_count_against_an_advance() {
 }
 
 #[test]
-fn nor_does_it_while_a_reorg_could_put_it_back_there() {
+fn a_swept_deposit_repays_no_advance_while_a_reorg_could_put_it_back_at_a_forgotten_address() {
     let mut bench = with_an_advance();
     bench.deposit(0, &account(9), 2 * COIN);
     bench.mine(BURIED_DEPTH);

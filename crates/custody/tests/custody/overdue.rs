@@ -46,7 +46,7 @@ fn half_of_the_weight_that_refuses_to_sign_stalls_payments_only_until_the_deadli
 }
 
 #[test]
-fn nor_do_seven_devices_that_seem_to_be_there_and_never_answer_stall_them_any_longer() {
+fn seven_devices_that_hang_stall_payments_only_until_the_deadline() {
     let mut bench = Bench::with(&[COIN; 5], COIN / 10, short_deadline());
     bench.hung = devices(8..15);
     bench.save(&[50_000]);
@@ -314,7 +314,7 @@ fn signers_that_stop_paying_a_long_queue_get_no_credit_for_their_earlier_speed()
 
 /// They pay nothing until the deadline is near, and then just enough to make the last week look fast. Each such burst would buy a new timelock.
 #[test]
-fn nor_does_a_burst_of_payments_before_the_deadline_make_up_for_weeks_of_refusing() {
+fn a_burst_of_payments_before_the_deadline_does_not_make_up_for_weeks_of_refusing() {
     let mut bench = with_a_long_queue();
     bench.down = devices(10..15);
     for _ in 0..5 {

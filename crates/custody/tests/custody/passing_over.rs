@@ -33,7 +33,7 @@ fn a_deposit_to_an_address_that_was_given_out_reaches_the_vault_although_its_set
 }
 
 #[test]
-fn so_does_it_if_a_deep_reorg_undoes_the_handover_to_that_set() {
+fn a_deposit_reaches_the_vault_although_a_deep_reorg_undoes_the_handover_to_its_set() {
     EITHER_WAY.into_iter().for_each(|it| expect_a_deposit_to_outlast_a_handover_with(BURIED_DEPTH, it));
 }
 
@@ -72,7 +72,7 @@ fn a_top_up_to_an_address_that_was_given_out_reaches_the_reserve_although_a_set_
 }
 
 #[test]
-fn so_does_a_top_up_if_a_deep_reorg_undoes_the_handover_to_that_set() {
+fn a_top_up_reaches_the_reserve_although_a_deep_reorg_undoes_the_handover_to_its_set() {
     EITHER_WAY.into_iter().for_each(|it| expect_a_top_up_to_outlast_a_handover_with(BURIED_DEPTH, it));
 }
 
@@ -250,7 +250,7 @@ fn a_deposit_to_their_address_repays_no_advance_unless_they_turn_out_to_have_tak
 
 /// Under the rules of release 0.3.0, any device gets them a connector.
 #[test]
-fn nor_does_a_gift_there_pass_for_a_top_up() {
+fn a_gift_to_winners_that_never_took_office_does_not_pass_for_a_top_up() {
     let (mut bench, lapsed, _) = with_a_lapsed_election();
     let terms = PayoutTerms { connector_for: Some(Epoch(1)), ..bench.payout_terms() };
     bench.ledger.mine_privately([bench.signed_for(Terms::Payout(terms)).unwrap()]);

@@ -190,7 +190,7 @@ fn any_pin_in_a_rising_market_is_over_in_five_blocks_and_costs_at_most_the_allow
 }
 
 #[test]
-fn so_is_that_of_a_hostile_coordinator_who_underpays_and_is_the_recipient() {
+fn the_pin_of_a_hostile_coordinator_who_underpays_and_is_the_recipient_is_over_in_five_blocks() {
     for pin_rate in [3, 40, 99] {
         let mut bench = vault(100);
         bench.adversaries.insert(device(0).key(), Adversary::new(vec![device(0)], &[Attack::PadWitness]));

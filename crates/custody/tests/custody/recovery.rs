@@ -165,7 +165,7 @@ fn a_deposit_that_old_keys_can_take_back_does_not_cover_an_advance() {
 
 /// The withdrawals pay their payout's whole fee, so an empty reserve does not stop them.
 #[test]
-fn nor_does_a_payment_there_that_names_no_account() {
+fn a_payment_to_a_forgotten_address_that_names_no_account_does_not_cover_an_advance() {
     let mut bench = short_with_a_forgotten_address();
     bench.send(&[bench.vault(0).output(Sats(3 * COIN))]);
     bench.mine(6);
@@ -270,7 +270,7 @@ fn a_node_that_has_restarted_does_not_know_its_loss_until_it_has_read_such_a_dep
 }
 
 #[test]
-fn nor_does_one_whose_reading_a_second_deep_reorg_has_undone() {
+fn a_node_shows_no_false_loss_after_a_second_deep_reorg_has_undone_its_reading_of_a_deposit() {
     let mut bench = with_a_deposit_behind_an_undone_handover(COIN / 100);
     (0..2).for_each(|_| _ = bench.ledger.mine_privately([]));
     bench.run(Millis(200));
@@ -285,7 +285,7 @@ fn nor_does_one_whose_reading_a_second_deep_reorg_has_undone() {
 
 /// `/v1/vault` would call the vault short.
 #[test]
-fn nor_does_it_show_a_balance_sheet_before_then() {
+fn a_restarted_node_shows_no_balance_sheet_until_it_has_read_a_deposit_behind_an_undone_handover() {
     let mut bench = with_a_deposit_behind_an_undone_handover(3 * COIN);
     bench.has_slow_blocks = true;
     bench.restart_all(store::MemoryStore::after_crash);
@@ -300,7 +300,7 @@ fn nor_does_it_show_a_balance_sheet_before_then() {
 }
 
 #[test]
-fn nor_does_one_with_an_empty_disk_until_it_has_derived_that_address() {
+fn a_node_with_an_empty_disk_does_not_know_its_loss_until_it_has_derived_an_undone_handovers_address() {
     let mut bench = with_a_deposit_behind_an_undone_handover(3 * COIN);
     let witness = chain::testing::device(7);
     bench.slow_to_derive.insert(witness.key());
@@ -321,7 +321,7 @@ fn nor_does_one_with_an_empty_disk_until_it_has_derived_that_address() {
 
 /// The first seal after the halt seats another set. The signers are away until the handover to that one is buried.
 #[test]
-fn nor_is_it_lost_once_the_baton_has_skipped_that_address() {
+fn a_deposit_behind_an_undone_handover_is_not_lost_once_the_baton_has_skipped_its_address() {
     let mut bench = with_a_deposit_behind_an_undone_handover(3 * COIN);
     bench.mute = devices(0..15);
     bench.elect();
@@ -481,7 +481,7 @@ fn assert_asks_for_nothing_more(bench: &mut Bench) {
 
 /// Enough operators have accepted the loss for the sweep to be signed, and too few for a seal.
 #[test]
-fn nor_is_another_asked_for_while_its_sweep_is_being_buried() {
+fn no_second_top_up_is_asked_for_while_the_sweep_of_the_first_is_being_buried() {
     let mut bench = with_an_overtaken_top_up();
     sweep_the_top_up(&mut bench);
     assert_asks_for_nothing_more(&mut bench);
@@ -489,7 +489,7 @@ fn nor_is_another_asked_for_while_its_sweep_is_being_buried() {
 
 /// Both handovers were signed before the alarm, and the second overtakes the sweep.
 #[test]
-fn nor_if_that_sweep_ends_at_an_address_that_the_baton_has_left() {
+fn no_second_top_up_is_asked_for_if_the_sweep_of_the_first_ends_at_an_address_that_the_baton_has_left() {
     let mut bench = with_a_top_up_that_a_recycle_overtook(0, 2);
     sweep_the_top_up(&mut bench);
     assert_asks_for_nothing_more(&mut bench);
@@ -936,7 +936,7 @@ fn a_halted_node_does_not_go_back_for_a_server_that_is_only_behind() {
 
 /// The books are stored whole only now and then, so several heights are tried.
 #[test]
-fn nor_does_a_restart_onto_a_server_from_before_the_reorg_lift_a_halt() {
+fn a_restart_onto_a_server_from_before_the_reorg_lifts_no_halt() {
     for earlier_blocks in 0..8 {
         let mut bench = Bench::new(&[COIN]);
         bench.mine(earlier_blocks);
@@ -1005,12 +1005,12 @@ fn a_node_that_has_begun_to_read_a_reorg_does_not_go_back_to_the_losing_branch()
 }
 
 #[test]
-fn nor_does_it_after_a_restart() {
+fn a_node_that_restarts_in_the_middle_of_a_reorg_does_not_go_back_to_the_losing_branch() {
     change_servers_in_the_middle_of_a_reorg(true, 1);
 }
 
 #[test]
-fn nor_if_the_losing_branch_has_grown_as_long_as_the_winner() {
+fn a_node_in_the_middle_of_a_reorg_does_not_go_back_to_a_losing_branch_that_has_grown_as_long() {
     [false, true].into_iter().for_each(|restarts| change_servers_in_the_middle_of_a_reorg(restarts, 3));
 }
 

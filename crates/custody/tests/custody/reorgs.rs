@@ -165,7 +165,7 @@ fn an_undone_handover_with_as_many_stuck_sweeps_as_its_cluster_holds_is_replaced
 }
 
 #[test]
-fn nor_is_a_dear_payout_that_waits_for_an_undone_deposit_once_the_market_has_fallen() {
+fn a_dear_payout_that_waits_for_an_undone_deposit_holds_up_no_withdrawal_once_the_market_has_fallen() {
     let mut bench = Bench::new(&[COIN; 100]);
     bench.set_market(1);
     bench.deposit(0, &account(1), 10 * COIN);

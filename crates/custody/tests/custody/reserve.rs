@@ -46,7 +46,7 @@ fn a_speck_at_each_old_address_does_not_starve_the_recycle() {
 }
 
 #[test]
-fn nor_does_it_take_the_dust_budget_from_the_others() {
+fn a_speck_at_each_old_address_does_not_take_the_dust_budget_from_the_others() {
     let epochs = 12;
     let mut bench = with_specks(epochs, COIN);
     bench.send(
@@ -136,7 +136,7 @@ fn a_top_up_lets_the_recycle_finish() {
 }
 
 #[test]
-fn so_does_one_to_the_current_address_that_the_next_handover_overtakes() {
+fn a_top_up_that_the_next_handover_overtakes_lets_the_recycle_finish() {
     let mut bench = stopped_at_the_floor();
     bench.elect();
     bench.run(Millis(600));
@@ -175,7 +175,7 @@ fn a_fee_output_is_used_when_the_market_has_risen_by_less_than_a_factor_of_two()
 }
 
 #[test]
-fn nor_does_a_small_daily_limit_keep_it_from_being_used() {
+fn a_small_daily_limit_does_not_keep_a_fee_output_from_being_used() {
     let params = Params { daily_fee_limit: Sats(1_000_000), ..Params::default() };
     let mut bench = Bench::with(&[COIN; 100], COIN, params);
     bench.set_market(100);
@@ -267,7 +267,7 @@ fn the_reserve_is_not_spent_on_gathering_for_a_withdrawal_that_it_cannot_pay_for
 
 /// The same for coins at an old address, whose sweeps may go below the floor.
 #[test]
-fn nor_is_it_spent_on_sweeping_for_one() {
+fn the_reserve_is_not_spent_on_sweeping_for_a_withdrawal_that_it_cannot_pay_for() {
     let mut bench = stopped_at_the_floor();
     bench.set_market(100);
     bench.mine_slowly(BURIED_DEPTH);
@@ -396,7 +396,7 @@ fn the_reserve_is_not_spent_on_sweeps_that_it_could_finish_only_by_the_key_path(
 
 /// The withdrawal lacks a few coins from the old address. Even after a whole batch it needs 100 at the baton's, which cost more than the reserve.
 #[test]
-fn nor_on_sweeps_after_which_it_could_not_pay_for_the_other_inputs() {
+fn the_reserve_is_not_spent_on_sweeps_after_which_it_could_not_pay_for_the_other_inputs() {
     let mut bench = stopped_at_the_floor();
     bench.set_market(1);
     for _ in 0..10 {

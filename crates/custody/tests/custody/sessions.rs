@@ -83,7 +83,7 @@ fn a_payout_takes_one_round_trip_because_its_nonces_were_sent_ahead() {
 }
 
 #[test]
-fn so_does_the_replacement_of_a_payout_with_as_many_inputs_as_a_handover() {
+fn the_replacement_of_a_payout_with_as_many_inputs_as_a_handover_takes_one_round_trip() {
     let mut bench = Bench::new(&[COIN; 60]);
     bench.save(&[45 * COIN]);
     bench.run(Millis(200));

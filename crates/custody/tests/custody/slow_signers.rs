@@ -35,7 +35,7 @@ fn slow_signers_pay_a_withdrawal() {
 
 /// Signers refuse a payout that relies on a block more than six seals back.
 #[test]
-fn they_do_so_although_seals_overtake_each_round() {
+fn slow_signers_pay_a_withdrawal_although_seals_overtake_each_round() {
     let mut bench = Bench::new(&[COIN; 20]);
     bench.job_time = Millis(3_000);
     bench.save(&[15 * COIN]);
@@ -118,7 +118,7 @@ fn quick_devices_wait_for_members_that_need_minutes_for_each_job() {
 
 /// The largest member seems to be there, and would make a quorum with the second largest, which is quick.
 #[test]
-fn they_do_so_beside_a_member_that_hangs() {
+fn quick_devices_wait_for_slow_members_beside_one_that_hangs() {
     let mut bench = Bench::with(&[COIN; 5], COIN, Params::default());
     (bench.job_time, bench.quick) = (Millis(330_000), &devices(0..15) | &members([1]));
     (bench.down, bench.hung) = (devices(11..15), members([0]));
@@ -127,7 +127,7 @@ fn they_do_so_beside_a_member_that_hangs() {
 }
 
 #[test]
-fn they_wait_for_their_sweeps_too() {
+fn quick_devices_wait_for_the_sweeps_of_slow_members() {
     let mut bench = Bench::with(&[COIN; 20], COIN, Params::default());
     bench.hand_over();
     (bench.job_time, bench.quick) = (Millis(330_000), devices(0..15));
@@ -158,7 +158,7 @@ fn signers_that_pretend_to_be_signing_hold_up_only_what_they_could_refuse() {
 
 /// The signers of an old address tell every device that they are still signing its sweep.
 #[test]
-fn nor_do_they_hold_up_the_forwards_of_another_address() {
+fn signers_that_pretend_to_be_signing_a_sweep_hold_up_no_forward_of_another_address() {
     let mut bench = Bench::with(&[COIN; 20], COIN, Params::default());
     bench.down = devices(11..15);
     bench.intercepts = Box::new(|_, message| match message {

@@ -95,7 +95,7 @@ fn a_large_deposit_in_every_block_starves_no_crowd_of_small_ones() {
 
 /// The large one must pay more than its address states, and the others need not.
 #[test]
-fn nor_does_a_crowd_in_every_block_starve_a_large_deposit_in_a_dear_market() {
+fn a_crowd_in_every_block_starves_no_large_deposit_in_a_dear_market() {
     let mut bench = lasting();
     bench.set_market(400);
     let large = pay_as_customer(&mut bench, 10 * COIN);

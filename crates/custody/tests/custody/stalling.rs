@@ -210,7 +210,7 @@ fn in_a_backlog_no_device_steps_in_for_the_few_payments_that_a_stallers_smaller_
 }
 
 #[test]
-fn but_one_fills_the_payout_of_a_leader_that_has_hung() {
+fn in_a_backlog_a_device_steps_in_to_fill_the_payout_of_a_leader_that_has_hung() {
     let mut bench = Bench::new(&[100 * COIN; 5]);
     bench.save(&[50_000; 2_250]);
     bench.hung = devices([0]);

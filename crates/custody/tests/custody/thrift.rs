@@ -154,7 +154,7 @@ fn ticks_behind(liars: usize, attacks: &[Attack], block_at: usize) -> usize {
 }
 
 #[test]
-fn nor_can_four_that_say_they_are_signing_although_a_block_comes_meanwhile() {
+fn four_coordinators_that_say_they_are_signing_put_a_payout_off_for_less_than_twice_as_long_as_one() {
     let one = ticks_behind(1, &[], usize::MAX);
     for four in [usize::MAX, one / 2, one].map(|block_at| ticks_behind(4, &[], block_at)) {
         assert!(one < four && four < 2 * one, "{one} and {four} ticks");
@@ -282,7 +282,7 @@ fn a_lone_coordinator_gets_its_fee_once_two_blocks_have_paid_nobody() {
 }
 
 #[test]
-fn but_not_if_they_came_before_another_could_step_in() {
+fn a_lone_coordinator_does_not_get_its_fee_for_blocks_that_came_before_another_could_step_in() {
     let mut bench = unpaid();
     for _ in 0..3 {
         assert_eq!(answer(&mut bench, 0, 2, 20_000), Err(Refusal::Wasteful));
@@ -291,7 +291,7 @@ fn but_not_if_they_came_before_another_could_step_in() {
 }
 
 #[test]
-fn nor_if_a_fair_payout_came_just_too_late_for_the_second() {
+fn a_lone_coordinator_does_not_get_its_fee_if_a_fair_payout_came_just_too_late_for_the_second_block() {
     let mut bench = unpaid();
     assert_eq!(answer(&mut bench, 0, 2, 20_000), Err(Refusal::Wasteful));
     bench.mine(1);
@@ -303,7 +303,7 @@ fn nor_if_a_fair_payout_came_just_too_late_for_the_second() {
 }
 
 #[test]
-fn nor_if_there_was_nothing_to_pay_while_dust_lay_at_an_old_address() {
+fn a_lone_coordinator_does_not_get_its_fee_for_blocks_in_which_only_dust_waited() {
     let mut bench = Bench::with_committee(&POOLS, &[10 * COIN; 5], COIN, Params::default());
     bench.hand_over();
     bench.mine(2);
