@@ -77,7 +77,12 @@ async fn when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_a
     let market = Rate::from_sat_per_vb(450);
     let bumped =
         stage.until("it is bumped", async || stage.payouts().pop().filter(|it| it.rate >= market)).await;
-    assert!(cheap.rate < Rate::from_sat_per_vb(10) && bumped.rate < Rate::from_sat_per_vb(500));
+    assert!(cheap.rate < Rate::from_sat_per_vb(10), "{:?}", cheap.rate);
+    // The leader bids a fiftieth over the market. If it has already heard the others' new estimates, the sweeps that are left go a sixth
+    // ahead, and the payout just beats those.
+    let bids = [450 * 51 / 50, 450 * 7 / 6];
+    let is_bid = |bid| (Rate::from_sat_per_vb(bid)..Rate::from_sat_per_vb(bid + 1)).contains(&bumped.rate);
+    assert!(bids.into_iter().any(is_bid), "{:?}", bumped.rate);
     assert!(bumped.replaces(&cheap) && bumped.paid == cheap.paid);
     let payment = async || stage.witness().withdrawal(primitives::Seq(29)).await.ok()??.withdrawal?.payment;
     stage
