@@ -42,3 +42,4 @@ Each entry records an independent test, a review or a set of runs, on the code o
 - [three-stories-under-other-draws](three-stories-under-other-draws.md): why a story got no seal, and two others failed their staging.
 - [tests-brought-back](tests-brought-back.md): an assertion and a staging that had been dropped, and an input that failed the fuzzer.
 - [cost-since-0.2.0](cost-since-0.2.0.md): the hard hour before and after the fixes since release 0.2.0.
+- [every-command-timed](every-command-timed.md): the wallet and the routes on a small and a large account, where the rate limit is the only gap.

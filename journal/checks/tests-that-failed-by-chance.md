@@ -31,3 +31,9 @@ A seeded story never fails by chance, but any change in the number of messages m
 `a_hostile_minority_adds_some_seconds` failed so, and we first spaced its Basalt blocks. That hid a real fault: devices gave way to a wasteful payout after two quick blocks. With that mended, the story passes unchanged.
 Its limit of 3 s is still no bound that the system has. Before that repair, 22 draws had longest waits of 2.5 to 5.1 s, and four devices that say they are signing [get 6 s](../hostile-hour.md#what-is-left).
 A shorter wait for each later device would bound it, but on starved machines more coordinators would then step in at once. We [later did that](../peak-hours.md#four-hostile-coordinators-in-a-row) for the first four only, and 12 draws then had at most 1.7 s.
+
+## A payout with two right bids
+
+`when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_are_bumped` failed once in CI, at a line that demanded a bump to under 500 sat/vB and did not print the rate.
+That bound was older than [the sweeps' lead](../rising-recycle.md), which a payout must beat. A leader that bids before it has heard the others' new estimates pays 459.128 sat/vB, and one that has heard them pays 525.128.
+We saw the first in each of three runs, and the second in both runs in which we added a withdrawal six seconds later. The test now accepts those two bids, each within 1 sat/vB, and nothing between.
