@@ -8,7 +8,7 @@ the one before, so a few satoshis over the floor switched off the later ones. Fo
 
 ## The rule
 
-`crates/ledger/src/tx/payout/choice.rs` has the order, and [the policy](../docs/signing-policy.md#what-comes-first) states it. `waiting.rs` works out what the next withdrawal still needs. One pass over the batches spends both budgets.
+`crates/ledger/src/tx/payout/choice.rs` has the order, and [the policy](../docs/signing-policy.md) states it. `waiting.rs` works out what the next withdrawal still needs. One pass over the batches spends both budgets.
 
 ## Options that we weighed on paper
 

@@ -32,7 +32,7 @@ Much of that is the test's doing: a real signer has a Basalt node of its own bes
 - **Learn of blocks from announcements on the peer connection.** Not built, because it saves nothing: `inv` or `headers` takes half a round
   trip and `getdata` one more, just like `waitfornewblock` and `getdata`. Only compact blocks are pushed unasked, and they need a mempool.
 
-So a node may keep one connection to [Basalt's port for peers](../docs/basalt.md#the-port-for-peers) (d533642). The hash still comes from
+So a node may keep one connection to [Basalt's port for peers](../docs/basalt.md) (d533642). The hash still comes from
 the RPC, and the block is checked against it as before. Two details shaped the code:
 
 - Core says nothing at all about a block that it lacks. Each `getdata` is followed by a `ping`, and a `pong` that comes first means "no",

@@ -28,7 +28,7 @@ before the fix. `a_connection_closes_at_once_though_the_peer_reads_nothing` and 
 
 We also dropped a member's packets again with a firewall, in a network namespace. It said `cut_off` after 4 s, and was `ready` with all six peers after 11 s.
 
-The lab now has a [silent cut](../../docs/scenarios.md#silent-cuts) too. The nodes make it in their own sockets, so that it needs no privileges. `scenarios/silent-cuts.json` kept every promise in its first run, and the device that
+The lab now has a [silent cut](../../docs/scenarios.md) too. The nodes make it in their own sockets, so that it needs no privileges. `scenarios/silent-cuts.json` kept every promise in its first run, and the device that
 was cut off first was ready again 9 s after the heal. Most of that is the timeout of the dials that were hanging. `a_peer_comes_back_after_a_silent_cut` tests the fault on two network threads.
 
 ## Checked independently

@@ -11,7 +11,7 @@ A payment to an old address joins the reserve only once it is swept, because the
 
 ## Fix
 
-The top-up pays for an ordinary fee output ([the rule](../../docs/signing-policy.md#an-overtaken-top-up), in `crates/cosign/src/tx/top_ups.rs`). It goes first in its address's sweeps, and its fee output may take the reserve below the floor.
+The top-up pays for an ordinary fee output ([the rule](../../docs/signing-policy.md), in `crates/cosign/src/tx/top_ups.rs`). It goes first in its address's sweeps, and its fee output may take the reserve below the floor.
 A recovery counts it, so that the operators can accept the loss. While the vault is short without it, the only payout that signers sign makes that fee output and pays nobody.
 
 We rejected two other rules.

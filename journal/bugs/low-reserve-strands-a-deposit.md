@@ -11,7 +11,7 @@ daily limit for sweeps was used up. A deposit with a memo at an old address was 
 
 ## Fix
 
-- Sweeps take an address's deposits ahead of its other UTXOs, and a payout funds that sweep below the floor, from a tenth of the reserve. [The policy](../../docs/signing-policy.md#a-late-deposit) has the rule.
+- Sweeps take an address's deposits ahead of its other UTXOs, and a payout funds that sweep below the floor, from a tenth of the reserve. [The policy](../../docs/signing-policy.md) has the rule.
 - Coordinators ask only whether that tenth is enough. The daily limit refills, so it is no reason to hold a forward.
 - If the reserve is too small even for that, the deposit's delay says so.
 

@@ -59,7 +59,7 @@ A faster clock does not shorten round trips, so at real speed about 0.3% would m
 
 ## Harder cases
 
-Each figure is from one run of **47f4ddf**, on 8 cores unless the row says otherwise. The commands are [presets](../../docs/scenarios.md#generated-scenarios-and-benchmarks) of `larkspur bench`.
+Each figure is from one run of **47f4ddf**, on 8 cores unless the row says otherwise. The commands are [presets](../../docs/scenarios.md) of `larkspur bench`.
 
 | Case | Target | 47f4ddf | Result |
 |---|---|---|---|
