@@ -6,6 +6,7 @@ use books::basalt::BasaltTx;
 use books::coins::Address;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{MAX_BLOCK_WATCHES, Watch};
+use itertools::Itertools;
 use policy::tx::deposit::Deposit;
 use policy::view::announcement::Announcement;
 use primitives::{Epoch, Key, Sats};
@@ -18,9 +19,11 @@ use super::watches::SealedWatches;
 
 /// How many addresses of its own a node keeps. They take about 100 MB of disk.
 const MAX_OWN: u64 = 500_000;
+/// Each row that is read from the end of the queue takes a seek. This many get past all that are recorded, unless seals have stopped.
+const MOST_READ_BACKWARDS: usize = 16 * MAX_BLOCK_WATCHES;
 
 pub const OWN: Table<[u8; 32], Watched> = Table::state("deposits/watched");
-/// The same in the order in which they are offered: the newest epoch first, and then by place.
+/// The same in the order in which they wait: the newest epoch first, and then by place.
 const QUEUE: Table<(Epoch, u64), Queued> = Table::state("deposits/unsealed-watches");
 const COUNTS: Table<(), Counts> = Table::state("deposits/unsealed-watch-counts");
 
@@ -60,8 +63,12 @@ struct Queued {
 
 impl Queued {
     fn key(&self) -> (Epoch, u64) {
-        (Epoch(u32::MAX - self.watch.epoch.0), self.place)
+        (newest_first(self.watch.epoch), self.place)
     }
+}
+
+fn newest_first(epoch: Epoch) -> Epoch {
+    Epoch(u32::MAX - epoch.0)
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -163,15 +170,36 @@ impl Watchlist {
         true
     }
 
-    /// The first of its own that the best chain lacks. It drops those that it finds sealed.
+    /// A block's worth of its own that the best chain lacks.
+    ///
+    /// If more wait, the oldest and the newest take turns. A flood that is over then holds up no later client, and one that goes on
+    /// leaves every second turn to those that came before it.
     pub(super) fn offers(&mut self, recorded: &UnsealedBlocks) -> Vec<Watch> {
-        let mut offers = Vec::new();
         if self.own() == 0 {
-            return offers;
+            return Vec::new();
         }
-        for queued in
-            QUEUE.scan(&*self.store, &Default::default(), recorded.watches.len() + 8 * MAX_BLOCK_WATCHES)
-        {
+        let store = self.store.clone();
+        let front = QUEUE.scan(&*store, &Default::default(), recorded.watches.len() + 8 * MAX_BLOCK_WATCHES);
+        let oldest = self.unrecorded(front, recorded);
+        if oldest.len() < MAX_BLOCK_WATCHES {
+            return oldest;
+        }
+        let before = |(epoch, place): (Epoch, u64)| QUEUE.floor(&*store, &(epoch, place.checked_sub(1)?));
+        let last = before((newest_first(oldest[0].epoch), INHERITED));
+        let back = std::iter::successors(last, |it| before(it.key())).take(MOST_READ_BACKWARDS);
+        let newest = self.unrecorded(back, recorded);
+        let in_turn = oldest.iter().interleave(newest.iter().filter(|it| !oldest.contains(it)));
+        in_turn.copied().take(MAX_BLOCK_WATCHES).collect()
+    }
+
+    /// The first block's worth of `queue` that the best chain lacks. It drops those that it finds sealed.
+    fn unrecorded(
+        &mut self,
+        queue: impl IntoIterator<Item = Queued>,
+        recorded: &UnsealedBlocks,
+    ) -> Vec<Watch> {
+        let mut offers = Vec::new();
+        for queued in queue {
             match queued.watch {
                 _ if offers.len() == MAX_BLOCK_WATCHES => break,
                 watch if recorded.watches.contains_key(&watch) => {}
