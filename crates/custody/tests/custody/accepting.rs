@@ -5,7 +5,7 @@ use custody::Awaits;
 use primitives::{Millis, Sats};
 use store::Store;
 
-use crate::bench::{Bench, COIN};
+use crate::bench::{Bench, COIN, devices};
 use crate::deposit_answers::peer;
 use crate::recovery::lose_a_deposit;
 
@@ -98,14 +98,26 @@ fn a_node_that_slept_from_one_recovery_into_the_next_accepts_no_later_loss() {
     assert_eq!(bench.witness().recovery().unwrap().awaits, Awaits::Operator);
 }
 
-/// Whoever can reorganize Basalt could then take the reserve again after each top-up.
+/// Otherwise whoever can reorganize Basalt could take the reserve again after each top-up, with nobody asked.
 #[test]
-#[should_panic(expected = "it waits for its operator")]
-fn a_loss_that_the_reserve_covers_needs_no_operator() {
+fn even_a_loss_that_the_reserve_covers_holds_payments_until_all_of_it_is_accepted() {
     let mut bench = Bench::new(&[COIN; 5]);
+    bench.mute = devices(0..15);
+    bench.save(&[50_000]);
     lose_a_deposit(&mut bench, COIN / 100);
-    bench.run(Millis(60_000));
+    bench.mute.clear();
+    let loss = bench.witness().losses(&bench.chain).loss;
+    let mut accept_everywhere = |most| {
+        bench.nodes.values_mut().for_each(|node| _ = node.accept_loss(most, &bench.chain));
+        bench.run(Millis(60_000));
+        bench.mine(1);
+        (bench.witness().recovery().unwrap().awaits, bench.paid().len())
+    };
 
-    let awaits = bench.witness().recovery().map(|it| it.awaits);
-    assert_ne!(awaits, Some(Awaits::Operator), "it waits for its operator");
+    assert_eq!(accept_everywhere(loss.saturating_sub(Sats(1))), (Awaits::Operator, 0));
+    assert_eq!(accept_everywhere(loss).0, Awaits::Seal);
+
+    bench.save(&[]);
+    bench.mine_slowly(2);
+    assert_eq!((bench.witness().recovery(), bench.paid()), (None, bench.requested.clone()));
 }

@@ -124,21 +124,24 @@ fn the_signers_of_a_forward_name_its_customers_after_a_power_cut_and_the_loss_of
     assert!(bench.stores[&peer()].rows().iter().all(|(table, ..)| *table != "deposits/signed"));
 }
 
-/// The API calls a saved deposit final unless it is provisional. No producer has heard of this payment.
+/// No producer has heard of this payment. The sighting can still name its customer, and a final entry must never change.
 #[test]
-#[should_panic(expected = "a saved deposit is not final")]
-fn a_saved_deposit_is_final_although_its_sighting_is_late() {
+fn a_saved_payment_to_an_older_set_can_be_spent_at_once_and_is_final_with_its_sighting() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let deposit = pay_as(&mut bench, 7, 400_000);
     mine(&mut bench, 2 + BURIED_DEPTH);
     bench.save(&[]);
-    let (was_saved, told) =
-        (bench.chain.last_sealed_credit().is_some(), entry(&bench, shop(), deposit.outpoint).unwrap());
+    let told = entry(&bench, shop(), deposit.outpoint).unwrap();
+    let DepositState::Arrived { amount, .. } = told.state else { panic!("{told:?}") };
+    assert!(told.is_provisional && bench.chain.last_sealed_credit().is_some());
+    assert_eq!(bench.chain.account(account(1).key()).balance, amount);
+
     seal_offers(&mut bench, shop());
     bench.save(&[]);
 
+    let sighted = entry(&bench, shop(), deposit.outpoint).unwrap();
+    assert_eq!(sighted, DepositStatus { is_provisional: false, sighted_in: sighted.sighted_in, ..told });
     assert_eq!(customers(&mut bench, shop()).last(), Some(&(true, Some(7))));
-    assert!(!(was_saved && told.is_provisional), "a saved deposit is not final");
 }
 
 /// The customer number is no part of the txid.

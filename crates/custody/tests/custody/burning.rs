@@ -386,14 +386,22 @@ fn devices_that_keep_sweeps_flowing_through_shallow_reorgs_do_not_pass_the_daily
     assert!(funded_in_flow > 0 && bench.balance().reserve + Sats(LIMIT / 2) < opening, "they came near it");
 }
 
+/// The chains do not show whether the key path would have worked, so the members sign.
 #[test]
-#[should_panic(expected = "the members sign a sweep by the script")]
-fn the_devices_alone_cannot_waste_the_reserve() {
+fn needless_sweeps_by_the_script_burn_their_fee_outputs_and_nothing_else() {
     let mut bench = Bench::new(&[COIN; 520]);
     bench.unsweepable = Some(bench.vault(0).epoch());
     bench.hand_over();
     bench.mute = devices(0..15);
-
+    let (before, coins) = (bench.balance(), bench.coins_at(0).len());
     assert!(!most_expensive_sweeps(&bench, SpendPath::KeyPath).is_empty());
-    assert!(most_expensive_sweeps(&bench, BY_SCRIPT).is_empty(), "the members sign a sweep by the script");
+
+    let sweeps = most_expensive_sweeps(&bench, BY_SCRIPT);
+    bench.ledger.mine_privately(sweeps);
+    bench.mine(1);
+
+    let after = bench.balance();
+    let burnt = before.held.saturating_sub(after.held);
+    assert!(bench.coins_at(0).len() < coins && Sats::ZERO < burnt && burnt <= before.fee_outputs, "{burnt}");
+    assert!(after.owed == before.owed && after.reserve >= before.reserve, "{after:?}");
 }

@@ -111,14 +111,21 @@ fn a_device_that_stepped_in_gives_way_when_the_first_pays_again() {
     assert_eq!(bench.signed.len(), before + 1);
 }
 
+/// Any smaller quorum that could pay before the deadline could also steal.
 #[test]
-#[should_panic(expected = "the withdrawal waits")]
-fn payments_go_on_while_the_three_largest_of_twenty_members_are_away() {
-    let mut bench = Bench::with_committee(&POOLS, &[COIN; 5], COIN, chain::Params::default());
-    bench.down = members(0..3);
-    bench.save(&[50_000]);
-    bench.run(Millis(60_000));
-    bench.mine(1);
+fn payments_wait_for_the_deadline_only_if_the_absent_members_have_half_the_weight() {
+    const DEADLINE: u32 = 10;
+    // They have 49, 51 and 64% of the weight.
+    for (away, waits) in [(members([0, 2, 5, 7]), false), (members(0..2), true), (members(0..3), true)] {
+        let params = chain::Params { emergency_delay_blocks: DEADLINE, ..chain::Params::default() };
+        let mut bench = Bench::with_committee(&POOLS, &[COIN; 5], COIN, params);
+        bench.down = away;
+        bench.save(&[50_000]);
 
-    assert_eq!(bench.paid(), bench.requested, "the withdrawal waits");
+        bench.mine_slowly(DEADLINE - 1);
+        assert_eq!(bench.signed.is_empty(), waits);
+
+        bench.mine_slowly(3);
+        assert_eq!(bench.paid(), bench.requested);
+    }
 }

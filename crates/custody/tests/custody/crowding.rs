@@ -3,7 +3,7 @@
 use bitcoin::OutPoint;
 use books::coins::FORWARDING_SETS;
 use chain::testing::account;
-use chain::{Params, Watch};
+use chain::{MAX_BLOCK_WATCHES, Params, Watch};
 use deposits::status::deposits::DepositState;
 use policy::tx::deposit::Deposit;
 use primitives::{Epoch, Sats, SecretKey};
@@ -80,16 +80,23 @@ fn late_payments_that_wait_for_the_reserve_hold_up_no_new_ones() {
     assert_forwards_beside(bench, crowd);
 }
 
+/// The crowd is more than a node keeps in its pool.
 #[test]
-#[should_panic(expected = "the crowd goes first")]
-fn a_crowd_that_offers_more_holds_up_no_payment_to_its_own_set() {
+fn a_crowd_that_offers_more_goes_first_and_pays_for_every_forward_that_it_fills() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
+    let reserve = bench.balance().reserve;
     give_out(&mut bench, AddressTerms::plain(account(9).key(), HIGH_LIMIT));
-    crowd(&mut bench, 8);
+    crowd(&mut bench, 2);
     let deposit = pay(&mut bench, 0, 1, 400_000, LIMIT);
     mine(&mut bench, 2);
+    assert!(matches!(state(&bench, &deposit), DepositState::AwaitingForward { .. }));
 
-    assert!(matches!(state(&bench, &deposit), DepositState::Arrived { .. }), "the crowd goes first");
+    while !matches!(state(&bench, &deposit), DepositState::Arrived { .. }) {
+        let mined = &bench.ledger.block_at(bench.ledger.height()).unwrap().txdata;
+        assert!(mined.iter().any(|tx| tx.input.len() > 1_000), "it waits although a forward had room");
+        mine(&mut bench, 1);
+    }
+    assert!(bench.balance().reserve >= reserve);
 }
 
 fn give_out(bench: &mut Bench, terms: AddressTerms) -> Watch {
@@ -98,16 +105,18 @@ fn give_out(bench: &mut Bench, terms: AddressTerms) -> Watch {
     Watch::of(Epoch(0), terms)
 }
 
+fn strangers_address(number: u32) -> AddressTerms {
+    AddressTerms::plain(SecretKey::from_seed(&number.to_le_bytes()).key(), HIGH_LIMIT)
+}
+
 /// A node that has given out 1,000 addresses, and their watches.
 fn with_many_addresses() -> (Bench, Vec<Watch>) {
     let mut bench = Bench::with_connector(&[COIN; 5]);
-    let terms = |it| AddressTerms::plain(SecretKey::from_seed(&u32::to_le_bytes(it)).key(), HIGH_LIMIT);
-    let watches = (0..1_000).map(|it| give_out(&mut bench, terms(it))).collect();
+    let watches = (0..1_000).map(|it| give_out(&mut bench, strangers_address(it))).collect();
     (bench, watches)
 }
 
 #[test]
-#[should_panic(expected = "the flood goes first")]
 fn a_flood_of_addresses_that_is_over_holds_up_neither_an_earlier_free_watch_nor_a_later_one() {
     let (mut bench, watches) = with_many_addresses();
     let first = offer(&mut bench, shop()).watches;
@@ -115,11 +124,22 @@ fn a_flood_of_addresses_that_is_over_holds_up_neither_an_earlier_free_watch_nor_
 
     (0..watches.len().div_ceil(first.len())).for_each(|_| seal_offers(&mut bench, shop()));
     assert!(watches.iter().all(|it| bench.nodes[&shop()].deposits().is_covered(it)));
+    assert_eq!(bench.nodes[&shop()].deposits().given_out(Default::default(), 1).0, []);
 }
 
+/// Callers are anonymous, so the client's address looks like the flood's.
 #[test]
-#[should_panic(expected = "the flood goes first")]
-fn a_flood_of_addresses_that_goes_on_holds_up_no_free_watch() {
+fn in_a_flood_that_goes_on_a_free_watch_waits_only_for_those_that_came_before_it() {
     let (mut bench, watches) = with_many_addresses();
-    assert!(offer(&mut bench, shop()).watches.contains(&watches[500]), "the flood goes first");
+    let (client, mut strangers) = (watches[500], (1_000..).map(strangers_address));
+    assert!(!offer(&mut bench, shop()).watches.contains(&client));
+
+    for _ in 0..=500 / (MAX_BLOCK_WATCHES / 2) {
+        strangers.by_ref().take(2 * MAX_BLOCK_WATCHES).for_each(|terms| _ = give_out(&mut bench, terms));
+        let offer = offer(&mut bench, shop());
+        bench.grow_with(offer);
+    }
+    bench.save(&[]);
+
+    assert!(bench.nodes[&shop()].deposits().is_covered(&client));
 }

@@ -1,7 +1,8 @@
-//! What a high market costs the reserve, and what it holds up. Each test asserts what users would want, and most are expected to fail.
+//! What a high market costs the reserve, and what it holds up.
 
 use chain::testing::account;
 use chain::{BURIED_DEPTH, Params};
+use policy::tx::delay::Delay;
 use primitives::{Epoch, Sats};
 
 use crate::bench::{Bench, COIN, devices};
@@ -40,59 +41,77 @@ fn a_recycle_waits_for_a_market_under_the_cap_unless_a_withdrawal_needs_its_coin
     assert_eq!(bench.coins_at(0), [0; 0]);
 }
 
+/// Withdrawals are paid in order and in full, and fees never come from what users are owed. So only a top-up can end the wait.
+#[track_caller]
+fn assert_waits_for_a_top_up(mut bench: Bench, why: Delay, top_up: u64) {
+    bench.mine_slowly(2 * BURIED_DEPTH);
+    assert_eq!((bench.paid(), bench.delay()), (vec![], Some(why)));
+    assert!(bench.held() >= bench.balance().owed.0);
+
+    let home = bench.witness().addresses().home().unwrap();
+    bench.send(&[home.output(Sats(top_up))]);
+    assert_all_is_paid(bench);
+}
+
 #[test]
-#[should_panic(expected = "the queue waits: Some(ReserveEmpty")]
-fn withdrawals_are_paid_after_a_rise_of_the_market_that_the_reserve_cannot_cover() {
+fn a_rise_of_the_market_that_the_reserve_cannot_cover_holds_the_queue_until_a_top_up() {
     let mut bench = Bench::with(&[10 * COIN], 10_000, Params::default());
     bench.set_market(100);
     bench.save(&[COIN]);
-    assert_all_is_paid(bench);
+    assert_waits_for_a_top_up(bench, Delay::ReserveEmpty, COIN / 100);
 }
 
 #[test]
-#[should_panic(expected = "the queue waits: Some(ReserveEmpty")]
-fn withdrawals_are_paid_although_the_first_needs_more_inputs_than_the_reserve_pays_for() {
+fn a_withdrawal_with_more_inputs_than_the_reserve_pays_for_holds_the_queue_until_a_top_up() {
     let mut bench = Bench::with(&[COIN; 400], 50_000, Params::default());
     bench.save(&[390 * COIN, 50_000]);
-    assert_all_is_paid(bench);
+    assert_waits_for_a_top_up(bench, Delay::ReserveEmpty, COIN / 100);
 }
 
 #[test]
-#[should_panic(expected = "the queue waits: Some(AwaitingSweeps")]
-fn withdrawals_are_paid_although_the_first_needs_coins_whose_signers_are_gone() {
+fn a_withdrawal_that_needs_coins_whose_signers_are_gone_holds_the_queue_until_a_top_up_replaces_them() {
     let mut bench = Bench::new(&[COIN; 100]);
     bench.unsweepable = Some(Epoch(0));
     bench.hand_over();
     bench.save(&[90 * COIN, 50_000]);
-    assert_all_is_paid(bench);
+    let frozen = bench.coins_at(0).iter().sum();
+    assert_waits_for_a_top_up(bench, Delay::AwaitingSweeps, frozen);
 }
 
 /// A few payouts' own bytes cost less than this in these markets.
 const OVERHEAD: Sats = Sats(500_000);
 
+/// The reserve pays for the rest of the work, up to `most`, and the accounts keep all that they have.
 #[track_caller]
-fn assert_the_rest_costs_the_reserve_nothing(mut bench: Bench) {
+fn assert_the_reserve_alone_pays(bench: &mut Bench, most: Sats) {
     let before = bench.balance().reserve;
     bench.mine_slowly(2 * BURIED_DEPTH);
     assert_eq!(bench.paid(), bench.requested);
     let loss = before.saturating_sub(bench.balance().reserve);
-    assert!(loss <= OVERHEAD, "the reserve has paid {loss}");
+    assert!(OVERHEAD < loss && loss <= most + OVERHEAD, "the reserve has paid {loss}");
+
+    bench.save(&[]);
+    let balances: Sats = (0..2).map(|it| bench.chain.account(account(it).key()).balance).sum();
+    assert!(bench.balance().owed >= balances && bench.held() >= bench.balance().owed.0);
+}
+
+/// What `count` inputs or outputs of this size cost at the top of the band, after the jump.
+fn after_the_jump(count: u64, vbytes: u64) -> Sats {
+    Sats(count * vbytes * 500 * 5 / 4)
 }
 
 #[test]
-#[should_panic(expected = "the reserve has paid")]
-fn withdrawals_pay_for_themselves_although_the_market_jumps_once_they_are_recorded() {
+fn a_jump_of_the_market_costs_the_reserve_the_outputs_of_recorded_withdrawals_and_their_owners_nothing() {
     let mut bench = Bench::with(&[10 * COIN], COIN, Params::default());
     bench.mute = devices(0..15);
     bench.save(&[50_000; 100]);
     bench.set_market(500);
     bench.mute.clear();
-    assert_the_rest_costs_the_reserve_nothing(bench);
+    assert_the_reserve_alone_pays(&mut bench, after_the_jump(100, 43));
 }
 
 #[test]
-#[should_panic(expected = "the reserve has paid")]
-fn deposits_pay_for_their_sweeps_although_the_market_jumps_once_they_are_credited() {
+fn a_jump_of_the_market_costs_the_reserve_the_inputs_of_credited_deposits_and_their_owners_nothing() {
     let mut bench = Bench::with(&[10 * COIN], COIN, Params::default());
     for _ in 0..5 {
         (0..20).for_each(|_| _ = bench.deposit(0, &account(1), COIN / 100));
@@ -100,16 +119,16 @@ fn deposits_pay_for_their_sweeps_although_the_market_jumps_once_they_are_credite
     }
     bench.set_market(500);
     bench.elect();
-    assert_the_rest_costs_the_reserve_nothing(bench);
+    assert_the_reserve_alone_pays(&mut bench, after_the_jump(100, 58));
+    assert_eq!(bench.coins_at(0), [0; 0]);
 }
 
 #[test]
-#[should_panic(expected = "the reserve has paid")]
-fn a_strangers_dust_costs_the_reserve_nothing() {
+fn a_strangers_dust_costs_the_reserve_at_most_the_dust_budget() {
     let mut bench = Bench::with(&[10 * COIN], COIN, Params::default());
     bench.set_market(100);
-    bench.send(&vec![bench.vault(0).output(Sats(330)); 300]);
+    bench.send(&vec![bench.vault(0).output(Sats(330)); 1_000]);
     bench.mine(1);
     bench.elect();
-    assert_the_rest_costs_the_reserve_nothing(bench);
+    assert_the_reserve_alone_pays(&mut bench, Params::default().dust_budget);
 }

@@ -85,24 +85,19 @@ fn under_the_second_rules_an_unsighted_reclaim_has_its_amount_and_its_set_and_no
     assert_eq!(final_entry(&bench, shop(), &deposit), told);
 }
 
+/// Release 0.2.0 showed such entries so, and the chains do not tell its reclaims from later ones.
 #[test]
-#[should_panic(expected = "it has no amount")]
-fn under_the_first_rules_an_unsighted_reclaim_has_its_amount() {
-    let mut bench = Bench::with_connector(&[COIN; 5]);
-    let deposit = reclaimed(&mut bench, 0);
-    bench.save(&[]);
-
-    assert_eq!(final_entry(&bench, peer(), &deposit).paid, Some(deposit.amount), "it has no amount");
-}
-
-#[test]
-#[should_panic(expected = "the miner has filled it in")]
-fn under_the_first_rules_no_miner_changes_a_final_reclaim() {
+fn under_the_first_rules_a_miner_can_fill_in_a_final_reclaim_but_only_with_the_truth() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     let deposit = reclaimed(&mut bench, 0);
     bench.save(&[]);
     let told = final_entry(&bench, peer(), &deposit);
+    assert_eq!((told.account, told.paid), (Some(deposit.account), None));
+
+    seal_sighting(&mut bench, 0, &Deposit { amount: Sats(500_000), ..deposit });
+    assert_eq!(final_entry(&bench, peer(), &deposit), told);
 
     seal_sighting(&mut bench, 0, &deposit);
-    assert_eq!(final_entry(&bench, peer(), &deposit), told, "the miner has filled it in");
+    let filled = final_entry(&bench, peer(), &deposit);
+    assert_eq!((filled.account, filled.state, filled.paid), (told.account, told.state, Some(deposit.amount)));
 }

@@ -682,11 +682,24 @@ fn a_skipped_sets_connector_is_not_taken_for_a_fee_output() {
     assert!(bench.witness().reserve().fee_limit_left(&bench.chain).unwrap().1 >= before);
 }
 
+/// Basalt does not show whose an address is. Under version 3 of the rules a skipped set gets no connector.
 #[test]
-#[should_panic(expected = "the device signs it")]
-fn a_connector_retires_no_set_whose_deposit_has_yet_to_be_announced() {
+fn under_the_older_rules_a_connector_can_retire_a_set_with_an_unknown_deposit_whose_owner_then_reclaims_it() {
     let mut bench = one_connector_from_retiring_the_first_set();
-    bench.send(&[bench.vault(0).deposit_address(account(1).key(), LIMIT).output(Sats(400_000))]);
+    let (terms, amount) = (AddressTerms::plain(account(1).key(), LIMIT), Sats(400_000));
+    let outpoint = bench.send(&[bench.vault(0).deposit_addresses().of(terms).output(amount)]);
     mine(&mut bench, 1);
-    assert!(verdict_on_that_connector(&mut bench, 0).is_err(), "the device signs it");
+    assert_eq!(verdict_on_that_connector(&mut bench, 0), Ok(()));
+    let payout = policy::tx::payout::PayoutTerms { connector_for: Some(Epoch(1)), ..bench.payout_terms() };
+    bench.ledger.submit(bench.signed_for(Terms::Payout(payout)).unwrap()).unwrap();
+    bench.mine(1);
+    assert_eq!(bench.connector(0), None);
+
+    (0..RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
+    let deposit = Deposit::new(outpoint, amount, terms);
+    let by = bench.ledger.submit(reclaim(&bench, 0, 1, &deposit)).unwrap();
+    bench.mine(1);
+    bench.run(Millis(10_000));
+
+    assert!(matches!(state(&bench, &deposit), DepositState::Reclaimed { by: it, .. } if it == by));
 }

@@ -81,19 +81,30 @@ fn the_first_payout_of_a_spike_keeps_to_the_floor_of_the_new_price() {
     assert!(bench.witness().reserve().is_at_floor(&bench.chain));
 }
 
+/// Without a floor a recycle could empty the reserve, and stop all payments.
 #[test]
-#[should_panic(expected = "they stay with their old signers")]
-fn a_recycle_is_finished_although_the_reserve_is_at_its_floor() {
-    assert!(recycled_under_the_target_at(50).coins_at(0).is_empty(), "they stay with their old signers");
+fn in_a_dear_market_an_overdue_recycle_waits_at_the_floor_for_a_top_up_while_withdrawals_are_paid() {
+    let mut bench = recycled_under_the_target_at(50);
+    bench.save(&[COIN]);
+    bench.mine_slowly(3);
+    assert!(bench.paid() == bench.requested && !bench.coins_at(0).is_empty());
+
+    bench.send(&[bench.vault(2).output(Sats(COIN))]);
+    bench.mine_slowly(2 * BURIED_DEPTH);
+    assert_eq!(bench.coins_at(0), [0; 0]);
 }
 
+/// Anyone can send more dust than any budget moves.
 #[test]
-#[should_panic(expected = "dust stays")]
-fn a_recycle_moves_more_dust_than_its_budget_pays_for() {
+fn a_recycle_leaves_only_dust_beyond_its_budget_and_the_next_ones_move_that() {
     let mut bench = Bench::with(&[&[10 * COIN][..], &[330; 700]].concat(), COIN, Params::default());
     bench.set_market(100);
-    bench.elect();
-    bench.mine_slowly(BURIED_DEPTH);
-    assert!(bench.coins_at(0).len() < 700);
-    assert!(bench.coins_at(0).is_empty(), "dust stays");
+    let left = [(); 3].map(|()| {
+        bench.elect();
+        bench.mine_slowly(BURIED_DEPTH);
+        bench.coins_at(0)
+    });
+
+    assert!((1..700).contains(&left[0].len()) && left[0].iter().all(|&sats| sats == 330), "{left:?}");
+    assert_eq!(left[2], [0; 0]);
 }

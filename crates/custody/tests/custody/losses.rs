@@ -4,11 +4,9 @@ use bitcoin::OutPoint;
 use chain::BURIED_DEPTH;
 use chain::testing::account;
 use custody::Losses;
-use deposits::released::undone::UndoneDeposits;
 use primitives::{Epoch, Millis, Sats};
 
 use crate::bench::{Bench, COIN};
-use crate::deposit_answers::with_an_undone_forward;
 use crate::recovery::lose_a_deposit;
 use crate::recycling::finish;
 
@@ -61,41 +59,44 @@ fn a_stuck_deposit_holds_up_no_withdrawal_and_counts_again_once_its_signers_retu
     assert_eq!(losses(&bench), Losses::default());
 }
 
-#[test]
-#[should_panic(expected = "the reserve has paid")]
-fn a_deposit_that_its_sender_takes_back_in_a_deep_reorg_costs_the_reserve_nothing() {
-    let mut bench = Bench::new(&[COIN; 5]);
-    let reserve = bench.balance().reserve;
-    lose_a_deposit(&mut bench, COIN / 100);
-
-    assert_eq!(bench.balance().reserve, reserve, "the reserve has paid");
+fn balance_of(bench: &Bench, owner: usize) -> Sats {
+    bench.chain.account(account(owner).key()).balance
 }
 
-/// The faucet stands for two senders. Neither chain shows who is behind a payment.
+/// A sealed credit can be withdrawn at once, so it is never taken back.
 #[test]
-#[should_panic(expected = "it has gone to the advance")]
-fn an_accounts_next_deposit_does_not_pay_for_one_that_a_stranger_took_back() {
+fn a_deposit_that_its_sender_takes_back_in_a_deep_reorg_costs_the_reserve_its_credit_and_no_account_anything()
+{
     let mut bench = Bench::new(&[COIN; 5]);
+    let (reserve, opening) = (bench.balance().reserve, balance_of(&bench, 0));
+    let credit = Sats(COIN / 100).saturating_sub(bench.deposit_fee());
     lose_a_deposit(&mut bench, COIN / 100);
     bench.save(&[]);
-    let before = bench.chain.account(account(0).key()).balance;
 
-    bench.deposit(0, &account(0), COIN / 200);
-    bench.mine(BURIED_DEPTH);
-    bench.save(&[]);
-
-    assert!(bench.chain.account(account(0).key()).balance > before, "it has gone to the advance");
+    assert_eq!((bench.balance().reserve + credit, balance_of(&bench, 0)), (reserve, opening + credit));
+    bench.save(&[opening.0]);
+    bench.mine_slowly(2);
+    assert_eq!(bench.paid(), bench.requested);
 }
 
+/// Neither chain shows who is behind a payment, and an undone one can come back under another txid.
 #[test]
-#[should_panic(expected = "it stays unsure for ever")]
-fn nodes_answer_again_after_every_disk_and_every_server_has_lost_an_undone_forward() {
-    let (mut bench, _) = with_an_undone_forward();
-    bench.keeps_stale_blocks = false;
-    bench.restart_all(|_| store::MemoryStore::shared());
-    bench.run(Millis(120_000));
+fn an_accounts_next_deposits_give_back_just_what_its_undone_one_brought_it_whoever_sends_them() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    let opening = balance_of(&bench, 0);
+    lose_a_deposit(&mut bench, COIN / 100);
+    bench.save(&[]);
+    let (advance, fee) = (bench.chain.advanced(), bench.deposit_fee());
+    let mut credit = |owner, sats| {
+        bench.deposit(0, &account(owner), sats + fee.0);
+        bench.mine(BURIED_DEPTH);
+        bench.save(&[]);
+        (balance_of(&bench, owner), bench.chain.advanced())
+    };
 
-    assert_eq!(bench.witness().deposits().undone(), UndoneDeposits::Known, "it stays unsure for ever");
+    assert_eq!(credit(1, 700_000), (Sats(700_000), advance));
+    assert_eq!(credit(0, 400_000), (opening + advance, Sats(advance.0 - 400_000)));
+    assert_eq!(credit(0, 900_000), (opening + Sats(400_000 + 900_000), Sats::ZERO));
 }
 
 #[test]

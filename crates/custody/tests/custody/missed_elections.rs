@@ -175,7 +175,9 @@ fn a_recipients_pin_does_not_keep_a_handover_to_a_set_that_has_left_office() {
 }
 
 /// Blocks leave a handover out until it pays all that a coordinator offers. Then come `withdrawals`, and the next set.
-fn expect_a_left_out_handover_to_be_replaced_with(withdrawals: &[u64]) {
+///
+/// Returns who gets the baton first. One block later the set in office has it, and all is paid.
+fn holder_after_a_left_out_handover(withdrawals: &[u64]) -> Epoch {
     let mut bench = Bench::new(&[100 * COIN; 5]);
     bench.elect();
     for _ in 0..10 {
@@ -191,16 +193,17 @@ fn expect_a_left_out_handover_to_be_replaced_with(withdrawals: &[u64]) {
     bench.mine_slowly(1);
     assert_eq!(bench.witness().basalt().baton().unwrap().holder, Epoch(2));
     assert_eq!(bench.paid(), bench.requested);
-    assert_eq!(holder, Epoch(2), "the baton goes to a set that has left office");
+    holder
 }
 
 #[test]
 fn a_handover_at_the_highest_offer_is_replaced_once_a_later_set_takes_office() {
-    expect_a_left_out_handover_to_be_replaced_with(&[]);
+    assert_eq!(holder_after_a_left_out_handover(&[]), Epoch(2));
 }
 
+/// A larger payout could beat its fee rate only by paying more than the policy allows.
 #[test]
-#[should_panic(expected = "the baton goes to a set that has left office")]
-fn a_handover_at_the_highest_offer_is_replaced_although_many_withdrawals_have_come_since() {
-    expect_a_left_out_handover_to_be_replaced_with(&[50_000; 40]);
+fn a_handover_at_the_highest_offer_that_many_withdrawals_follow_leaves_the_baton_one_set_behind_for_one_block()
+ {
+    assert_eq!(holder_after_a_left_out_handover(&[50_000; 40]), Epoch(1));
 }

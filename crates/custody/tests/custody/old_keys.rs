@@ -165,14 +165,21 @@ fn a_swept_deposit_repays_no_advance_while_a_reorg_could_put_it_back_at_a_forgot
     assert_eq!(bench.witness().reserve().loss(&bench.chain), Sats::ZERO);
 }
 
+/// Basalt cannot revoke a key.
 #[test]
-#[should_panic(expected = "the old keys have taken it")]
-fn old_keys_cannot_take_a_deposit_that_reaches_their_address() {
+fn old_keys_take_a_deposit_that_reaches_their_address_and_the_vault_loses_nothing() {
     let mut bench = with_stolen_keys(1_000_000, Params::default());
+    let before = bench.balance();
     let deposit = bench.deposit(0, &account(1), COIN);
     bench.mine(1);
     let theft = spend_as_old_signers(&bench, &[deposit], vec![output(&wallet(9).0, COIN - FEE)]);
     bench.ledger.mine_privately([theft]);
+    bench.mine(BURIED_DEPTH);
 
-    assert!(bench.ledger.coin(&deposit).is_some(), "the old keys have taken it");
+    assert!(bench.ledger.coin(&deposit).is_none());
+    assert_eq!((bench.witness().basalt().credits(), bench.balance()), (0, before));
+    bench.mute.clear();
+    bench.save(&[2 * COIN]);
+    bench.mine_slowly(2);
+    assert_eq!(bench.paid(), bench.requested);
 }

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use policy::tx::proposal::Terms;
 use primitives::Millis;
 
-use crate::bench::{Bench, COIN, TICK};
+use crate::bench::{Bench, COIN, TICK, devices};
 use crate::forwarding::{LIMIT, mine, pay};
 use crate::forwards_attacked::has_arrived;
 
@@ -117,4 +117,20 @@ fn deposits_come_in_soon_after_a_spell_in_which_basalt_refused_every_forward() {
     mine(&mut bench, 3);
 
     assert!(deposits.iter().all(|it| has_arrived(&bench, it)));
+}
+
+/// Every signer derives a payout's inputs, and its terms cannot leave one out. We know of no coin in the books that Basalt refuses.
+#[test]
+#[should_panic(expected = "the queue waits")]
+fn a_coin_that_basalt_refuses_holds_up_no_withdrawal_that_the_others_cover() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.mute = devices(0..15);
+    bench.save(&[COIN + COIN / 2]);
+    let payout = bench.signed_for(Terms::Payout(bench.payout_terms())).unwrap();
+    refuse_spends_of(&mut bench, vec![payout.input[1].previous_output]);
+    bench.mute.clear();
+
+    bench.mine_slowly(12);
+
+    assert!(bench.paid() == bench.requested, "the queue waits");
 }

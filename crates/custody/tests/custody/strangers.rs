@@ -7,10 +7,13 @@ use bitcoin::taproot::{LeafVersion, TaprootBuilder};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
 use books::basalt as wire;
 use books::ledger::Books;
+use books::records::Balance;
 use chain::Request;
 use chain::testing::account;
 use cosign::protocol::context::Action;
 use custody::{Custody, Event};
+use deposits::records::Uncredited;
+use deposits::status::deposits::DepositState;
 use primitives::{BasaltHeight, Millis, Sats};
 use store::MemoryStore;
 
@@ -160,25 +163,26 @@ fn a_rescan_that_is_sent_a_block_of_another_branch_starts_again() {
     assert_eq!((times_asked, node.basalt().credits()), (3, 1));
 }
 
-fn expect_not_to_lose(paid: u64, memo: Option<TxOut>) {
-    let mut bench = Bench::new(&[COIN; 5]);
-    amend_to_the_second_rules(&mut bench);
-    bench.mine_slowly(2);
-    let before = bench.balance().reserve;
-    bench.send(&Vec::from_iter([bench.vault(1).output(Sats(paid))].into_iter().chain(memo)));
-    bench.mine(chain::BURIED_DEPTH);
-
-    assert!(bench.balance().reserve < before + Sats(paid), "the reserve keeps all of it");
-}
-
+/// Nothing says whose it is, or who bears the difference. A top-up looks just the same.
 #[test]
-#[should_panic(expected = "the reserve keeps all of it")]
-fn a_payment_to_the_vault_without_a_memo_is_not_lost() {
-    expect_not_to_lose(COIN, None);
-}
+fn a_payment_to_the_vault_without_a_valid_memo_goes_whole_to_the_reserve_and_is_shown_as_lost() {
+    let for_two = Some(memo(&[(1, COIN), (2, COIN)]));
+    for (memo, why) in [(None, Uncredited::NoMemo), (for_two, Uncredited::MemoTooLarge)] {
+        let mut bench = Bench::new(&[COIN; 5]);
+        amend_to_the_second_rules(&mut bench);
+        bench.mine_slowly(2);
+        let (before, paid) = (bench.balance(), Sats(2 * COIN - 200));
+        let txid = bench.send(&Vec::from_iter([bench.vault(1).output(paid)].into_iter().chain(memo))).txid;
+        bench.mine(chain::BURIED_DEPTH);
 
-#[test]
-#[should_panic(expected = "the reserve keeps all of it")]
-fn a_payment_that_is_short_of_a_memo_for_several_accounts_is_not_lost() {
-    expect_not_to_lose(2 * COIN - 200, Some(memo(&[(1, COIN), (2, COIN)])));
+        assert_eq!(
+            bench.balance(),
+            Balance { held: before.held + paid, reserve: before.reserve + paid, ..before }
+        );
+        let shown = bench.witness().deposits().of_transaction(&bench.chain, txid);
+        assert!(
+            !shown.is_empty() && shown.iter().all(|it| it.state == DepositState::Uncredited(why)),
+            "{shown:?}"
+        );
+    }
 }
