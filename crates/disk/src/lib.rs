@@ -33,7 +33,7 @@ pub use folder::is_damage;
 pub use live::DiskStore;
 pub use released::{ReleasedStore, is_in_database};
 #[cfg(feature = "faults")]
-pub use shared::share;
+pub use shared::{reassign, share};
 pub use upgrade::STORE_VERSION;
 pub use version::FILES_VERSION;
 

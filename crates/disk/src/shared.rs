@@ -3,8 +3,12 @@
 use std::path::Path;
 use std::{fs, io};
 
+use primitives::GenesisHash;
+use store::StoreError;
+
 use super::directory::STORE;
 use super::file::EXTENSION;
+use super::live::DiskStore;
 
 /// Gives the data directory `to` a copy of the store in `from` that takes almost no room. Segments and chunks never change, so links will do.
 pub fn share(from: &Path, to: &Path) -> io::Result<()> {
@@ -21,4 +25,9 @@ pub fn share(from: &Path, to: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Gives a store that has no chain yet to another network, and closes it.
+pub fn reassign(store: DiskStore, genesis: GenesisHash) -> Result<(), StoreError> {
+    super::schema::raise(&store, genesis, None)
 }

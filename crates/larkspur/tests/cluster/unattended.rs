@@ -303,7 +303,11 @@ async fn until(holds: impl AsyncFn() -> bool) {
 
 /// A run in an epoch that does not end, whose events the test fires.
 async fn start(dir: &TempDir, events: Vec<Value>) -> Session {
-    let file = file(&json!({"epoch_blocks": 2_000, "events": events}));
+    start_with(dir, &json!({"epoch_blocks": 2_000, "events": events})).await
+}
+
+async fn start_with(dir: &TempDir, fields: &Value) -> Session {
+    let file = file(fields);
     let options = Options {
         binary: LARKSPUR.into(),
         node_binary: None,
@@ -383,4 +387,24 @@ async fn a_deposit_from_a_coinbase_says_why_it_waits_and_is_credited_once_it_is_
     assert!(report.passed, "{report:#?}");
     check_independently(&dir.path().join("out"));
     assert!(lines(&dir, "deposits.jsonl").into_iter().map(|line| line["credited"].is_u64()).eq([true; 2]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn founders_begin_with_an_aged_state_and_pay_from_it() {
+    let (_turn, dir) = (wait_for_turn(), TempDir::new().unwrap());
+    let events = [withdraw(0, "p2wpkh", 5_000_000)];
+    let mut run = start_with(&dir, &json!({"aged_days": 3, "references": true, "events": events})).await;
+
+    let cluster = dir.path().join("out/cluster");
+    for node in ["device-0", "device-3", "producer-2"] {
+        let files = fs::read_dir(cluster.join(node).join("data/store")).unwrap();
+        let sizes = files.filter_map(|file| file.unwrap().metadata().ok()).map(|it| it.len());
+        // A day has 100,000 references of 32 bytes.
+        assert!(sizes.sum::<u64>() > 9_000_000, "{node}");
+    }
+    run.fire(1);
+    run.finish().await.unwrap();
+
+    check_independently(&dir.path().join("out"));
+    assert_eq!(report(&dir)["figures"]["withdrawals_measured"], 1);
 }

@@ -245,6 +245,14 @@ impl ManagedNode {
         Ok(())
     }
 
+    /// The data directories that hold a chain. A node that answers clients has one beside its separate signer's.
+    pub(super) fn store_dirs(&self) -> Vec<PathBuf> {
+        let config = self.wanted.borrow();
+        let own = config.api.as_ref().map(|_| &config.data_dir);
+        let dirs = own.into_iter().chain(config.signer.as_ref().map(|it| &it.data_dir));
+        dirs.map(|dir| self.service.dir.join(dir)).collect()
+    }
+
     pub(super) fn is_relay(&self) -> bool {
         self.wanted.borrow().api.is_none()
     }

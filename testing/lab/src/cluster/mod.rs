@@ -2,6 +2,7 @@
 //!
 //! Nothing that a [`Cluster`] starts outlives it, however it ends. Several can run side by side.
 
+pub(crate) mod age;
 pub mod cores;
 mod faults;
 pub(crate) mod founding;
@@ -15,7 +16,7 @@ mod past;
 mod ports;
 mod process;
 mod proxy;
-mod release;
+pub(crate) mod release;
 mod running;
 mod service;
 mod start;

@@ -10,6 +10,9 @@ use toml::{Table, Value};
 /// The newest version of genesis that it reads, which starts a network under its newest rules.
 pub(super) const GENESIS_VERSION: u32 = 5;
 
+/// Their override takes only a seal's number. The binaries of release 0.3.0 call themselves 0.2.0.
+pub(crate) const RELEASES_WITHOUT_NAMED_BLOCKS: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+
 /// The settings that stand in no section, or whose sections have no fixed fields.
 const PLAIN: &[&str] = &["genesis", "data_dir", "testing", "refuse_coordinators", "device_names", "rigs"];
 

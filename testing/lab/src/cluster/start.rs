@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,12 +18,14 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use vault::MAX_MEMBERS;
 
+use super::age::Aged;
 use super::founding::{Founding, HashrateScale, basalt_rules};
 use super::layout::{Layout, Site};
 use super::managed::{self, GENESIS_FILE, ManagedNode, Wiring};
 use super::ports::Ports;
 use super::process::Group;
 use super::proxy::Proxy;
+use super::release::RELEASES_WITHOUT_NAMED_BLOCKS;
 use super::running::ACCEPTANCE_LOG;
 use super::service::{DATA_DIR, Program, Service};
 use super::{Cluster, Keyring, NodeBinary, NodeId, Options, Past};
@@ -63,10 +65,10 @@ impl Cluster {
             wait_until_up(&id.to_string(), service, is_up).await?;
             // No device has signed anything beyond the seals of that past, but none can know that.
             if past.is_some() && matches!(id, NodeId::Device(_)) {
-                let vouch = api::Vouch {
-                    block: Some(client.status().await?.sealed),
-                    without_members: true,
-                    ..api::Vouch::default()
+                let (status, plain) = (client.status().await?, api::Vouch::default());
+                let vouch = match RELEASES_WITHOUT_NAMED_BLOCKS.contains(&&*status.version.release) {
+                    true => api::Vouch { newest_seal: Some(status.seal_number), ..plain },
+                    false => api::Vouch { block: Some(status.sealed), without_members: true, ..plain },
                 };
                 operator_port.as_operator(&service.dir.join(DATA_DIR))?.vouch(vouch).await?;
             }
@@ -100,12 +102,7 @@ impl Cluster {
         layout: Option<&Layout>,
         past: Option<Past<'_>>,
     ) -> anyhow::Result<Self> {
-        scenario.validate()?;
-        ensure!(options.nodes > 0, "a cluster needs at least one producer process");
-        allow_many_sockets();
-        let dir = std::path::absolute(&options.dir)?;
-        fs::create_dir_all(&dir).with_context(|| format!("creating {}", dir.display()))?;
-
+        let dir = prepare(scenario, options)?;
         let keyring = Keyring { seed: options.seed };
         let Founding { mut genesis, basalt_outputs } = Founding::new(scenario, keyring, options.speed)?;
         let group = Arc::new(Group::new().context("starting /bin/sh")?);
@@ -144,9 +141,11 @@ impl Cluster {
             past.map(|past| past.give_to_node(&service)).transpose()?;
             nodes.push(ManagedNode::new(id, service, wiring, keyring, (&keys, shares))?);
         }
+        let aged = Aged::write(&dir, scenario.aged_days, founders(&mut nodes, scenario, options, &servers))?;
         let soon = crate::time::now() + time_to_start(scenario, options, &genesis, nodes.len()).into();
         genesis.start_ms = layout.map_or(soon, |layout| layout.start);
         let genesis = past.map_or(Ok(genesis), Past::genesis)?;
+        aged.map(|aged| aged.hand_out(genesis.hash())).transpose()?;
         if basalt.is_here() {
             write_for_clients(&dir, keyring, &nodes, &servers)?;
         }
@@ -178,6 +177,16 @@ impl Cluster {
         tokio::time::sleep(self.genesis.start_ms.since(crate::time::now()).into()).await;
         Ok(self.control.resume().await?)
     }
+}
+
+/// Checks that the cluster can start, and returns its directory.
+fn prepare(scenario: &Scenario, options: &Options) -> anyhow::Result<PathBuf> {
+    scenario.validate()?;
+    ensure!(options.nodes > 0, "a cluster needs at least one producer process");
+    allow_many_sockets();
+    let dir = std::path::absolute(&options.dir)?;
+    fs::create_dir_all(&dir).with_context(|| format!("creating {}", dir.display()))?;
+    Ok(dir)
 }
 
 /// The nodes that run from the start.

@@ -13,7 +13,7 @@ use serde::Serialize;
 use super::Size;
 use super::audit::{self, Audit};
 use super::traffic::Users;
-use crate::cluster::{Cluster, Derivation, NodeId, Options, Past, ProcessId, Usage, cores};
+use crate::cluster::{Cluster, Derivation, NodeId, Options, Past, ProcessId, Usage, age, cores};
 
 const PRODUCER_NODES: usize = 6;
 /// It leads the seals and the payouts.
@@ -251,7 +251,7 @@ async fn sync(cluster: &mut Cluster, size: Size, start: Option<&Path>) -> anyhow
 async fn check_old_references(cluster: &Cluster, size: Size) -> anyhow::Result<()> {
     let (users, network) = (Users::new(size), cluster.genesis().hash());
     // Under the release's rules a reference counts only if a block has it.
-    let runs = if size.released_rules { 0 } else { super::age::runs(size.aged_days) };
+    let runs = if size.released_rules { 0 } else { age::runs(size.aged_days) };
     let aged =
         (0..runs).rev().step_by(1 + runs as usize / 20).map(|run| (run, users.aged_withdrawal(network, run)));
     for (number, old) in aged.chain(size.busy.then(|| (0, users.withdrawal(network, 0)))) {

@@ -4,7 +4,6 @@
 //! Basalt's. [`measure()`] starts a cluster that goes on from them, and changes neither.
 
 mod addresses;
-mod age;
 mod audit;
 mod basalt;
 mod larkspur;

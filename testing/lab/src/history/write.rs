@@ -19,8 +19,8 @@ use super::larkspur::Signers;
 use super::plan::{PlannedBlock, Planner, basalt_height_at};
 use super::pruning::{self, Pruning};
 use super::traffic::Users;
-use crate::cluster::Past;
 use crate::cluster::founding::Founding;
+use crate::cluster::{Past, age};
 use crate::scenario::BLOCK_SECONDS;
 
 /// The planner has threads of its own, so that signing a few seals never waits behind an epoch's requests.
@@ -56,7 +56,8 @@ pub fn write(dir: &Path, size: Size, mut progress: impl FnMut(Written)) -> anyho
     let genesis = Arc::new(genesis);
     if size.aged_days > 0 {
         let store = DataDir::lock(&past.aged_dir())?.open(genesis.hash())?;
-        super::age::write(&store, &users, genesis.hash(), size.aged_days)?;
+        let network = genesis.hash();
+        age::write(&store, size.aged_days, |run| Some(users.aged_withdrawal(network, run)))?;
         drop(store);
         disk::share(&past.aged_dir(), &past.node_dir())?;
     }

@@ -68,6 +68,7 @@ impl Scenario {
             operators: file.operators.unwrap_or(true),
             references: file.references.unwrap_or_default(),
             from_release: file.from_release.unwrap_or_default(),
+            aged_days: file.aged_days.unwrap_or_default(),
             has_spare_rig: true,
             fee_market: FeeMarket {
                 estimate_spread: file.estimate_spread.unwrap_or_default(),
@@ -117,6 +118,7 @@ struct File {
     operators: Option<bool>,
     references: Option<bool>,
     from_release: Option<bool>,
+    aged_days: Option<u32>,
     estimate_spread: Option<f64>,
     mempool_lag: Option<ChainTime>,
     eager_recipients: Option<f64>,

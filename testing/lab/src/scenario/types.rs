@@ -51,6 +51,8 @@ pub struct Scenario {
     pub references: bool,
     /// Whether the last release founds the network, and runs each node until that is upgraded.
     pub from_release: bool,
+    /// The founders' stores begin with the references and the empty accounts of so many busy days, which no block has made.
+    pub aged_days: u32,
     /// Whether genesis has the rig that staged forks need. It has 30 times the hashrate, which shortens the time for which nodes
     /// call a deposit address good.
     #[serde(skip)]

@@ -25,6 +25,8 @@ const MAX_DELAY_MS: u32 = 60_000;
 const MAX_DEPOSITED: Sats = Sats(10_000_000 * 100_000_000);
 /// Each follower has its ports and its directory from the start.
 const MAX_JOINS: usize = 1_000;
+/// A hundred years.
+const MAX_AGED_DAYS: u32 = 36_500;
 
 /// A field, and what is wrong with it.
 type FieldError = (&'static str, String);
@@ -80,6 +82,7 @@ impl Scenario {
             )
         })?;
         require((1..=10).contains(&self.basalt_limits), "basalt_limits", || "must be 1 to 10".into())?;
+        require(self.aged_days <= MAX_AGED_DAYS, "aged_days", || format!("must be 0 to {MAX_AGED_DAYS}"))?;
         self.fee_market.validate()?;
         let delay = || format!("must be 0 to {MAX_DELAY_MS}");
         require(self.machines.disk_sync_ms <= MAX_DELAY_MS, "disk_sync_ms", delay)?;

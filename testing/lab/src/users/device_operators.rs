@@ -10,15 +10,13 @@ use std::time::Duration;
 use api::{Rejoining, SyncState, Vouch};
 use tokio::task::JoinSet;
 
+use crate::cluster::release::RELEASES_WITHOUT_NAMED_BLOCKS;
 use crate::cluster::{Cluster, NodeId};
 use crate::observe::history::{Entry, Intervention};
 use crate::observe::network::{Endpoint, Network};
 use crate::scenario::{Action, Scenario};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-
-/// Their override takes only a seal's number. The binaries of release 0.3.0 call themselves 0.2.0.
-const RELEASES_WITHOUT_NAMED_BLOCKS: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
 #[derive(Default)]
 pub(crate) struct DeviceOperators {

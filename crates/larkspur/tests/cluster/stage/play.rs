@@ -86,6 +86,7 @@ impl Play {
             operators: true,
             references: false,
             from_release: false,
+            aged_days: 0,
             has_spare_rig: true,
             fee_market: Default::default(),
             machines: Default::default(),

@@ -158,6 +158,7 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         operators: true,
         references: false,
         from_release: false,
+        aged_days: 0,
         has_spare_rig: true,
         fee_market: FeeMarket {
             daily_fee_limit: (preset == Preset::Backlog).then_some(AMPLE_FEE_LIMIT),
