@@ -22,6 +22,8 @@ We could have inverted each assertion. That would have recorded only that the ha
 - A jump of the market costs the reserve no more than those inputs or outputs at the top of the band, and the payouts' own bytes.
 - An undone deposit costs the reserve exactly its credit, and its account's next deposits repay exactly that.
 
+We did not break the product to see each of these tests fail.
+
 ## The fix: free watches
 
 A node offered its addresses strictly in order, 32 to a block. One flood of 500,000 therefore held up every later client for over five days. We had [built the cure](bugs/strangers-crowd-others-out.md) and left it out for lack of a run of the simulation.
@@ -30,6 +32,8 @@ When more than a block's worth wait, the oldest and the newest now take turns. A
 The price is that one in the middle of a flood that goes on waits up to twice as long, 32 blocks behind 500 addresses in place of 16. A watch that was sealed from the back may also count as unsealed until the front reaches it.
 
 The store can scan only forwards, so each row from the back takes a seek. At most 512 are read. If seals stop, recorded rows fill that window, and the order is the old one again.
+
+The test of a flood that is over fails without the change. With it, the simulation's nine stories about the deposit log and watches gave their expected results, as did six tests of sponsors and addresses on real processes. We played no random seeds, and did not time the seeks on a disk.
 
 ## What stays a bug
 
