@@ -213,10 +213,6 @@ impl Standing {
 
     /// Whether the node may tell a client that it refuses `request` for this reason.
     pub fn check_refusal(&self, request: &Request, refusal: &RequestError) -> Result<(), Unready> {
-        // Its sender would pay again under the next nonce, although an old block may record this very request.
-        if *refusal == RequestError::NonceUsed {
-            self.check(Needs::NOTHING.and_history())?;
-        }
         let may_be_stale = match refusal {
             // A later seal may have used its nonce too.
             RequestError::ReferenceUsed if request.nonce().is_some() => true,

@@ -111,6 +111,22 @@ async fn expect_no_false_advice(network: &Network, user: &tempfile::TempDir, new
     }
 }
 
+/// A block that the node has kept shows where that nonce went, so no deleted one can record the withdrawal.
+async fn expect_a_new_cancellation_to_be_known(network: &Network, old: &chain::Request) {
+    let (client, secret) =
+        (network.cluster.client(PRUNER).unwrap(), network.cluster.keyring().account(AccountId(0)));
+    let sign = |action| chain::Request::sign(network.cluster.genesis().hash(), &secret, 1, action);
+    let (cancellation, withdrawal) = (sign(chain::Action::Cancel), sign(old.action.clone()));
+    eventually("the cancellation is taken", async || client.submit(&cancellation).await.ok()).await;
+    eventually("it is saved", async || {
+        client.request(cancellation.id()).await.ok()?.filter(|it| it.is_saved())
+    })
+    .await;
+    let refusal = async || client.submit(&withdrawal).await.err().filter(|it| !it.is_retryable());
+    let refusal = eventually("the withdrawal is refused", refusal).await;
+    assert!(matches!(&refusal, ClientError::Api(it) if it.cancelled && it.is_final), "{refusal}");
+}
+
 #[tokio::test]
 async fn a_node_that_prunes_says_so_on_every_route_and_still_serves_a_wallet() {
     let mut network = Network::with_separate_signers_and_epochs_of(40).await;
@@ -167,6 +183,7 @@ async fn a_node_that_prunes_says_so_on_every_route_and_still_serves_a_wallet() {
     let readyz = format!("{}/readyz", network.cluster.operator_port(PRUNER).unwrap().url());
     let is_ready = async || reqwest::get(&readyz).await.ok()?.error_for_status().ok();
     eventually("it passes /readyz", is_ready).await;
+    expect_a_new_cancellation_to_be_known(&network, &old).await;
     network.cluster.kill(NodeId::Device(2)).unwrap();
     expect(&run(&network, PRUNER, &user, "wallet deposit --faucet 0.1btc").await, true, "saved");
     let feed = format!("{account}/deposit-feed?cursor={}-0-0", sealed.height.0);

@@ -94,7 +94,12 @@ enum Verdict {
 
 async fn by_the_seal(app: &App, requests: &[&CheckedRequest]) -> Result<Vec<Verdict>> {
     let judge = |view: &OnLarkspur<&Snapshot>, request| match view.chain().sealed_refusal(request) {
-        Some(RequestError::NonceUsed) if let Err(lack) = view.check_history() => Verdict::Ended(lack),
+        Some(refusal)
+            if needs_history(view.chain(), request, &refusal)
+                && let Err(lack) = view.check_history() =>
+        {
+            Verdict::Ended(lack)
+        }
         Some(refusal) => Verdict::Ended(explain(view.chain(), request, refusal)),
         None => Verdict::Open,
     };
@@ -162,8 +167,16 @@ fn submit_one(replica: &mut Replica, checked: Checked, standing: &Standing, now:
         }
         (Err(refusal), _) => refusal,
     };
+    if needs_history(chain, &request, &refusal) {
+        standing.check(Needs::NOTHING.and_history())?;
+    }
     standing.check_refusal(&request, &refusal)?;
     Err(explain(chain, &request, refusal))
+}
+
+/// Whether an old block may record this very request, whose sender would then pay again under the next nonce.
+fn needs_history(chain: &Chain, request: &Request, refusal: &RequestError) -> bool {
+    *refusal == RequestError::NonceUsed && !chain.is_cancelled(request)
 }
 
 fn explain(chain: &Chain, request: &Request, refusal: RequestError) -> HttpError {
