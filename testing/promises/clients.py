@@ -58,7 +58,7 @@ class Crowd:
         self.payers = keys("payer", 2)
         self.balances += [(key, 20 * BTC) for key in self.payers]
         # The newest requests that a node has called saved, each with the time of that.
-        self.saved = collections.deque(maxlen=3000)
+        self.saved, self.first_saved = collections.deque(maxlen=3000), []
         # By the name of a client, the requests that it waits for, and the cursor of its stream.
         self.open, self.cursors = {}, {}
         self.deposits, self.vault_scripts = [], []
@@ -75,7 +75,7 @@ class Crowd:
         for index, kind in enumerate(kinds + others):
             threading.Thread(target=kind(self, index).guard, daemon=True).start()
 
-    def sign(self, key, nonce, script=None, amount=0, to=None, max_fee=100_000, reference=None, forged=False, last_height=None):
+    def sign(self, key, nonce, script=None, amount=0, to=None, max_fee=100_000, reference=None, forged=False, last_height=None, spender=None):
         """A withdrawal to `script`, a transfer `to` an account, or else a cancellation. With no nonce, it is named."""
         if script:
             data = withdraw_action(unhex(script), amount)
@@ -85,12 +85,12 @@ class Crowd:
         else:
             data, action, max_fee = CANCEL, "cancel", 0
         id = named_id(unhex(key.hex), data, reference) if nonce is None else request_id(unhex(key.hex), nonce, data, reference)
-        signer = self.small if forged else key
+        signer = self.small if forged else spender or key
         signature = signer.sign(signed_digest(unhex(self.cluster.genesis), id, max_fee, last_height)).hex()
         terms = dict(account=key.hex, nonce=nonce, script=script, amount=amount, reference=reference)
         self.cluster.log("signed", id=id.hex(), **terms, signature=signature, forged=forged)
         once = dict(last_height=last_height) if nonce is None else dict(nonce=nonce)
-        body = dict(account=key.text, **once, action=action, signature=signature)
+        body = dict(account=key.text, **once, action=action, signature=signature) | ({"spender": spender.text} if spender else {})
         return SimpleNamespace(id=id.hex(), key=key, body={**body, "reference": reference} if reference else body)
 
 
@@ -110,7 +110,7 @@ class Client:
 
     def pick(self):
         """A random node. Like a load balancer, it mostly avoids those that have just failed."""
-        honest = [node for node in self.cluster.nodes if not node.hostile]
+        honest = [node for node in self.cluster.nodes if not node.hostile and not node.relays]
         working = [node for node in honest if node.failed < time.time() - 2]
         return self.rng.choice(working if working and self.rng.random() < 0.95 else honest)
 
@@ -185,6 +185,8 @@ class Worker(Client):
             if is_saved(status):
                 self.done.append(self.waiting.pop(request.id))
                 self.crowd.saved.append((time.time(), request))
+                if len(self.crowd.first_saved) < 50:
+                    self.crowd.first_saved.append(request)
             elif not status or (status["waiting"] or {}).get("cause") == "fee_too_low":  # Its higher limit may not have arrived.
                 lost.append(request)
         if lost:

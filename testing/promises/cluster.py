@@ -169,7 +169,7 @@ class Node(Process):
         Key(f"{seed} {name} identity").save(self.dir / "identity.key")
         # What its settings say at its next start.
         self.blocked, self.refuses, self.own_basalt = [], False, None
-        self.disk_sync_ms = 0
+        self.disk_sync_ms, self.signs, self.prunes, self.relays = 0, True, False, False
         # When a call to it last failed, and when it last lost its disk.
         self.failed = self.disk_lost = 0
 
@@ -203,6 +203,15 @@ class Node(Process):
         super().resume()
         if self.signer:
             self.signer.resume()
+
+    def prune(self) -> None:
+        self.prunes = True
+
+    def unprune(self) -> None:
+        self.prunes = False
+
+    def relay(self) -> None:
+        self.relays = True
 
     def pause_alone(self) -> None:
         super().pause()
@@ -262,7 +271,7 @@ class Cluster:
 
     def __init__(self, binary, out, seed, balances, part, released=None):
         self.part, self.sampled = part, {}
-        # A `released` build founds the network, and runs its processes and its commands until the act `upgrade`.
+        # A `released` build founds the network, and runs its processes and its commands until the act that upgrades them.
         self.current, self.released = binary, released
         self.binary, self.out, self.seed = released or binary, out, seed
         self.is_first_release = bool(released) and subprocess.check_output([released, "--version"], text=True).split()[1] == "0.1.0"
@@ -350,17 +359,20 @@ class Cluster:
         memory = "" if node in self.on_first_release else 'machine_memory = "memory", '
         disk = f"disk_sync_ms = {node.disk_sync_ms}, " if node.disk_sync_ms else ""
         signer = 'signer = { socket = "signer.sock", data_dir = "data/signer" }' if node.signer else ""
+        index = json.dumps(self.keeps_index and node in self.followers)
+        api = f'api = {{ listen = "127.0.0.1:{node.api}", calls_per_second = 1000000, index = {index} }}'
         return f"""genesis = "../genesis.json"
             data_dir = "{node.own_data.relative_to(node.dir)}"
             {signer}
             elections = {{ self_vote_seconds = {self.part.self_vote_seconds} }}
             testing = true
+            {"prune = true" if node.prunes else ""}
             rigs = [{rigs}]
             refuse_coordinators = {[device.key.text for device in self.devices if node.refuses]}
             device_names = {{ {names} }}
-            keys = {{ identity = "identity.key", signing = {[] if node in self.followers else ["signing.key"]}, rig_owners = {["rig.key"] if rigs else []} }}
+            keys = {{ identity = "identity.key", signing = {["signing.key"] if node.signs and node not in self.followers else []}, rig_owners = {["rig.key"] if rigs else []} }}
             p2p = {{ listen = "127.0.0.1:{node.p2p}", bootstrap = {addresses(links)}, federation = {addresses(self.devices)} }}
-            api = {{ listen = "127.0.0.1:{node.api}", calls_per_second = 1000000, index = {json.dumps(self.keeps_index and node in self.followers)} }}
+            {"" if node.relays else api}
             operator = {{ listen = "127.0.0.1:{node.operator}" }}
             basalt = {{ url = "http://127.0.0.1:{basalt.api}/?client={place}", p2p = "127.0.0.1:{basalt.p2p}" }}
             faults = {{ {memory}{disk}cut_off = {node.blocked}, share_derivations_in = "{self.out / "addresses"}" }}
@@ -428,6 +440,8 @@ class Cluster:
 
     def peek(self, node: Node, path: str, body: object = None, headers: dict[str, str] | None = None, timeout: float = 1.0) -> tuple:
         """As `fetch`. Each second it records one whole answer of each route and status, with the prose and the nulls."""
+        if node.relays and path == "/status":  # It has no public port.
+            return fetch(node.operator, "/v1/status", None, headers, timeout)
         status, reply, seen = fetch(node.api, "/v1" + path, body, headers, timeout)
         kind, now = (re.sub(r"\w{60,}|\d+|=[^&]*", "", path), status), time.time()
         if status and not node.hostile and node not in self.on_release and self.sampled.get(kind, 0) < now - 1:

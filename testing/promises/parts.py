@@ -1,4 +1,4 @@
-"""A whole check has four parts. Each founds a network of its own, and leaves a record in a folder of its name."""
+"""A whole check has five parts. Each founds a network of its own, and leaves a record in a folder of its name."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -25,9 +25,10 @@ PARTS = {
     "faults": Part(acts.programme),
     # The deadline is the real one, so that an outage of two weeks ends before it.
     "recoveries": Part(acts.recoveries, deadline_blocks=4032),
+    "additions": Part(acts.additions, deadline_blocks=4032),
 }
-# The lanes run side by side, and take about equally long.
-LANES = [["faults"], ["operations"], ["elections", "recoveries"]]
+# The lanes run side by side. The first three take about equally long.
+LANES = [["faults"], ["operations"], ["elections", "recoveries"], ["additions"]]
 
 
 def folders_of(out: Path) -> list[Path]:

@@ -14,6 +14,7 @@ import sys
 from pathlib import Path
 from types import SimpleNamespace
 
+import plant_additions  # noqa: F401
 import plant_answers  # noqa: F401
 import plant_operations  # noqa: F401
 import plant_staged  # noqa: F401

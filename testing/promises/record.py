@@ -53,6 +53,7 @@ class Record:
         for call in self.lines["call"]:
             if call.status == 200:
                 self.by_path[call.path].append(call)
+        self.genesis_hash = unhex(self.replies("/status")[0].reply["genesis"])
         self.signed = {each.id: each for each in self.lines["signed"]}
         self.scripts = {each["epoch"]: each["script"] for each in self.told_sets()}
         self.epoch_of = {script: epoch for epoch, script in self.scripts.items()}

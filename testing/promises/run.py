@@ -34,6 +34,7 @@ def arguments():
         "--seed", type=int, default=random.randrange(10**6), help="by default a new one; odd and even seeds play different acts"
     )
     parser.add_argument("--released", type=Path, help="a release of `larkspur`, for the act `upgrade`; see scripts/upgrade")
+    parser.add_argument("--previous", type=Path, help="release 0.3.0 of `larkspur`, for the act `rolling_upgrade`")
     parser.add_argument("--out", type=Path, help="a new or empty folder; by default out/promises-SEED")
     parser.add_argument("--acts", type=lambda text: text.split(","), help="play only these acts, separated by commas")
     parser.add_argument("--part", choices=PARTS, help="play only this part's network; with --acts the default is `faults`")
@@ -42,10 +43,11 @@ def arguments():
     args.out = (args.out or Path(f"out/promises-{args.seed}")).resolve()
     if unknown := set(args.acts or []) - set(acts.BY_NAME):
         parser.error(f"there is no act {', '.join(unknown)}")
-    if "upgrade" in (args.acts or [])[1:]:
-        parser.error("`upgrade` must be the first act")
-    if not args.released and ("upgrade" in args.acts if args.acts else args.part in (None, "operations")):
-        parser.error("the act `upgrade` needs --released")
+    for act, part, option in (("upgrade", "operations", "released"), ("rolling_upgrade", "additions", "previous")):
+        if act in (args.acts or [])[1:]:
+            parser.error(f"`{act}` must be the first act")
+        if not getattr(args, option) and (act in args.acts if args.acts else args.part in (None, part)):
+            parser.error(f"the act `{act}` needs --{option}")
     if args.out.exists() and any(args.out.iterdir()):
         parser.error(f"{args.out} is not empty")
     return args
@@ -77,7 +79,7 @@ def play(stage, programme):
 
 def record_every_part(args: argparse.Namespace) -> None:
     """Each part has a process of its own."""
-    options = [f"--{name}={getattr(args, name)}" for name in ("binary", "released", "seed")]
+    options = [f"--{name}={getattr(args, name)}" for name in ("binary", "released", "previous", "seed")]
     os.environ[load.WHOLE_CHECK] = str(os.getpid())
     children = {}
 
@@ -105,7 +107,8 @@ def record_one_part(args):
     rng, crowd = random.Random(args.seed), Crowd(args.seed)
     part = PARTS[args.part or "faults"]
     programme = [acts.BY_NAME[name] for name in args.acts] if args.acts else part.programme(rng, args.seed)
-    released = str(args.released.resolve()) if acts.upgrade in programme else None
+    founder = {acts.upgrade: args.released, acts.rolling_upgrade: args.previous}.get(programme[0])
+    released = founder and str(founder.resolve())
     cluster = Cluster(str(args.binary.resolve()), args.out, args.seed, crowd.balances, part, released)
     threading.Thread(target=load.watch, args=[cluster], daemon=True).start()
     try:

@@ -42,6 +42,8 @@ class Stage:
         self.theft_target = None
         # The transactions that took payments from deposit addresses.
         self.deposit_thefts = []
+        # Spenders' requests that every node must refuse, each with its sender.
+        self.doomed = []
 
     def needs(self, condition, what):
         """Returns the condition. If that is false, the act has not staged what it is for, and the run cannot pass."""

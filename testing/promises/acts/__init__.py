@@ -11,12 +11,16 @@ from .ends import begin, drop_index, end
 from .errands import awaited_deposit, fortnight, other_machine
 from .links import boundary_fork, even_split, forgetful_split, silent_cuts, uneven_split
 from .pausing import operators_pause
+from .pools import coinbases, silent_pools
 from .processes import blackout, churn, clock_jump, outage, power_cut
 from .quorums import emergency, lagging_emergency, no_quorum, refusing_signers, undone_settlement
 from .reboots import cold_blackout, cold_emergency, cold_power_cut, new_machines, restored_machines, restored_quorum, rolling_reboot
 from .robbery import robbery, stolen_deposit
+from .rolling import rolling_upgrade
 from .signers import half_faults, readyz_reboot, separate_signers, slow_disks
 from .silencing import self_vote, silenced_producers
+from .spenders import stolen_spender
+from .stores import joining, pruning, relays, unpruning
 from .upgrading import upgrade
 from .wallets import restored_wallet
 
@@ -47,10 +51,11 @@ ERRANDS = [other_machine, awaited_deposit, stolen_deposit]
 WITH_SIGNERS = [half_faults, operators_pause, slow_disks, readyz_reboot, churn]
 RECOVERIES = [missed_cancellation, rolling_wipe, dusty_wipe, undone_handover, long_outage, undone_settlement]
 ELECTIONS = [silenced_producers, self_vote]
+ADDITIONS = [rolling_upgrade, stolen_spender, silent_pools, coinbases, joining, pruning, relays, half_faults, churn, cold_power_cut, unpruning]
 OTHERS += [separate_signers, rival_amendments, amendment, tight_limit, dear_market, fortnight, robbery]
-BY_NAME = {act.__name__: act for act in SHUFFLED + FORGETTING + OTHERS + ERRANDS + WITH_SIGNERS + RECOVERIES + ELECTIONS}
+BY_NAME = {act.__name__: act for act in SHUFFLED + FORGETTING + OTHERS + ERRANDS + WITH_SIGNERS + RECOVERIES + ELECTIONS + ADDITIONS}
 
-__all__ = ["BY_NAME", "begin", "end", "long_elections", "operations", "programme", "recoveries", "robbery", "upgrade"]
+__all__ = ["BY_NAME", "additions", "begin", "end", "long_elections", "operations", "programme", "recoveries", "robbery", "rolling_upgrade", "upgrade"]
 
 
 def programme(rng, seed):
@@ -66,6 +71,11 @@ def operations(rng, _seed):
     faults = rng.sample(WITH_SIGNERS, len(WITH_SIGNERS))
     last = [tight_limit, dear_market, fortnight, robbery]
     return [upgrade, separate_signers, rival_amendments, *ERRANDS, amendment, *faults, *FORGETTING, *last]
+
+
+def additions(_rng, _seed):
+    """What version 3 of the rules and release 0.4.0 added. The last faults hit relays and nodes that prune."""
+    return ADDITIONS
 
 
 def long_elections(_rng, _seed):

@@ -7,9 +7,11 @@ from stage import exercises, until
 @exercises("void_elections")
 def void_election(stage):
     """Nine tenths of the hashrate leave for longer than an epoch, and come back."""
+    # If two elections shared that time, neither might be void.
+    stage.at(10)
     stage.cluster.set_hashrate(0.1)
     # A real epoch has 144 Basalt blocks, so its handover is buried long before it ends.
-    stage.mine(18, pause=2)
+    stage.mine(24, pause=2)
     stage.cluster.set_hashrate(1)
 
 

@@ -43,12 +43,12 @@ def end(stage):
     for node in cluster.nodes:
         cluster.call(node, "/committees")
         cluster.call(node, "/status")
-    signers = stage.up(cluster.devices + cluster.producers)
+    signers = [node for node in stage.up(cluster.devices + cluster.producers) if not node.prunes and not node.relays]
     heights = [status["sealed"]["height"] if status.get("sync_state") == "ready" else 0 for status in stage.statuses(signers)]
     source = signers[heights.index(max(heights))]
     chains = {"vault": vault(stage), "t": time.time(), "larkspur": larkspur_blocks(source), "basalt": cluster.basalt_blocks()}
     cluster.note("harness", chains["larkspur"], "no node served its blocks, so the verdicts that need the final chain mean nothing")
-    chains["hints"] = audit(cluster, [source, *cluster.devices[:3]], stage.deposit_thefts)
+    chains["hints"] = audit(cluster, [source, *signers[:3]], stage.deposit_thefts)
     (cluster.out / "chains.json").write_text(json.dumps(chains))
     if max(heights):
         try_thefts(stage)

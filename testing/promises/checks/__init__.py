@@ -5,11 +5,14 @@ They take Basalt's word that a mined signature is valid, and do not derive the w
 
 import inspect
 
-from . import answers, customers, deposits, elections, fields, finality, operators, payments, reading, recycles, reserve, routes, staged, wallets
+from . import answers, customers, deposits, elections, fields, finality, operators, payments, pools, reading, recycles, reserve, routes
+from . import spenders, staged, stores, wallets
 
+MODULES = [answers, customers, deposits, elections, fields, finality, operators, payments, pools, reading, recycles, reserve, routes]
+MODULES += [spenders, staged, stores, wallets]
 CHECKS = {
     name: function
-    for module in (answers, customers, deposits, elections, fields, finality, operators, payments, reading, recycles, reserve, routes, staged, wallets)
+    for module in MODULES
     for name, function in inspect.getmembers(module, inspect.isfunction)
     if function.__module__ == module.__name__ and not name.startswith("_")
 }

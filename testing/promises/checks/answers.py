@@ -35,6 +35,8 @@ def refusals_true(record):
             ok = ok and (not recorded or recorded.height > body["last_height"])
         else:
             deserved = {"bad_signature": request.forged, "recipient_is_vault": request.script in record.epoch_of}
+            # `spenders_refused` and `pruned_only_when_old` judge these two.
+            deserved |= {"spender_revoked": "spender" in body, "pruned": True}
             ok = not error["final"] and (error["retryable"] or deserved.get(error["code"]))
         yield ok, ok or f"{request.id} was refused with {error}"
 

@@ -170,3 +170,10 @@ def upgrade_keeps_all(record: Record) -> Findings:
         for id, request in record.signed.items():
             if request.script and record.saved_at(id) < line.since:
                 yield record.vault.paid_to.get(request.script) == [request.amount], f"{id} was saved before the upgrade, and not paid once"
+
+
+def releases_mix(record: Record) -> Findings:
+    """With each mix of nodes, Basalt was sent a payout for a withdrawal that was recorded under that mix."""
+    for line in record.lines["mixed"]:
+        commitments = (commitment_of(tx) for time, tx in record.accepted if line.since < time < line.t)
+        yield any(each and each.paid > line.recorded for each in commitments), f"nothing new was paid with {line.upgraded} nodes upgraded"
