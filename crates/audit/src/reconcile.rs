@@ -12,9 +12,19 @@ use store::{SharedStore, Table};
 use vault::{SignerSet, Vault};
 
 use crate::addresses::Addresses;
-use crate::replay::Remarks;
+use crate::snapshots::Commitments;
 use crate::vault_history::{Payout, Summary};
 use crate::{DepositPayments, Finding, VaultHistory, vaults};
+
+/// What the blocks show that is judged at the end. Only a deep reorg of Basalt explains the first three.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Remarks {
+    pub(crate) other_prices: Vec<Height>,
+    pub(crate) undone_credits: usize,
+    /// The first block with a credit that Basalt does not show, until a rewind has undone all such credits.
+    pub(crate) unbacked: Option<BlockId>,
+    pub(crate) snapshots: Commitments,
+}
 
 /// It counts only payouts that are buried and rely on final blocks, so that no later audit needs to look at them.
 const CHECKED: Table<(), Checked> = Table::state("audit/checked");

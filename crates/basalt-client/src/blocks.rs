@@ -19,9 +19,6 @@ use super::peer::Peer;
 use super::rpc::{Answer, Call, Rpc};
 use crate::timeouts;
 
-/// How many old blocks are fetched ahead of the one that the books wait for. A full one takes about 2 MiB, and Core has four threads for calls.
-pub(super) const AT_ONCE: usize = 4;
-
 /// The tip, as `waitfornewblock` or `getblockchaininfo` returns it.
 #[derive(Clone, Copy, Deserialize)]
 pub(super) struct Tip {

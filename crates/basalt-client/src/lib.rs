@@ -187,7 +187,7 @@ impl Client {
         let borrowed = self.servers.standby_estimate();
         let snapshot = self
             .servers
-            .ask(need, |it| mempool::snapshot(it, baton, coins, known.as_ref(), borrowed))
+            .ask(need, |it| mempool::snapshot(&it.rpc, &it.health, baton, coins, known.as_ref(), borrowed))
             .await?;
         *pending() = snapshot.payout.as_ref().map(|payout| payout.tx.clone());
         Ok(snapshot)

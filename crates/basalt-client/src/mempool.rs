@@ -19,7 +19,6 @@ use serde_json::json;
 use super::error::{Error, NOT_FOUND};
 use super::health::{Health, Need};
 use super::rpc::{Answer, Call, Rpc};
-use super::servers::Server;
 
 /// It is no fault of the server's if the payout leaves its mempool between two calls, unless that happens every time.
 const RETRIES_AFTER_A_REPLACEMENT: u32 = 2;
@@ -93,7 +92,8 @@ impl From<Fee> for Sats {
 ///
 /// `borrowed` is another server's estimate, which serves if this one has none.
 pub(super) async fn snapshot(
-    server: &Server,
+    rpc: &Rpc,
+    health: &Health,
     baton: OutPoint,
     coins: &[OutPoint],
     known: Option<&Arc<BasaltTx>>,
@@ -101,7 +101,7 @@ pub(super) async fn snapshot(
 ) -> Result<MempoolSnapshot, Error> {
     let mut retries = 0..RETRIES_AFTER_A_REPLACEMENT;
     loop {
-        match try_snapshot(server, baton, coins, known, borrowed).await {
+        match try_snapshot(rpc, health, baton, coins, known, borrowed).await {
             Err(Error::Refused { code: NOT_FOUND, .. }) if retries.next().is_some() => {}
             outcome => return outcome,
         }
@@ -109,7 +109,8 @@ pub(super) async fn snapshot(
 }
 
 async fn try_snapshot(
-    Server { rpc, health, .. }: &Server,
+    rpc: &Rpc,
+    health: &Health,
     baton: OutPoint,
     coins: &[OutPoint],
     known: Option<&Arc<BasaltTx>>,

@@ -14,10 +14,12 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use super::blocks::AT_ONCE;
 use super::error::Error;
 use super::peer_connection::PeerConnection;
 use crate::timeouts;
+
+/// How many old blocks are fetched ahead of the one that the books wait for. A full one takes about 2 MiB, and Core has four threads for calls.
+pub(super) const AT_ONCE: usize = 4;
 
 struct BlockRequest {
     hash: BlockHash,

@@ -5,12 +5,14 @@
 //!
 //! Nothing here checks a block's spends. So whoever can mine a block, or holds the block key, is trusted to mine only valid ones.
 
+mod fault;
 mod header;
 mod proof;
 mod signature;
 mod tip;
 
+pub use fault::Fault;
 pub use header::Header;
 pub use proof::{Proof, REAL_WORK_BITS};
 pub use signature::{BlockSignature, SIGNATURE_SCRIPT_BYTES, sign};
-pub use tip::{Fault, Refusal, Tip};
+pub use tip::{Refusal, Tip};

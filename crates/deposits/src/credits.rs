@@ -210,7 +210,7 @@ impl Credits {
         };
         let unread = (span.unread > Height::ZERO).then_some(span.unread);
         let last = ATTRIBUTABLE.get(&*self.store, &account.0).max(unread);
-        last.is_some_and(|it| crate::released::feed::may_attribute(chain, it, from))
+        last.is_some_and(|it| crate::released::attribution::may_attribute(chain, it, from))
     }
 
     /// Up to `limit` of an account's credits, from this place on.

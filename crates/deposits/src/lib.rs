@@ -13,6 +13,7 @@
     reason = "only our own crates use this one, and a comment should say more than a name does"
 )]
 
+mod arrivals;
 mod before_snapshot;
 mod coverage;
 pub mod credits;
@@ -30,6 +31,7 @@ pub mod spenders;
 pub mod status;
 mod timeouts;
 pub mod tracker;
+mod uncredited;
 mod unread;
 mod unsealed_blocks;
 pub mod waiting;

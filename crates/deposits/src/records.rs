@@ -8,19 +8,16 @@ use std::io;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
-use books::basalt::{BasaltBlock, BasaltTx};
-use books::coins::{Claim, Coin};
 use books::follower::Follower;
-use books::ledger::{Books, Entries};
+use books::ledger::Books;
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Credit, Memo, Rules};
+use chain::Credit;
 use policy::tx::deposit::Deposit;
 use policy::view::announcement::Announcement;
-use primitives::{BasaltHeight, Digest, Height, Key, Sats, codec};
+use primitives::{BasaltHeight, Digest, Key, Sats, codec};
 use store::{SharedStore, Sieve, Store, Table};
 
-use crate::released::arrivals as released;
-use crate::{credits, pending, unread};
+use crate::pending;
 
 /// The hash of each block. It is read for every payment, so it is kept apart from the list below, which grows with the block's payments.
 pub(crate) const HASHES: Table<u64, [u8; 32]> = Table::state("deposits/hashes");
@@ -32,12 +29,23 @@ pub(crate) const ARRIVALS: Table<ArrivalKey, Arrival> = Table::history("deposits
 /// The number of the credit of each [origin](Credit::origin) and account.
 const CREDIT_NUMBERS: Table<PartKey, u64> = Table::index("deposits/credit-numbers");
 /// The theft of an account's part of a vault output that waited for its sweep, by that and the block.
-const LOST: Table<(PartKey, [u8; 32]), Spending> = Table::index("deposits/lost");
+pub(crate) const LOST: Table<(PartKey, [u8; 32]), Spending> = Table::index("deposits/lost");
 /// The outputs that have paid each account, at the [`position`] of each block that changed them. A read returns only the value, so it repeats the key.
 /// Each customer has such a [list](List) too.
 const BY_ACCOUNT: Table<AccountKey, AccountKey> = Table::index("deposits/by-account");
 /// The greatest height that a build which keeps those customers' lists has read.
 pub(crate) const CUSTOMERS_LISTED: Table<(), BasaltHeight> = Table::state("deposits/customers-listed");
+
+/// It is there while the store lacks some payments of a block that it has. See [`unread`](crate::unread).
+pub(crate) const READING: Table<(), Reading> = Table::state("deposits/unread-block");
+
+/// Which block is read, and why.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reading {
+    pub(crate) mined: Source,
+    /// Whether later blocks may have been read before it.
+    pub(crate) is_late: bool,
+}
 
 pub(crate) type OutputKey = ([u8; 32], u64);
 /// An account's part of a vault output.
@@ -145,42 +153,6 @@ fn read_if_any(reader: &mut impl io::Read) -> io::Result<Option<chain::Payment>>
 }
 
 impl Arrival {
-    /// The `share` of a `coin` that a depositor has paid to the vault's own address.
-    fn direct(
-        coin: &Coin,
-        mined: Source,
-        account: Option<Key>,
-        share: Sats,
-        claim: Result<&Claim, Uncredited>,
-    ) -> Self {
-        Self {
-            deposit: coin.outpoint,
-            output: coin.outpoint,
-            account,
-            // Anyone can write any amount in a memo.
-            paid: Some(share.min(coin.amount)),
-            credited: claim.map(|it| it.amount),
-            ahead: Sats::ZERO,
-            mined,
-            payment: claim.ok().and_then(|it| it.payment),
-        }
-    }
-
-    /// That of a claim which names its payment.
-    fn named(claim: &Claim, mined: Source) -> Option<Self> {
-        let payment = claim.payment?;
-        Some(Self {
-            deposit: payment.outpoint,
-            output: claim.deposit,
-            account: Some(claim.account),
-            paid: Some(payment.paid),
-            credited: Ok(claim.amount),
-            ahead: Sats::ZERO,
-            mined,
-            payment: Some(payment),
-        })
-    }
-
     /// The [origin](Credit::origin) of its credit.
     pub(crate) fn origin(&self) -> OutPoint {
         self.payment.map_or(self.output, |it| it.outpoint)
@@ -267,80 +239,10 @@ impl Records {
         CHANGED.put(&*self.store, &height, &changed.into_iter().map(Txid::to_byte_array).collect());
     }
 
-    pub(crate) fn add_payment(&self, payment: &Payment) {
-        let deposit = payment.announcement.deposit;
-        PAYMENTS.put(&*self.store, &output_key(deposit.outpoint), payment);
-        note_if_uncredited(&*self.store, deposit.account, deposit.outpoint);
-        self.list(deposit.account, Some(deposit.customer), payment.mined.height, deposit.outpoint);
-        if let Some(spending) = payment.spent {
-            self.add_to_account(deposit.account, spending.mined.height, deposit.outpoint);
-        }
-    }
-
-    /// Records what `block` has brought to the vault, and returns the depositors' transactions.
-    pub(crate) fn add_arrivals(&self, mined: Source, block: &BasaltBlock, entries: &Entries) -> Vec<Txid> {
-        entries.credits.iter().for_each(|credit| self.add_credit_number(credit));
-        let (mut txids, is_read_again) =
-            (Vec::new(), HASHES.get(&*self.store, &mined.height.0.into()).is_some());
-        let searched = if entries.deposits.is_empty() { &[][..] } else { &block.transactions };
-        let by_txid = BTreeMap::from_iter(searched.iter().map(|tx| (tx.txid, tx)));
-        for coins in entries.deposits.chunk_by(|a, b| a.outpoint.txid == b.outpoint.txid) {
-            let claims = || coins.iter().flat_map(|coin| &coin.claims);
-            let arrivals = match by_txid.get(&coins[0].outpoint.txid) {
-                _ if claims().any(|it| it.payment.is_some_and(|it| it.address.is_some())) => {
-                    claims().filter_map(|claim| Arrival::named(claim, mined)).collect()
-                }
-                Some(forward) if entries.forwards.contains(&forward.txid) => {
-                    let credited = coins.iter().filter(|coin| !coin.claims.is_empty());
-                    credited.flat_map(|coin| released::forwarded(coin.outpoint, forward, mined)).collect()
-                }
-                Some(tx) => paid_directly(coins, tx, mined, entries.rules),
-                None => paid_early(coins, mined, entries.deposit_fee),
-            };
-            for arrival in arrivals {
-                self.add_arrival(
-                    &Arrival { paid: self.saved_payment(&arrival).or(arrival.paid), ..arrival },
-                    is_read_again,
-                );
-                txids.push(arrival.deposit.txid);
-            }
-        }
-        self.add_lost(mined, entries);
-        txids
-    }
-
-    /// Records the deposits that a block's thefts have taken before their sweeps.
-    fn add_lost(&self, mined: Source, entries: &Entries) {
-        for &(by, Claim { deposit: output, account, payment, .. }) in &entries.lost {
-            let key = ((output_key(output), account.0), mined.block.to_byte_array());
-            LOST.put(&*self.store, &key, &Spending { by, mined });
-            match payment {
-                Some(it) => self.list(account, it.address.map(|it| it.customer), mined.height, it.outpoint),
-                None => self
-                    .shares()
-                    .of(account, output)
-                    .for_each(|it| self.add_to_account(account, mined.height, it)),
-            }
-        }
-    }
-
     /// The transaction of the best chain that has taken the part of `output` which was to be credited to `account`.
     pub(crate) fn theft_of(&self, books: &Books, output: OutPoint, account: Key) -> Option<Spending> {
         let mut thefts = LOST.under(&*self.store, (output_key(output), account.0));
         thefts.find(|it| self.is_on_best_chain(books, it.mined))
-    }
-
-    pub(crate) fn add_arrival(&self, arrival: &Arrival, may_be_credited: bool) {
-        ARRIVALS.put(&*self.store, &arrival.key(), arrival);
-        let Some(account) = arrival.account else { return };
-        let customer = arrival.payment.and_then(|it| it.address).map(|it| it.customer);
-        self.list(account, customer, arrival.mined.height, arrival.deposit);
-        if customer.is_some() {
-            note_if_uncredited(&*self.store, account, arrival.deposit);
-        } else {
-            // Any deposit with a memo may have had a released credit before a reorg.
-            released::note_share(&*self.store, arrival, may_be_credited);
-        }
     }
 
     pub(crate) fn add_credit_number(&self, credit: &Credit) {
@@ -381,10 +283,6 @@ impl Records {
     /// On any branch.
     pub fn arrivals(&self, outpoint: OutPoint, account: Key) -> Vec<Arrival> {
         arrivals(&*self.store, outpoint, account)
-    }
-
-    pub(crate) fn credited_in(&self, account: Key, deposit: OutPoint) -> Option<Height> {
-        credited_in(&*self.store, account, deposit)
     }
 
     pub(crate) fn is_forward(&self, payment: &Payment, spending: Spending) -> bool {
@@ -447,7 +345,7 @@ pub fn has_no_deposit_since(
     let is_older =
         |(owner, (position, _)): AccountKey| owner != account.0 || position >> ORDER_BITS < height.0.into();
     newest.is_none_or(is_older)
-        && !unread::has_any(store)
+        && READING.get(store, &()).is_none()
         && HASHES.get(store, &height.0.into()) == block.map(BlockHash::to_byte_array)
 }
 
@@ -460,20 +358,6 @@ pub fn is_forward(store: &dyn Store, payment: &Payment, spending: Spending) -> b
 pub(crate) fn arrivals(store: &dyn Store, outpoint: OutPoint, account: Key) -> Vec<Arrival> {
     let rows = ARRIVALS.under(store, (output_key(outpoint), account.0));
     rows.take(MOST_ROWS).take_while(|it| it.account == Some(account)).collect()
-}
-
-/// The first sealed block that credited `account` for a deposit, as far as those have been read.
-pub(crate) fn credited_in(store: &dyn Store, account: Key, deposit: OutPoint) -> Option<Height> {
-    credits::first(store, deposit, account)
-        .map(|it| it.height)
-        .or_else(|| released::credited_in(store, account, deposit))
-}
-
-/// A node can learn of a payment, or read its block again, long after its credit was sealed.
-pub(crate) fn note_if_uncredited(store: &dyn Store, account: Key, deposit: OutPoint) {
-    if credited_in(store, account, deposit).is_none() {
-        pending::add(store, account, deposit);
-    }
 }
 
 /// The payments that no block of the stored chain has spent.
@@ -494,35 +378,4 @@ fn place_before((position, (mut txid, vout)): (u64, OutputKey)) -> Option<(u64, 
         }
     }
     Some((position.checked_sub(1)?, (txid, u64::MAX)))
-}
-
-/// `coins` were mined before the baton named their address, and come without their transaction. Each claim is a share less `deposit_fee`.
-fn paid_early(coins: &[Coin], mined: Source, deposit_fee: Sats) -> Vec<Arrival> {
-    let claims = coins.iter().flat_map(|coin| coin.claims.iter().map(move |claim| (coin, claim)));
-    let arrival = |(coin, claim): (&Coin, &Claim)| {
-        Arrival::direct(coin, mined, Some(claim.account), claim.amount + deposit_fee, Ok(claim))
-    };
-    claims.map(arrival).collect()
-}
-
-/// `coins` are all that `tx` pays to the vault.
-pub(crate) fn paid_directly(coins: &[Coin], tx: &BasaltTx, mined: Source, rules: Rules) -> Vec<Arrival> {
-    let largest = coins.iter().max_by_key(|coin| (coin.amount, !coin.claims.is_empty()));
-    let memo = Memo::of(&tx.outputs, rules);
-    coins.iter().flat_map(|coin| of_coin(coin, largest == Some(coin), &memo, mined)).collect()
-}
-
-fn of_coin(coin: &Coin, is_largest: bool, memo: &Memo, mined: Source) -> Vec<Arrival> {
-    let named = memo.shares(coin.amount, is_largest);
-    if named.is_empty() {
-        return vec![Arrival::direct(coin, mined, None, coin.amount, Err(Uncredited::NoMemo))];
-    }
-    let is_backed = named.values().sum::<Sats>() <= coin.amount;
-    let otherwise = if is_backed { Uncredited::BelowFee } else { Uncredited::MemoTooLarge };
-    let of_account = |(account, named): (_, Sats)| {
-        let place = coin.claims.binary_search_by_key(&account, |claim| claim.account).ok();
-        let claim = place.and_then(|place| coin.claims.get(place));
-        Arrival::direct(coin, mined, Some(account), named, claim.ok_or(otherwise))
-    };
-    named.into_iter().map(of_account).collect()
 }

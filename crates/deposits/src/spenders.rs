@@ -16,7 +16,9 @@ use store::{SharedStore, Table};
 use vault::DepositAddress;
 
 use super::records::{OutputKey, Records, Source, Spending, output_key};
-use crate::released::reclaims;
+
+/// It is there from a migration until the blocks that release 0.1.0 may have misread are among the unread ones.
+pub(crate) const MISREAD: Table<(), ()> = Table::state("deposits/misread-spends");
 
 /// The blocks whose witnesses have yet to be read, by height.
 const UNREAD: Table<u64, Source> = Table::state("deposits/unread-spends");
@@ -54,7 +56,7 @@ impl Spenders {
     pub(crate) fn open(store: SharedStore) -> Self {
         let unread = UNREAD.scan(&*store, &0, usize::MAX).into_iter().map(|it| (it.height, it)).collect();
         Self {
-            has_doubts: reclaims::MISREAD.get(&*store, &()).is_some(),
+            has_doubts: MISREAD.get(&*store, &()).is_some(),
             store,
             unread,
             asked: None,

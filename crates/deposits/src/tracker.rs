@@ -12,12 +12,12 @@ use primitives::{BasaltHeight, Epoch, Key, Sats};
 use store::SharedStore;
 
 use crate::learnt_late::LearntLate;
-use crate::records::{Payment, Records, Source, Spending};
+use crate::records::{Payment, Reading, Records, Source, Spending};
 use crate::released::sightings::Sightings;
 use crate::released::undone::Undone;
 use crate::sets::Sets;
 use crate::spenders::Spenders;
-use crate::unread::{self, Output, Reading, Unread};
+use crate::unread::{self, Output, Unread};
 use crate::waiting::Waiting;
 use crate::watchlist::Watchlist;
 

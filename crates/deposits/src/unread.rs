@@ -10,9 +10,9 @@ use books::basalt::BasaltBlock;
 use books::coins::Address;
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Sats, codec};
-use store::{Paged, SharedStore, Store, Table};
+use store::{Paged, SharedStore};
 
-use crate::records::{Source, Spending};
+use crate::records::{READING, Reading, Source, Spending};
 use crate::watchlist::Watchlist;
 
 /// So many are recorded with their block. That is several times a busy day's share, so nearly all blocks store no list.
@@ -20,17 +20,8 @@ pub(crate) const FIRST_PART: usize = 512;
 /// Each later part takes about a millisecond.
 pub(crate) const PART: usize = 128;
 
-/// Both are there from the first part until the last. A restart records the whole list again, which writes the same rows.
-const READING: Table<(), Reading> = Table::state("deposits/unread-block");
+/// This and [`READING`] are there from the first part until the last. A restart records the whole list again, which writes the same rows.
 const OUTPUTS: Paged<Vec<Output>> = Paged::state("deposits/unread-outputs");
-
-/// Which block is read, and why.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Reading {
-    pub(crate) mined: Source,
-    /// Whether later blocks may have been read before it.
-    pub(crate) is_late: bool,
-}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Output {
@@ -47,11 +38,6 @@ pub(crate) struct Unread {
     reading: Option<Reading>,
     outputs: Vec<Output>,
     is_stored: bool,
-}
-
-/// Whether `store` lacks some payments of a block that it has.
-pub(crate) fn has_any(store: &dyn Store) -> bool {
-    READING.get(store, &()).is_some()
 }
 
 /// The outputs of `block` that may pay a watched address. Those of one page of the index come together, so that it is read once.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
 use std::{io, thread};
 
 use rand::seq::SliceRandom;
@@ -10,17 +9,10 @@ use store::StoreError;
 
 use super::archive::Archive;
 use super::segment::Segment;
+use crate::timeouts::Pace;
 
 /// How much it reads between two rests.
 const STRETCH_BYTES: usize = 1 << 20;
-
-/// How long it rests.
-#[derive(Clone, Copy)]
-pub(crate) struct Pace {
-    pub(crate) at_first: Duration,
-    pub(crate) between_stretches: Duration,
-    pub(crate) between_rounds: Duration,
-}
 
 /// Its thread ends when this is dropped, or has latched the damage that it found.
 pub(super) struct Scrubber {

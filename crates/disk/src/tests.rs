@@ -621,7 +621,8 @@ fn damage_that_nobody_reads_is_found_in_the_background() {
     fs::OpenOptions::new().write(true).open(file).unwrap().write_all(&bytes).unwrap();
     assert!(store.get("a", &entry(0).0).is_some() && store.sync().is_ok());
 
-    let pace = scrub::Pace { at_first: no_rest, between_stretches: no_rest, between_rounds: no_rest };
+    let pace =
+        crate::timeouts::Pace { at_first: no_rest, between_stretches: no_rest, between_rounds: no_rest };
     let _scrubber = scrub::Scrubber::start(&store.archive, pace).unwrap();
 
     while store.health().is_ok() {

@@ -2,7 +2,13 @@
 
 use std::time::Duration;
 
-use crate::scrub::Pace;
+/// How long the scrub rests.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    pub(crate) at_first: Duration,
+    pub(crate) between_stretches: Duration,
+    pub(crate) between_rounds: Duration,
+}
 
 /// The search for damage leaves a start alone, and then reads 4 MiB a second, which is a year's store in half an hour.
 pub(crate) const SCRUB: Pace = Pace {

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use basalt_headers::{Proof, Tip};
+use basalt_headers::Proof;
 use chain::Genesis;
 use primitives::{BasaltHeight, BlockId, Digest, Millis, Now, Sender};
 use snapshot::{Commitment, Manifest, SnapshotError};
@@ -17,6 +17,7 @@ use crate::basalt::{Asker, Reply};
 use crate::job::{Checked, Outcome};
 use crate::message::{Answer, Question};
 use crate::sources::{Asked, Sources};
+use crate::state::Target;
 use crate::trail::Trail;
 use crate::transfer::Transfer;
 use crate::{Action, Job, Progress, state, timeouts};
@@ -42,13 +43,6 @@ pub(crate) struct Joiner {
     holds_until: Option<Millis>,
     /// How the join has ended, until that is taken.
     pub(crate) outcome: Option<Result<Commitment, SnapshotError>>,
-}
-
-/// A snapshot that the anchor vouches for, with the header of its Basalt block.
-#[derive(Clone, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub(crate) struct Target {
-    pub(crate) commitment: Commitment,
-    pub(crate) tip: Tip,
 }
 
 enum Stage {

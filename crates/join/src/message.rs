@@ -12,7 +12,12 @@ use primitives::{BasaltHeight, BlockId, Digest, codec};
 use snapshot::Manifest;
 
 use crate::proof::SnapshotProof;
-use crate::trail::PAGE_STEPS;
+
+/// The most questions of one peer that wait for an answer. More are dropped.
+pub(crate) const MAX_WAITING: usize = 4;
+
+/// The most steps of the walk in one answer.
+pub(crate) const PAGE_STEPS: usize = 256;
 
 /// They follow the envelope's kind, and so leave all the lower numbers to the replica's own messages.
 const QUESTION: u8 = 129;

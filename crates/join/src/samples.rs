@@ -9,8 +9,8 @@ use primitives::BasaltHeight;
 use snapshot::Commitment;
 use store::SharedStore;
 
-use crate::joiner::Target;
 use crate::state;
+use crate::state::Target;
 use crate::trail::Trail;
 
 /// Writes them to `store`.

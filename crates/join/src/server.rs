@@ -9,12 +9,9 @@ use primitives::{Millis, RateLimiter, Sender};
 use snapshot::Chunk;
 
 use crate::Job;
-use crate::message::{self, Answer, Question};
+use crate::message::{self, Answer, MAX_WAITING, Question};
 use crate::proof::SnapshotProof;
 use crate::trail::Trail;
-
-/// The most questions of one peer that wait. More are dropped.
-pub(crate) const MAX_WAITING: usize = 4;
 
 /// The rates are counted in this many bytes.
 const UNIT_BYTES: usize = 1_024;

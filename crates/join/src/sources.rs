@@ -128,7 +128,7 @@ impl Sources {
     pub(crate) fn succeed(&mut self, peer: Sender, took: Millis) {
         if let Some(source) = self.peers.get_mut(&peer) {
             source.failures = source.failures.saturating_sub(1);
-            let more = (source.extra + 1).min(crate::server::MAX_WAITING - 1);
+            let more = (source.extra + 1).min(message::MAX_WAITING - 1);
             source.extra = if took <= timeouts::QUICK { more } else { source.extra / 2 };
         }
     }

@@ -1,12 +1,18 @@
 //! What a join reads from the store of a node that serves it, and writes to the store that it fills.
 
+use basalt_headers::Tip;
 use chain::{Chain, Genesis, reference_list};
 use custody::{Custody, snapshots};
 use primitives::{BlockId, Height};
-use snapshot::{Manifest, Part, SnapshotError};
+use snapshot::{Commitment, Manifest, Part, SnapshotError};
 use store::{SharedStore, Store, Table};
 
-use crate::joiner::Target;
+/// A snapshot that the anchor vouches for, with the header of its Basalt block.
+#[derive(Clone, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(crate) struct Target {
+    pub(crate) commitment: Commitment,
+    pub(crate) tip: Tip,
+}
 
 /// Marks a store that was empty when a join began, and whose node has never caught up. It holds nothing that peers lack.
 const REPLACEABLE: Table<(), ()> = Table::state("join/replaceable");

@@ -14,15 +14,13 @@ use primitives::{BasaltHeight, BlockId, codec};
 use store::{SharedStore, Store, Table};
 
 use crate::headers::Headers;
+use crate::message::PAGE_STEPS;
 
 /// By Basalt height.
 const ROWS: Table<u64, Row> = Table::state("join/walk");
 
 /// A page of steps takes no further block once it is this long.
 pub(crate) const PAGE_BYTES: usize = 500_000;
-
-/// Nor once it has this many.
-pub(crate) const PAGE_STEPS: usize = 256;
 
 /// How many transactions are remembered in case one is a payout's parent. Strangers can add to them, at a price.
 const MAX_PARENTS: usize = 32;

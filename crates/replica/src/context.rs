@@ -2,15 +2,15 @@
 //!
 //! Every block and seal enters the chain through this file, so that each change of tip is reported.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chain::{
-    Added, Block, BlockError, Chain, Genesis, NotYet, OpenError, Place, Prechecked, Relation, Seal,
+    Added, Block, BlockError, Chain, Genesis, NotYet, OpenError, Place, Prechecked, Relation, Rules, Seal,
     SealError, Update,
 };
 use custody::Custody;
-use primitives::{BlockId, Now, Slot};
+use primitives::{BlockId, Key, Now, Slot};
 use seal::PreferredPolka;
 use signer::Signer;
 use store::SharedStore;
@@ -19,9 +19,12 @@ use crate::compact::Compactor;
 use crate::keys::Keys;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::readiness::Builds;
 use crate::wire::{CompactBlock, Direct, Gossip, Timestamp};
 use crate::{PeerId, Report};
+
+/// The newest rules that each signer knew when it was last connected, if it has been since this node started.
+#[derive(Default)]
+pub(crate) struct Builds(pub(crate) BTreeMap<Key, Rules>);
 
 pub(crate) struct Context {
     pub(crate) genesis: Arc<Genesis>,
@@ -92,7 +95,7 @@ impl Context {
     }
 
     /// The key of the device in office that `peer` has proved, if any.
-    pub(crate) fn device_key_of(&self, peer: PeerId) -> Option<primitives::Key> {
+    pub(crate) fn device_key_of(&self, peer: PeerId) -> Option<Key> {
         self.chain.federation().devices().get(usize::from(self.peers.get(&peer)?.device?)).copied()
     }
 

@@ -21,10 +21,6 @@ use crate::wire::Direct;
 /// What a peer knows if it does not say. Release 0.3.0 is the only one that speaks this protocol and keeps silent.
 const UNSAID: Rules = Rules::SECOND;
 
-/// The newest rules that each signer knew when it was last connected, if it has been since this node started.
-#[derive(Default)]
-pub(crate) struct Builds(BTreeMap<Key, Rules>);
-
 /// How ready one signer set is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SetReadiness<'a> {

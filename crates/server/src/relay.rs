@@ -86,7 +86,12 @@ fn routes(testing: bool) -> Router<Relay> {
         });
     match testing {
         #[cfg(feature = "faults")]
-        true => router.route("/test/fault", axum::routing::post(crate::routes::faults::inject_at_relay)),
+        true => {
+            let inject = async |State(it): State<Relay>, axum::Json(fault)| {
+                crate::routes::faults::inject_at_relay(&*it.signer, fault).await
+            };
+            router.route("/test/fault", axum::routing::post(inject))
+        }
         _ => router,
     }
 }

@@ -8,7 +8,7 @@ use primitives::{Bech32Key, RequestId};
 use crate::Wallet;
 use crate::amount::Amount;
 use crate::fate::{Fate, Use};
-use crate::outbox::{self, Shown};
+use crate::outbox_entry::{self, Shown};
 use crate::output::{advise, explain};
 use crate::records::Records;
 use crate::spend::{Consent, Spend};
@@ -19,7 +19,7 @@ impl Wallet {
         let records = self.records_for_signing().await?;
         let request = self.signed(&records, id).await?;
         self.rule_out_rivals(&records, &request).await?;
-        self.update(&records, |entries| _ = outbox::add(entries, &request)).await?;
+        self.update(&records, |entries| _ = outbox_entry::add(entries, &request)).await?;
         self.about(&request, self.deliver(records, &request, wait).await.map(drop)).await
     }
 
@@ -48,7 +48,7 @@ impl Wallet {
         self.approve_again(&records, &earlier, &action, consent).await?;
         let (once, is_all) = (self.renewed(&earlier).await?, self.was_for_all(&earlier).await?);
         let request = self.sign(once, action, earlier.reference, is_all).await?;
-        self.update(&records, |entries| _ = outbox::add(entries, &request)).await?;
+        self.update(&records, |entries| _ = outbox_entry::add(entries, &request)).await?;
         self.about(&request, self.deliver(records, &request, wait).await.map(drop)).await
     }
 
@@ -122,7 +122,7 @@ impl Wallet {
         }
         // It may have come from the node, where the cancellation is about to take its place.
         if records.entry(id).is_none() {
-            self.update(&records, |entries| _ = outbox::add(entries, request)).await?;
+            self.update(&records, |entries| _ = outbox_entry::add(entries, request)).await?;
         }
         let holder = self.holder_of_nonce(&records, request).await?;
         let cancellation = if request.reference.is_empty() {
@@ -178,7 +178,7 @@ impl Wallet {
     ) -> anyhow::Result<Request> {
         self.approve(&Action::Cancel, None, Consent::default()).await?;
         let cancellation = self.sign(once, Action::Cancel, reference, false).await?;
-        self.update(records, |entries| _ = outbox::add(entries, &cancellation)).await?;
+        self.update(records, |entries| _ = outbox_entry::add(entries, &cancellation)).await?;
         Ok(cancellation)
     }
 

@@ -12,10 +12,10 @@ use super::address_book::{AddressBook, Entry};
 use super::deposit::{not_genuine, usual_limit};
 use super::fate::Use;
 use super::order::{Options, Order};
-use super::outbox::Shown;
 use super::span::{MAX_ADDRESSES, Span};
 use super::{Wallet, names, with_retries};
 use crate::amount::Amount;
+use crate::outbox_entry::Shown;
 use crate::output::{advise, roughly};
 
 /// How many addresses are derived before any is printed.

@@ -9,10 +9,10 @@ use primitives::{Bech32Key, Key, RequestId};
 use super::Wallet;
 use super::fate::{Use, taken_by};
 use super::names::Name;
-use super::outbox::Shown;
 use super::progress::Progress;
 use super::spend::Payee;
 use crate::amount::Amount;
+use crate::outbox_entry::Shown;
 use crate::output::{advise, explain, roughly};
 
 const POLL: Duration = Duration::from_millis(200);

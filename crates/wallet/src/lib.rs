@@ -14,6 +14,7 @@ mod fate;
 mod files;
 mod flags;
 mod follow;
+mod funds;
 #[cfg(feature = "lab")]
 pub mod fuzzing;
 mod heights;
@@ -22,6 +23,7 @@ mod names;
 mod old_outbox;
 mod order;
 mod outbox;
+mod outbox_entry;
 #[cfg(test)]
 mod outbox_tests;
 pub mod output;

@@ -11,7 +11,7 @@ use primitives::{Digest, GenesisHash, RequestId};
 use rayon::prelude::*;
 
 use crate::files::{names_in, text_if_there};
-use crate::outbox::{self, Entries, Shown};
+use crate::outbox_entry::{self, Entries, Shown};
 
 /// Each of these holds one request. A `batch` holds some rows of a list.
 const SINGLES: [&str; 4] = ["request", "reference", "unfinished", "finished"];
@@ -49,7 +49,7 @@ impl<'a> OldOutbox<'a> {
             let is_interrupted = kind_of(name) == "unfinished"
                 && !self.names.contains(&name.replacen("unfinished", "waiting", 1));
             for request in self.requests_in(name)? {
-                outbox::add(&mut entries, &request);
+                outbox_entry::add(&mut entries, &request);
                 interrupted.extend(is_interrupted.then(|| request.id()));
                 rows.extend((kind_of(name) == "batch").then(|| request.id()));
             }
@@ -61,7 +61,7 @@ impl<'a> OldOutbox<'a> {
 
         // A rerun went on with the newest request of its kind, until that was closed.
         let mut newest = BTreeMap::new();
-        for (&id, outbox::Entry { request, .. }) in &entries {
+        for (&id, outbox_entry::Entry { request, .. }) in &entries {
             if request.reference.is_empty() && request.action != Action::Cancel {
                 let newest = newest.entry(request.action.terms(request.account)).or_insert((None, id));
                 *newest = (*newest).max((request.nonce(), id));

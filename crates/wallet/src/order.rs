@@ -9,7 +9,7 @@ use chain::{Action, DEFAULT_LIFETIME_BLOCKS, Once, Reference, Request};
 use primitives::{Digest, Height, Key, Sats};
 
 use crate::fate::{Fate, Use, asks_for, taken_by, terms_of};
-use crate::outbox::{Entry, Shown};
+use crate::outbox_entry::{Entry, Shown};
 use crate::output::{advise, explain};
 use crate::records::Records;
 use crate::spend::Consent;

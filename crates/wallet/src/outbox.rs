@@ -3,19 +3,19 @@
 //! The chain pays a reference once, so the outbox guards only what no node can know. A node may lose a request whose signature stays
 //! valid, and that request keeps its reference and its money. And only the outbox has a reference that the wallet has made up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use chain::Request;
 use keyfile::whole::{self, Readers};
 use primitives::{GenesisHash, RequestId};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{names_in, text_if_there};
 use crate::old_outbox::OldOutbox;
+use crate::outbox_entry::{Entries, Entry, Shown};
 
 const VERSION: u32 = 1;
 const PREFIX: &str = "signed-";
@@ -29,30 +29,6 @@ pub(crate) struct Outbox {
 /// While it lives, no other command signs with this key file or changes its outbox.
 pub(crate) struct Lock {
     _folder: File,
-}
-
-pub(crate) type Entries = BTreeMap<RequestId, Entry>;
-
-/// One request, with the signature of it that lasts longest.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Entry {
-    pub(crate) request: Request,
-    /// What the owner has been shown of a request to which they gave no reference. A rerun of its command can find it only here.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) shown: Option<Shown>,
-    /// Whether it is saved, dead, expired or invalid, so that no command need ask about it or set money aside.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) has_ended: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Shown {
-    /// Its command failed or was interrupted.
-    Nothing,
-    Submitted,
-    /// It was shown as saved, or as dead.
-    Ended,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -153,18 +129,6 @@ impl Outbox {
     fn file(&self) -> PathBuf {
         self.folder.join(format!("{PREFIX}{}.json", self.network))
     }
-}
-
-/// Adds a request that is about to be sent, which opens it again if it had ended.
-pub(crate) fn add<'a>(entries: &'a mut Entries, request: &Request) -> &'a mut Entry {
-    let new = || Entry { request: request.clone(), shown: None, has_ended: false };
-    let entry = entries.entry(request.id()).or_insert_with(new);
-    // The key that signed the other may have been revoked.
-    if !entry.request.outlasts(request) || entry.request.signer() != request.signer() {
-        entry.request = request.clone();
-    }
-    entry.has_ended = false;
-    entry
 }
 
 fn load(file: &Path) -> anyhow::Result<Contents<Vec<Entry>>> {

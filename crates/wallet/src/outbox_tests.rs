@@ -12,7 +12,8 @@ use tempfile::TempDir;
 
 use crate::address_book::{self, AddressBook};
 use crate::files::names_in;
-use crate::outbox::{Entries, Outbox, Shown, add};
+use crate::outbox::Outbox;
+use crate::outbox_entry::{Entries, Shown, add};
 
 const NETWORK: GenesisHash = GenesisHash([0x9e; 32]);
 

@@ -11,11 +11,11 @@ use primitives::{Key, Sats};
 use super::fate::{asks_for, old_use};
 use super::names::Name;
 use super::order::{Options, Order};
-use super::outbox::{self, Entries, Shown};
 use super::records::Records;
 use super::spend::{Consent, Payee, Spend, check_link};
 use super::{Wallet, with_retries};
 use crate::amount::Amount;
+use crate::outbox_entry::{self, Entries, Shown};
 use crate::output::{advise, explain};
 
 /// The amount of a withdrawal.
@@ -116,7 +116,7 @@ impl Wallet {
             };
             let keep = |entries: &mut Entries| {
                 entries.values_mut().filter(|it| is_superseded(&it.request)).for_each(|it| it.shown = None);
-                let entry = outbox::add(entries, &request);
+                let entry = outbox_entry::add(entries, &request);
                 entry.shown = entry.shown.or(is_made_up.then_some(Shown::Nothing));
             };
             self.update(&records, keep).await?;

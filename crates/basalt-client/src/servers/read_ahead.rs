@@ -9,7 +9,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::Servers;
-use crate::blocks::{self, AT_ONCE, Tip};
+use crate::blocks::{self, Tip};
+use crate::peer::AT_ONCE;
 
 /// Each block is given with the tip that the server had when the run began. This far below it, that says all that a newer one would.
 const LEAST_DEPTH: u32 = 100;

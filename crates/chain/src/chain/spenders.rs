@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use primitives::{Key, Sats};
 
 use super::Chain;
-use crate::rules::spenders;
 use crate::types::{RequestError, Spender};
 
 /// Where a spender stands for the next block.
@@ -53,6 +52,6 @@ impl Chain {
     /// Whether a spender could have one more request that takes `cost`, as far as its authority and its limit go.
     pub fn check_allowance(&self, account: Key, spender: Key, cost: Sats) -> Result<(), RequestError> {
         let ahead = self.mempool.costs_by_signer(account).remove(&spender).unwrap_or_default();
-        spenders::check_limit(self.admission().behind(ahead), account, spender, cost)
+        self.admission().behind(ahead).check_limit(account, spender, cost)
     }
 }

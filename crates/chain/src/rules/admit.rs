@@ -2,11 +2,11 @@
 
 use std::borrow::Cow;
 
-use primitives::{Height, Sats, Slot};
+use primitives::{Height, Key, Sats, Slot};
 
 use super::{amendment, device_change, spenders, turnout, watches};
 use crate::state::{State, UsedReferences};
-use crate::types::{Action, Genesis, Request, RequestError, Rules, Tariff};
+use crate::types::{Action, Fits, Genesis, HOUR_SLOTS, Request, RequestError, Rules, Tariff};
 
 /// Everything that decides whether a request can be recorded next.
 #[derive(Clone, Copy)]
@@ -142,9 +142,23 @@ impl Admission<'_> {
             available.checked_sub(needed).ok_or(RequestError::InsufficientBalance { needed, available })?;
         // The fee counts against a spender's limit too, or a thief could burn the whole balance.
         if let Some(spender) = request.spender {
-            spenders::check_limit(*self, request.account, spender, needed)?;
+            self.check_limit(request.account, spender, needed)?;
         }
         // It never pays more than it agreed to. This comes last, since the mempool keeps a request that fails only this rule.
         if fee > max_fee { Err(RequestError::FeeTooLow { fee, max_fee }) } else { Ok(left) }
+    }
+
+    /// Whether the spender may take `needed` in the next block, after its requests that are [ahead](Self::ahead).
+    pub(crate) fn check_limit(&self, account: Key, spender: Key, needed: Sats) -> Result<(), RequestError> {
+        let spender = spenders::in_office(self.state, account, spender)?.charged(self.slot, self.ahead);
+        let left = spender.left(self.slot);
+        if needed <= left {
+            return Ok(());
+        }
+        let fits = spender.next_room_for(self.slot, needed).map_or(Fits::Never, |slot| Fits::Later {
+            at: self.genesis.start_of(slot),
+            hours: slot.since(self.slot).div_ceil(HOUR_SLOTS),
+        });
+        Err(RequestError::OverLimit { needed, left, fits })
     }
 }

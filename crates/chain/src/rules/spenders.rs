@@ -2,9 +2,8 @@
 
 use primitives::{Key, Sats};
 
-use super::admit::Admission;
 use crate::state::State;
-use crate::types::{Action, Fits, HOUR_SLOTS, Request, RequestError, Spender};
+use crate::types::{Action, Request, RequestError, Spender};
 
 /// A spender signs, and can be revoked, only between its appointment and its revocation. No key is appointed after that.
 pub(crate) fn check_authority(state: &State, request: &Request) -> Result<(), RequestError> {
@@ -29,26 +28,7 @@ pub(crate) fn at_stake(state: &State, revocation: &Request, earlier: u64) -> Sat
     spender.map_or(Sats::ZERO, |it| it.daily_limit.min(share))
 }
 
-/// Whether the spender may take `needed` in the next block, after its requests that are [ahead](Admission::ahead).
-pub(crate) fn check_limit(
-    next: Admission<'_>,
-    account: Key,
-    spender: Key,
-    needed: Sats,
-) -> Result<(), RequestError> {
-    let spender = in_office(next.state, account, spender)?.charged(next.slot, next.ahead);
-    let left = spender.left(next.slot);
-    if needed <= left {
-        return Ok(());
-    }
-    let fits = spender.next_room_for(next.slot, needed).map_or(Fits::Never, |slot| Fits::Later {
-        at: next.genesis.start_of(slot),
-        hours: slot.since(next.slot).div_ceil(HOUR_SLOTS),
-    });
-    Err(RequestError::OverLimit { needed, left, fits })
-}
-
-fn in_office(state: &State, account: Key, key: Key) -> Result<&Spender, RequestError> {
+pub(super) fn in_office(state: &State, account: Key, key: Key) -> Result<&Spender, RequestError> {
     let spender = state.spenders.get(&(account, key)).ok_or(RequestError::NotASpender(key))?;
     if spender.is_revoked { Err(RequestError::SpenderRevoked(key)) } else { Ok(spender) }
 }

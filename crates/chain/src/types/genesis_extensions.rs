@@ -4,7 +4,7 @@ use basalt_headers::{Proof, REAL_WORK_BITS};
 use primitives::{Digest, Key};
 use serde::{Deserialize, Serialize};
 
-use super::genesis::GenesisError;
+use super::genesis_error::GenesisError;
 
 /// The optional settings of a genesis. Only those that are set enter its hash, each with its name, so a new one changes no network's hash.
 /// A build refuses a file that has one which it does not know.

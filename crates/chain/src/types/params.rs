@@ -4,8 +4,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Epoch, FeeRate, Height, Sats, VBytes};
 use serde::{Deserialize, Serialize};
 
+/// The version of a new genesis file. Its network starts under the [newest rules](Rules::NEWEST).
+pub const CHAIN_VERSION: u32 = 6;
+
+/// The version of the networks that release 0.1.0 founded.
+pub const OLDEST_CHAIN_VERSION: u32 = 3;
+
 /// A slot is a second of chain time.
 pub const DAY_SLOTS: u64 = 86_400;
+
+/// The most orphans that one block can name.
+pub const MAX_BLOCK_ORPHANS: usize = 32;
 
 /// A withdrawal is saved at this depth: its own block and 11 more.
 pub const SAVED_DEPTH: u64 = 12;

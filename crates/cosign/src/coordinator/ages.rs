@@ -16,7 +16,6 @@ use primitives::{BasaltHeight, Digest, FeeRate};
 use vault::Vault;
 
 use super::bid;
-use super::forward_market::ForwardMarket;
 
 /// A joint forward's fee allows for the script at the baton's address once a deposit has so many confirmations.
 const LONG_WAIT_BLOCKS: u32 = 6;
@@ -87,7 +86,7 @@ impl Ages {
         &self,
         deposits: &[Deposit],
         rivals: &[PendingSweep],
-        market: ForwardMarket,
+        will_mine: impl Fn(&PendingSweep) -> bool,
     ) -> Vec<Vec<Deposit>> {
         let (mut first, mut second): (Vec<Deposit>, Vec<_>) =
             deposits.iter().partition(|it| self.has_its_turn(&it.outpoint));
@@ -99,11 +98,11 @@ impl Ages {
             let chosen =
                 chosen.filter(|it| 2 * it.len() >= held && (it.len() < held || !it.iter().all(holds)));
             for group in [&mut first, &mut second] {
-                group.retain(|it| !self.is_aged(&it.outpoint) || (holds(it) && !market.will_mine(void)));
+                group.retain(|it| !self.is_aged(&it.outpoint) || (holds(it) && !will_mine(void)));
             }
             return chosen.into_iter().chain([first, second]).collect();
         }
-        let mut on_their_way = rivals.iter().filter(|it| market.will_mine(it)).flat_map(|it| &it.coins);
+        let mut on_their_way = rivals.iter().filter(|it| will_mine(it)).flat_map(|it| &it.coins);
         let is_turn_taken = on_their_way.any(|it| self.has_its_turn(it));
         match self.chosen(&first, first.len().div_ceil(1 << (self.height.0 / 8 % 4))) {
             Some(_) if is_turn_taken => Vec::new(),

@@ -5,16 +5,15 @@ use std::collections::BTreeMap;
 use bitcoin::OutPoint;
 use books::basalt::BasaltTx;
 use chain::{Credit, Memo, Rules};
-use primitives::{Height, Key, Sats};
+use primitives::{Key, Sats};
 use store::Store;
 
 use super::claims::Claims;
 use super::shares::Shares;
-use crate::pending;
 use crate::records::{
-    ARRIVALS, Arrival, CUSTOMERS_LISTED, HASHES, List, PAYMENTS, Payment, Records, Source, arrivals,
-    note_if_uncredited, output_key,
+    ARRIVALS, Arrival, CUSTOMERS_LISTED, HASHES, List, PAYMENTS, Payment, Records, Source, output_key,
 };
+use crate::uncredited::{note_if_uncredited, note_share};
 
 impl Arrival {
     /// Whether it has a memo, and waits to be [filled in](Records::fill_in_paid).
@@ -86,25 +85,6 @@ impl Records {
         for Payment { announcement, mined, .. } in PAYMENTS.under(store, ()) {
             let deposit = announcement.deposit;
             self.add_to(List::of_customer(deposit.account, deposit.customer), mined.height, deposit.outpoint);
-        }
-    }
-}
-
-pub(crate) fn credited_in(store: &dyn Store, account: Key, deposit: OutPoint) -> Option<Height> {
-    arrivals(store, deposit, account)
-        .iter()
-        .filter_map(|it| Shares(store).credited_in(account, it.output))
-        .min()
-}
-
-/// Looking for an earlier credit is most of what an arrival costs, and a block at a new height all but never has one.
-pub(crate) fn note_share(store: &dyn Store, arrival: &Arrival, may_be_credited: bool) {
-    if let Some(account) = arrival.credited_account() {
-        Shares(store).add(account, arrival.deposit, arrival.output, arrival.ahead);
-        if may_be_credited || arrival.payment.is_some() {
-            note_if_uncredited(store, account, arrival.deposit);
-        } else {
-            pending::add(store, account, arrival.deposit);
         }
     }
 }

@@ -11,8 +11,9 @@ use chain::Credit;
 use primitives::{Height, Key};
 
 use super::answers::Attribution;
+use super::attribution::may_attribute;
 use super::claims::Claim;
-use super::feed::{Kind, Row, may_attribute};
+use super::feed::{Kind, Row};
 use crate::credits;
 use crate::status::deposits::{DepositState, Reader};
 use crate::status::feed::{FeedItem, FeedPart, FeedPlace, MOST_READS};

@@ -10,7 +10,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Body, Chain, Credit, Sighted};
 use primitives::{Height, Key, codec};
 use store::{SharedStore, Store, Table};
-use vault::RECLAIM_AFTER_BLOCKS;
 
 use super::claims::Claim;
 use crate::credits::Credits;
@@ -25,19 +24,6 @@ const BLOCKS_AT_ONCE: usize = 256;
 const RECORDS_AT_ONCE: usize = 2_048;
 /// A block that names nobody is not worth a write. After a restart, up to this many are read again.
 const NOTE_EVERY_BLOCKS: u64 = 256;
-
-/// Under version 3, a sighting names a credit's customer in the feed only within this many Basalt blocks. A forgotten payment can be
-/// found for half as long.
-const ATTRIBUTED_WITHIN_BLOCKS: u32 = 2 * RECLAIM_AFTER_BLOCKS as u32;
-
-/// Whether a sighting in the block `sighted_in` is in time for a credit in the block `credited_in`. A node that lacks one assumes so.
-pub(crate) fn may_attribute(chain: &Chain, credited_in: Height, sighted_in: Height) -> bool {
-    let [credited, sighted] = [credited_in, sighted_in].map(|it| Some(chain.header_at(it)?.basalt_height));
-    !chain.rules_at(sighted_in).names_payments()
-        || credited
-            .zip(sighted)
-            .is_none_or(|(credited, sighted)| sighted <= credited.plus(ATTRIBUTED_WITHIN_BLOCKS))
-}
 
 /// One credit or sighting.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

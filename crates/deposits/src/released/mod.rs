@@ -8,6 +8,7 @@
 
 mod answers;
 pub mod arrivals;
+pub(crate) mod attribution;
 mod claims;
 mod doubts;
 mod entries;

@@ -4,14 +4,11 @@ use books::ledger::Books;
 use books::stored::deposit_rules_at;
 use chain::Chain;
 use primitives::{BasaltHeight, Height, Sats};
-use store::{Store, Table};
+use store::Store;
 use vault::RECLAIM_AFTER_BLOCKS;
 
 use crate::records::Records;
-use crate::spenders::{Reclaim, Spenders};
-
-/// It is there from a migration until the blocks that release 0.1.0 may have misread are among the unread ones.
-pub(crate) const MISREAD: Table<(), ()> = Table::state("deposits/misread-spends");
+use crate::spenders::{MISREAD, Reclaim, Spenders};
 
 /// Release 0.1.0 knew no reclaim from a numbered address, and went on reading Basalt after the other nodes were upgraded.
 pub fn doubt_reclaims(store: &dyn Store) {

@@ -14,7 +14,7 @@ use vault::RECLAIM_AFTER_BLOCKS;
 
 use crate::credits::{self, Saved};
 use crate::log::DepositLog;
-use crate::records::{self, Arrival, Listed, Payment, Source, Uncredited};
+use crate::records::{Arrival, Listed, Payment, Source, Uncredited};
 use crate::spenders::Reclaim;
 use crate::tracker::Tracker;
 
@@ -160,10 +160,14 @@ pub fn unconfirmed(
         DepositStatus::at_address(announcement, books.height(), state)
     });
     let tip = Source { height: books.height(), block: books.block() };
-    let to_vault = records::paid_directly(&books.paid_by(tx), tx, tip, books.rules()).into_iter().map(|it| {
-        let state = DepositState::Unconfirmed { uncredited: it.credited.err(), set_retired: false };
-        DepositStatus { paid: it.paid, ..DepositStatus::seen(it.deposit, it.account, books.height(), state) }
-    });
+    let to_vault =
+        crate::arrivals::paid_directly(&books.paid_by(tx), tx, tip, books.rules()).into_iter().map(|it| {
+            let state = DepositState::Unconfirmed { uncredited: it.credited.err(), set_retired: false };
+            DepositStatus {
+                paid: it.paid,
+                ..DepositStatus::seen(it.deposit, it.account, books.height(), state)
+            }
+        });
     to_address.chain(to_vault).collect()
 }
 

@@ -11,7 +11,7 @@ use bitcoin::hex::{DisplayHex, FromHex};
 use primitives::{Digest, FeeRate, GenesisHash, Millis, Sats};
 use serde_json::json;
 
-use super::device::Cookie;
+use super::cookie::Cookie;
 use super::fee_ranges;
 use wallet::amount::Amount;
 use wallet::output::Output;

@@ -9,9 +9,10 @@ use bitcoin::hex::{DisplayHex, FromHex};
 use chain::{DeviceChange, DeviceProposal};
 use primitives::{Bech32Key, Key, Millis};
 use serde_json::json;
-
-use super::rejoining;
 use wallet::output::{Output, advise};
+
+use super::cookie::Cookie;
+use super::rejoining;
 
 type Rows = Vec<(&'static str, String)>;
 
@@ -73,20 +74,6 @@ enum Command {
         #[command(flatten)]
         cookie: Cookie,
     },
-}
-
-#[derive(clap::Args)]
-pub(super) struct Cookie {
-    /// The node's data directory, which holds the operator's cookie.
-    #[arg(long, value_name = "DIR", default_value = "/var/lib/larkspur")]
-    data_dir: PathBuf,
-}
-
-impl Cookie {
-    pub(super) fn operator(&self, node: &Client) -> anyhow::Result<Client> {
-        node.as_operator(&self.data_dir)
-            .with_context(|| format!("reading the cookie in {}", self.data_dir.display()))
-    }
 }
 
 #[tokio::main(flavor = "current_thread")]

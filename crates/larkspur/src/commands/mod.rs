@@ -7,6 +7,7 @@ mod basalt;
 #[cfg(feature = "lab")]
 mod bench;
 mod completions;
+mod cookie;
 #[cfg(feature = "lab")]
 mod demo;
 mod device;

@@ -4,7 +4,7 @@ use anyhow::ensure;
 use api::{BlockRef, Client, Vouch};
 use primitives::Height;
 
-use super::device::Cookie;
+use super::cookie::Cookie;
 use wallet::output::Output;
 
 #[derive(clap::Args)]

@@ -14,12 +14,8 @@ use std::time::SystemTime;
 use primitives::{Digest, Key, SecretKey, Signature};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 
-use super::memory::{HELD_BYTES, Memory, delete, held_at, is_ours, touch, was_held_within};
+use super::memory::{HELD_BYTES, MARK_SECONDS, Memory, delete, held_at, is_ours, touch, was_held_within};
 use crate::Error;
-
-/// Founders make their keys, agree on a genesis file and start, which takes them days. A false mark does far less harm than a false anchor,
-/// since it makes a device warm only while it can find no seal and no payout.
-pub(super) const MARK_SECONDS: i64 = 30 * 24 * 3_600;
 
 impl Memory {
     /// Marks a key that has just been made.

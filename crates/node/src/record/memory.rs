@@ -10,7 +10,6 @@ use rustix::fs::OFlags;
 use rustix::time::{ClockId, clock_gettime};
 use signer::{Medium, only_pauses};
 
-use super::founding::MARK_SECONDS;
 use super::slots::Slots;
 use crate::Config;
 
@@ -20,6 +19,10 @@ const DIRECTORY: &str = "/dev/shm";
 
 /// An anchor that no process has held for this long no longer counts, since its key may have been used elsewhere meanwhile.
 const ANCHOR_SECONDS: i64 = 3_600;
+
+/// Founders make their keys, agree on a genesis file and start, which takes them days. A false mark does far less harm than a false anchor,
+/// since it makes a device warm only while it can find no seal and no payout.
+pub(super) const MARK_SECONDS: i64 = 30 * 24 * 3_600;
 
 /// The start of each file says when it was last held.
 pub(super) const HELD_BYTES: usize = 40;

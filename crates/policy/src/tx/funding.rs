@@ -10,8 +10,6 @@ use chain::Genesis;
 use itertools::Itertools;
 use primitives::Sats;
 
-use super::consolidation;
-use super::fee_outputs::Planner;
 use super::sizes::batch_len;
 use crate::view::chains::View;
 
@@ -67,14 +65,6 @@ impl Need {
         }
         if is_unfunded(books, holding) { Self::Afresh } else { Self::Nothing }
     }
-}
-
-/// Whether a payout that sends the baton `to` that address may have fee outputs to make.
-pub fn is_needed(genesis: &Genesis, books: &Books, to: Address) -> bool {
-    books
-        .holdings_before(to)
-        .any(|(address, _)| !matches!(Need::of(genesis, books, address, to), Need::Nothing))
-        || consolidation::unfunded(&Planner { to, ..Planner::as_posted(genesis, books) }) > 0
 }
 
 /// How many whole batches at `address` have yet to get a fee output.

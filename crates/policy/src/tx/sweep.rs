@@ -16,12 +16,15 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, TxOut};
 use books::baton::SMALLEST_COIN;
 use books::coins::{Address, CONNECTOR};
+use books::ledger::Books;
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Genesis;
 use itertools::Itertools;
 use primitives::{Epoch, Sats, VBytes};
 use vault::{SpendPath, Vault};
 
 use super::fee_outputs::Planner;
+use super::funding::Need;
 use super::refusal::{Refusal, require};
 use super::sizes::batch_len;
 use super::spend::{Spend, VAULT_OUTPUT_BYTES, fullest_script, spend_size};
@@ -214,4 +217,12 @@ pub fn size(from: &Vault, spend_path: SpendPath, inputs: usize) -> VBytes {
 
 fn total(coins: &[(OutPoint, Sats)]) -> Sats {
     coins.iter().map(|&(_, amount)| amount).sum()
+}
+
+/// Whether a payout that sends the baton `to` that address may have fee outputs to make.
+pub fn needs_fee_outputs(genesis: &Genesis, books: &Books, to: Address) -> bool {
+    books
+        .holdings_before(to)
+        .any(|(address, _)| !matches!(Need::of(genesis, books, address, to), Need::Nothing))
+        || consolidation::unfunded(&Planner { to, ..Planner::as_posted(genesis, books) }) > 0
 }

@@ -6,7 +6,7 @@ use axum::extract::State;
 use p2p::Cut;
 
 use crate::error::{HttpError, Result};
-use crate::{App, Relay};
+use crate::{App, SeparateSigner};
 
 pub(super) async fn inject(State(app): State<App>, Json(fault): Json<Fault>) -> Result<()> {
     let controls =
@@ -29,14 +29,14 @@ pub(super) async fn inject(State(app): State<App>, Json(fault): Json<Fault>) -> 
 }
 
 /// A relay has only the network. The other faults are its signer's.
-pub(crate) async fn inject_at_relay(State(relay): State<Relay>, Json(fault): Json<Fault>) -> Result<()> {
+pub(crate) async fn inject_at_relay(signer: &dyn SeparateSigner, fault: Fault) -> Result<()> {
     let cut = match fault {
         Fault::Partition { blocked } => cut(&blocked, false)?,
         Fault::SilentCut { blocked } => cut(&blocked, true)?,
         Fault::SkewClock { .. } => return Ok(()),
         _ => return Err(crate::socket::referral()),
     };
-    relay.signer.cut_off(cut).await;
+    signer.cut_off(cut).await;
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use api::{AddressRole, Committee, Status, SyncState, VaultAddress, VaultSummary};
+use api::{AddressRole, Committee, Status, SyncState, VaultAddress};
 use oracle::Books;
 use primitives::{BasaltHeight, Epoch, Height};
 use serde_json::json;
@@ -11,13 +11,13 @@ use tokio::time::{sleep, timeout};
 
 use super::Phase;
 use super::early_end::HURRIED_BLOCK_SECONDS;
+use super::final_state::FinalState;
 use super::gather::read_books;
 use super::player::Player;
 use crate::cluster::NodeId;
 use crate::faults::injector::sitting_device;
 use crate::observe::network::Endpoint;
 use crate::observe::watcher;
-use crate::users::depositors::Standing;
 
 const POLL: Duration = Duration::from_millis(200);
 /// With very short epochs, two of them may pass without a Basalt block. Luck alone must not fail a run.
@@ -36,16 +36,6 @@ const STALL_BLOCKS: u64 = 100;
 const FOR_A_REPLACEMENT: (u64, u64) = (4, 40);
 /// How long the nodes may take to read Basalt's last block.
 const CATCH_UP: Duration = Duration::from_secs(10);
-
-/// What one node said when the run ended.
-pub(super) struct FinalState {
-    pub(super) endpoint: Endpoint,
-    pub(super) status: Status,
-    pub(super) vault: VaultSummary,
-    /// How many payments to deposit addresses are so small that they may or may not be forwarded.
-    small_deposits: usize,
-    pub(super) payments: Standing,
-}
 
 /// Where the three clocks stood at some moment.
 #[derive(Clone, Copy)]

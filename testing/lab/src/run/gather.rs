@@ -14,7 +14,7 @@ use oracle::{Books, Records, Totals};
 use primitives::{FeeRate, Key, Sats};
 use serde_json::json;
 
-use super::ending::FinalState;
+use super::final_state::FinalState;
 use super::player::Player;
 use crate::cluster::ProcessId;
 use crate::evidence::{Evidence, orders_of};

@@ -3,6 +3,7 @@
 mod clock;
 mod early_end;
 mod ending;
+mod final_state;
 mod gather;
 mod player;
 mod progress;
