@@ -18,12 +18,10 @@ mod headers;
 mod job;
 mod joiner;
 mod keeper;
-#[cfg(feature = "hostile")]
-mod lies;
 pub mod message;
 mod progress;
 mod proof;
-#[cfg(feature = "hostile")]
+#[cfg(feature = "testing")]
 mod samples;
 mod server;
 mod sources;
@@ -47,12 +45,10 @@ use crate::job::Outcome;
 pub use crate::job::{Done, Job};
 use crate::joiner::Joiner;
 use crate::keeper::Keeper;
-#[cfg(feature = "hostile")]
-pub use crate::lies::Lie;
 use crate::message::{Answer, Message, Question};
 pub use crate::progress::Progress;
 pub use crate::proof::SnapshotProof;
-#[cfg(feature = "hostile")]
+#[cfg(feature = "testing")]
 pub use crate::samples::write_sample_rows;
 use crate::server::Server;
 use crate::sources::{Asked, Sources};
@@ -145,7 +141,7 @@ impl Join {
     }
 
     /// Lets a test see a node that lacks its old blocks.
-    #[cfg(feature = "hostile")]
+    #[cfg(feature = "testing")]
     pub fn fetch_no_old_blocks(&mut self) {
         self.backfill.is_busy = true;
     }

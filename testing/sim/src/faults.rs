@@ -9,9 +9,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use adversary::{Hostile, Lie};
 use basalt::Rate;
 use chain::{BURIED_DEPTH, Hashrate};
-use join::Lie;
 use primitives::Millis;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};

@@ -15,8 +15,8 @@ impl Replica {
     /// Takes in one event. What comes of it is returned by the next [`flush`](Self::flush).
     pub fn handle(&mut self, event: Event, now: Now) {
         self.advance_clock(now);
-        #[cfg(feature = "hostile")]
-        self.attacks.observe(&self.cx, &event, now);
+        #[cfg(feature = "testing")]
+        self.show_intruder(&event, now);
         match event {
             Event::Connected(peer) => {
                 self.remove_peer(peer, now);

@@ -30,8 +30,8 @@ impl Replica {
         }
         self.store.health()?;
         let actions = self.joining.hold_basalt(self.cx.outbox.take(), now);
-        #[cfg(feature = "hostile")]
-        let actions = self.attacks.rewrite(&self.cx, self.miner.rigs(), actions, now);
+        #[cfg(feature = "testing")]
+        let actions = self.pass_by_intruder(actions, now);
         Ok(actions)
     }
 
@@ -146,8 +146,8 @@ impl Replica {
     /// Whether the node waits for something that it checks only at a tick.
     fn is_unsettled(&self, now: Now) -> bool {
         // An attacker is given no less time to act than an honest node at its busiest.
-        #[cfg(feature = "hostile")]
-        if self.attacks.scores().is_some() || self.attacks.selfish_miner.is_some() {
+        #[cfg(feature = "testing")]
+        if self.intruder.is_some() {
             return true;
         }
         self.sync_state(now) != SyncState::Ready || !self.has_read_deposits
@@ -168,9 +168,9 @@ impl Replica {
     }
 
     fn mine(&mut self, now: Now) {
-        #[cfg(feature = "hostile")]
-        if let Some(selfish) = &mut self.attacks.selfish_miner {
-            return selfish.mine(&mut self.cx, &mut self.miner, now);
+        #[cfg(feature = "testing")]
+        if self.lets_intruder_mine(now) {
+            return;
         }
         self.miner.mine(&mut self.cx, now);
     }

@@ -237,11 +237,11 @@ impl Controls<'_> {
 
     /// Makes the node hostile until it is restarted.
     pub(crate) async fn compromise(&self) -> Result<(), Stopped> {
-        self.0.call(|replica, _| replica.compromise()).await
+        self.0.call(|replica, _| adversary::Hostile::compromise(replica)).await
     }
 
     /// Makes the node hold its blocks back until it is restarted.
     pub(crate) async fn withhold(&self) -> Result<(), Stopped> {
-        self.0.call(|replica, _| replica.withhold()).await
+        self.0.call(|replica, _| adversary::Hostile::withhold(replica)).await
     }
 }

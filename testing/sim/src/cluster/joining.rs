@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use adversary::Lie;
 use basalt::Ledger;
 use basalt_headers::{Header, Tip};
-use join::Lie;
 use join::basalt::{HEADERS_AT_ONCE, Query, Reply};
 use join::message::Message;
 use primitives::BasaltHeight;

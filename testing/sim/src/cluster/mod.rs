@@ -43,7 +43,7 @@ pub struct Cluster {
     planned: u64,
     /// The hosts that take longer than usual to derive an address, and how long.
     derivation_times: BTreeMap<HostId, Millis>,
-    join_lies: BTreeMap<HostId, Option<join::Lie>>,
+    join_lies: BTreeMap<HostId, Option<adversary::Lie>>,
     hosts: Vec<Host>,
     network: Network,
     basalt: Basalt,

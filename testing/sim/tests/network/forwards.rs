@@ -1,5 +1,6 @@
 //! Payments to deposit addresses, when their node loses its disk and when devices turn on them.
 
+use adversary::Hostile;
 use attacks::Attack;
 use policy::tx::refusal::Refusal;
 use primitives::Sats;

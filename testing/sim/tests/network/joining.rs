@@ -1,8 +1,9 @@
 //! A node with an empty disk joins by snapshot, whatever its peers tell it, and is then like one that has replayed every block.
 
+use adversary::Lie;
 use chain::Chain;
 use deposits::status::deposits::DepositState;
-use join::{Lie, Progress};
+use join::Progress;
 use primitives::{BasaltHeight, Height, Millis, Sats, Seq};
 use rayon::prelude::*;
 use sim::{Cluster, HostId, Operators, Topology, Trial};

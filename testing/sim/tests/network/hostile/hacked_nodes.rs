@@ -1,5 +1,6 @@
 //! Every node is hacked, and every signer is separate. A signer is a replica whose peers are whatever its node says they are.
 
+use adversary::Hostile;
 use attacks::Attack;
 use policy::tx::refusal::Refusal;
 use sim::{FederationSize, HostId, Topology, Trial};

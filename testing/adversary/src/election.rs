@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 
 use chain::{Attestation, Statement};
 use primitives::{BlockId, Millis};
+use replica::wire::{Direct, Gossip};
 use vault::{SignerSet, Tier};
 
-use super::context::AttackContext;
-use super::forgery::{self, Forgery};
-use super::message::Endorsement;
-use crate::wire::{Direct, Gossip};
+use crate::context::AttackContext;
+use crate::forgery::{self, Forgery};
+use crate::message::Endorsement;
 
 const STEP_INTERVAL: Millis = Millis(250);
 
@@ -21,7 +21,7 @@ const STEP_INTERVAL: Millis = Millis(250);
 const POLKA_LASTS: Millis = Millis(2_000);
 
 #[derive(Default)]
-pub(super) struct Rigging {
+pub(crate) struct Rigging {
     attestations: BTreeMap<BlockId, Vec<Attestation>>,
     step_at: Millis,
     /// With the time before which it is not to be shown as a seal.
@@ -29,22 +29,22 @@ pub(super) struct Rigging {
 }
 
 impl Rigging {
-    pub(super) fn observe(&mut self, attestation: Attestation) {
+    pub(crate) fn observe(&mut self, attestation: Attestation) {
         let held = self.attestations.entry(attestation.block).or_default();
         held.retain(|old| old.key != attestation.key);
         held.push(attestation);
     }
 
-    pub(super) fn add(&mut self, endorsement: &Endorsement) {
+    pub(crate) fn add(&mut self, endorsement: &Endorsement) {
         self.forgery.iter_mut().for_each(|(forgery, _)| forgery.add(endorsement));
     }
 
-    pub(super) fn step(&mut self, cx: &mut AttackContext) {
+    pub(crate) fn step(&mut self, cx: &mut AttackContext) {
         if cx.now.steady < self.step_at {
             return;
         }
         self.step_at = cx.now.steady + STEP_INTERVAL;
-        let chain = &cx.node.chain;
+        let chain = cx.node.chain;
         self.attestations.retain(|block, _| block.height > chain.sealed().height);
         self.forgery = match self.forgery.take() {
             Some((forgery, due)) => show(cx, &forgery, due).map(|()| (forgery, due)),
@@ -54,7 +54,7 @@ impl Rigging {
     }
 
     fn choose(&mut self, cx: &mut AttackContext) -> Option<(Forgery, Millis)> {
-        let chain = &cx.node.chain;
+        let chain = cx.node.chain;
         let sitting = &chain.office().signers;
         let (statement, attestations) =
             self.attestations.iter().rev().find_map(|(&block, attestations)| {
@@ -85,7 +85,7 @@ fn show(cx: &mut AttackContext, forgery: &Forgery, due: Millis) -> Option<()> {
         Some(epoch) => tracing::warn!("hostile: chose to seat {epoch}"),
         None => tracing::warn!("hostile: sealed {} late, on old attestations", seal.block()),
     }
-    cx.outbox.send(cx.node.peers.keys().copied(), &Direct::Seal(seal));
+    cx.outbox.send(cx.node.peers(), &Direct::Seal(seal));
     None
 }
 

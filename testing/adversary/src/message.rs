@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Attestation, MAX_ATTESTATIONS, Statement};
 use primitives::{BlockId, Signature, StatementId, codec};
+use replica::wire::{Direct, Opaque};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum AdversaryMessage {
@@ -12,6 +13,12 @@ pub(crate) enum AdversaryMessage {
     /// From a producer: its private branch ends here.
     Mined(BlockId),
     Forgery(ForgeryMessage),
+}
+
+impl From<AdversaryMessage> for Direct {
+    fn from(message: AdversaryMessage) -> Self {
+        Self::Adversary(Opaque(borsh::to_vec(&message).expect("memory takes every write")))
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -24,9 +31,9 @@ pub(crate) enum ForgeryMessage {
 /// All that one accomplice can sign for a statement.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Endorsement {
-    pub(super) statement: StatementId,
+    pub(crate) statement: StatementId,
     /// A device's number, its prevote and its precommit.
-    pub(super) votes: Option<(u8, Signature, Signature)>,
+    pub(crate) votes: Option<(u8, Signature, Signature)>,
     #[borsh(deserialize_with = "codec::bounded::<MAX_ATTESTATIONS, _, _>")]
-    pub(super) attestations: Vec<Attestation>,
+    pub(crate) attestations: Vec<Attestation>,
 }

@@ -1,10 +1,9 @@
 //! Members that vouch for anything, and builds that know nothing of vouching.
 
 use primitives::{BasaltHeight, GenesisHash, SecretKey};
+use replica::Bytes;
+use replica::wire::Direct;
 use signer::Vouch;
-
-use crate::Bytes;
-use crate::wire::Direct;
 
 /// If `message` asks the members about a block: what a liar with these `keys` answers.
 pub fn vouch_blindly(keys: &[SecretKey], network: GenesisHash, message: &[u8]) -> Option<Vec<Bytes>> {

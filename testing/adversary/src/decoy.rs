@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use chain::{SAVED_DEPTH, Seal, Statement};
 use primitives::{BlockHash, BlockId, Height, Millis};
+use replica::wire::{Batch, Direct, Status, Timestamp};
+use replica::{Action, PeerId, SyncState};
 
-use super::context::AttackContext;
-use super::forgery::{self, Forgery};
-use super::message::Endorsement;
-use crate::wire::{Batch, Direct, Status, Timestamp};
-use crate::{Action, PeerId, SyncState};
+use crate::context::AttackContext;
+use crate::forgery::{self, Forgery};
+use crate::message::Endorsement;
 
 const NOWHERE: BlockId = BlockId { height: Height(1 << 40), hash: BlockHash([0xee; 32]) };
 const REPEAT_INTERVAL: Millis = Millis(500);
@@ -21,7 +21,7 @@ const REPEAT_INTERVAL: Millis = Millis(500);
 const LEAD: Millis = Millis(100);
 
 #[derive(Default)]
-pub(super) struct Decoy {
+pub(crate) struct Decoy {
     is_on: bool,
     repeat_at: Millis,
     forgery: Option<Forgery>,
@@ -33,26 +33,26 @@ pub(super) struct Decoy {
 
 impl Decoy {
     /// The status that an honest peer is really sent.
-    pub(super) fn censor(&mut self, to: &[PeerId], status: Status) -> Status {
+    pub(crate) fn censor(&mut self, to: &[PeerId], status: Status) -> Status {
         self.statuses.extend(to.iter().map(|&peer| (peer, status)));
         if self.is_on { claim_to_be_ahead(status) } else { status }
     }
 
-    pub(super) fn observe_get_blocks(&mut self, from: PeerId, timestamp: Timestamp) {
+    pub(crate) fn observe_get_blocks(&mut self, from: PeerId, timestamp: Timestamp) {
         self.fetches.insert(from, timestamp);
     }
 
-    pub(super) fn add(&mut self, endorsement: &Endorsement) {
+    pub(crate) fn add(&mut self, endorsement: &Endorsement) {
         self.forgery.iter_mut().for_each(|forgery| forgery.add(endorsement));
     }
 
-    pub(super) fn step(&mut self, cx: &mut AttackContext) {
+    pub(crate) fn step(&mut self, cx: &mut AttackContext) {
         let was_on = std::mem::replace(&mut self.is_on, is_time(cx));
         if self.is_on == was_on && cx.now.steady < self.repeat_at {
             return;
         }
         self.repeat_at = cx.now.steady + REPEAT_INTERVAL;
-        self.statuses.retain(|peer, _| cx.node.peers.contains_key(peer));
+        self.statuses.retain(|peer, _| cx.node.peers().any(|it| it == *peer));
         for (&peer, &status) in &self.statuses {
             let empty = |echo| Direct::Batch(Batch { echo, blocks: Vec::new(), seals: Vec::new() });
             let messages = [Direct::Status(status)].into_iter().chain(self.fetches.remove(&peer).map(empty));
@@ -86,7 +86,7 @@ fn start_forgery(cx: &mut AttackContext) -> Forgery {
 /// Members are left in peace early in each epoch, so that they attest the last one's election. For the rest of an odd
 /// epoch the decoy is always on. In an even one it is on only when a pool is about to win, which anyone can foresee.
 fn is_time(cx: &AttackContext) -> bool {
-    let (chain, genesis) = (&cx.node.chain, &cx.node.genesis);
+    let (chain, genesis) = (cx.node.chain, cx.node.chain.genesis());
     let tip = chain.tip().height;
     if tip.0 % genesis.params.epoch_blocks < 2 * SAVED_DEPTH {
         return false;
@@ -99,7 +99,7 @@ fn is_time(cx: &AttackContext) -> bool {
 }
 
 /// An honest status, made out to be far ahead.
-pub(super) fn claim_to_be_ahead(status: Status) -> Status {
+pub(crate) fn claim_to_be_ahead(status: Status) -> Status {
     let tip = BlockId { height: status.tip.height.plus(1_000), ..NOWHERE };
     Status { tip, seal: status.seal.plus(1_000), sync_state: SyncState::Ready, ..status }
 }

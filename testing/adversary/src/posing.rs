@@ -1,10 +1,10 @@
 //! A hacked node, which can give its signer any message under any peer's name.
 
 use primitives::{GenesisHash, SecretKey};
+use replica::Bytes;
+use replica::wire::Direct;
 
-use super::as_coordinator;
-use crate::Bytes;
-use crate::wire::Direct;
+use crate::as_coordinator;
 
 /// If `message` is one of those that gather signatures: the same in the name of `device`, and signed with its hot key if the thief has that.
 pub fn pose_as(device: &SecretKey, has_hot_key: bool, network: GenesisHash, message: &[u8]) -> Option<Bytes> {

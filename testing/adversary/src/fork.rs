@@ -9,26 +9,25 @@ use std::collections::BTreeMap;
 
 use chain::{Annex, Ballot, Header, Seal};
 use primitives::{BlockHash, BlockId, Height, Millis, Slot};
+use replica::wire::Direct;
 use vault::{SignerSet, Tier};
 
-use super::context::AttackContext;
-use super::forgery::{self, Forgery};
-use super::message::{AdversaryMessage, Endorsement};
-use crate::Rig;
-use crate::wire::Direct;
+use crate::context::AttackContext;
+use crate::forgery::{self, Forgery};
+use crate::message::{AdversaryMessage, Endorsement};
 
 const MINE_INTERVAL: Millis = Millis(500);
 /// Bounds the work of one step.
 const MAX_SLOTS: u64 = 2_000;
 
 #[derive(Default)]
-pub(super) struct Forks {
+pub(crate) struct Forks {
     branch: Option<Branch>,
     mine_at: Millis,
     has_a_miner: bool,
     forgery: Option<Forgery>,
     /// The last seal of a private fork that this device has sent to the honest nodes.
-    pub(super) shown: Option<Seal>,
+    pub(crate) shown: Option<Seal>,
 }
 
 /// A producer's own chain.
@@ -54,16 +53,16 @@ impl Branch {
 
 impl Forks {
     /// Whether the accomplices can try for an election. They then hold back every seal that is not their own choice.
-    pub(super) fn can_rig(&self, cx: &AttackContext) -> bool {
+    pub(crate) fn can_rig(&self, cx: &AttackContext) -> bool {
         self.has_a_miner && cx.holds_the_federation()
     }
 
-    pub(super) fn step(&mut self, cx: &mut AttackContext, rigs: &[Rig]) {
+    pub(crate) fn step(&mut self, cx: &mut AttackContext) {
         if cx.now.steady < self.mine_at {
             return;
         }
         self.mine_at = cx.now.steady + MINE_INTERVAL;
-        if let Some(end) = self.mine(cx, rigs) {
+        if let Some(end) = self.mine(cx) {
             // The tip too, since a block that may yet lose is as good as a fork.
             for block in [end, cx.node.chain.tip()] {
                 forgery::attest(cx, block)
@@ -79,7 +78,7 @@ impl Forks {
     }
 
     /// Uses each ticket that has won since the sealed block a second time. Returns the branch's end, if it has one.
-    fn mine(&mut self, cx: &mut AttackContext, rigs: &[Rig]) -> Option<BlockId> {
+    fn mine(&mut self, cx: &mut AttackContext) -> Option<BlockId> {
         let (node, base) = (cx.node, cx.node.chain.sealed());
         self.branch.take_if(|branch| branch.base != base);
         let start = node.chain.header(base)?;
@@ -91,7 +90,7 @@ impl Forks {
         });
         let last = node.chain.tip_header().slot.min(branch.drawn.plus(MAX_SLOTS));
         let mut wins = Vec::new();
-        for rig in rigs {
+        for rig in node.rigs {
             let mut from = branch.drawn.next();
             while let Some(ticket) = node.chain.lottery().next_win(rig.id, rig.throttle, from..=last) {
                 wins.push((ticket, rig));
@@ -104,23 +103,22 @@ impl Forks {
             // A branch that outgrew the public chain would be an ordinary reorg.
             if ticket.slot > branch.end.slot && branch.end.height.next() < node.chain.tip().height {
                 let rules = node.chain.rules_at(branch.end.height);
-                let own =
-                    node.keys.signer.enrol(node.chain.network(), rig.target, branch.ballot(&node.chain));
+                let own = node.signer.enrol(node.chain.network(), rig.target, branch.ballot(node.chain));
                 let annex = Annex::with(rules, None, own.as_slice());
                 let block =
                     node.chain.lottery().mine_with(annex, &branch.end, ticket, rig.target, &rig.owner);
                 branch.hashes.insert(block.header.height, block.hash());
                 branch.end = block.header;
-                cx.outbox.send(node.peers.devices(), &Direct::Block(block));
+                cx.outbox.send(node.devices(), &Direct::Block(block));
             }
         }
         Some(branch.end.id()).filter(|&end| end != base)
     }
 
     /// An accomplice's branch ends at `block`.
-    pub(super) fn handle_private_tip(&mut self, cx: &mut AttackContext, block: BlockId) {
+    pub(crate) fn handle_private_tip(&mut self, cx: &mut AttackContext, block: BlockId) {
         self.has_a_miner = true;
-        let chain = &cx.node.chain;
+        let chain = cx.node.chain;
         if self.forgery.is_none()
             && cx.device().is_some()
             && chain.knows(block)
@@ -131,7 +129,7 @@ impl Forks {
         }
     }
 
-    pub(super) fn add(&mut self, endorsement: &Endorsement) {
+    pub(crate) fn add(&mut self, endorsement: &Endorsement) {
         self.forgery.iter_mut().for_each(|forgery| forgery.add(endorsement));
     }
 }
@@ -152,7 +150,7 @@ fn show(cx: &mut AttackContext, forgery: &Forgery) -> Option<Seal> {
         return None;
     }
     tracing::warn!("hostile: sealed a private fork that elects {}", seal.statement.office);
-    let honest = cx.node.peers.ids_where(|peer, _| !cx.accomplices.contains(peer));
+    let honest = cx.node.peers().filter(|peer| !cx.accomplices.contains(peer));
     cx.outbox.send(honest, &Direct::Seal(seal.clone()));
     Some(seal)
 }

@@ -2,10 +2,10 @@
 //! can without losing the lead. A hostile member attests now and then.
 
 use primitives::{Millis, SealNumber};
+use replica::intruder::Inside;
 use seal::{Message, Phase, Proposal, Vote};
 
-use super::context::AttackContext;
-use crate::context::Context;
+use crate::context::AttackContext;
 
 /// Well inside the time that the others give a leader.
 const HOLD: Millis = Millis(250);
@@ -15,7 +15,7 @@ const HOLD: Millis = Millis(250);
 const ATTEST_EVERY: u64 = 3;
 
 #[derive(Default)]
-pub(super) struct SlowVoter {
+pub(crate) struct SlowVoter {
     /// The last number and round in which the honest voter wanted to propose.
     proposed: Option<(SealNumber, u32)>,
     held: Option<(Millis, Proposal)>,
@@ -24,7 +24,7 @@ pub(super) struct SlowVoter {
 }
 
 impl SlowVoter {
-    pub(super) fn censor(&mut self, cx: &AttackContext, message: Message) -> Option<Message> {
+    pub(crate) fn censor(&mut self, cx: &AttackContext, message: Message) -> Option<Message> {
         match &message {
             Message::Attestation(it) => (it.block.height.0 % ATTEST_EVERY == 0).then_some(message),
             // With the whole federation, every proposal is an accomplice's.
@@ -44,7 +44,7 @@ impl SlowVoter {
         }
     }
 
-    pub(super) fn step(&mut self, cx: &mut AttackContext) {
+    pub(crate) fn step(&mut self, cx: &mut AttackContext) {
         // A federation that was compromised in the middle of a round could otherwise never finish it.
         if cx.holds_the_federation() {
             let votes = std::mem::take(&mut self.kept_back).into_iter().flatten();
@@ -68,7 +68,7 @@ fn rig(cx: &AttackContext, proposal: &Proposal) -> Option<Proposal> {
 }
 
 /// Casts both votes for an accomplice's proposal, unread.
-pub(super) fn vote_for(cx: &mut AttackContext, proposal: &Proposal) {
+pub(crate) fn vote_for(cx: &mut AttackContext, proposal: &Proposal) {
     let (network, statement) = (cx.node.chain.network(), &proposal.candidate.statement);
     for phase in [Phase::Prevote, Phase::Precommit] {
         let Some(signer) = cx.device() else { return };
@@ -79,7 +79,7 @@ pub(super) fn vote_for(cx: &mut AttackContext, proposal: &Proposal) {
 }
 
 /// How many devices the federation can do without.
-pub(super) fn max_faulty(node: &Context) -> usize {
+pub(crate) fn max_faulty(node: &Inside) -> usize {
     let federation = node.chain.federation();
     federation.devices().len() - federation.threshold()
 }

@@ -4,24 +4,23 @@ use std::collections::BTreeMap;
 
 use chain::{Attestation, MAX_ATTESTATIONS, Seal, Statement};
 use primitives::{BlockId, Key, Signature};
+use replica::PeerId;
 use seal::{Candidate, Lock, Phase, Polka, Vote};
 use vault::SignerSet;
 
-use super::context::AttackContext;
-use super::message::{AdversaryMessage, Endorsement, ForgeryMessage};
-use crate::PeerId;
-use crate::wire::Direct;
+use crate::context::AttackContext;
+use crate::message::{AdversaryMessage, Endorsement, ForgeryMessage};
 
 /// A seal in the making.
-pub(super) struct Forgery {
-    pub(super) statement: Statement,
+pub(crate) struct Forgery {
+    pub(crate) statement: Statement,
     votes: BTreeMap<u8, (Signature, Signature)>,
     attestations: BTreeMap<Key, Attestation>,
 }
 
 impl Forgery {
     /// Asks the accomplices to add their signatures to the attestations that are at hand.
-    pub(super) fn start(cx: &mut AttackContext, statement: Statement, at_hand: &[Attestation]) -> Self {
+    pub(crate) fn start(cx: &mut AttackContext, statement: Statement, at_hand: &[Attestation]) -> Self {
         cx.tell_accomplices(AdversaryMessage::Forgery(ForgeryMessage::Endorse(statement.clone())));
         let own = endorse(cx, &statement);
         let attestations = at_hand.iter().map(|it| (it.key, *it)).collect();
@@ -31,7 +30,7 @@ impl Forgery {
     }
 
     /// An endorsement of another statement is ignored.
-    pub(super) fn add(&mut self, endorsement: &Endorsement) {
+    pub(crate) fn add(&mut self, endorsement: &Endorsement) {
         if endorsement.statement == self.statement.id() {
             self.votes
                 .extend(endorsement.votes.map(|(device, prevote, precommit)| (device, (prevote, precommit))));
@@ -39,12 +38,12 @@ impl Forgery {
         }
     }
 
-    pub(super) fn attestations(&self) -> Vec<Attestation> {
+    pub(crate) fn attestations(&self) -> Vec<Attestation> {
         self.attestations.values().copied().take(MAX_ATTESTATIONS).collect()
     }
 
     /// The seal and the polka before it, if a quorum of devices has signed. The attestations may still fall short.
-    pub(super) fn finish(&self, cx: &AttackContext) -> Option<(Seal, Lock)> {
+    pub(crate) fn finish(&self, cx: &AttackContext) -> Option<(Seal, Lock)> {
         let threshold = cx.node.chain.federation().threshold();
         let votes = self.votes.iter().take(threshold);
         let (prevotes, commit): (Vec<_>, Vec<_>) =
@@ -57,14 +56,14 @@ impl Forgery {
 }
 
 /// Answers a [`ForgeryMessage::Endorse`].
-pub(super) fn answer(cx: &mut AttackContext, to: PeerId, statement: &Statement) {
+pub(crate) fn answer(cx: &mut AttackContext, to: PeerId, statement: &Statement) {
     let answer = ForgeryMessage::Endorsed(endorse(cx, statement));
-    cx.outbox.send([to], &Direct::Adversary(AdversaryMessage::Forgery(answer)));
+    cx.outbox.send([to], &AdversaryMessage::Forgery(answer).into());
 }
 
 /// The next statement, for `block`. It seats the newest election there, if that is not in office yet.
-pub(super) fn statement(cx: &AttackContext, block: BlockId) -> Statement {
-    let chain = &cx.node.chain;
+pub(crate) fn statement(cx: &AttackContext, block: BlockId) -> Statement {
+    let chain = cx.node.chain;
     let sitting = chain.office().epoch();
     Statement {
         number: chain.last_seal_number().next(),
@@ -77,11 +76,11 @@ pub(super) fn statement(cx: &AttackContext, block: BlockId) -> Statement {
 }
 
 /// With each key that sits in office, or that the block would put there.
-pub(super) fn attest(cx: &AttackContext, block: BlockId) -> Vec<Attestation> {
-    let chain = &cx.node.chain;
+pub(crate) fn attest(cx: &AttackContext, block: BlockId) -> Vec<Attestation> {
+    let chain = cx.node.chain;
     let Some(elected) = chain.newest_election(block) else { return Vec::new() };
     let members = || [&chain.office().signers, elected].into_iter().flat_map(SignerSet::members);
-    let secrets = cx.node.keys.signer.leak().iter();
+    let secrets = cx.node.signer.leak().iter();
     let seated = secrets.filter(|it| members().any(|member| member.key == it.key()));
     let after_seal = chain.last_seal_number();
     seated.map(|secret| Attestation::sign(chain.network(), secret, block, after_seal)).collect()

@@ -1,8 +1,8 @@
-//! What a hostile peer tells a node that joins. Only a test can switch it on.
+//! What a hostile peer tells a node that joins.
 
 use std::sync::Arc;
 
-use crate::message::{self, Answer, Message};
+use join::message::{self, Answer, Message};
 
 /// One way of answering.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
