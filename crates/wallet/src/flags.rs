@@ -6,7 +6,7 @@
 use clap::parser::ValueSource;
 use clap::{ArgMatches, FromArgMatches};
 
-use crate::Command;
+use crate::command::Command;
 use crate::output::advise;
 
 #[derive(Clone, Copy, PartialEq)]

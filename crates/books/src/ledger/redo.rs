@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::BasaltHeight;
 
-use super::{Address, Books, Change, Coin, Summary, UNDO_DEPTH, Undo};
+use super::undo::Change;
+use super::{Address, Books, Coin, Summary, UNDO_DEPTH, Undo};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Redo {
