@@ -7,11 +7,13 @@ use bitcoin::{
 };
 use books::coins::{Address, FORWARDING_SETS, GUARD_KEYS_BLOCKS};
 use books::commitment::{Commitment, Handover, Prices, Skipped};
+use books::step::{Raw, Step};
+use books::walk::{NotGenuine, Walk};
 use chain::testing::{Network, Setup, account, recipient};
 use chain::{Action, Body, Request};
 use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Height, Sats, Seq};
 
-use crate::{Borsh, NotGenuine, Proven, RECEIPT_VERSION, Raw, Receipt, Step, Unproven, Walk};
+use crate::{Borsh, Proven, RECEIPT_VERSION, Receipt, Unproven};
 
 mod balances;
 

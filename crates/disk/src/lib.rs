@@ -34,7 +34,6 @@ pub use live::DiskStore;
 pub use released::{ReleasedStore, is_in_database};
 #[cfg(feature = "faults")]
 pub use shared::{reassign, share};
-pub use upgrade::STORE_VERSION;
 pub use version::FILES_VERSION;
 
 #[cfg(test)]

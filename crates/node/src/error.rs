@@ -4,11 +4,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use replica::OpenError;
-use store::StoreError;
-
+use chain::OpenError;
 use disk::DataDirError;
 use keyfile::KeyFileError;
+use store::StoreError;
 
 /// Why a node did not start, or had to stop.
 #[derive(Debug, thiserror::Error)]

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use primitives::Key;
+use signer::Vote;
 use store::{SharedStore, Table};
-
-use crate::Vote;
 
 const PROOFS: Table<[u8; 32], (Key, [Vote; 2])> = Table::state("seal/conflicting-votes");
 

@@ -23,5 +23,5 @@ mod world;
 pub use attest::Attester;
 pub use bft::{Action, PreferredPolka, Status, Voter};
 pub use convictions::Convictions;
-pub use message::{Candidate, Forged, Lock, MAX_MESSAGE_BYTES, Message, Phase, Polka, Proposal, Vote};
+pub use message::{MAX_MESSAGE_BYTES, Message};
 pub use world::World;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Attestation;
-pub use signer::{Candidate, Forged, Lock, Phase, Polka, Proposal, Vote};
+use signer::{Lock, Proposal, Vote};
 
 /// No valid [`Message`] is longer, even with the largest federation and two full committees.
 pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;

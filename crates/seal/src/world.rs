@@ -2,9 +2,8 @@
 
 use chain::{Chain, Relation, SealError, Statement};
 use primitives::{BasaltHeight, BlockId, Epoch, Height, Now, SealNumber};
+use signer::Candidate;
 use vault::SignerSet;
-
-use crate::message::Candidate;
 
 /// The rest of the node, at one moment.
 #[derive(Clone, Copy)]

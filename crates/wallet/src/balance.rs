@@ -4,9 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use api::{AccountProof, ClientError};
-use audit::{BALANCE_PROOF_VERSION, BalanceProof, Borsh, Mined, ProvenBalance, Raw, Step, Walk};
+use audit::{BALANCE_PROOF_VERSION, BalanceProof, Borsh, Mined, ProvenBalance};
 use basalt_client::CheckedChain;
 use bitcoin::BlockHash;
+use books::step::{Raw, Step};
+use books::walk::Walk;
 use chain::{Genesis, Header};
 use primitives::{Bech32Key, Height, Key, Sats};
 use serde_json::json;

@@ -115,7 +115,7 @@ struct Wallet {
     ca_cert: Option<PathBuf>,
     genesis: Option<PathBuf>,
     /// Where that server shows the baton, if this wallet has ever been given the genesis file.
-    walk: OnceCell<Option<audit::Walk>>,
+    walk: OnceCell<Option<books::walk::Walk>>,
     output: Output,
     /// Where the node stood when the command began.
     first_status: OnceCell<api::Status>,

@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use api::{MAX_PAGE, PageQuery, State};
-use audit::{Borsh, Proven, RECEIPT_VERSION, Raw, Receipt, Unproven};
+use audit::{Borsh, Proven, RECEIPT_VERSION, Receipt, Unproven};
 use bitcoin::BlockHash;
+use books::step::Raw;
 use chain::{Body, Genesis, Header, Reference};
 use primitives::{BasaltHeight, Bech32Key, Height, RequestId, text};
 use serde::de::DeserializeOwned;

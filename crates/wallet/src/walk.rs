@@ -4,10 +4,11 @@ use std::path::Path;
 use std::{fs, slice};
 
 use anyhow::Context;
-use audit::{Step, Walk};
 use basalt_client::CheckedChain;
 use basalt_headers::Proof;
 use bitcoin::{BlockHash, Script, Transaction};
+use books::step::Step;
+use books::walk::Walk;
 use chain::Genesis;
 use primitives::{BasaltHeight, GenesisHash};
 use serde::{Deserialize, Serialize};

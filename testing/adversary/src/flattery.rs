@@ -5,8 +5,8 @@ use std::sync::Arc;
 use primitives::{BasaltHeight, BlockId, Epoch, GenesisHash, Height, Key, SealNumber, SecretKey, Signature};
 use replica::wire::{Direct, Recall, RollCall, Status};
 use replica::{Bytes, SyncState};
-use seal::{Message, Vote};
-use signer::{Assurance, Certificate, Origin, Word};
+use seal::Message;
+use signer::{Assurance, Certificate, Origin, Vote, Word};
 
 /// The stranger's reply to `message`. It returns a status as that of a peer that is ready and holds a lease, and answers a
 /// roll call with words of its own making.

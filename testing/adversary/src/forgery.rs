@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use chain::{Attestation, MAX_ATTESTATIONS, Seal, Statement};
 use primitives::{BlockId, Key, Signature};
 use replica::PeerId;
-use seal::{Candidate, Lock, Phase, Polka, Vote};
+use signer::{Candidate, Lock, Phase, Polka, Vote};
 use vault::SignerSet;
 
 use crate::context::AttackContext;

@@ -3,7 +3,8 @@
 
 use primitives::{Millis, SealNumber};
 use replica::intruder::Inside;
-use seal::{Message, Phase, Proposal, Vote};
+use seal::Message;
+use signer::{Phase, Proposal, Vote};
 
 use crate::context::AttackContext;
 

@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use audit::{BALANCE_PROOF_VERSION, BalanceProof, Borsh, Raw, Step};
+use audit::{BALANCE_PROOF_VERSION, BalanceProof, Borsh};
 use bitcoin::{BlockHash, OutPoint, TxOut};
+use books::step::{Raw, Step};
 use chain::testing::{Network, Setup, recipient};
 use chain::{ACCOUNT_ROWS, Account, Annex, Body, CHAIN_VERSION, Genesis, SignedSnapshot};
 use primitives::{BasaltHeight, Bech32Key, Key, Sats};

@@ -8,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chain::testing::{account, device, producer};
 use chain::{Attestation, Block, Request, Seal, Statement, precommit_digest};
 use primitives::{GenesisHash, Key, SecretKey};
-use seal::{Candidate, Message, Phase, Polka, Proposal, Vote};
+use seal::Message;
+use signer::{Candidate, Phase, Polka, Proposal, Vote};
 
 use crate::encode;
 
@@ -28,7 +29,7 @@ pub(crate) fn message(network: GenesisHash, bytes: &[u8]) -> Vec<u8> {
         .or_else(|| try_as(body, |seal| mender.seal(seal)))
         .or_else(|| try_as(body, |message| mender.sealing(message)))
         .or_else(|| {
-            try_as(body, |(_, lock): &mut (Stamp, seal::Lock)| {
+            try_as(body, |(_, lock): &mut (Stamp, signer::Lock)| {
                 mender.candidate(&mut lock.candidate, Some(&mut lock.polka))
             })
         })
@@ -97,7 +98,7 @@ impl Mender {
                 *vote = Vote::sign(self.0, (vote.device, &device(vote.device.into())), place, vote.statement);
             }
             Message::Lock(lock) => {
-                let seal::Lock { candidate, polka } = Arc::make_mut(lock);
+                let signer::Lock { candidate, polka } = Arc::make_mut(lock);
                 self.candidate(candidate, Some(polka));
             }
             Message::Proposal(proposal) => {

@@ -4,9 +4,10 @@
 
 use std::sync::LazyLock;
 
-use audit::{Borsh, Proven, RECEIPT_VERSION, Raw, Receipt, Step};
+use audit::{Borsh, Proven, RECEIPT_VERSION, Receipt};
 use bitcoin::{BlockHash, OutPoint, Transaction, TxIn, TxOut};
 use books::commitment::{Commitment, Prices};
+use books::step::{Raw, Step};
 use chain::testing::{Network, Setup, recipient};
 use chain::{Body, Genesis};
 use primitives::{BasaltHeight, BlockId, FeeRate, Sats, Seq};

@@ -320,11 +320,11 @@ impl Host {
 }
 
 fn is_precommit(line: &Line) -> bool {
-    matches!(borsh::from_slice(&line.bytes), Ok::<(u8, _), _>((_, seal::Message::Vote(vote))) if vote.phase == seal::Phase::Precommit)
+    matches!(borsh::from_slice(&line.bytes), Ok::<(u8, _), _>((_, seal::Message::Vote(vote))) if vote.phase == signer::Phase::Precommit)
 }
 
 fn announces_polka(line: &Line) -> bool {
-    borsh::from_slice::<(u8, mend::Stamp, seal::Lock)>(&line.bytes).is_ok()
+    borsh::from_slice::<(u8, mend::Stamp, signer::Lock)>(&line.bytes).is_ok()
 }
 
 fn announces_deposits(line: &Line) -> bool {

@@ -55,7 +55,7 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
         is_argument(text),
         is_backup(text),
         is_signable(text),
-        serde_json::from_str::<audit::Walk>(text).is_ok(),
+        serde_json::from_str::<books::walk::Walk>(text).is_ok(),
         is_key_or_address_book(input),
     ];
     Outcome::taken_if(readings.contains(&true))

@@ -8,7 +8,7 @@ use chain::testing::{Network, Setup, device, federation, recipient};
 use chain::{BURIED_DEPTH, Body, Chain, Header, Params, SAVED_DEPTH, Seal, Statement};
 use custody::testing::{Draft, ScriptedBasalt};
 use primitives::{BasaltHeight, BlockId, Epoch, Sats, SealNumber};
-use seal::{Candidate, Lock, Phase, Polka, Vote};
+use signer::{Candidate, Lock, Phase, Polka, Vote};
 use store::{MemoryStore, Store};
 
 use crate::memo::Memo;

@@ -13,8 +13,7 @@ use bitcoin::hashes::Hash;
 use chain::Chain;
 use chain::testing::device;
 use primitives::{BasaltHeight, Digest, Epoch, Millis, SealNumber};
-use seal::{Lock, Phase};
-use signer::{Act, Assurance, Basalt, Frontier, LEASE, Signer, Storage, Testimony};
+use signer::{Act, Assurance, Basalt, Frontier, LEASE, Lock, Phase, Signer, Storage, Testimony};
 use stateright::{Checker, Model, Property};
 
 use crate::fixture::Fixture;

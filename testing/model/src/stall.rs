@@ -11,8 +11,7 @@ use std::sync::Arc;
 use chain::Chain;
 use chain::testing::device;
 use primitives::{Epoch, Millis, SealNumber};
-use seal::{Lock, Phase};
-use signer::{Act, Awaited, Basalt, Choice, Frontier, LEASE, Signer, Storage, Testimony};
+use signer::{Act, Awaited, Basalt, Choice, Frontier, LEASE, Lock, Phase, Signer, Storage, Testimony};
 use stateright::{Checker, Model, Property};
 
 use crate::fixture::Fixture;

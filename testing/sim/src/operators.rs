@@ -3,7 +3,8 @@
 use chain::BURIED_DEPTH;
 use custody::Awaits;
 use primitives::{Millis, Sats, Weight};
-use replica::{Absence, Objection, Obstacle, Order, Override, Wait};
+use replica::{Order, Override};
+use signer::{Absence, Objection, Obstacle, Wait};
 use vault::Federation;
 
 use crate::{Cluster, HostId, Users};

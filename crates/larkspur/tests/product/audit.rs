@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use api::{DepositAddressQuery, SyncState};
-use audit::Words;
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::{OutPoint, TxOut};
 use primitives::{Epoch, Sats, SecretKey};
 use serde_json::{Value, json};
+use signer::Words;
 use vault::Tier;
 use vault::testing::{Keyring, spend};
 

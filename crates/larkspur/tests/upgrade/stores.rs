@@ -4,9 +4,10 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use disk::{DataDir, DataDirError, DiskStore, ReleasedStore, STORE_VERSION};
+use disk::{DataDir, DataDirError, DiskStore, ReleasedStore};
 use primitives::GenesisHash;
 use store::{Store, Table};
+use upgrade::STORE_VERSION;
 
 use crate::released::Released;
 

@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 
 use primitives::{Millis, Now};
-use seal::{Convictions, Message, Phase, Vote};
+use seal::{Convictions, Message};
+use signer::{Phase, Vote};
 use store::SharedStore;
 
 use crate::PeerId;

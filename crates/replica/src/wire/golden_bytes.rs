@@ -84,8 +84,8 @@ fn gossip_and_direct_messages() {
     let net = Network::new(&Setup { weights: vec![1], federation: federation(3, 3, 2), ..Setup::default() });
     let (chain, block) = (net.chain(), net.block(&net.genesis.header(), 0, Body::default()));
     let (seal, requests) = (net.seal(&chain, block.id()), vec![net.withdrawal(0, 1, Sats(50_000))]);
-    let candidate = seal::Candidate { statement: seal.statement.clone(), attestations: Vec::new() };
-    let lock = Arc::new(seal::Lock { candidate, polka: seal::Polka { round: 3, prevotes: Vec::new() } });
+    let candidate = signer::Candidate { statement: seal.statement.clone(), attestations: Vec::new() };
+    let lock = Arc::new(signer::Lock { candidate, polka: signer::Polka { round: 3, prevotes: Vec::new() } });
     let timestamp = Timestamp { run: 4, at: Millis(5) };
     let outpoint = bitcoin::OutPoint { vout: 12, ..bitcoin::OutPoint::null() };
     let compact = CompactBlock { rest: block.clone(), tags: vec![Some(Tag::of(&requests[0])), None] };
@@ -252,7 +252,7 @@ fn roll_calls_and_recalls() {
         emergency: Some(Epoch(4)),
         seal: (Epoch(6), SealNumber(8)),
         basalt: BasaltHeight(10),
-        voted: Some((3, seal::Phase::Precommit)),
+        voted: Some((3, signer::Phase::Precommit)),
         frontier: Some(signer::Frontier { number: SealNumber(9), round: Some(4) }),
         lock: None,
         signed: vec![[0xb1; 32]],

@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chain::{Attestation, Chain, Relation, Statement};
 use primitives::{BlockId, Epoch, Key, SealNumber, Weight};
-use signer::recovery_statement;
+use signer::{Forged, recovery_statement};
 use vault::{SignerSet, Tier};
 
-use crate::message::Forged;
 use crate::world::{Progress, World, incoming, last_agreed, next_number};
 
 /// Each member has its own queue, so that a hostile one can crowd out only itself.

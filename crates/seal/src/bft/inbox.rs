@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use primitives::SealNumber;
-
-use crate::message::{Phase, Proposal, Vote};
+use signer::{Phase, Proposal, Vote};
 
 /// Each signer has its own queue, so that a hostile one can crowd out only itself. A round has three messages.
 const MESSAGES_PER_DEVICE: usize = 12;

@@ -7,9 +7,9 @@
 //! that each device repeats its last votes.
 
 use primitives::Millis;
+use signer::{Phase, Vote};
 
 use super::validators::Validators;
-use crate::message::{Phase, Vote};
 use crate::timeouts;
 
 /// Tendermint's three timeouts and one more, by what the device waits for.

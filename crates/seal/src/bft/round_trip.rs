@@ -2,8 +2,7 @@
 
 use chain::Seal;
 use primitives::{Millis, SealNumber};
-
-use crate::message::{Phase, Vote};
+use signer::{Phase, Vote};
 
 /// One seal that a pause or a cut has held up does not move the median of so many.
 const SAMPLES: usize = 5;

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chain::Seal;
 use primitives::{SealNumber, StatementId};
-use seal::{Message, Phase, Vote};
+use seal::Message;
+use signer::{Phase, Vote};
 
 #[derive(Default)]
 pub(crate) struct SafetyChecker {

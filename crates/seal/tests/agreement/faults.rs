@@ -1,6 +1,7 @@
 //! Crashes, losses and old disks cost time only, and little of it.
 
-use seal::{Message, Phase};
+use seal::Message;
+use signer::Phase;
 
 use crate::fixture::Fixture;
 use crate::network::{DELAY, Network};

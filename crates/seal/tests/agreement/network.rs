@@ -11,7 +11,8 @@ use chain::{Block, Chain, SAVED_DEPTH, Seal};
 use primitives::{BasaltHeight, BlockId, Height, Millis, Now, SealNumber};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use seal::{Action, Attester, MAX_MESSAGE_BYTES, Message, Phase, Vote, Voter, World};
+use seal::{Action, Attester, MAX_MESSAGE_BYTES, Message, Voter, World};
+use signer::{Phase, Vote};
 use store::{MemoryStore, Store};
 use vault::testing::device;
 

@@ -5,10 +5,8 @@ use std::sync::Arc;
 use chain::testing::{Network, device, producer};
 use chain::{Attestation, Block, Chain, Seal};
 use primitives::{BasaltHeight, BlockId, Height, Millis, Now, SealNumber, Signature, StatementId};
-use seal::{
-    Action, Attester, Candidate, Forged, Lock, Message, Phase, Polka, PreferredPolka, Proposal, Vote, Voter,
-    World,
-};
+use seal::{Action, Attester, Message, PreferredPolka, Voter, World};
+use signer::{Candidate, Forged, Lock, Phase, Polka, Proposal, Vote};
 use store::{MemoryStore, Store};
 
 use crate::fixture::Fixture;

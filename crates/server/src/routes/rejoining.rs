@@ -3,12 +3,12 @@
 use api::{ConfirmDisk, ErrorCode, Rejoining, Vouch};
 use axum::Json;
 use axum::extract::State;
-use replica::{Newest, Order, Override, Replica, Unaccounted, Unconfirmable};
+use replica::{Order, Override, Replica};
+use signer::{Newest, Unaccounted, Unconfirmable};
 use tokio::time::Instant;
 
-use crate::App;
 use crate::error::{HttpError, Result};
-use crate::timeouts;
+use crate::{App, timeouts};
 
 const NAME_THE_BLOCK: &str = "Name the highest `sealed` block of any node, running or not. See \"Devices that wait to rejoin\" in the runbook.";
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use primitives::Millis;
-use replica::Hardware;
+use signer::Hardware;
 
 /// The signer does each operation at once. The cluster then holds the result back for as long as it would have taken.
 pub(super) struct Module {

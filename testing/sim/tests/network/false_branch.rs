@@ -86,7 +86,7 @@ fn a_device_that_has_stated_the_false_height_rejoins_without_its_operator() {
     cluster.run_for(seconds(30));
 
     let wait = cluster.replica(device).unwrap().signers().absence().map(|it| it.wait);
-    assert!(!matches!(wait, Some(replica::Wait::BelowMarks(_))), "it waits for the false height");
+    assert!(!matches!(wait, Some(signer::Wait::BelowMarks(_))), "it waits for the false height");
 }
 
 /// The servers of `hosts` show a longer branch that undoes nothing, and then the true one again. Returns the false tip too.
@@ -158,5 +158,5 @@ fn a_device_does_not_take_back_a_height_that_a_roll_call_has_counted() {
 
     assert_eq!(read(cluster), height);
     let wait = cluster.replica(device).unwrap().signers().absence().map(|it| it.wait);
-    assert!(matches!(wait, Some(replica::Wait::BelowMarks(marks)) if marks.basalt.0 > height), "{wait:?}");
+    assert!(matches!(wait, Some(signer::Wait::BelowMarks(marks)) if marks.basalt.0 > height), "{wait:?}");
 }

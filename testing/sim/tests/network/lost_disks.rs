@@ -964,7 +964,7 @@ fn expect_to_go_on_from_one_devices_seal(is_hostile: bool) {
     if is_hostile {
         assert!(matches!(
             cluster.replica(HostId(1)).unwrap().signers().absence().unwrap().wait,
-            replica::Wait::BelowMarks(_)
+            signer::Wait::BelowMarks(_)
         ));
         cluster.crash(HostId(0));
         for host in hosts(1..4) {
@@ -1151,10 +1151,7 @@ fn that_one_says_that_it_is_cold_until_a_later_payout_is_buried() {
     cluster.keep_back(1.0);
 
     let_them_try(cluster, &[wiped]);
-    assert_eq!(
-        cluster.replica(wiped).unwrap().signers().absence().unwrap().wait,
-        replica::Wait::BuriedPayout
-    );
+    assert_eq!(cluster.replica(wiped).unwrap().signers().absence().unwrap().wait, signer::Wait::BuriedPayout);
     cluster.keep_back(0.0);
     run_until(cluster, |cluster| is_back(cluster, wiped));
 }

@@ -2,7 +2,8 @@
 
 use chain::{Relation, RequestStatus};
 use primitives::{BlockHash, BlockId, RequestId, Sats, SealNumber};
-use replica::{Contradiction, Newest, Order, Override, Wait};
+use replica::{Contradiction, Order, Override};
+use signer::{Newest, Wait};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 
 use crate::loss::{Loss, is_back};

@@ -3,7 +3,8 @@
 use chain::Relation;
 use primitives::{BlockId, Millis, RequestId, Sats};
 use rayon::prelude::*;
-use replica::{Absence, Contradiction, Objection, Obstacle, Order, Wait};
+use replica::{Contradiction, Order};
+use signer::{Absence, Objection, Obstacle, Wait};
 use sim::{Cluster, FederationSize, HostId, LinkConditions, Topology, Trial};
 use store::MemoryStore;
 

@@ -1,7 +1,7 @@
 //! Devices that have lost their anchors get back to work, or else call their operators.
 
 use primitives::{Sats, SealNumber};
-use replica::Wait;
+use signer::Wait;
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use store::MemoryStore;
 

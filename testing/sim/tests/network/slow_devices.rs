@@ -7,7 +7,8 @@ use cosign::protocol::message::{Message, NonceRequest, SessionId};
 use policy::tx::payout::PayoutTerms;
 use policy::tx::proposal::Terms;
 use primitives::{Digest, Epoch, FeeRate, Millis, Sats, VBytes};
-use replica::{Purpose, Replica};
+use replica::Replica;
+use signer::Purpose;
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use vault::{SpendPath, Tier};
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use api::{Client, ClientError, ErrorCode, MAX_PAGE, PageQuery};
-use audit::{Departure, Finding, Replay, Replayed, Signed, SignerLog, VaultHistory, Words};
+use audit::{Departure, Finding, Replay, Replayed, Signed, SignerLog, VaultHistory};
 use bitcoin::BlockHash;
 use books::basalt::BasaltBlock;
 use books::rescan::Rescan;
@@ -15,11 +15,12 @@ use chain::{BURIED_DEPTH, Block, Genesis, Prechecked, Seal};
 use futures::{Stream, StreamExt, stream};
 use primitives::{BasaltHeight, BlockId, Height};
 use rayon::prelude::*;
+use signer::Words;
 use store::SharedStore;
 use tokio::sync::{mpsc, oneshot};
+use wallet::output::advise;
 
 use super::progress::Progress;
-use wallet::output::advise;
 
 /// A block is sealed when it is 12 deep. The chance that so many blocks' time brings fewer than that is under one in a million.
 const BLOCKS_TO_WAIT: u64 = 40;

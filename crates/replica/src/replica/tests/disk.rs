@@ -15,7 +15,7 @@ fn device_with_its_record() -> (Harness, Arc<MemoryStore>) {
 fn open_device(harness: &Harness, store: Arc<MemoryStore>, record: Arc<MemoryStore>) -> Replica {
     let (genesis, id, keys) = (harness.network.genesis.clone(), PeerId([0; 32]), vec![device(0)]);
     let config = Config { genesis, id, keys, rigs: vec![], self_vote_seconds: None, entropy: [0; 32] };
-    let storage = crate::Storage::in_stores(record, MemoryStore::shared());
+    let storage = signer::Storage::in_stores(record, MemoryStore::shared());
     Replica::open(config, store, storage, harness.now).unwrap()
 }
 

@@ -1,7 +1,8 @@
 //! A device's key in two hands.
 
 use primitives::StatementId;
-use seal::{Message, Phase, Vote};
+use seal::Message;
+use signer::{Phase, Vote};
 
 use super::*;
 use crate::wire::Recall;
@@ -133,7 +134,7 @@ fn two_conflicting_votes_convict_their_signer_at_every_device_and_no_forgery_or_
         self_vote_seconds: None,
         entropy: [1; 32],
     };
-    let record = crate::Storage::in_stores(MemoryStore::shared(), MemoryStore::shared());
+    let record = signer::Storage::in_stores(MemoryStore::shared(), MemoryStore::shared());
     let restarted = Replica::open(config, first.store.clone(), record, first.now).unwrap();
     assert_eq!(restarted.signers().seats_that_voted_twice(), [3]);
 }

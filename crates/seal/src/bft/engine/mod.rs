@@ -14,11 +14,10 @@ use malachite_types::{
     VoteType,
 };
 use primitives::{SealNumber, Signature, StatementId};
+use signer::{Phase, Polka, Vote};
 
 use self::context::{Context, Device, Devices, Number, Value};
 use crate::bft::validators::Validators;
-use crate::message::{Phase, Polka, Vote};
-
 pub(crate) use malachite_driver::Step;
 
 /// What the engine asks for.

@@ -2,7 +2,8 @@
 
 use bitcoin::OutPoint;
 use chain::testing::Network;
-use replica::{Config, PeerId, Replica, Storage};
+use replica::{Config, PeerId, Replica};
+use signer::Storage;
 use store::MemoryStore;
 
 use super::*;
