@@ -4,6 +4,7 @@
 
 `ideal` is the ideal payer's mean wait on the run's own blocks. `redrawn` keeps the times at which the withdrawals reached depth 12,
 draws Basalt's blocks anew, and gives that payer's mean and its deviation. `flood` is when the middle nine tenths arrived, in seconds.
+`pace` is the chain time that each Larkspur block took meanwhile, `orphans` how many those blocks name, and `rec` the mean recording wait.
 """
 
 import bisect
@@ -51,13 +52,18 @@ def describe(run: Path) -> str:
         waits.append(ideal_wait(arrivals, blocks))
     events = json.dumps(json.loads((run / "scenario.json").read_text())["events"], sort_keys=True)
     first, last = ((times[len(times) * part // 20] - began) / 1000 for part in (1, 19))
+    heights = sorted(it["recorded_height"] for it in paid)
+    made = rows(run / "larkspur-blocks.jsonl")[heights[len(heights) // 20] : heights[len(heights) * 19 // 20]]
+    pace, orphans = (made[-1]["slot"] - made[0]["slot"]) / (len(made) - 1), sum(len(it["orphans"]) for it in made)
     late = " ".join(f"{it['cause'][:7]}={it['mean_blocks']:.2f}" for it in figures["late"] if it["mean_blocks"] >= 0.015)
     return (
         f"{report['run']['seed']} {'held' if report['passed'] else 'NOT HELD'} {hashlib.sha256(events.encode()).hexdigest()[:4]} n{len(paid)} "
         f"{(report['run']['end_ms'] - report['run']['start_ms']) // 1000}s wait {figures['wait_blocks']['mean']:.2f} "
         f"reach {figures['reachable_wait_blocks']['mean']:.2f} ideal {figures['ideal_wait_blocks']['mean']:.2f} "
         f"redrawn {statistics.mean(waits):.2f}+-{statistics.pstdev(waits):.2f} flood {first:.0f}-{last:.0f} "
-        f"fee {figures['payout_fees_over_market']:.2f} {late}"
+        f"pace {pace:.1f} orphans {orphans}/{len(made)} rec {figures['recording_wait_blocks']['mean']:.2f} "
+        f"p99 {figures['wait_blocks']['p99']}/{figures['reachable_wait_blocks']['p99']}/{figures['ideal_wait_blocks']['p99']} "
+        f"cpu {sum(it['cpu_seconds'] for it in figures['roles']):.0f} fee {figures['payout_fees_over_market']:.2f} {late}"
     )
 
 
