@@ -66,7 +66,7 @@ close the remaining gaps, but it changes which fee output moves which batch, and
 
 ## Judged on real processes
 
-[docs/performance.md](../docs/performance.md#hostile-signers-peaks-and-large-recycles) has the rows. Our first try ran eight networks of 35 processes at once, and measured only its own overload: 86 to 90% in the first block, and 343 to 694 vB.
+[docs/performance.md](checks/figures-of-4a0445d1.md#hostile-signers-peaks-and-large-recycles) has the rows. Our first try ran eight networks of 35 processes at once, and measured only its own overload: 86 to 90% in the first block, and 343 to 694 vB.
 A hostile hour needs about three cores on average and far more during its sweeps. The later runs had 23 processes each, so they cannot be compared with that one, and we have no figure for any of these changes alone on real processes.
 
 | What we saw | Cause | Change, and what it gains alone |

@@ -250,7 +250,7 @@ The express and compact blocks were [checked independently](checks/attacking-old
 ## The third round
 
 Two attempts had left a device at 11.1 to 11.5 kB/s when idle and at 41 to 48 with full mempools, against targets of 11 and of 29 to 39. This time we counted before we changed anything.
-**The idle target is now met. On our machine the other was still missed in the usual window of 15 s,** and met in one run of 45 s. [The manual](../docs/performance.md#what-the-network-costs) has the figures from a quiet machine.
+**The idle target is now met. On our machine the other was still missed in the usual window of 15 s,** and met in one run of 45 s. [The manual](checks/figures-of-4a0445d1.md#what-the-network-costs) has the figures from a quiet machine.
 
 [A patch](prototypes/count-traffic.patch) logs each message that a node sends, adds a script that sums the logs, and can switch two of the changes off. All runs below had 24 producers, on eight cores that other tests were using too.
 

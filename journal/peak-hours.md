@@ -76,7 +76,7 @@ A refusal now starts that count only if the device would make a payout itself.
 
 ## On new seeds
 
-[docs/performance.md](../docs/performance.md#hostile-signers-peaks-and-large-recycles) has the rows, from 09e80be7. That machine's processors waited 1,998 s for their host in 863 s, against 7 and 33 s in the runs above.
+[docs/performance.md](checks/figures-of-4a0445d1.md#hostile-signers-peaks-and-large-recycles) has the rows, from 09e80be7. That machine's processors waited 1,998 s for their host in 863 s, against 7 and 33 s in the runs above.
 
 - **The hard hours** were 0.021, 0.014 and 0.025 over the reachable mean, and had its p99.
 - **The worst hour** was 0.93, 0.08 and 0.06 over the ideal's mean. Seed 321 missed, with 0.87 from `signing`, and its logs were not kept. [Four blocks closely follow another](stepping-in.md#the-worst-hours-seed-321) on that seed.

@@ -37,7 +37,7 @@ A fresh read has a second limit. It waits for a roll call that begins after it c
 
 ## The figures
 
-These are three runs of each side in turn, on a quiet machine of 32 cores, with 0e2add83 against release 0.1.0. [The manual](../docs/performance.md#serving-users) has the commands and the other rows.
+These are three runs of each side in turn, on a quiet machine of 32 cores, with 0e2add83 against release 0.1.0. [The manual](checks/figures-of-4a0445d1.md#serving-users) has the commands and the other rows.
 Reads ran at 15× speed, so that no run had to wait minutes for its first block. We measured two changes by themselves, by switching each off.
 
 | Fresh reads, 500 clients | A second | p99, ms | CPU for each, µs |

@@ -114,7 +114,7 @@ Only the first 11 devices have the key path, so spreading triples the fees. The 
 - A payout of one input took 0.22 s to sign, and not 0.11. The driver does so small a job on the spot, before it sends anything, so the coordinator's own signature held back its proposal. The simulation has no such shortcut, and now counts those jobs.
 - Pauses were earned only by coordinators' work, so a device that was filling its stock never paused for a vote.
 
-Of the two runs in [docs/performance.md](../docs/performance.md#slow-devices), the first had neither repair and the second lacked the last. In the second, Basalt found no block for 20 minutes while a handover of six inputs
+Of the two runs in [docs/performance.md](checks/figures-of-4a0445d1.md#slow-devices), the first had neither repair and the second lacked the last. In the second, Basalt found no block for 20 minutes while a handover of six inputs
 was pending, so its median wait was 1.02 s. In the two block intervals after that, the mean was 0.51 s. We mined two blocks by hand after its last sweep was signed.
 The payout of 721 inputs waited 158 s before these changes and 75 s after them, in one run each.
 

@@ -5,7 +5,7 @@
 Three misses were left after [hostile-hour](hostile-hour.md), [peak-hours](peak-hours.md) and [funding-ahead](funding-ahead.md), each on one seed. We played two of those seeds again with their logs kept, and modelled the third.
 A seed fixes Basalt's intervals, and those explain much of each miss. The logs also showed two rules that multiply the signers' work just when they are short of time.
 
-Every run here had 23 processes on three cores of an overloaded machine, and at times got under two. So they show causes, and their waits are no figures for the product. [docs/performance.md](../docs/performance.md#hostile-signers-peaks-and-large-recycles) has those.
+Every run here had 23 processes on three cores of an overloaded machine, and at times got under two. So they show causes, and their waits are no figures for the product. [docs/performance.md](checks/figures-of-4a0445d1.md#hostile-signers-peaks-and-large-recycles) has those.
 
 ## What we changed
 

@@ -19,6 +19,8 @@ Each entry records an independent test, a review or a set of runs, on the code o
 - [baseline](baseline.md): the first version that did the whole job.
 - [final-figures](final-figures.md) and [earlier-figures](earlier-figures.md): every run behind the published figures, and those of older commits.
 - [stress-beside-0.3.0](stress-beside-0.3.0.md): the recycle, its fees, a stormy backlog, the hard hour and a burst of deposits, on a quiet machine.
+- [final-speed](final-speed.md): whether a flood had regressed, why recycles end late, and the last timed runs.
+- [figures-of-4a0445d1](figures-of-4a0445d1.md): hostile signers, regions, slow devices and serving, which were last timed before release 0.3.0.
 - [first-block-luck](first-block-luck.md): whether the hard hour had regressed, a wrong label, and bursts of requests.
 - [long-runs](long-runs.md): the results of the longest test runs.
 - [final-checks](final-checks.md): every fault scenario and a thousand nodes on the final code, and the five failures before that.

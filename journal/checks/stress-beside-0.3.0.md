@@ -90,4 +90,4 @@ The slowest read follows the host's load. We took no profile, and suspect [the s
 ## What came later
 
 Three changes to the coordinators followed these runs, and were not timed: [a lower floor for a payout's bid, and new bids for stranded consolidations](attack-speed-work.md), and [the start of the leader's turn](../stormy-backlog.md#the-ceiling-made-backups-step-in).
-`scripts/large-recycle cold` still leaves consolidation on, since release 0.3.0 does not know that field.
+`scripts/large-recycle cold` now switches consolidation off. [A later check](final-speed.md) answers the two open questions above.
