@@ -52,12 +52,12 @@ No backup stepped in and no signer was left out in the first, whose logs we coun
 
 The last has two forms.
 
-- **More deposits are mined beside the handover than it left room for.** It funds what the block before it held, and a thirty-second more. In `warned` that was about 70 places, and about 130 deposits came. The 27 smallest UTXOs were left.
+- **More deposits are mined beside the handover than it left room for.** It funds what the block before it held, and a thirty-second more. In `warned` that was about 70 places, and about 130 deposits came. The 26 smallest UTXOs were left.
   A vault of 24,000 has ten times the room, which is why small recycles suffer. More room would change the fee outputs that every signer derives, so it needs new rules.
 - **Spare fee outputs go home while batches still wait.** In `cold` 7821, a sweep of four spare fee outputs and the short last batch fitted the end of a block, ahead of twelve whole batches.
   Late deposits then took places in those, and pushed eight UTXOs out.
 
-The nearly empty blocks after a reorg are the same thing: the reorg also undoes the payout that had funded the last UTXOs.
+In that run the reorg also undid the payout that had funded them, which probably explains the nearly empty blocks that we saw after reorgs.
 
 ### Holding the last sweeps back
 

@@ -1,14 +1,14 @@
 """Prints a run's first recycle. Each Basalt block is `seconds since the last:kvB of sweeps`, `^` is a rise of the market and `R` a reorg.
 
-    PYTHONPATH=testing python3 recycle_timeline.py RESULTS
+PYTHONPATH=testing python3 recycle_timeline.py RESULTS
 """
 
 import json
 import sys
 from pathlib import Path
 
-from reader.basalt import Block, Transaction
-from reader.encoding import Reader
+from reader.basalt import Block, Transaction  # type: ignore[import-not-found]
+from reader.encoding import Reader  # type: ignore[import-not-found]
 
 
 def main(run: Path) -> None:
