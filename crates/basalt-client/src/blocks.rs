@@ -17,7 +17,7 @@ use super::decoder::Decoder;
 use super::error::{Error, OUT_OF_RANGE};
 use super::peer::Peer;
 use super::rpc::{Answer, Call, Rpc};
-use crate::timeouts;
+use crate::{timeouts, witness_commitment};
 
 /// The tip, as `waitfornewblock` or `getblockchaininfo` returns it.
 #[derive(Clone, Copy, Deserialize)]
@@ -95,8 +95,7 @@ async fn poll(rpc: &Rpc, height: BasaltHeight, parent: BlockHash) -> Result<(Tip
 
 /// Downloads a block from the peer-to-peer port, or else over REST, or else over the RPC.
 ///
-/// The port gives no witnesses, so a block that may hold an emergency payout is downloaded again. It is then taken as it comes, since a
-/// stranger's transaction can look like one and have no witness.
+/// The port gives no witnesses, so a block that may hold an emergency payout is downloaded again.
 pub(super) async fn download(rpc: &Rpc, peer: Option<&Peer>, hash: BlockHash) -> Result<BasaltBlock, Error> {
     if let Some(peer) = peer
         && let Some(block) = peer.block(hash).await
@@ -114,23 +113,25 @@ pub(super) async fn download(rpc: &Rpc, peer: Option<&Peer>, hash: BlockHash) ->
 async fn over_rest(rpc: &Rpc, hash: BlockHash) -> Result<BasaltBlock, Error> {
     let mut decoder = Decoder::default();
     rpc.block(hash, |bytes| decoder.feed(bytes).map_err(Error::unexpected)).await?;
-    decoder.finish(hash).map_err(Error::unexpected)
+    decoder.finish_with_witnesses(hash).map_err(Error::unexpected)
 }
 
 async fn over_rpc(rpc: &Rpc, hash: BlockHash) -> Result<BasaltBlock, Error> {
     let mut decoder = Decoder::default();
     decoder.feed(&bytes(rpc, hash).await?).map_err(Error::unexpected)?;
-    decoder.finish(hash).map_err(Error::unexpected)
+    decoder.finish_with_witnesses(hash).map_err(Error::unexpected)
 }
 
 /// A block with all its witnesses. Core hides old stale blocks from its peers, but not from this call.
 pub(super) async fn whole(rpc: &Rpc, hash: BlockHash) -> Result<Block, Error> {
     let block: Block = deserialize(&bytes(rpc, hash).await?).map_err(Error::unexpected)?;
-    if block.block_hash() == hash && block.check_merkle_root() {
-        Ok(block)
-    } else {
-        Err(Error::unexpected("it is another block"))
+    if block.block_hash() != hash || !block.check_merkle_root() {
+        return Err(Error::unexpected("it is another block"));
     }
+    if !witness_commitment::holds_for(&block) {
+        return Err(Error::unexpected("the witnesses are not those of the coinbase's commitment"));
+    }
+    Ok(block)
 }
 
 /// The same, if the server has validated it.

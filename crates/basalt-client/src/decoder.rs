@@ -10,8 +10,13 @@ use bitcoin::absolute::LockTime;
 use bitcoin::block::Header;
 use bitcoin::consensus::Decodable;
 use bitcoin::consensus::encode::Error;
-use bitcoin::{Amount, BlockHash, OutPoint, Sequence, Transaction, TxIn, VarInt, io, merkle_tree};
+use bitcoin::hashes::Hash;
+use bitcoin::{
+    Amount, BlockHash, OutPoint, Sequence, Transaction, TxIn, Txid, VarInt, Witness, Wtxid, io, merkle_tree,
+};
 use books::basalt::{BasaltBlock, BasaltTx};
+
+use crate::witness_commitment;
 
 /// Where a transaction's count of inputs would be, this says that it has witnesses.
 const WITNESS_MARKER: [u8; 2] = [0, 1];
@@ -26,7 +31,10 @@ pub(super) struct Decoder {
     header: Option<(Header, u64)>,
     /// The whole of the first transaction, if it may hold the block's signature.
     coinbase: Option<Transaction>,
+    coinbase_witness: Witness,
     transactions: Vec<BasaltTx>,
+    /// One for each of the transactions.
+    wtxids: Vec<Wtxid>,
 }
 
 impl Decoder {
@@ -42,7 +50,21 @@ impl Decoder {
         Ok(())
     }
 
-    /// The block, if it is the one with this hash.
+    /// The block, if it is the one with this hash, and every witness that it keeps is the one that was mined.
+    pub(super) fn finish_with_witnesses(mut self, hash: BlockHash) -> Result<BasaltBlock, Error> {
+        self.read()?;
+        if let Some(coinbase) = self.transactions.first()
+            && self.transactions.iter().any(BasaltTx::may_settle)
+        {
+            let ids = self.transactions.iter().map(|tx| tx.txid).zip(self.wtxids.iter().copied());
+            if !witness_commitment::holds(&coinbase.outputs, &self.coinbase_witness, ids.skip(1)) {
+                return Err(Error::ParseFailed("the witnesses are not those of the coinbase's commitment"));
+            }
+        }
+        self.finish(hash)
+    }
+
+    /// The block, if it is the one with this hash. It may have been sent without its witnesses, so they are not checked.
     pub(super) fn finish(mut self, hash: BlockHash) -> Result<BasaltBlock, Error> {
         self.read()?;
         let Self { header, coinbase, transactions, .. } = self;
@@ -81,10 +103,14 @@ impl Decoder {
                 None => header(&mut bytes).map(|header| self.header = Some(header)),
                 Some((_, count)) if self.transactions.len() as u64 >= count => break Ok(()),
                 Some(_) => transaction(&mut bytes).map(|tx| {
-                    if self.transactions.is_empty() && BlockSignature::is_in(&tx) {
-                        self.coinbase = Some(tx.clone());
+                    if self.transactions.is_empty() {
+                        self.coinbase = BlockSignature::is_in(&tx).then(|| tx.clone());
+                        self.coinbase_witness =
+                            tx.input.first().map(|it| it.witness.clone()).unwrap_or_default();
                     }
-                    self.transactions.push(tx.into());
+                    let tx = BasaltTx::from(tx);
+                    self.wtxids.push(wtxid(&left[..left.len() - bytes.len()], tx.txid));
+                    self.transactions.push(tx);
                 }),
             };
             if part.is_err() {
@@ -117,12 +143,20 @@ fn transaction(bytes: &mut &[u8]) -> Result<Transaction, Error> {
     }
     let lock_time = next(bytes)?;
     let (mut input, output): (Vec<TxIn>, _) = (next(&mut lists)?, next(&mut lists)?);
+    let may_be_needed =
+        lock_time != LockTime::ZERO || input.first().is_some_and(|it| it.previous_output.is_null());
     // A miner can make one of millions of items, which would take five times its size to decode.
-    let is_wanted = |it: &&[u8]| lock_time != LockTime::ZERO && it.len() <= BasaltTx::MAX_WITNESS_BYTES;
+    let is_wanted = |it: &&[u8]| may_be_needed && it.len() <= BasaltTx::MAX_WITNESS_BYTES;
     if let Some((first, mut witness)) = input.first_mut().zip(first_witness.filter(is_wanted)) {
         first.witness = next(&mut witness)?;
     }
     Ok(Transaction { version, input, output, lock_time })
+}
+
+/// That of the transaction with these bytes and this `txid`.
+fn wtxid(bytes: &[u8], txid: Txid) -> Wtxid {
+    let has_witnesses = bytes.get(size_of::<i32>()..).is_some_and(|it| it.starts_with(&WITNESS_MARKER));
+    if has_witnesses { Wtxid::hash(bytes) } else { txid.to_raw_hash().into() }
 }
 
 /// Returns the bytes that it has stepped over.
@@ -155,8 +189,7 @@ fn next<T: Decodable>(bytes: &mut &[u8]) -> Result<T, Error> {
 #[cfg(test)]
 mod tests {
     use bitcoin::consensus::serialize;
-    use bitcoin::hashes::Hash;
-    use bitcoin::{Block, ScriptBuf, TxOut, Witness};
+    use bitcoin::{Block, ScriptBuf, TxOut};
 
     use super::*;
 

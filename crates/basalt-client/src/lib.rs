@@ -18,6 +18,7 @@ mod rpc;
 mod servers;
 mod settings;
 mod timeouts;
+mod witness_commitment;
 mod witnesses;
 
 use std::net::SocketAddr;

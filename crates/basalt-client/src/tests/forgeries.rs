@@ -135,16 +135,49 @@ async fn a_command_takes_only_blocks_that_the_block_key_has_signed() {
     assert!(matches!(read(foreign, None, 0).await, Err(Error::OtherChain)));
 }
 
+/// A block with what looks like an emergency payout, and then an ordinary payment.
+fn block_with_a_settlement() -> Block {
+    let mut block = basalt::genesis_block(&[output(COIN), output(COIN)]);
+    let coin = |vout| OutPoint::new(block.txdata[0].compute_txid(), vout);
+    let [mut payout, payment] = [0, 1].map(|vout| Transaction::clone(&spend(coin(vout), COIN - FEE)));
+    payout.lock_time = LockTime::from_consensus(1);
+    payout.output.push(TxOut { value: Amount::ZERO, script_pubkey: commitment() });
+    block.txdata.extend([payout, payment]);
+    block
+}
+
+/// Whether a node takes `block` as one to follow, and as one to read whole.
+async fn takes(block: Block) -> [bool; 2] {
+    let (hash, (settings, genesis)) = (block.block_hash(), server_of(vec![block], 1, None).await);
+    let client = || Client::for_node(&settings, &genesis).unwrap();
+    [
+        matches!(fetch(&client(), 1, None).await, Fetched::Block { .. }),
+        matches!(client().serve(Request::StaleBlock(hash)).await, Reply::StaleBlock(Some(_))),
+    ]
+}
+
 /// Neither a block's hash nor its signature covers a witness. Only the commitment in its coinbase does.
 #[tokio::test]
-#[should_panic(expected = "it takes a false witness")]
 async fn a_block_whose_witness_a_server_has_altered_is_refused() {
-    let mut block = Block::clone(&basalt::Ledger::new(Default::default(), vec![output(COIN)]).mine());
-    block.txdata[0].input[0].witness = Witness::from_slice(&[[1; 32]]);
-    assert!(!block.check_witness_commitment());
-    let (hash, (settings, genesis)) = (block.block_hash(), server_of(vec![block], 1, None).await);
+    let mut mined = block_with_a_settlement();
+    commit_to_transactions(&mut mined);
+    assert_eq!(takes(mined.clone()).await, [true; 2]);
 
-    let reply = Client::for_node(&settings, &genesis).unwrap().serve(Request::StaleBlock(hash)).await;
+    for witness in [Witness::from_slice(&[[1; 32]]), Witness::new()] {
+        for altered in [0..1, 1..2, 2..3, 0..3] {
+            let mut block = mined.clone();
+            block.txdata[altered.clone()].iter_mut().for_each(|tx| tx.input[0].witness = witness.clone());
+            assert_eq!(takes(block).await, [false; 2], "{altered:?} have {witness:?}");
+        }
+    }
+}
 
-    assert!(matches!(reply, Reply::StaleBlock(None)), "it takes a false witness");
+#[tokio::test]
+async fn a_block_without_a_commitment_is_taken_only_if_it_has_no_witness() {
+    let mut block = block_with_a_settlement();
+    block.header.merkle_root = block.compute_merkle_root().unwrap();
+    assert_eq!(takes(block.clone()).await, [false; 2]);
+
+    block.txdata.iter_mut().for_each(|tx| tx.input[0].witness.clear());
+    assert_eq!(takes(block).await, [true; 2]);
 }

@@ -57,6 +57,17 @@ fn spend(coin: OutPoint, sats: u64) -> Arc<Transaction> {
     Arc::new(Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output })
 }
 
+/// Has the coinbase and the header of `block` commit to the transactions that were added to it.
+fn commit_to_transactions(block: &mut bitcoin::Block) {
+    let reserved = [0; 32];
+    let commitment = bitcoin::Block::compute_witness_commitment(&block.witness_root().unwrap(), &reserved);
+    let script = [&[0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed][..], commitment.as_ref()].concat();
+    block.txdata[0].output.push(TxOut { value: Amount::ZERO, script_pubkey: script.into() });
+    block.txdata[0].input[0].witness = Witness::from_slice(&[reserved]);
+    block.header.merkle_root = block.compute_merkle_root().unwrap();
+    assert!(block.check_witness_commitment());
+}
+
 async fn broadcast(client: &Client, tx: &Arc<Transaction>) -> Result<(), String> {
     let Reply::Broadcast { outcome, .. } = client.serve(Request::Broadcast(tx.clone())).await else {
         panic!()

@@ -92,7 +92,7 @@ impl Stub {
 
     /// A client must have found what every reclaim spends after this many tries.
     async fn expect_it_read_within(mut self, tries: usize) {
-        self.block.header.merkle_root = self.block.compute_merkle_root().unwrap();
+        commit_to_transactions(&mut self.block);
         let paid = self.address.output(Sats(COIN));
         let reclaims = Witnesses::inputs(&self.block).count();
         let stub = Arc::new(self);
