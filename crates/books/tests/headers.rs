@@ -305,11 +305,15 @@ fn a_longer_branch_with_less_work_is_not_followed_by_books_that_have_yet_to_read
 
 /// Core keeps 288 blocks when it prunes.
 #[test]
-#[should_panic(expected = "it is stuck")]
-fn a_store_without_headers_follows_a_pruned_server() {
+fn a_store_without_headers_needs_an_unpruned_server_once_and_keeps_its_books_until_then() {
     let (own, mut server) = (honest(START + 8), honest(START + 9));
     let mut node = Node::at_the_tip_of(&own).without_headers();
     server.pruned_below = START - 288;
+    assert_eq!(node.refuses(&server), None);
 
-    assert!(node.follows(&server), "it is stuck");
+    assert!(node.follows(&honest(START + 9)));
+    node.restart();
+    let mut server = honest(START + 20);
+    server.pruned_below = START - 288;
+    assert!(node.follows(&server));
 }

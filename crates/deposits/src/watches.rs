@@ -168,9 +168,9 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "they are given up")]
-    fn a_strangers_purchases_in_two_epochs_do_not_end_the_watches_of_the_one_before() {
-        let epochs = [(Epoch(0), 5_000), (Epoch(1), 2_100_000), (Epoch(2), 2_100_000)];
-        assert_ne!(needless(&epochs), Some(Epoch(0)), "they are given up");
+    fn a_stranger_must_buy_four_million_watches_to_end_those_of_an_older_expired_set() {
+        let after_buying =
+            |it: usize| needless(&[(Epoch(0), 5_000), (Epoch(1), 2_100_000), (Epoch(2), it - 2_100_000)]);
+        assert_eq!([3_999_999, 4_200_000].map(after_buying), [None, Some(Epoch(0))]);
     }
 }

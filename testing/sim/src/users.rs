@@ -64,6 +64,11 @@ impl Users {
         }
     }
 
+    /// The output that each of their withdrawals asks for. No two are alike.
+    pub fn payments(&self) -> impl Iterator<Item = &TxOut> {
+        self.withdrawals.iter().map(|it| &it.payment)
+    }
+
     /// Signs a withdrawal and hands it to one host, once. `None` if the account could not afford it.
     pub fn withdraw(
         &mut self,

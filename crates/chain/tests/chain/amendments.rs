@@ -138,15 +138,19 @@ fn new_fee_settings_wait_for_a_whole_epoch_and_for_the_public_delay() {
 }
 
 #[test]
-#[should_panic(expected = "they must wait their turn")]
-fn new_rules_can_be_approved_while_new_fee_settings_wait() {
-    let net = Network::default();
+fn new_rules_wait_for_new_fee_settings_only_until_those_are_in_force() {
+    let params = Params { device_change_delay_seconds: 3_000, ..Setup::default().params };
+    let net = Network::new(&Setup { params, ..Setup::default() });
     let mut chain = net.chain();
     approve(&net, &mut chain, OF_FEES, &everyone());
-    assert!(chain.incoming_amendment().is_some());
+    let refusal = |chain: &Chain| chain.sign_amendment(&device(0), Amendment { number: 2, ..OF_RULES }).err();
 
-    let approval = chain.sign_amendment(&device(0), Amendment { number: 2, ..OF_RULES });
-    assert_ne!(approval.err(), Some(RequestError::StaleApproval), "they must wait their turn");
+    while chain.params_at(chain.tip().height.next()).fee_cap != FEES.fee_cap {
+        assert_eq!(refusal(&chain), Some(RequestError::StaleApproval));
+        assert!(chain.tip().height < Height(200), "the settings never come into force");
+        net.grow(&mut chain, [0]);
+    }
+    assert_eq!(refusal(&chain), None);
 }
 
 #[test]

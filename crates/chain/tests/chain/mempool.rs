@@ -352,13 +352,16 @@ fn a_miner_cannot_keep_the_room_for_undone_requests_full_with_some_that_never_pa
 }
 
 #[test]
-#[should_panic(expected = "MempoolFull")]
-fn a_withdrawal_that_comes_out_of_order_finds_room_among_held_ones_that_each_have_an_account() {
+fn held_withdrawals_that_each_have_an_account_keep_out_only_one_that_comes_out_of_order() {
     let net = Network::new(&Setup { accounts: MAX_PENDING_WITHDRAWALS + 1, ..Setup::default() });
     let mut chain = net.chain();
     for flooder in 1..=MAX_PENDING_WITHDRAWALS {
         assert!(chain.submit(crate::fees::offering(&net, flooder, 0, Sats(1))).is_ok());
     }
 
-    chain.submit(net.withdrawal(0, 1, Sats(1_000))).unwrap();
+    let in_order = [0, 1].map(|nonce| net.withdrawal(0, nonce, Sats(1_000)));
+    assert_eq!(chain.submit(in_order[1].clone()), Err(RequestError::MempoolFull));
+
+    in_order.iter().for_each(|it| assert_eq!(chain.submit(it.clone()), Ok(Submitted::New)));
+    assert_all_get_recorded(&net, &mut chain, &in_order);
 }

@@ -184,17 +184,9 @@ fn a_fork_below_the_tip_cannot_pay_a_set_that_has_just_taken_office() {
     }
 }
 
-/// Release 0.2.0 accepts such a block, and a network has one verdict on it.
+/// An address does not exist until its election has closed, so its owner must have foreseen the very block that closes it.
 #[test]
-#[should_panic(expected = "its owner loses it to the reserve")]
-fn a_block_cannot_record_a_withdrawal_to_the_vault_under_the_first_rules() {
-    let net = founded(4, 1);
-    assert!(is_parked(&net, &mut net.chain(), vault(0)), "its owner loses it to the reserve");
-}
-
-#[test]
-#[should_panic(expected = "its owner loses it to the reserve")]
-fn a_block_cannot_record_a_withdrawal_to_winners_that_its_owner_has_foreseen() {
+fn a_withdrawal_to_foreseen_winners_stands_in_the_block_that_elects_them_and_in_no_later_one() {
     let net = founded(CHAIN_VERSION, 1);
     let ((_, winners), (mut chain, _)) = (with_winners(&net, 1), with_winners(&net, 0));
     let block = paying(&net, &chain, winners.script_pubkey().to_owned());
@@ -204,5 +196,6 @@ fn a_block_cannot_record_a_withdrawal_to_winners_that_its_owner_has_foreseen() {
     chain.refuse_derived(&winners);
     chain.retry(Network::LATE, &net.peg);
 
-    assert!(chain.is_parked(block.id()), "its owner loses it to the reserve");
+    assert_eq!(chain.tip(), block.id());
+    assert!(is_parked(&net, &mut chain, winners.script_pubkey().to_owned()));
 }

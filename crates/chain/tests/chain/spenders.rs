@@ -350,6 +350,58 @@ fn a_thiefs_signature_that_comes_to_be_held_gives_way_to_another_keys() {
     assert_eq!(mine(&net, &mut chain), [honest]);
 }
 
+/// Only what is saved is sure to stay, so the guide has the list run again after a revocation.
+#[test]
+fn a_payment_that_waits_for_a_lower_fee_gives_way_to_a_thiefs_and_can_be_sent_again_after_the_revocation() {
+    let net = network(1_000);
+    let mut chain = appointed(&net, LIMIT);
+    let cheap = Action::Withdraw { script: recipient(0), amount: Sats(9_000), max_fee: Sats(1) };
+    for request in [by(&net, 1, "rent", cheap), by(&net, 0, "rent", transfer(5_000)), revoke(&net, 0)] {
+        chain.submit(request).unwrap();
+    }
+    assert_eq!(mine(&net, &mut chain), [revoke(&net, 0)]);
+    assert_eq!(chain.pending_count(), 0);
+
+    let again = by(&net, 1, "rent", withdraw(9_000));
+    chain.submit(again.clone()).unwrap();
+    assert_eq!(mine(&net, &mut chain), [again]);
+}
+
+#[test]
+fn a_spender_that_signs_for_itself_has_its_own_references_and_spends_only_its_own_balance() {
+    let net = network(1_000);
+    let mut chain = appointed(&net, LIMIT);
+    chain.submit(by(&net, 0, "rent", transfer(9_000))).unwrap();
+    chain.submit(by(&net, 0, "float", Action::Transfer { to: hot(0).key(), amount: Sats(10_000) })).unwrap();
+    assert_eq!(mine(&net, &mut chain).len(), 2);
+    let before = chain.account(cold());
+    let own = |reference: &str| {
+        Request::sign_for(net.id(), &hot(0), hot(0).key(), NAMED, transfer(9_000), reference.parse().unwrap())
+    };
+
+    assert_eq!(["rent", "wages"].map(|it| chain.submit(own(it)).is_ok()), [true, false]);
+    assert_eq!((mine(&net, &mut chain), chain.account(cold())), (vec![own("rent")], before));
+}
+
+/// A revocation is free, and drops all that its spender has waiting.
+#[test]
+#[should_panic(expected = "8000 requests cost 1100 sat")]
+fn an_account_pays_for_a_flood_that_it_sends_through_its_own_spender() {
+    let net = network(30);
+    let mut chain = net.chain();
+    let before = chain.account(cold()).balance;
+    chain.submit(appoint(&net, 0, 0, 100_000_000)).unwrap();
+    mine(&net, &mut chain);
+    let flood =
+        (0..MAX_PENDING_PER_ACCOUNT).filter(|it| chain.submit(by(&net, 0, it, withdraw(1_000))).is_ok());
+    let taken = flood.count() as u64;
+    chain.submit(revoke(&net, 0)).unwrap();
+    while !mine(&net, &mut chain).is_empty() {}
+
+    let cost = before.0 - chain.account(cold()).balance.0;
+    assert!(cost >= taken, "{taken} requests cost {cost} sat");
+}
+
 #[test]
 fn a_thief_reserves_no_more_of_the_balance_than_its_limit() {
     let net = network(1_000);

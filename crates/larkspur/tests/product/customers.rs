@@ -242,8 +242,7 @@ async fn use_up_the_budget(network: &Network, node: &api::Client, round: u32) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "nothing is left for the client")]
-async fn a_sponsor_buys_a_clients_watch_after_a_strangers_flood() {
+async fn a_flood_costs_a_sponsor_only_its_budget_and_a_client_can_still_buy_its_own_watch() {
     let mut network = with_basalt_paused().await;
     let (node, sponsor) = (api::Client::new(network.operator_url("producer-3")), network.key("wallet"));
     let price = node.genesis().await.unwrap().params.transfer_fee + Sats(1);
@@ -261,7 +260,13 @@ async fn a_sponsor_buys_a_clients_watch_after_a_strangers_flood() {
     let overdue = answer(async || node.status().await).await.unwrap().tip.height.plus(8);
     network.until("producer-3", "its watch is overdue", |it| it.sealed.height > overdue).await;
 
-    assert!(bought().await > before, "nothing is left for the client");
+    assert_eq!((before, bought().await), (3, 3));
+
+    network.run(&["wallet", "watch", "1-1", "--wait"]).await.unwrap();
+    until("the address is copied", async || {
+        wallets_address(&network, &["--customer", "1"]).await.copied.then_some(())
+    })
+    .await;
 }
 
 /// No block comes until the restart, and the free watches of these addresses then take over a hundred.

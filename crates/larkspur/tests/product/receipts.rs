@@ -138,13 +138,17 @@ async fn the_wallet_goes_on_checking_addresses_without_genesis_after_a_reorg() {
     assert!(after_a_reorg(&thief).await.unwrap_err().message.contains("does not show"));
 }
 
+/// A thief's own network is as valid as the true one, so nothing else could give it away.
 #[tokio::test]
-#[should_panic(expected = "it shows the thief's address")]
-async fn a_wallet_that_was_never_given_genesis_takes_no_thiefs_address() {
+async fn a_wallet_says_that_it_trusts_its_node_for_an_address_until_it_has_been_given_genesis_once() {
     let network = after_a_handover().await;
     let thief = proxy::start(network.operator_url("device-1"), |path, _, answer| steal(path, answer)).await;
-    assert!(
-        wallet(&network, &format!("deposit --node {thief}")).await.is_err(),
-        "it shows the thief's address"
-    );
+    let ask_the_thief =
+        async || network.output(network.command(&["wallet", "deposit", "--node", &thief])).await;
+    let (succeeds, shown) = ask_the_thief().await;
+    assert!(succeeds && shown.contains("only against this node"), "{shown}");
+
+    wallet(&network, "deposit --genesis genesis.json").await.unwrap();
+    let (succeeds, shown) = ask_the_thief().await;
+    assert!(!succeeds && !shown.contains("bitcoin:"), "{shown}");
 }

@@ -84,15 +84,16 @@ mod tests {
         assert_eq!(limit.charge_message(100, Millis(10_000)), Usage::WithinLimit);
     }
 
-    /// Each block that a peer asks for is charged like this.
+    /// Each block that a peer asks for is charged like this. A node that syncs asks for as much as it can get.
     #[test]
-    #[should_panic(expected = "it is still served")]
-    fn a_peer_cannot_draw_ten_megabytes_of_blocks_a_second_for_an_hour() {
-        let mut limit = RateLimit::default();
-        let is_served = |at| {
-            limit.charge(1 + 100_000 / BYTES_PER_UNIT, Millis(at));
-            limit.charge_message(40, Millis(at)) == Usage::WithinLimit
+    fn a_peer_can_draw_fifteen_megabytes_of_blocks_a_second_for_a_minute_and_not_twenty() {
+        let is_served = |bytes: usize| {
+            let mut limit = RateLimit::default();
+            (0..60_000).step_by(10).all(|at| {
+                limit.charge(1 + bytes / 100 / BYTES_PER_UNIT, Millis(at));
+                limit.charge_message(40, Millis(at)) == Usage::WithinLimit
+            })
         };
-        assert!(!(0..3_600_000).step_by(10).all(is_served), "it is still served");
+        assert_eq!([15_000_000, 20_000_000].map(is_served), [true, false]);
     }
 }

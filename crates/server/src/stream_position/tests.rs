@@ -143,10 +143,14 @@ fn a_second_reorg_repeats_nothing_of_one_that_was_corrected_before() {
     assert_eq!(SECOND.resumes_at("12-12-9-9.0000002b", &[first, second]), 9);
 }
 
+/// The counts are the same on both branches.
 #[test]
-#[should_panic(expected = "nothing corrects its txid")]
-fn a_node_that_never_read_the_undone_block_corrects_a_cursor_of_counts_alone() {
-    assert_eq!(SECOND.resumes_at("12-12", &[]), 3, "nothing corrects its txid");
+fn counts_alone_are_corrected_only_by_a_node_that_saw_the_reorg_and_a_whole_id_by_any() {
+    let whole = FIRST.id_after("12-0", &[]);
+    assert!(whole.starts_with("12-12-"), "{whole}");
+
+    assert_eq!([&[][..], &last_three(true)].map(|seen| SECOND.resumes_at("12-12", seen)), [12, 3]);
+    assert_eq!([&[][..], &last_three(true)].map(|seen| SECOND.resumes_at(&whole, seen)), [3, 3]);
 }
 
 #[test]

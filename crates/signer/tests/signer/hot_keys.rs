@@ -1,7 +1,7 @@
 //! What the key that signs a device's words is good for.
 
 use chain::testing::device;
-use primitives::{BasaltHeight, Epoch, Millis, SealNumber, Signature};
+use primitives::{BasaltHeight, Epoch, Millis, SealNumber, SecretKey, Signature};
 use signer::{Assurance, Certificate, Purpose, Sworn, Word};
 use store::MemoryStore;
 
@@ -52,13 +52,14 @@ fn takes(node: &Bench, word: &Word) -> bool {
     node.signer.is_genuine(&node.chain, CHALLENGE, word)
 }
 
-fn expect_to_revoke_the_earlier_keys(start_again: fn(&mut Bench)) {
+#[test]
+fn a_restart_revokes_the_earlier_hot_keys_at_a_node_that_has_heard_the_new_one() {
     let (mut bench, node) = (Bench::warm(), Bench::cold());
     let first = word(&bench);
     bench.restart();
     let second = word(&bench);
     assert!(takes(&node, &first));
-    start_again(&mut bench);
+    bench.restart();
     let third = word(&bench);
 
     assert_eq!(
@@ -68,19 +69,22 @@ fn expect_to_revoke_the_earlier_keys(start_again: fn(&mut Bench)) {
     );
 }
 
-#[test]
-fn a_restart_revokes_the_earlier_hot_keys_at_a_node_that_has_heard_the_new_one() {
-    expect_to_revoke_the_earlier_keys(|bench| _ = bench.restart());
+/// Whether `node` takes a word at this Basalt height from the thief of the key that has signed `word`.
+fn takes_from_a_thief(node: &Bench, (word, stolen): &(Word, SecretKey), basalt: u32) -> bool {
+    let word = Word { basalt: BasaltHeight(basalt), ..*word };
+    takes(node, &Word { signature: stolen.sign(&word.digest(node.network.id(), CHALLENGE)), ..word })
 }
 
 /// It looks just like a spare that was started from a copy of the disk.
 #[test]
-#[should_panic(expected = "the copy still counts")]
-fn a_reboot_revokes_the_earlier_hot_keys() {
-    expect_to_revoke_the_earlier_keys(|bench| {
-        bench.reboot();
-        bench.signer.confirm_disk().unwrap();
-    });
+fn a_hot_key_outlasts_a_reboot_but_not_its_day() {
+    let (mut bench, node) = (Bench::warm(), Bench::cold());
+    let copied = (word(&bench), bench.signer.leak_hot_key().unwrap());
+    bench.reboot();
+    bench.signer.confirm_disk().unwrap();
+    assert!(takes(&node, &word(&bench)));
+
+    assert_eq!([143, 144].map(|height| takes_from_a_thief(&node, &copied, height)), [true, false]);
 }
 
 #[test]
@@ -112,13 +116,13 @@ fn a_spare_with_a_copy_of_the_disk_revokes_nothing_whether_it_is_cold_or_warm() 
 
 /// To that node, the device may as well be running still.
 #[test]
-#[should_panic(expected = "the copy still counts")]
-fn a_restart_revokes_a_hot_key_at_a_node_that_hears_only_its_thief() {
+fn a_node_that_hears_only_a_thief_takes_its_hot_key_until_the_day_ends_or_it_hears_the_device() {
     let (mut bench, node) = (Bench::warm(), Bench::cold());
-    let copied = word(&bench);
+    let copied = (word(&bench), bench.signer.leak_hot_key().unwrap());
     bench.restart();
-    word(&bench);
-    assert!(!takes(&node, &copied), "the copy still counts");
+    assert_eq!([143, 144].map(|height| takes_from_a_thief(&node, &copied, height)), [true, false]);
+
+    assert!(takes(&node, &word(&bench)) && !takes_from_a_thief(&node, &copied, 143));
 }
 
 #[test]

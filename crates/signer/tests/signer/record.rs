@@ -2,7 +2,9 @@
 
 use chain::testing::device;
 use primitives::{BasaltHeight, Epoch, GenesisHash, Height, Millis, SealNumber};
-use signer::{Act, Assurance, Choice, Medium, Phase, Signer, Storage, Unconfirmable, Wait, only_pauses};
+use signer::{
+    Act, Assurance, Choice, Medium, Phase, Signer, Storage, Unconfirmable, Vote, Wait, only_pauses,
+};
 use store::{MemoryStore, SharedStore, Store};
 
 use crate::bench::Bench;
@@ -13,8 +15,8 @@ fn prevotes_nil(bench: &Bench, round: u32) -> bool {
     vote.is_some()
 }
 
-/// Whether a device that prevoted for a block signs a nil prevote in that round too, once it has rebooted and is informed.
-fn votes_nil_after_a_reboot(keeps_its_disk: bool) -> bool {
+/// What a device signs that prevoted for a block and is asked for that round's prevote again, once it has rebooted and is informed.
+fn second_prevote_after_a_reboot(keeps_its_disk: bool, choice: Choice) -> Option<Vote> {
     let mut bench = Bench::warm();
     let id = bench.lock(3).candidate.statement.id();
     assert_eq!(bench.signer.vote(&bench.chain, 3, Choice::Prevote(id)).unwrap().statement, Some(id));
@@ -25,18 +27,22 @@ fn votes_nil_after_a_reboot(keeps_its_disk: bool) -> bool {
     bench.reboot();
     bench.hear(1..=5, &bench.voter(3, Phase::Prevote));
     assert_eq!(bench.permits(Act::TakePart), Ok(()));
-    prevotes_nil(&bench, 3)
+    bench.signer.vote(&bench.chain, 3, choice)
 }
 
 #[test]
 fn a_rebooted_device_does_not_vote_nil_where_it_has_voted_for_a_block() {
-    assert!(!votes_nil_after_a_reboot(true));
+    assert!(second_prevote_after_a_reboot(true, Choice::Nil(Phase::Prevote)).is_none());
 }
 
+/// No seal rests on a nil vote. If such devices kept silent, five reboots at once would stop seals for good.
 #[test]
-#[should_panic(expected = "it signed two prevotes in one round")]
-fn a_device_that_has_lost_its_disk_too_does_not_vote_nil_where_it_has_voted_for_a_block() {
-    assert!(!votes_nil_after_a_reboot(false), "it signed two prevotes in one round");
+fn a_device_that_has_lost_its_disk_too_votes_only_nil_in_a_round_that_it_may_have_forgotten() {
+    let rival = Bench::warm().lock(3).candidate.statement.clone();
+    let rival = chain::Statement { number: rival.number.next(), ..rival }.id();
+    for choice in [Choice::Nil(Phase::Prevote), Choice::Prevote(rival)] {
+        assert_eq!(second_prevote_after_a_reboot(false, choice).unwrap().statement, None);
+    }
 }
 
 #[test]
@@ -107,10 +113,10 @@ fn the_record_of_another_key_or_network_counts_for_nothing() {
     }
 }
 
-/// It lowers its mark instead, so that a false branch does not keep it out until its operator comes.
+/// A client's answer took eight words, so one of eight witnesses would have reached the mark. Without this rule, a false branch would keep
+/// the device out until its operator came.
 #[test]
-#[should_panic(expected = "it goes on below the height that it has stated")]
-fn a_device_waits_for_its_basalt_mark_although_eight_witnesses_are_below_it() {
+fn a_device_lowers_its_basalt_mark_only_once_eight_witnesses_are_below_it() {
     let mut bench = Bench::warm();
     bench.basalt.height = BasaltHeight(5);
     assert_eq!(bench.word(), Some(Assurance::Full));
@@ -119,8 +125,9 @@ fn a_device_waits_for_its_basalt_mark_although_eight_witnesses_are_below_it() {
     bench.outwait_old_words();
 
     assert!(bench.hear(1..=7, &bench.witness()).is_absent, "seven witnesses were enough");
+    assert_eq!(bench.word(), None);
     bench.hear([8], &bench.witness());
-    assert_eq!(bench.word(), None, "it goes on below the height that it has stated");
+    assert_eq!(bench.word(), Some(Assurance::Full));
 }
 
 #[test]

@@ -284,11 +284,11 @@ fn two_epochs_with_the_same_signers_and_deadline_have_different_addresses() {
 }
 
 #[test]
-#[should_panic(expected = "only the script is left")]
-fn a_quorum_has_aggregate_keys_although_nine_members_are_away() {
+fn a_quorum_that_has_no_aggregate_keys_because_nine_members_are_away_still_spends_by_the_script() {
     let vault = vault_of(15, 11, &[26, 24, 16, 12, 6, 5, 5, 4, 4, 3, 3, 2, 2, 1, 1, 1, 1, 1, 1, 1]);
     let away = [0, 3, 5, 7, 8, 12, 13, 18, 19].map(Seat::Member);
     let cheapest =
         vault.cheapest_spend_path(vault.signers().seats().filter(|it| !away.contains(it))).unwrap();
-    assert!(!matches!(cheapest, SpendPath::Script { .. }), "only the script is left");
+    assert!(matches!(cheapest, SpendPath::Script { tier: Tier::Normal, .. }));
+    assert!(vault.input_weight(cheapest).unwrap().to_vbytes_ceil() < 750);
 }

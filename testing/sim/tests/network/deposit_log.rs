@@ -270,15 +270,15 @@ fn no_node_denies_a_binding_payment_however_many_devices_fall_behind() {
     }
 }
 
+/// Only a set from before version 3 of the rules has sightings, which each node checks against their blocks.
 #[test]
-#[should_panic(expected = "it refuses although its peers have the block")]
-fn a_node_whose_basalt_server_lacks_an_old_block_lists_the_deposits_in_it() {
+fn a_node_whose_basalt_server_lacks_a_sighted_block_refuses_only_that_account_until_it_has_the_block() {
     let (mut cluster, txid, behind) = lagging(0);
     cluster.run_for(seconds(60));
+    assert!(!cluster.replica(behind[0]).unwrap().may_list_deposits(owner()));
 
-    let answers = cluster.replica(behind[0]).unwrap().may_list_deposits(owner());
-    assert!(answers, "it refuses although its peers have the block");
-    assert_eq!(binding(&cluster, behind[0], txid), 1);
+    assert_is_not_denied(&mut cluster, txid);
+    run_until(&mut cluster, |it| it.replica(behind[0]).unwrap().may_list_deposits(owner()));
 }
 
 /// Eight devices had the payment. Seven of them are down, and the eighth has lost it.

@@ -1,11 +1,12 @@
 //! Roll calls in an emergency, where they meet the devices' locks and Basalt's reorgs.
 
 use chain::testing::{device, producer};
-use primitives::{Height, Millis};
+use primitives::{BlockId, Height, Millis};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use store::MemoryStore;
 
 use crate::loss::{Loss, for_each_loss, let_them_try};
+use crate::lost_disks::expect_no_double_payment;
 use crate::{answers, busy_network, chain, run_until, seconds};
 
 const SURVIVORS: usize = 8;
@@ -230,8 +231,8 @@ fn a_wiped_device_whose_clock_was_behind_until_a_restart_denies_no_undone_settle
     rejoin_under_the_deadline(true, true);
 }
 
-/// Nobody in their reach has the settled block.
-fn show_the_wiped_one_only_a_chain_without_that_block(loss: Loss) {
+/// Nobody in their reach has the settled block. Returns that block, and whether the wiped one denies it.
+fn show_the_wiped_one_only_a_chain_without_that_block(loss: Loss) -> (Trial, BlockId, bool) {
     let mut trial = fifteen_devices();
     let cluster = &mut trial.cluster;
     let others = Vec::from_iter(cluster.producers().chain(cluster.followers()));
@@ -250,23 +251,32 @@ fn show_the_wiped_one_only_a_chain_without_that_block(loss: Loss) {
     }
     cluster.keep_back(0.0);
 
-    for _ in 0..90 {
+    let denies = (0..90).any(|_| {
         cluster.run_for(seconds(1));
-        let denies = answers(cluster, SHARED) && !chain(cluster, SHARED).on_best_chain(saved);
-        assert!(!denies, "a saved withdrawal is called unsaved");
-    }
+        answers(cluster, SHARED) && !chain(cluster, SHARED).on_best_chain(saved)
+    });
+    (trial, saved, denies)
 }
 
 #[test]
 fn a_wiped_device_that_is_shown_only_a_chain_without_an_undone_settlement_does_not_deny_it() {
-    show_the_wiped_one_only_a_chain_without_that_block(Loss::Disk);
+    let (.., denies) = show_the_wiped_one_only_a_chain_without_that_block(Loss::Disk);
+    assert!(!denies, "a saved withdrawal is called unsaved");
 }
 
 /// After the deep reorg, they see just what they would if the other seven had died before the deadline.
 #[test]
-#[should_panic(expected = "a saved withdrawal is called unsaved")]
-fn a_replaced_machine_that_is_shown_only_a_chain_without_an_undone_settlement_does_not_deny_it() {
-    show_the_wiped_one_only_a_chain_without_that_block(Loss::Machine);
+fn survivors_deny_an_undone_settlement_that_none_in_reach_has_kept_but_pay_nothing_twice() {
+    let (mut trial, saved, denies) = show_the_wiped_one_only_a_chain_without_that_block(Loss::Machine);
+    assert!(denies);
+
+    let cluster = &mut trial.cluster;
+    cluster.heal();
+    cluster.run_for(seconds(30));
+    let holders = Vec::from_iter(cluster.hosts().filter(|&host| chain(cluster, host).on_best_chain(saved)));
+    assert_eq!(holders.len(), SURVIVORS - 1);
+    assert!(holders.into_iter().all(|host| cluster.replica(host).unwrap().halt_reason().is_some()));
+    expect_no_double_payment(&trial);
 }
 
 fn no_node_denies_an_undone_settlement_when_seven_devices_return_and_reach_one_with_an_old_disk(loss: Loss) {
@@ -290,23 +300,37 @@ fn no_node_denies_an_undone_settlement_when_two_devices_of_four_return_without_i
     assert!(chain(&trial.cluster, HostId(3)).sealed().height >= saved);
 }
 
-/// The two that lag see just what they would if the others had died and Basalt had made no block since.
-#[test]
-#[should_panic(expected = "it answers from a lower Basalt height")]
-fn two_devices_of_four_that_are_cut_off_behind_stalled_servers_do_not_answer_from_the_past() {
-    let cluster = &mut network_of(FederationSize::FOUR).cluster;
-    let lagging = [HostId(2), HostId(3)];
+/// Whether the last two devices answer from a lower Basalt height than the others do, while they are cut off behind stalled servers.
+/// Once that is over they must catch up, and the network must have kept every other promise.
+fn do_two_lagging_devices_answer(federation: FederationSize) -> bool {
+    let mut trial = network_of(federation);
+    let cluster = &mut trial.cluster;
+    let lagging = Vec::from_iter(cluster.devices().skip(federation.devices - 2));
     cluster.producers().for_each(|host| cluster.crash(host));
     cluster.run_for(seconds(2));
     let height = cluster.ledger().height() + 1;
-    lagging.into_iter().for_each(|host| cluster.hold_server_at(host, Some(height)));
+    lagging.iter().for_each(|&host| cluster.hold_server_at(host, Some(height)));
     let follower = cluster.followers().next().unwrap();
     cluster.connect_to_all(follower);
     cluster.cut_off(&[lagging[0], lagging[1], follower], true);
     run_until(cluster, |cluster| cluster.ledger().height() > height + chain::BURIED_DEPTH);
-
     await_an_answer(cluster, SHARED);
-    assert!(!answers(cluster, lagging[0]), "it answers from a lower Basalt height");
+    let do_answer = answers(cluster, lagging[0]);
+
+    lagging.iter().for_each(|&host| cluster.hold_server_at(host, None));
+    cluster.heal();
+    cluster.producers().for_each(|host| cluster.start(host));
+    trial.finish().unwrap();
+    do_answer
+}
+
+/// Two of four see just what they would if the others had died and Basalt had made no block since.
+#[test]
+fn devices_that_are_cut_off_answer_from_the_past_only_if_the_emergency_threshold_is_no_majority() {
+    assert_eq!(
+        [FederationSize::FOUR, FederationSize::FIVE].map(do_two_lagging_devices_answer),
+        [true, false]
+    );
 }
 
 /// Starts the devices that are down, within reach of all that run, and asks them until each has given an answer.

@@ -134,16 +134,21 @@ fn a_longer_forged_branch_that_lacks_a_sealed_deposit_halts_nobody() {
     trial.finish().unwrap();
 }
 
-/// Its genesis cannot change, and regtest's target is met by every second hash.
-#[test]
-#[should_panic(expected = "a false deposit is credited")]
-fn a_network_without_a_block_key_or_real_work_credits_no_false_deposit() {
+/// Whether a network without a block key seals the credit of a false deposit while the servers of the `deceived` hosts show it.
+fn seals_a_false_deposit(deceived: fn(&Cluster) -> Vec<HostId>) -> bool {
     let cluster = &mut network(false, 0).cluster;
     let (branch, deposit) = Forgery::Unsigned.branch(cluster, cluster.ledger().clone());
-    cluster.hosts().for_each(|host| cluster.show_blocks(host, Some(branch.clone())));
+    deceived(cluster).into_iter().for_each(|host| cluster.show_blocks(host, Some(branch.clone())));
+    cluster.run_for(seconds(30));
+    cluster
+        .hosts()
+        .any(|host| chain(cluster, host).last_sealed_credit().is_some_and(|it| it.deposit.txid == deposit))
+}
 
-    run_while(cluster, seconds(15), |it| {
-        assert_uncredited(it, deposit);
-        true
-    });
+/// Its genesis cannot change, and regtest's target is met by every second hash.
+#[test]
+fn without_a_block_key_or_real_work_a_false_deposit_is_saved_only_if_both_layers_servers_show_it() {
+    assert!(!seals_a_false_deposit(|it| it.devices().collect()));
+    assert!(!seals_a_false_deposit(|it| it.producers().collect()));
+    assert!(seals_a_false_deposit(|it| it.hosts().collect()));
 }

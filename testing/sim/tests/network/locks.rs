@@ -466,15 +466,6 @@ fn a_wiped_device_takes_its_own_mark_as_proof_of_the_settlement() {
 
 /// The one device that has settled looks the same as a liar with a payout that was never mined.
 #[test]
-#[should_panic(expected = "payments have stopped")]
-fn payments_resume_although_no_stale_blocks_bear_out_the_settlement() {
-    let mut trial = with_a_settlement_undone_that_rivals_a_polka(10_000);
-    drop_stale_blocks(&mut trial.cluster);
-    trial.cluster.start(LOCKED);
-    assert_that_payments_resume(trial);
-}
-
-#[test]
 fn without_stale_blocks_payments_resume_once_the_locked_devices_discard_their_records() {
     let mut trial = with_a_settlement_undone_that_rivals_a_polka(10_000);
     drop_stale_blocks(&mut trial.cluster);

@@ -462,7 +462,7 @@ fn four_empty_disks_do_not_undo_a_seal_after_the_deadline() {
 }
 
 /// Seven signers of a seal meet the four devices that missed it. `liars` of the seven deny it, and the rest have empty disks.
-fn expect_saved_to_survive_liars(loss: Loss, liars: usize) {
+fn with_liars_in_the_overlap(loss: Loss, liars: usize) -> Trial {
     let (mut trial, backups) = with_a_seal_that_only_its_devices_know(4_032);
     let cluster = &mut trial.cluster;
     for (place, host) in hosts(4..11).into_iter().enumerate() {
@@ -477,53 +477,86 @@ fn expect_saved_to_survive_liars(loss: Loss, liars: usize) {
         cluster.call(host, |replica, _| replica.operator().vouch_for(SealNumber(0)));
     }
     cluster.run_for(seconds(12));
-
-    expect_one_history(trial);
+    trial
 }
 
 #[test]
 fn one_liar_and_six_empty_disks_do_not_undo_a_seal() {
-    expect_saved_to_survive_liars(Loss::Machine, 1);
+    expect_one_history(with_liars_in_the_overlap(Loss::Machine, 1));
 }
 
 #[test]
 fn two_liars_and_five_empty_disks_do_not_undo_a_seal() {
-    expect_saved_to_survive_liars(Loss::Machine, 2);
+    expect_one_history(with_liars_in_the_overlap(Loss::Machine, 2));
 }
 
 #[test]
 fn three_liars_and_four_empty_disks_do_not_undo_a_seal() {
-    expect_saved_to_survive_liars(Loss::Machine, 3);
+    expect_one_history(with_liars_in_the_overlap(Loss::Machine, 3));
 }
 
 #[test]
 fn four_liars_and_three_empty_disks_do_not_undo_a_seal() {
-    expect_saved_to_survive_liars(Loss::Disk, 4);
+    expect_one_history(with_liars_in_the_overlap(Loss::Disk, 4));
+}
+
+/// Whichever history it follows, Basalt has paid some withdrawals, and none twice.
+pub(crate) fn expect_no_double_payment(Trial { cluster, users, .. }: &Trial) {
+    let blocks = (0..=cluster.ledger().height()).map(|it| cluster.ledger().block_at(it).unwrap());
+    let outputs = Vec::from_iter(blocks.flat_map(|it| &it.txdata).flat_map(|tx| &tx.output));
+    let times = users.payments().map(|asked| outputs.iter().filter(|&&it| it == asked).count());
+    assert_eq!(times.max(), Some(1));
+}
+
+/// Ends the split, after which two histories are final.
+fn expect_a_halt_and_no_double_payment(mut trial: Trial) {
+    let cluster = &mut trial.cluster;
+    let told = chain(cluster, HostId(0)).sealed();
+    cluster.heal();
+    cluster.run_for(seconds(30));
+
+    let (kept, lost): (Vec<_>, Vec<_>) =
+        cluster.hosts().partition(|&host| chain(cluster, host).on_best_chain(told));
+    assert!(kept.contains(&HostId(0)) && !lost.is_empty());
+    assert!(lost.iter().all(|&host| cluster.replica(host).unwrap().halt_reason().is_some()));
+    assert!(kept.into_iter().all(|host| !answers(cluster, host)));
+    expect_no_double_payment(&trial);
 }
 
 /// Liars and lost machines together fill the overlap of two seals, which is the threat model's bound.
 #[test]
-#[should_panic(expected = "have finalized another history")]
-fn four_liars_and_three_replaced_machines_do_not_undo_a_seal() {
-    expect_saved_to_survive_liars(Loss::Machine, 4);
+fn four_liars_and_three_replaced_machines_halt_the_nodes_but_have_nothing_paid_twice() {
+    expect_a_halt_and_no_double_payment(with_liars_in_the_overlap(Loss::Machine, 4));
 }
 
-/// With the four that missed the seal they are an emergency quorum.
-#[test]
-#[should_panic(expected = "have finalized another history")]
-fn four_liars_do_not_undo_a_seal_after_the_deadline() {
+/// So many signers of a seal deny it, and meet the four devices that missed it until the deadline has passed.
+fn with_liars_after_the_deadline(liars: u8) -> Trial {
     let (mut trial, backups) = with_a_seal_that_only_its_devices_know(50);
-    let (cluster, liars) = (&mut trial.cluster, hosts(7..11));
-    liars.iter().zip(&backups[7..]).for_each(|(&host, disk)| Loss::Machine.strike(cluster, host, disk));
+    let (cluster, honest) = (&mut trial.cluster, 11 - liars);
+    let liars = hosts(honest..11);
+    liars
+        .iter()
+        .zip(&backups[honest.into()..])
+        .for_each(|(&host, disk)| Loss::Machine.strike(cluster, host, disk));
     cluster.heal();
-    cluster.cut_off(&hosts(0..7), true);
+    cluster.cut_off(&hosts(0..honest), true);
     cluster.hosts().for_each(|host| cluster.start(host));
     for host in liars {
         cluster.call(host, |replica, _| replica.operator().vouch_for(SealNumber(0)));
     }
     cluster.run_for(seconds(80));
+    trial
+}
 
-    expect_one_history(trial);
+#[test]
+fn three_liars_do_not_undo_a_seal_after_the_deadline() {
+    expect_one_history(with_liars_after_the_deadline(3));
+}
+
+/// With the four that missed the seal they are an emergency quorum.
+#[test]
+fn four_liars_after_the_deadline_halt_the_nodes_but_have_nothing_paid_twice() {
+    expect_a_halt_and_no_double_payment(with_liars_after_the_deadline(4));
 }
 
 fn all_disks_or_three_machines_rejoin_by_themselves_while_four_other_devices_are_dead(loss: Loss) {
@@ -1212,9 +1245,9 @@ fn two_of_four_devices_whose_founding_marks_come_back_make_no_second_seal() {
 
 /// They see just what three new devices would, whose fourth has yet to start.
 #[test]
-#[should_panic(expected = "two seals have one number")]
-fn restored_founders_make_no_second_seal_although_the_only_other_voter_is_cut_off() {
-    let cluster = &mut before_the_first_seal(FederationSize::FOUR).cluster;
+fn restored_founders_that_are_cut_off_from_the_only_other_voter_make_a_second_seal_but_no_second_history() {
+    let mut trial = before_the_first_seal(FederationSize::FOUR);
+    let cluster = &mut trial.cluster;
     let (restored, third) = (hosts(0..2), HostId(2));
     cluster.keep_back(1.0);
     cluster.crash(HostId(3));
@@ -1229,7 +1262,13 @@ fn restored_founders_make_no_second_seal_although_the_only_other_voter_is_cut_of
     cluster.devices().for_each(|host| cluster.start(host));
     restored.iter().for_each(|&host| cluster.call(host, |it, _| it.operator().allow_founding()).unwrap());
     let second = await_seal(cluster, restored[0], SealNumber(1));
-    assert!(second.is_none_or(|it| it.statement == first.statement), "two seals have one number");
+    assert_ne!(second.unwrap().statement, first.statement);
+
+    // Another history would take a fork 12 deep as well.
+    cluster.heal();
+    cluster.keep_back(0.0);
+    expect_another_seal(cluster, &hosts(0..4));
+    assert!(cluster.hosts().all(|host| chain(cluster, host).on_best_chain(first.block())));
 }
 
 fn forget_the_first_precommits(loss: Loss, have_marks: bool) {

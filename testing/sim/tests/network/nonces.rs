@@ -71,8 +71,7 @@ fn a_signer_whose_clock_jumps_as_after_a_restored_snapshot_uses_no_nonce_from_be
 
 /// A second run of one seed stands for a snapshot of every machine's memory. Each then signs another payout.
 #[test]
-#[should_panic(expected = "a nonce signs two payouts")]
-fn a_signer_that_is_restored_with_its_clocks_uses_no_nonce_twice() {
+fn a_signer_whose_memory_is_restored_uses_a_nonce_twice_only_if_its_clocks_show_nothing() {
     let used_to_pay = |amount, jump| {
         let mut trial = after_a_session();
         trial.finish().unwrap();
@@ -87,5 +86,5 @@ fn a_signer_that_is_restored_with_its_clocks_uses_no_nonce_twice() {
     let first = used_to_pay(100_000, 0);
 
     assert!(first.is_disjoint(&used_to_pay(200_000, 2_000)));
-    assert!(first.is_disjoint(&used_to_pay(200_000, 0)), "a nonce signs two payouts");
+    assert!(!first.is_disjoint(&used_to_pay(200_000, 0)));
 }

@@ -7,7 +7,7 @@ use signer::{Newest, Wait};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 
 use crate::loss::{Loss, is_back};
-use crate::lost_disks::{expect_another_seal, hosts, is_saved_at, quiet_network};
+use crate::lost_disks::{expect_another_seal, expect_no_double_payment, hosts, is_saved_at, quiet_network};
 use crate::{chain, run_until, seconds};
 
 const LATE: HostId = HostId(4);
@@ -339,16 +339,31 @@ fn devices_seal_no_rival_of_a_named_block() {
 
 #[test]
 fn an_override_loses_no_withdrawal_although_all_machines_but_a_stopped_followers_are_restored() {
-    override_after_a_general_restore(Order::naming);
+    let (Trial { cluster, .. }, id, number) = &override_after_a_general_restore(Order::naming);
+    assert!(
+        newest_of_the_running(cluster) == *number || is_saved_at(cluster, HostId(0), *id),
+        "they seal a history without it"
+    );
+    assert!(cluster.replica(HostId(0)).unwrap().signers().does_override_await_members());
 }
 
+/// Nothing that a device can see shows that seal.
 #[test]
-#[should_panic(expected = "they seal a history without it")]
-fn an_override_without_the_members_loses_no_withdrawal_after_such_a_restore() {
-    override_after_a_general_restore(without_members);
+fn an_override_that_waives_the_members_after_such_a_restore_drops_a_seal_and_all_halt_if_it_returns() {
+    let (mut trial, id, number) = override_after_a_general_restore(without_members);
+    let cluster = &mut trial.cluster;
+    assert!(newest_of_the_running(cluster) > number && !is_saved_at(cluster, HostId(0), id));
+
+    let holder = cluster.followers().next().unwrap();
+    cluster.start(holder);
+    assert!(is_saved_at(cluster, holder, id));
+    cluster.fill_unseen(None);
+    run_until(cluster, |it| it.hosts().all(|host| it.replica(host).unwrap().halt_reason().is_some()));
+    expect_no_double_payment(&trial);
 }
 
-fn override_after_a_general_restore(order: impl Fn(BlockId) -> Order) {
+/// Also returns a withdrawal that only the stopped follower has saved, and the newest seal's number from before the override.
+fn override_after_a_general_restore(order: impl Fn(BlockId) -> Order) -> (Trial, RequestId, SealNumber) {
     let mut trial = quiet_network(Topology { federation: FederationSize::FIVE, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
     let holder = cluster.followers().next().unwrap();
@@ -359,6 +374,7 @@ fn override_after_a_general_restore(order: impl Fn(BlockId) -> Order) {
     cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
     let id = users.withdraw(cluster, holder, 0, Sats(50_000)).unwrap().id();
     run_until(cluster, |it| is_saved_at(it, holder, id));
+    cluster.call(holder, |it, _| it.sync().unwrap());
     cluster.crash(holder);
     backups.iter().for_each(|(host, disk)| Loss::Machine.strike(cluster, *host, disk));
     // What is on its way to a node or to Basalt would show the seal.
@@ -369,10 +385,5 @@ fn override_after_a_general_restore(order: impl Fn(BlockId) -> Order) {
     let (number, block) = (newest_of_the_running(cluster), chain(cluster, HostId(0)).sealed());
     hosts(0..5).into_iter().for_each(|host| give(cluster, host, order(block)).unwrap());
     cluster.run_for(seconds(30));
-
-    assert!(
-        newest_of_the_running(cluster) == number || is_saved_at(cluster, HostId(0), id),
-        "they seal a history without it"
-    );
-    assert!(cluster.replica(HostId(0)).unwrap().signers().does_override_await_members());
+    (trial, id, number)
 }

@@ -270,11 +270,14 @@ fn reboots_stop_no_seals_if_the_batons_address_passed_its_deadline_before_the_up
 
 /// The old records look just as they would after an emergency in which only the replaced devices had pledged.
 #[test]
-#[should_panic(expected = "they stay cold")]
-fn new_machines_stop_no_seals_if_the_batons_address_passed_its_deadline_before_the_upgrade() {
+fn new_machines_wait_for_one_handover_if_the_batons_address_passed_its_deadline_before_the_upgrade() {
     let cluster = &mut past_the_batons_deadline(false).cluster;
     upgrade_records(cluster);
-    assert_eq!(replace_two(cluster), [false; 2], "they stay cold");
+    assert_eq!(replace_two(cluster), [true; 2]);
+
+    cluster.keep_back(0.0);
+    cluster.run_for(seconds(60));
+    expect_another_seal(cluster, &hosts(0..5));
 }
 
 /// Reboots in an emergency under release 0.2.0 have left so many of five devices warm, but voting nil.

@@ -194,11 +194,14 @@ fn a_node_full_of_sybils_admits_a_configured_peer_and_a_caller_from_another_netw
 
 /// Here the hosts are honest. Strangers have taken their slots, and filled their address books.
 #[test]
-#[should_panic(expected = "every peer is a stranger's")]
-fn strangers_alone_do_not_eclipse_a_node_without_a_configured_peer() {
+fn strangers_alone_eclipse_a_node_only_while_it_has_no_configured_peer() {
     let mut producer = Producer { friend_is_up: false, hosts_are_full: true, ..Producer::new() };
+    producer.run(600);
+    assert_eq!((producer.honest_peers(), producer.manager.independent().configured), (0, 0));
+
+    producer.friend_is_up = true;
     for _ in 0..60 {
         producer.run(10);
-        assert!(producer.peers().iter().any(|it| *it < FIRST_SYBIL), "every peer is a stranger's");
+        assert!(producer.peers().contains(&FRIEND));
     }
 }

@@ -66,15 +66,19 @@ fn it_leaves_a_device_that_slows_down_by_degrees() {
 }
 
 #[test]
-#[should_panic(expected = "every read gives up first")]
-fn a_node_whose_roll_calls_take_over_three_seconds_still_answers() {
+fn a_read_waits_three_seconds_for_a_slow_roll_call_and_is_then_refused() {
     let (mut harness, delay) = (latecomer(), Millis(3_200));
     seats_asked(&mut harness, 700, |_| delay);
 
     let read = Read::of(Needs::LARKSPUR, |_, _| ()).advance(&mut harness.replica, harness.now);
+    let Progress::Waits(read, awaited) = read else { panic!("it holds no roll call") };
+    assert_eq!(awaited.until, harness.now.steady + Millis(3_000));
 
-    let Progress::Waits(_, awaited) = read else { panic!("it holds no roll call") };
-    assert!(awaited.until > harness.now.steady + delay, "every read gives up first");
+    seats_asked(&mut harness, 300, |_| delay);
+    let Progress::Done(answer) = read.advance(&mut harness.replica, harness.now) else {
+        panic!("it waits on")
+    };
+    assert!(answer.if_current().is_err());
 }
 
 /// The seats that each roll call goes to, and when, if one client waits for this long and no device answers.

@@ -98,6 +98,7 @@ fn only_a_busy_node_sends_by_express_and_to_the_next_seat_once_the_hub_is_gone()
     assert_eq!(express_route(&mut harness, 3), in_seat(&harness, 11));
 }
 
+/// So a peer that times its neighbours can guess which are members, unless those hide behind relays.
 #[test]
 fn the_hub_sends_each_new_request_to_the_members_once() {
     let network = Network::default();
@@ -127,18 +128,4 @@ fn a_burst_goes_by_express_in_one_message_and_the_next_waits_longer() {
     assert_eq!(expressed(&wait(&mut harness, Millis::ZERO)), [(hub.clone(), burst)]);
     let routes = [2, 3, 3].map(|client| express_route(&mut harness, client));
     assert_eq!(routes, [vec![], vec![], hub]);
-}
-
-/// So a peer that times its neighbours can guess which are members.
-#[test]
-#[should_panic(expected = "only the member has it early")]
-fn the_express_does_not_single_out_the_members() {
-    let mut hub = Harness::new(vec![device(10)]);
-    hub.meet_signers([producer(0)]);
-    let members = hub.replica.cx.peers.ids_where(|_, peer| peer.holds(&producer(0).key()));
-    hub.direct(members[0], &Direct::Status(Status { is_signer: true, ..hub.status() }));
-    make_busy(&mut hub);
-    assert!(members.len() == 1 && hub.replica.cx.peers.len() > 1);
-
-    assert_ne!(express_route(&mut hub, 1), members, "only the member has it early");
 }

@@ -317,12 +317,13 @@ fn the_files_own_total_does_not_vouch_for_amounts_that_a_spreadsheet_has_misread
     assert_eq!(control("sat", ["750", "1000", "1750"]), Some(Control::Line(4)));
 }
 
+/// The file is the same, byte for byte, as a sound one.
 #[test]
-#[should_panic(expected = "the total shares the slip")]
-fn the_files_own_total_does_not_vouch_for_amounts_that_a_format_has_rounded() {
+fn amounts_that_a_format_has_rounded_with_their_sum_are_given_away_only_by_the_payers_own_total() {
     // LibreOffice made this of 0.0512, 0.0213 and their sum, in a column that shows two decimals.
     let file = "reference,address,amount (BTC)\na-1,@,0.05\na-2,@,0.02\nTotal,,0.07";
-    assert!(!sheet(file, "").is_ok_and(|it| it.1.control.is_some()), "the total shares the slip");
+    assert_amounts(file, "", &[5_000_000, 2_000_000]);
+    assert!(sheet(file, "--total=0.0725btc").unwrap_err().contains("add up to 0.07 BTC"));
 }
 
 #[test]
@@ -374,11 +375,19 @@ fn a_cell_that_is_unlike_every_reference_does_not_take_the_place_of_a_deleted_on
     }
 }
 
+/// The second row has lost its reference, 1018. The last file is the same as a sound one in which that row names no customer.
 #[test]
-#[should_panic(expected = "the customer is taken for a reference")]
-fn a_row_whose_reference_was_deleted_in_a_spreadsheet_is_not_paid_under_the_next_cell() {
-    let file = "address,amount (BTC),reference,customer\n@,1,1017,702\n@,1,703,";
-    assert!(sheet(file, "--total=2btc").is_err(), "the customer is taken for a reference");
+fn a_deleted_reference_is_always_noticed_unless_it_stood_after_both_the_address_and_the_amount() {
+    for file in [
+        "reference,address,amount (BTC),customer\n1017,@,1,702\n@,1,703,",
+        "address,reference,amount (BTC),customer\n@,1017,1,702\n@,1,703,",
+        "amount (BTC),reference,address,customer\n1,1017,@,702\n1,@,703,",
+    ] {
+        assert!(sheet(file, "--total=2btc").is_err(), "{file}");
+    }
+    let (rows, _) =
+        sheet("address,amount (BTC),reference,customer\n@,1,1017,702\n@,1,703,", "--total=2btc").unwrap();
+    assert_eq!(rows[1].reference.to_string(), "703");
 }
 
 #[test]
