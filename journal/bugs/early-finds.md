@@ -469,7 +469,7 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 
 ## Still open
 
-The threat model's [open risks](../../docs/security.md#open-risks) list the open bugs of the system. What follows concerns its tests.
+The threat model's [open risks](../../docs/security.md) list the open bugs of the system. What follows concerns its tests.
 
 **`random-faults` lacks some events.** It never replaces a device, changes the hashrate, votes or reorganizes Basalt six deep, and the campaign gives it no separate estimates. The simulation does all of those.
 

@@ -1,6 +1,6 @@
 # Strangers can crowd others out
 
-Reviews of the code listed these ways, and none had a test. Each now has [one that is expected to fail](../../docs/security.md#open-risks). Their common cause is that identities, accounts and callers cost little or nothing.
+Reviews of the code listed these ways, and none had a test. Each now has [one that is expected to fail](../../docs/security.md). Their common cause is that identities, accounts and callers cost little or nothing.
 We built one cure for each and ran it. None is in the product.
 
 | What strangers do | What we built | What it did |

@@ -1,6 +1,6 @@
 # What is left to check
 
-The threat model's [open risks](../../docs/security.md#open-risks) are the bugs that a test shows. This page lists what nobody has yet reproduced, attacked or run.
+The threat model's [open risks](../../docs/security.md) are the bugs that a test shows. This page lists what nobody has yet reproduced, attacked or run.
 
 ## Suspected from reading
 
