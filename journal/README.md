@@ -129,6 +129,7 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [seats-need-a-signer](seats-need-a-signer.md): why only enrolled keys win, what that does to the bounds on theft, what a pool sees, and its standby.
 - [who-can-sign](who-can-sign.md): how a device learns which signers cannot sign and why, also beside release 0.3.0, and that elections go unseated.
 - [daemon](daemon.md): a signer's binary with no attack code in it, and a credential for every control.
+- [hooks-for-attacks](hooks-for-attacks.md): how the attacks left the replica, and the circles of imports went.
 - [five-crates-for-custody](five-crates-for-custody.md): where the books, the policy, signing and the search for deposits were cut apart.
 - [operators](operators.md): a port for health checks, a node's role, names for the devices, and what following the runbook found.
 - [bitcoin-core](bitcoin-core.md): what a node assumes about its server, and how it checks that.

@@ -22,4 +22,4 @@ The tests did not split with the code. Nearly all that cover the books and the p
 
 We guessed that the moves were done once they compiled and Clippy passed. They had broken eight links in rustdoc, which only a build of the documentation shows.
 
-Several circles of imports between files remain, each inside one crate.
+Several circles of imports between files remained, each inside one crate. [A later change](hooks-for-attacks.md) removed them, and moved the remaining attacks.
