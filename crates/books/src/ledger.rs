@@ -56,7 +56,7 @@ pub struct Books {
     addresses: Addresses,
     /// The places of the addresses that have stopped forwarding, each with the height at which it did. Oldest first.
     stopped_forwarding: Vec<(u32, BasaltHeight)>,
-    /// The place and the height of each [fetch](super::fetches) from an address, up to [`MAX_FETCHES`] for each.
+    /// The place and the height of each [fetch](super::fetches) from an address, up to [`MAX_FETCHES`](super::fetches::MAX_FETCHES) for each.
     fetches: Vec<(u32, BasaltHeight)>,
     /// Oldest first.
     undo: VecDeque<Undo>,

@@ -43,7 +43,7 @@ pub(crate) struct Reclaim {
 }
 
 pub struct Spenders {
-    /// See [`reclaims::doubt_reclaims`].
+    /// See [`crate::released::reclaims::doubt_reclaims`].
     pub(crate) has_doubts: bool,
     pub(crate) store: SharedStore,
     unread: BTreeMap<BasaltHeight, Source>,

@@ -115,7 +115,7 @@ impl BlockConnector<'_> {
         self.make(coin);
     }
 
-    /// No address gets more than its number, and only the [newest](Addresses::oldest_to_forward) keep theirs.
+    /// No address gets more than its number, and only the [newest](flow::Addresses::oldest_to_forward) keep theirs.
     ///
     /// The number rises with the payout that posts the rules, and not with its block. Every later connector descends from that payout,
     /// so no reorg can turn one into dust.

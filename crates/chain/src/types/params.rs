@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Epoch, FeeRate, Height, Sats, VBytes};
 use serde::{Deserialize, Serialize};
 
-/// The version of a new genesis file. Its network starts under the [newest rules](Rules::NEWEST).
+/// The version of a new genesis file. Its network starts under the [newest rules](super::Rules::NEWEST).
 pub const CHAIN_VERSION: u32 = 6;
 
 /// The version of the networks that release 0.1.0 founded.

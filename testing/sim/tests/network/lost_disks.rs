@@ -1612,7 +1612,7 @@ fn a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk(loss: Loss) {
 }
 for_each_loss!(a_pledge_that_has_outlasted_the_emergency_binds_a_new_disk);
 
-/// Bug 14. With 3 and 2 of 4, the retired device and one other can pay from the old address, while the new device and the other two seal.
+/// With 3 and 2 of 4, the retired device and one other can pay from the old address, while the new device and the other two seal.
 #[test]
 fn a_new_device_seals_nothing_against_an_emergency_payout_from_the_address_before_it() {
     split_at_a_change_of_device(|_, _| {});
