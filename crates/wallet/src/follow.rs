@@ -275,7 +275,19 @@ fn terms(request: &Request) -> Vec<(&'static str, String)> {
         request.action.max_fee().map(|limit| ("fee", format!("at most {}", Amount(limit)))),
         to.map(|to| ("to", to)),
     ];
-    rows.into_iter().flatten().chain(super::list::terms_of_mandate(&request.action)).collect()
+    rows.into_iter().flatten().chain(terms_of_mandate(&request.action)).collect()
+}
+
+/// What an appointment or a revocation does, for people.
+pub(super) fn terms_of_mandate(action: &Action) -> Vec<(&'static str, String)> {
+    match *action {
+        Action::Appoint { spender, daily_limit } => vec![
+            ("appoints", Bech32Key(spender).to_string()),
+            ("daily limit", format!("{}, fees included", Amount(daily_limit))),
+        ],
+        Action::Revoke { spender } => vec![("revokes", format!("{}, for good", Bech32Key(spender)))],
+        _ => Vec::new(),
+    }
 }
 
 fn rows(status: &RequestStatus, request: Option<&Request>) -> Vec<(&'static str, String)> {

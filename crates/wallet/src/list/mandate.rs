@@ -11,6 +11,7 @@ use serde_json::json;
 use super::assent::Assent;
 use crate::amount::Amount;
 use crate::files::{refuse_to_replace, write_new};
+use crate::follow::terms_of_mandate;
 use crate::names::{self, Name};
 use crate::output::{advise, explain};
 use crate::send::with_advice;
@@ -52,18 +53,6 @@ impl Args {
             .zip(self.daily_limit)
             .map(appoint)
             .or(self.revoke.map(|it| Action::Revoke { spender: it.0 }))
-    }
-}
-
-/// What an appointment or a revocation does, for people.
-pub(crate) fn terms(action: &Action) -> Vec<(&'static str, String)> {
-    match *action {
-        Action::Appoint { spender, daily_limit } => vec![
-            ("appoints", Bech32Key(spender).to_string()),
-            ("daily limit", format!("{}, fees included", Amount(daily_limit))),
-        ],
-        Action::Revoke { spender } => vec![("revokes", format!("{}, for good", Bech32Key(spender)))],
-        _ => Vec::new(),
     }
 }
 
@@ -113,9 +102,11 @@ impl Wallet {
             }
         };
         request.clone().check(genesis)?;
-        for (label, text) in
-            [vec![("account", account.to_string()), ("network", genesis.to_string())], terms(&action)]
-                .concat()
+        for (label, text) in [
+            vec![("account", account.to_string()), ("network", genesis.to_string())],
+            terms_of_mandate(&action),
+        ]
+        .concat()
         {
             eprintln!("{label:13}{text}");
         }
@@ -156,7 +147,8 @@ impl Wallet {
     ) -> anyhow::Result<()> {
         write_new(file, contents)?;
         let rows =
-            [vec![("wrote", file.display().to_string())], terms(action), vec![("", next.into())]].concat();
+            [vec![("wrote", file.display().to_string())], terms_of_mandate(action), vec![("", next.into())]]
+                .concat();
         self.output.show(&json!({"file": file, "action": action}), &rows)
     }
 }

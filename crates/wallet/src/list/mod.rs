@@ -21,7 +21,6 @@ use chain::{Once, Request};
 
 use self::assent::Assent;
 pub(super) use self::cold::{PrepareArgs, SignArgs, SubmitArgs};
-pub(super) use self::mandate::terms as terms_of_mandate;
 use self::payment::Payment;
 pub(super) use self::payment::standing;
 use self::plan::{Fees, Purpose};
