@@ -51,6 +51,20 @@ async fn until_bumped(stage: &Stage, cause: BumpCause) {
     stage.until_status("the status explains the bump, and shows no delay", says_so).await;
 }
 
+/// Whether the fee is for `sat_per_vb`, or less than 1 more.
+///
+/// Slow signers make a coordinator use the script. It may then pay for the signatures of more of the `members` than it comes to need.
+fn is_priced_at(payout: &Accepted, sat_per_vb: u64, members: usize) -> bool {
+    const SIGNATURE_VBYTES: usize = 16;
+    const MOST_ITEMS_WITH_AGGREGATE_KEYS: usize = 4;
+    let inputs = &payout.tx.input;
+    let is_by_script = inputs[0].witness.len() > MOST_ITEMS_WITH_AGGREGATE_KEYS;
+    (0..if is_by_script { members } else { 1 }).any(|unused| {
+        let size = payout.tx.vsize() + unused * SIGNATURE_VBYTES * inputs.len();
+        payout.fee.0 / size as u64 == sat_per_vb
+    })
+}
+
 fn alarms(status: &Status) -> Vec<&str> {
     status.alarms.iter().map(|alarm| alarm.name.as_str()).collect()
 }
@@ -60,7 +74,8 @@ async fn when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_a
     // More than one Basalt block can sweep, with four devices down.
     let play = Play { coins: vec![COIN; 5_500], epoch_blocks: Play::SHORT_EPOCH, ..Play::default() };
     let mut stage = Stage::open(play).await;
-    let epoch = stage.elect(&[stage.keys_of(0), stage.keys_of(1)].concat(), 0).await;
+    let members = [stage.keys_of(0), stage.keys_of(1)].concat();
+    let epoch = stage.elect(&members, 0).await;
     stage.kill(devices(DOWN));
     stage.hand_over(epoch).await;
     let coins = coins_left_behind(&stage).await;
@@ -78,18 +93,20 @@ async fn when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_a
     let bumped =
         stage.until("it is bumped", async || stage.payouts().pop().filter(|it| it.rate >= market)).await;
     assert!(cheap.rate < Rate::from_sat_per_vb(10), "{:?}", cheap.rate);
-    // The leader bids a fiftieth over the market. If it has already heard the others' new estimates, the sweeps that are left go a sixth
-    // ahead, and the payout just beats those.
-    let bids = [450 * 51 / 50, 450 * 7 / 6];
-    let is_bid = |bid| (Rate::from_sat_per_vb(bid)..Rate::from_sat_per_vb(bid + 1)).contains(&bumped.rate);
-    assert!(bids.into_iter().any(is_bid), "{:?}", bumped.rate);
-    assert!(bumped.replaces(&cheap) && bumped.paid == cheap.paid);
+    // A device that steps in for a slow leader may replace the leader's bump with the higher bid.
     let payment = async || stage.witness().withdrawal(primitives::Seq(29)).await.ok()??.withdrawal?.payment;
-    stage
-        .until("the status names the new payout", async || {
-            payment().await.filter(|it| it.txid == bumped.txid)
-        })
-        .await;
+    let named = async || {
+        let txid = payment().await?.txid;
+        stage.payouts().pop().filter(|newest| newest.txid == txid)
+    };
+    let newest = stage.until("the status names the new payout", named).await;
+    // A coordinator bids a fiftieth over the market. If it has already heard the others' new estimates, the sweeps that are left go a
+    // sixth ahead, and the payout just beats those.
+    let bids = [450 * 51 / 50, 450 * 7 / 6];
+    for payout in [bumped, newest] {
+        assert!(bids.into_iter().any(|bid| is_priced_at(&payout, bid, members.len())), "{payout:?}");
+        assert!(payout.replaces(&cheap) && payout.paid == cheap.paid);
+    }
     until_bumped(&stage, BumpCause::MarketRose).await;
     stage.pays_in_the_next_block().await;
     stage.withdraw(20);
