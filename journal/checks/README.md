@@ -45,3 +45,4 @@ Each entry records an independent test, a review or a set of runs, on the code o
 - [tests-brought-back](tests-brought-back.md): an assertion and a staging that had been dropped, and an input that failed the fuzzer.
 - [cost-since-0.2.0](cost-since-0.2.0.md): the hard hour before and after the fixes since release 0.2.0.
 - [every-command-timed](every-command-timed.md): the wallet and the routes on a small and a large account, where the rate limit is the only gap.
+- [review-of-the-sorting](review-of-the-sorting.md): an independent review of the moves to the assumptions, the last fixes and the shorter documents.

@@ -1,8 +1,10 @@
 # What is left to check
 
-The threat model's [open risks](../../docs/security.md) are the bugs that a test shows. This page lists what nobody has yet reproduced, attacked or run.
+The README's [known issues](../../README.md#known-issues) are the bugs that a test shows. This page lists what nobody has yet reproduced, attacked or run.
 
 ## Suspected from reading
+
+[A hidden seal may share the recovery seal's number](attack-the-vouch.md), with another order of leaders. Nobody has staged it.
 
 These were each seen once, and not traced:
 

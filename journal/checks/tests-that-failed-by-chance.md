@@ -37,3 +37,9 @@ A shorter wait for each later device would bound it, but on starved machines mor
 `when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_are_bumped` failed once in CI, at a line that demanded a bump to under 500 sat/vB and did not print the rate.
 That bound was older than [the sweeps' lead](../rising-recycle.md), which a payout must beat. A leader that bids before it has heard the others' new estimates pays 459.128 sat/vB, and one that has heard them pays 525.128.
 We saw the first in each of three runs, and the second in both runs in which we added a withdrawal six seconds later. The test now accepts those two bids, each within 1 sat/vB, and nothing between.
+
+An independent reading confirmed that the reports allow only those two bids. While five devices still report the old estimate, the band holds the lead to 422.8 sat/vB, which is under the first bid. With fewer, it is the full 525.
+It also found two ways in which a correct product could still fail the test on a busy machine. Neither has been seen in a run.
+
+- A device that steps in for a slow leader can replace 459 with 525. The test would then wait for ever for the status to name the first bump. It now waits for the newest payout, and checks both.
+- With slow signers a coordinator uses the script, and may price it for more members than then sign. Each missing signature saves 16 vB an input, which lifts the rate by a few sat/vB. The test now checks the rate on the size that was priced.
