@@ -205,7 +205,11 @@ fn check_sightings(cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         );
         // A saved deposit whose block a deep reorg has undone may keep its old height.
         let is_kept = |it: &DepositStatus| matches!(it.state, DepositState::Kept { .. });
-        let sealed = told.iter().flatten().filter(|it| !is_kept(it)).filter_map(|it| it.sighted_in).min();
+        // A node that lacks such a deposit may take it for a new one, and so shows clients no other entry of that account.
+        let shown = hosts.iter().zip(&told);
+        let shown = shown.filter(|((_, it), _)| !it.custody().deposits().lacks_one_of(deposit.account));
+        let shown = shown.filter_map(|(_, told)| told.as_ref());
+        let sealed = shown.filter(|it| !is_kept(it)).filter_map(|it| it.sighted_in).min();
         let Some(sealed) = sealed else { continue };
         for ((host, replica), told) in hosts.iter().zip(told) {
             // One that has joined by snapshot says for good that it cannot tell.
