@@ -24,6 +24,7 @@ Each entry records an independent test, a review or a set of runs, on the code o
 - [first-block-luck](first-block-luck.md): whether the hard hour had regressed, a wrong label, and bursts of requests.
 - [long-runs](long-runs.md): the results of the longest test runs.
 - [final-checks](final-checks.md): every fault scenario and a thousand nodes on the final code, and the five failures before that.
+- [release-0.4.0-campaign](release-0.4.0-campaign.md): scenarios, upgrades, seeds and earlier cases before the code of 0.4.0 was frozen, and a fault in a judge.
 - [final-fuzzing](final-fuzzing.md): attacks on the last repairs, the last fuzz targets, and the oracle's check of the cap.
 - [last-review](last-review.md): three faults that reading found in the last changes.
 - [promise-check](promise-check.md): every run of the outside check of the promises.
