@@ -175,3 +175,6 @@ This page lists the design decisions. [checks/](checks/README.md) has the indepe
 - [limits-are-bugs](limits-are-bugs.md): the known limits that had no expected failure.
 - [hostile-parties](hostile-parties.md): attacks that can succeed.
 - [ideal-payer](ideal-payer.md): judging a run against the best that its blocks allowed.
+- [running-the-tests](running-the-tests.md): a quick set and a whole one, under nextest.
+- [sorting-the-network-risks](sorting-the-network-risks.md) and [sorting-the-custody-risks](sorting-the-custody-risks.md): which open bugs were defects, and which were assumptions.
+- [a-short-manual](a-short-manual.md): how the documents lost half their words.
