@@ -80,3 +80,44 @@ The reading found two faults. The runbook lacked the alarm `conflicting_votes`, 
 
 The cut was checked independently, against the diff, release 0.1.0's documents and the list of promises. That brought back about 40 facts, among them which errors are retryable, the log lines that an operator searches for, how to read `safe_to_forget`,
 and the rules for fee outputs that every signer derives. Two promises, on `--ca-cert` and `wallet deposits --wait`, had lost their sentences earlier.
+
+## A second trial, before release 0.4.0
+
+An independent reader, a model, started at the README of b9da312a, with ready binaries of 687ac52a. It read every page, and wrote its answers down before it opened the code or the journal.
+It built nothing, ran neither the tests nor the other guides' commands, and did not see the dashboard.
+
+The small demo and the README's five commands worked, and repeating the withdrawal showed the same payment. The runbook's 29 `sh` blocks then ran once, in order, as one script, and both audits passed.
+The only command with a status other than 0 was the last `wait`, since Basalt ends with 143 when it is killed.
+
+### Its first answers
+
+| Question | Answer from the documents |
+|---|---|
+| Why does Basalt pay nothing twice? | Every payout spends the one baton, and its commitment counts the paid withdrawals of a sealed queue. So two payouts of one withdrawal conflict. |
+| Why does a retry pay nothing twice? | The chain records each of an account's references once, so a client signs again with the same reference. |
+| What follows a power cut at every device? | The operators start the nodes, the members vouch, and the devices make a recovery seal. Failing that, they read `device status`, confirm eight disks, and override only as a last resort. |
+| How does an exchange keep its key offline? | It appoints a spender with a daily limit, and signs the revocation ahead. It can also prepare, sign and submit each list. |
+
+| Change | First answer | Result |
+|---|---|---|
+| Add a field to a quote. | `api/src/`, and `server/src/routes/`, perhaps in a `quote.rs` | Half wrong. The type is in `api/src/money.rs`, but `server/src/view/accounts.rs` fills it in. |
+| Refuse a payout of over 2,000 payments. | `policy/src/tx/refusal.rs` and `policy/src/rules.rs` | Right. |
+| Change the default length of an epoch. | `chain/src/types/params.rs` and `deploy/network.toml` | Right. |
+| Accept the heading `department`. | A guess at a `list.rs` in `wallet/src/` | Wrong. It is `wallet/src/list/sheet/columns.rs`, which no page named. |
+| Bid 3% over the estimate. | `cosign/src/coordinator/bid.rs` | Right, from a link in the signing policy. |
+
+ARCHITECTURE.md's table now names the files for all five.
+
+### Where it stumbled
+
+| Stumble | Outcome |
+|---|---|
+| These terms came before their explanation, or had none: payout, sealed, reserve, deadline, the script, question, follower, sponsor, plan, rig, doubt, dead, chain time and the extension. | Each is now explained or linked. Five more pages link to the glossary. |
+| The README bounded waste by 10 BTC a day, and the threat model by 10 BTC at once and as much again each day. | The README now says both. |
+| The signing policy said that a signer does not store what it has signed, although a device records its votes. | It now speaks of transactions. |
+| The runbook did not say that recovery from a power cut needs the members to have stayed up, or that a vote waits for the next election. | It says both. |
+| About 25 sentences took two readings, such as those on an eclipse, an overdue withdrawal and a payout's connectors. | They are rewritten. |
+| The override asks for the status of any node, "running or not", and no page says how to read that of a stopped one. | This is not mended. |
+| The wallet says "So far it is only submitted" of a request whose state is `recorded`. | This is not mended. |
+
+Only docs/performance.md reads like a diary, with figures from five commits. The trial left that page alone.
