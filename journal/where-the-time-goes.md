@@ -105,3 +105,39 @@ Between regions the wait is within twice its limit. At one site it is twelve tim
 | Follow a block up to one slot early | the skew, 80 ms here | A miner that always sends early takes each slot that it shares with another, whose ticket is then lost and does not even count as an orphan. A miner with half the hashrate would take about 1 in 60 of the others' blocks. |
 | Propose the payout with the precommit, and send precommits to the members too | one message of seven, or 140 ms between regions | Each precommit would go to 20 more peers, and nodes of 0.3.0 would not take part. |
 | Give sweeps a lower priority than the replica | some of the 8% that devices wait for a core | A machine that is always busy might never finish a recycle. |
+
+## The same run on the final code
+
+We played the run at one site again at 687ac52a, once, with the same command, seed and machines. This build has consolidation, the new bids and enrolments. The clocks were up to 43 ms apart.
+
+| Run | Median, ms | Slowest 1%, ms | Limit, ms | Mean wait, blocks | The least that one baton could reach |
+|---|---|---|---|---|---|
+| One site, at 687ac52a | 112 | 2,900 | 14 | 1.476 | 1.474 |
+
+The first two columns cover 78 payouts. The p99 wait was 3 blocks, as was the least that one baton could reach. The ideal payer's was 2, because it may use the empty blocks of the staged reorg. All 356 seals came in round 0.
+The recycle took 5 blocks where space allowed 3.
+
+| Phase | Machines | When half, 90% and all had finished, ms |
+|---|---|---|
+| A signer follows the block | 22 | 9, 16, 24 |
+| A member attests | 11 | 9, 15, 19 |
+| The leader proposes the seal | 1 | 13 |
+| A device prevotes | 11 | 18, 23, 29 |
+| A device precommits | 11 | 42, 45, 50 |
+| A signer has the seal | 22 | 64, 69, 79 |
+| The coordinator proposes the payout | 1 | 61 |
+| A signer has made its share | 14 | 69, 81, 89 |
+| The coordinator has combined them | 1 | 100 |
+| Basalt has accepted it | 1 | 112 |
+| Any node follows the block | 990 | 51, 115, 380 |
+| Any node has the seal | 990 | 139, 200, 479 |
+
+| % of the time | Computing | Sending | Disk | Waiting for a core or a lock | Waiting for others |
+|---|---|---|---|---|---|
+| Devices | 16 | 13 | 3 | 5 | 62 |
+| Members | 7 | 4 | 0 | 2 | 86 |
+
+**The code did not become quicker.** Signers followed the block 56 ms sooner than in the second run, which is about what the smaller skew of the clocks explains. From then until Basalt's acceptance took 88 ms, against 85. The wait is eight times its limit.
+In the three slowest rounds the seal came within 360 ms, and the payout was proposed 0.9 to 2.6 s after it. In the slowest, over 2,940 withdrawals were unpaid, so we take it that the pending payout was full. We did not trace the other two.
+
+The oracle held every promise over 15,657 withdrawals, with no probe running. **The checker failed one of its 32 lines,** because Basalt's block 0 is larger than Bitcoin allows. The lab writes that block to hold the vault's 24,000 opening UTXOs, so it says nothing about the nodes.
