@@ -71,3 +71,68 @@ A coordinator could keep those small sweeps until the rest fit one block. [We tr
 
 **Both are worse, so we changed nothing.** We think that a late deposit shifts the last batches, so that the one which was held back conflicts with a pending sweep and must wait for it.
 No withdrawal waits for those last UTXOs, which are the smallest.
+
+## The timed runs
+
+Release builds of the first version (82c7562), of 0.3.0 (88e561aa) and of **687ac52a** played new seeds on 32 AMD EPYC cores, with their files in memory. The old builds and the new one took turns, three times.
+**All 36 runs finished, and every promise held.** Each build ran its own lab, and the events of a hard hour or a backlog had the same hash in all of them.
+
+[The script](../prototypes/final_speed.sh) gives the hard hour 16 cores. The first version's began there 110 s after the release's, and the new build's shared them with `hard-hours`. `flood` and `cold` shared eight more, and `hours` and `warned` the last eight.
+In the six turns the cores waited for their host for 2, 15, 5, 11, **1,417 and 503 s**, the old builds' first. So each third figure is of a slower machine, and flatters the new build.
+
+| The hard hour, seeds 9711 to 9713 | 82c7562 | 0.3.0 | 687ac52a |
+|---|---|---|---|
+| Paid in the first block, % | 98.91, 99.65, 96.72 | 99.30, 97.97, 95.62 | 99.89, 99.59, 99.74 |
+| [Expected](first-block-luck.md#how-much-is-luck) from its signing waits | 99.05, 98.97, 98.00 | 99.21, 99.09, 97.49 | 99.43, 99.37, 99.18 |
+| p99 wait | 2, 1, 2 | 1, 2, 2 | 1, 1, 1 |
+| Signing wait, ms: mean | 57, 62, 121 | 47, 56, 154 | 34, 38, 50 |
+| p99 | 129, 143, 412 | 168, 152, 861 | 78, 95, 183 |
+| Longest | 131, 183, 476 | 178, 302, 941 | **461**, 119, **1,035** |
+| p99 recording wait | | 3, 3, 3 | 3, 3, 2 |
+| UTXOs at the handover | 8,716, 8,782, 8,714 | 8,806, 8,851, 8,794 | 2,040, 2,115, 2,035 |
+| The recycle, and its limit | 8, 7, 8 | 7/4, 4/4, 4/4 | **3/2, 4/2**, 2/2 |
+| vB for a swept UTXO | | 274, 264, 307 | 123, 124, 133 |
+| Payouts' fees over the market | 1.08, 1.09, 1.08 | 1.11, 1.09, 1.07 | 1.08, 1.08, 1.06 |
+| CPU time, s | 936, 928, 1,054 | 941, 993, 1,236 | **1,001, 968, 1,098** |
+| A device's peak memory, MiB | 65, 61, 66 | 66, 65, 67 | 67, 72, 68 |
+
+**The hard hour takes no less CPU time than it did,** against a target of 600 s. [Its messages stand in the way](../hard-hours-cpu.md#what-stands-in-the-way). We did not trace its two long signing waits or its late sweeps.
+
+| Run | Measure | 0.3.0 | 687ac52a |
+|---|---|---|---|
+| `flood`, 7141 to 7143 | Mean wait | 1.86, 1.74, 2.72 | **2.44, 1.78**, 1.90 |
+| | Reachable | 1.72, 1.59, 2.59 | 2.43, 1.75, 1.86 |
+| | Redrawn | 2.32, 2.43, 2.28 | 2.64, 2.25, 1.97 |
+| | Chain time for a Larkspur block, s | 37.5, 34.9, 39.5 | 31.5, 39.3, 47.2 |
+| | Mean recording wait | 1.60, 1.83, 3.27 | 1.39, 1.26, 1.36 |
+| | Fees over the market | 1.26, 1.31, 1.24 | 1.23, 1.23, 1.21 |
+| | CPU time, s | 489, 485, 646 | 415, 454, 529 |
+| `hours`, the same seeds | Mean wait | 2.76, 2.66, 2.60 | 1.75, 2.06, 2.09 |
+| | Reachable | 2.12, 1.80, 1.80 | 1.65, 1.88, 2.06 |
+| | p99 wait, and the reachable one | 4/3, 5/3, 4/3 | 3/3, 4/3, 3/3 |
+| | Fees over the market | 1.21, 1.25, 1.20 | **1.25**, 1.24, **1.24** |
+| | CPU time, s | 656, 803, 1,093 | 622, 533, 582 |
+| `cold`, 7831 to 7833 | Blocks, and the limit | 16/9, 13/8, 12/8 | **12/9**, 9/8, 10/8 |
+| | Sweeps' fees, million sat | 116.2, 67.2, 67.5 | 73.7, 60.3, 52.3 |
+| | CPU time, s | 626, 508, 580 | 423, 346, 431 |
+| `warned`, the same seeds | UTXOs at the handover | 25,344, 25,357, 25,368 | 2,403, 2,209, 2,312 |
+| | Blocks, and the limit | 17/9, 20/9, 17/10 | 4/2, 4/2, 4/2 |
+| | Sweeps' fees, million sat | 119.2, 149.0, 127.5 | 11.6, 12.6, 12.2 |
+| | CPU time, s | 533, 586, 721 | 394, 408, 451 |
+| `hard-hours`, 9221 to 9223 | Mean wait | | 1.62, 1.32, 1.83 |
+| | Reachable, and ideal | | 1.61/1.27, 1.31/1.05, 1.81/1.72 |
+| | p99 wait, reachable and ideal | | 4/4/3, 3/3/2, 4/4/4 |
+
+These floods did not arrive sooner with the new build. Larkspur's pace varied by half between its own runs, and the redrawn wait follows that pace. So the longer reachable wait above was probably the lottery's luck.
+
+The new build's recycles show the same causes as the traced ones. Each `warned` has an empty block and then a small sweep. The `cold` that missed its target lost two blocks to the reorg, and one to a last sweep of 5 kvB.
+The other two ended before the reorg.
+
+    cold 7831:    32.5:0 8.8:849 8.5:931 10.2:877 0.2:986 5.1:931 11.4:904 31.2:784 R 0.2:0 0.0:0 4.6:603 3.7:5
+    cold 7832:    28.9:0 5.5:878 0.3:585 11.1:931 5.6:931 8.3:958 1.9:984 4.5:946 6.1:452
+    cold 7833:    6.8:0 2.1:401 9.3:926 8.2:926 3.4:951 15.5:876 15.4:901 6.4:957 16.4:276 2.8:3
+    warned 7831:  6.4:0 5.3:658 5.2:0 11.8:7
+    warned 7832:  12.5:0 18.0:532 11.2:0 5.9:68
+    warned 7833:  9.5:0 2.5:690 7.0:0 11.2:42
+
+We did not play the hostile hour, and 0.3.0 did not play `hard-hours`.
