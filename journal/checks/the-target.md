@@ -83,6 +83,11 @@ The slower join was ready after 91 s by its own log. That fell within the power 
 `scripts/upgrade 0.3.0 --seed 2` ran once at 687ac52a, alone on 32 AMD EPYC cores, and passed. The mean and p99 waits of 36,794 withdrawals were 1.10 and 2 blocks, against the ideal payer's 1.09 and 2.
 The checker found no wrong answer among 481,226 about requests, and no node was banned.
 
+## A thousand nodes under faults
+
+`scripts/thousand --seed 8221` ran once on the same build and machine, and passed in 595 s. The oracle and the checker held over 5,604 withdrawals, 4,414 faults and 319,848 answers about requests.
+The p99 wait was 3 blocks against the ideal payer's 1, with no block excused. That run twice leaves no quorum, and its power cut takes both layers, so operators acted ten times.
+
 ## A fault in the lab
 
 `larkspur history measure --release-binary` failed at its start. It sent 0.3.0's devices the override that names a block, which they do not know. It now names a seal's number to them, and the command ran to its end with the real release. No test covers that.
