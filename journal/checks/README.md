@@ -47,3 +47,5 @@ Each entry records an independent test, a review or a set of runs, on the code o
 - [cost-since-0.2.0](cost-since-0.2.0.md): the hard hour before and after the fixes since release 0.2.0.
 - [every-command-timed](every-command-timed.md): the wallet and the routes on a small and a large account, where the rate limit is the only gap.
 - [review-of-the-sorting](review-of-the-sorting.md): an independent review of the moves to the assumptions, the last fixes and the shorter documents.
+- [the-target](the-target.md): a busy day on five years' state, with an upgrade, a spike, a power cut and joins.
+- [power-and-links](power-and-links.md): real losses of power, and joining over a poor link.
