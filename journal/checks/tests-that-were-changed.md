@@ -567,3 +567,10 @@ And at a node that prunes, `wallet reclaim` without `--scan` can succeed althoug
 | The audit's emergency test | **Restored.** One node passes on the true words and hides its seals and blocks, so that only the words give it away. Another hides the blocks that a settlement relies on. Both are asked before an honest node is, since an audit remembers what it has checked. The test passed, and was not tried against an audit that ignores the words. |
 | `compare_feeds` | **Restored.** It demands payment after its deep reorgs again, and passed on the 20 seeds that CI plays. Its last check still excuses an amended network's credit that no feed has reached. |
 | Four connectors under old rules | **Restored in the oracle, the checker and the harness,** as far as each had been loosened. The oracle has a planted test of that. The other two have never counted connectors, and again take only one output of an old genesis for one. **The simulation still allows four.** The stricter check is two lines in `stranded_coins`, but every seed under the old rules ends by it, and there was no time to play them. |
+
+## Two changes that nobody had reviewed
+
+| Change | Verdict |
+|---|---|
+| `a_device_with_a_new_disk_takes_on_the_lock_of_the_others` (11ab7630) | **As strict about votes.** It asserts the lock later, once the device has heard the intact one. But its wait also ends as soon as the device may vote and give its word, so it still fails for one that could do so without the lock. It failed when we stopped locks from being taken on. It no longer says anything of the time in which only the members have vouched, and does not assert its comment's claim that the device is then bound to a descendant of the locked block. |
+| The probe's bound on `pruned` (a5dde1c9) | **Stricter than before, and looser than promise 377.** Only nodes that were told to prune may now say so, and their height must be above 0 and an epoch below their seal. A height at an epoch's end passes even one block below the seal, whether or not that node has joined. Nothing in the probe counts Basalt's blocks. The promise check's `pruned_only_when_old` now holds nodes to the 2,016. |
