@@ -72,7 +72,7 @@ class Crowd:
         self.small.save(cluster.out / "small.key")
         kinds = [Worker] * WORKERS + [Watcher] * 4 + [Reader, Depositor, DepositFollower, WalletUser, ReferenceUser, Listener, Listener]
         kinds += [PatientWatcher, PatientWatcher, RestoredUser, DepositWatcher] + [PaymentWatcher] * 4 + [ForgetfulWorker]
-        for index, kind in enumerate(kinds + others):
+        for index, kind in enumerate(kinds + others + [Announcer]):
             threading.Thread(target=kind(self, index).guard, daemon=True).start()
 
     def sign(self, key, nonce, script=None, amount=0, to=None, max_fee=100_000, reference=None, forged=False, last_height=None, spender=None):
@@ -380,14 +380,31 @@ class DepositFollower(Client):
         time.sleep(0.5)
         for deposit in [each for each in self.crowd.deposits if not each.closed]:
             time.sleep(0.02)
-            offer = deposit.offer
             if not self.crowd.running:
                 return
-            if deposit.via == "address" and not offer.copied and offer.node.disk_lost > offer.time - 1:
-                entries = self.get("/deposits", {"txid": deposit.txid, "account": offer.key.text})
-            else:
-                entries = self.get(f"/deposits/{deposit.txid}")
+            entries = self.announce(deposit) if self.may_be_lost(deposit) else self.get(f"/deposits/{deposit.txid}")
             deposit.closed = any(entry["final"] or entry["state"] == "not_forwarded" for entry in entries or [])
+
+    def may_be_lost(self, deposit):
+        offer = deposit.offer
+        return deposit.via == "address" and not offer.copied and offer.node.disk_lost > offer.time - 1
+
+    def announce(self, deposit):
+        return self.get("/deposits", {"txid": deposit.txid, "account": deposit.offer.key.text})
+
+
+class Announcer(DepositFollower):
+    """Announces those same deposits until a node has taken each. After an outage, the follower can need minutes to reach them."""
+
+    def __init__(self, crowd, index):
+        super().__init__(crowd, index)
+        self.taken = set()
+
+    def step(self):
+        time.sleep(0.5)
+        for deposit in [each for each in self.crowd.deposits if not each.closed and each.txid not in self.taken and self.may_be_lost(each)]:
+            if self.announce(deposit):
+                self.taken.add(deposit.txid)
 
 
 class WalletUser(Client):
