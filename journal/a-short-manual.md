@@ -1,4 +1,4 @@
-# A short manual, and six known issues
+# A short manual
 
 ## The problem
 

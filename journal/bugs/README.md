@@ -431,3 +431,4 @@ The project's [README](../../README.md) lists the ones that remain.
 - [first-release-forgets-a-payment](first-release-forgets-a-payment.md): a final deposit of 0.1.0 can have null fields that are filled in later. This is open.
 - [wait-reports-any-saved-deposit](wait-reports-any-saved-deposit.md): of deposits that were saved at once, the wait reported the one with the least txid.
 - [pruning-hides-a-cancellation](pruning-hides-a-cancellation.md): a node that prunes hid a cancellation that it had kept.
+- [late-after-a-deep-reorg](late-after-a-deep-reorg.md): five new seeds ended with deposits or a sweep left over. This is open.

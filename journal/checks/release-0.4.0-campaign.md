@@ -47,7 +47,7 @@ Each ran once with seed 1, and up to four ran at once. All 22 passed.
 | `winner-stops-signing` | 256 |
 | `wipes` | 141 |
 
-**These 25 were not played:** `basalt-down`, `basalt-reorgs`, `boundary-reorg`, `changed-minds`, `corrupt-store`, `credit-undone`, `cut-off`, `fee-limit`, `full-blocks`, `full-disk`, `hostile-minority`, `island`, `members-offline`, `members-replaced`, `overload`, `own-views`, `pins-hostile`, `pins-rising`, `pins-steady`, `silent-cuts`, `skewed-clocks`, `withholding`, `random-1`, `random-2`, `random-3`.
+**These 25 were played [later](#on-the-frozen-code):** `basalt-down`, `basalt-reorgs`, `boundary-reorg`, `changed-minds`, `corrupt-store`, `credit-undone`, `cut-off`, `fee-limit`, `full-blocks`, `full-disk`, `hostile-minority`, `island`, `members-offline`, `members-replaced`, `overload`, `own-views`, `pins-hostile`, `pins-rising`, `pins-steady`, `silent-cuts`, `skewed-clocks`, `withholding`, `random-1`, `random-2`, `random-3`.
 
 ## The cases of earlier independent tests
 
@@ -85,3 +85,15 @@ Our first guess was that a node which lacked the newest seal differed from the r
 
 The judge took host 6's entry as the truth, although no client can get it, and held the others against it. Now a host that lacks a saved deposit of the account cannot be the reference. It is still compared with one.
 We could have left out every host that has any doubt, but then the check would lapse whenever a rewind awaits its seal. The seed fails without the change, and passes with it.
+
+## On the frozen code
+
+These runs used 687ac52a, after which no source of the product changed.
+
+| Run | First verdict |
+|---|---|
+| The other 25 fault scenarios, with seed 1, up to eight at once | All passed. The first 22 were not played again. |
+| `.ci/run` on a clean clone of 690cf378, on twelve cores | It passed in 62 minutes. The quick tests took 154 s of that. |
+| 117 new seeds of the simulation | **Five failed,** with [work left over](../bugs/late-after-a-deep-reorg.md). |
+
+We had meant to play 2,000 new seeds, and played 162 in all. The fuzzers and the model ran only as far as their tests take them, and the cases were not run again.
