@@ -8,13 +8,13 @@ This is open, and its cause is not known. We found it after the code of release 
 |---|---|---|
 | 30420177 | One deposit could pay for its forward, and had none. | A deep reorg had undone a credit. |
 | 30420005 | The same | Several had, beside a hostile device. |
-| 30420140 | The mined deposits and the credits differed by 2. | Several had. |
-| 30420150 | They differed by 75. | Several had, and a hostile device was still at work. |
+| 30420140 | Two mined deposits had no credit. | Several had. |
+| 30420150 | 75 had none. | Several had, and a hostile device was still at work. |
 | 30420162 | One UTXO lay at an old address. | Sweeps were going by the emergency leaf. |
 
-In each, the hosts were ready and every withdrawal was paid, and no check that runs during a seed had complained. The closing checks do not run on an unfinished seed, so its books were not audited.
+In each, the hosts were ready and every withdrawal was paid. The judge's message does not say whether credits are missing or too many, so we first feared a double credit.
 
-In 30420150 and 30420162, forwards or sweeps were still being signed in the last seconds, so they may only have been slow. In 30420177 the last 60 s had a few sweeps and payouts, so that deposit may have been stuck.
-We did not run the calm for longer, and have not ruled out a fault of the judge.
+We played all five again with a build that prints that, and that allows more calms of 120 s. Credits were missing. **Each seed finished within its second calm, and then passed all its closing checks.** So the work is late, and neither stuck nor wrong.
+We have not found out why it is late, and have left the judge's limit as it was.
 
 CI's 80 seeds of version 3 pass, and 45 other new ones had no failure of this kind. So we do not know the rate well. Two of the five are kept as expected failures.
